@@ -1,0 +1,1 @@
+"""Prototype exchange for WiFi occupancy counters."""

@@ -1,0 +1,1 @@
+"""Certificates, node bundles, the local launcher and the admin client."""

@@ -1,0 +1,1 @@
+"""Uploads in, blends out. No I/O, clock or randomness."""

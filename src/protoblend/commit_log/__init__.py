@@ -1,0 +1,1 @@
+"""The ordered log, its backends and the state machine that it drives."""

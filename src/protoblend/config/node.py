@@ -1,0 +1,87 @@
+"""A node bundle: `node.toml`, its certificates and secrets, and the data directory."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.rounds import RoundSettings
+
+NODE_CONFIG_FILE = "node.toml"
+# In the data directory. The running node holds an exclusive flock on it; it contains the pid.
+PID_FILE = "node.pid"
+
+_Config = TypeVar("_Config", bound=msgspec.Struct)
+
+
+class ConfigError(Exception):
+    """A configuration file is missing or invalid."""
+
+
+class NodeFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Paths, relative to the bundle directory unless absolute."""
+
+    # Signs `node_certificate` on every node. Whoever it signs for client use is a node.
+    ca_certificate: str = "ca.pem"
+    # For node and etcd traffic: serverAuth and clientAuth, valid for the host and 127.0.0.1.
+    node_certificate: str = "node.pem"
+    node_key: str = "node.key"
+    # Shown to sites and operators. It may come from any CA that they trust.
+    server_certificate: str = "server.pem"
+    server_key: str = "server.key"
+    # The same on every node. Site tokens are derived from `token_secret`.
+    token_secret: str = "token.secret"
+    admin_token: str = "admin.token"
+    data_directory: str = "data"
+
+
+class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """The contents of `node.toml`."""
+
+    format_version: Literal[1] = 1
+    node: NodeAddress
+    # The aggregators that the cluster started with or, for a node added later, the aggregators
+    # at that time. A node that is not in this list never bootstraps: it joins.
+    aggregators: Annotated[list[NodeAddress], msgspec.Meta(min_length=1, max_length=7)]
+    commit_log: Literal["etcd", "sqlite"] = "etcd"
+    listen_host: str = "127.0.0.1"
+    # A path, or a program name to look up on PATH.
+    etcd_program: str = "etcd"
+    etcd_election_timeout_seconds: Annotated[float, msgspec.Meta(ge=0.1, le=30)] = 0.6
+    # 0 means one for each available core.
+    compute_thread_count: Annotated[int, msgspec.Meta(ge=0, le=1024)] = 0
+    # The node stores no upload while its disk has less free space than this.
+    min_free_disk_bytes: Annotated[int, msgspec.Meta(ge=0)] = 512 << 20
+    log_level: Literal["debug", "info", "warning", "error"] = "info"
+    # Read once, when the cluster first starts. Later changes go through the commit log.
+    initial_settings: RoundSettings = RoundSettings()
+    files: NodeFiles = NodeFiles()
+
+
+@dataclass(frozen=True)
+class NodeBundle:
+    directory: Path
+    config: NodeConfig
+
+    @property
+    def data_directory(self) -> Path:
+        return self.resolve_path(self.config.files.data_directory)
+
+    def resolve_path(self, path: str) -> Path:
+        return self.directory / path
+
+
+def load_toml(path: Path, config_type: type[_Config]) -> _Config:
+    """Read a TOML file. Raises `ConfigError` with the path and the key at fault."""
+    try:
+        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=config_type)
+    except OSError as error:
+        raise ConfigError(f"cannot read {path}: {error.strerror}") from None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ConfigError(f"{path}: {error}") from None
+
+
+def load_node_bundle(directory: Path) -> NodeBundle:
+    return NodeBundle(directory.resolve(), load_toml(directory / NODE_CONFIG_FILE, NodeConfig))

@@ -1,0 +1,1 @@
+"""The etcd supervisor, disk guard, rejoin and heartbeats."""

@@ -1,0 +1,1 @@
+"""Ingest, round closing, shard scheduling and the HTTP API."""

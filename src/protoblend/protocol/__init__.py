@@ -1,0 +1,1 @@
+"""Messages, canonical encoding, limits and error codes."""

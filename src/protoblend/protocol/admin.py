@@ -1,0 +1,120 @@
+"""Messages of the admin API. Every route needs the admin token; bodies are JSON unless stated.
+
+GET    /v1/admin/status                        -> NodeStatus (answers without a quorum too)
+GET    /v1/admin/settings                      -> RoundSettings
+PATCH  /v1/admin/settings                      some RoundSettings fields -> RoundSettings
+GET    /v1/admin/sites                         -> list[SiteSummary]
+POST   /v1/admin/sites                         SiteChange -> {site_id: token}
+GET    /v1/admin/sites/{site_id}/explanation   -> SiteExplanation
+GET    /v1/admin/rounds                        -> list[RoundSummary], ascending, the open one last
+POST   /v1/admin/rounds/{round}/close          -> CurrentRound; no effect if already closed
+GET    /v1/admin/rounds/{round}/manifest       -> Manifest, as MessagePack
+POST   /v1/admin/rounds/{round}/uploads        SiteSelection -> MessagePack {site_id: canonical}
+POST   /v1/admin/rounds/{round}/blend-digests  SiteSelection -> {site_id: hex SHA-256 of the
+                                               MessagePack blend that this node serves}
+DELETE /v1/admin/nodes/{name}                  -> 202; the removal shows in NodeStatus
+"""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from protoblend.protocol.blends import ClassExplanation
+from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST
+from protoblend.protocol.messages import Receipt
+from protoblend.protocol.rounds import Strategy
+
+Role = Literal["aggregator", "worker"]
+# `enroll` is idempotent, and gives a revoked site a new token. Only `enroll` and `rotate`
+# return tokens.
+SiteAction = Literal["enroll", "rotate", "revoke", "exclude", "include"]
+
+
+class NodeAddress(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """Where a node is reached. Workers and an embedded node have no etcd ports."""
+
+    name: str
+    host: str
+    # The site and admin API.
+    port: Annotated[int, msgspec.Meta(ge=1, le=65535)]
+    # Node-to-node traffic, with mutual TLS.
+    peer_port: Annotated[int, msgspec.Meta(ge=1, le=65535)]
+    etcd_client_port: Annotated[int, msgspec.Meta(ge=0, le=65535)] = 0
+    etcd_peer_port: Annotated[int, msgspec.Meta(ge=0, le=65535)] = 0
+    role: Role = "aggregator"
+    # The URL that sites use, if it is not https://host:port.
+    public_url: str | None = None
+
+    @property
+    def url(self) -> str:
+        return self.public_url or self.format_url(self.port)
+
+    def format_url(self, port: int) -> str:
+        return (
+            f"https://[{self.host}]:{port}" if ":" in self.host else f"https://{self.host}:{port}"
+        )
+
+
+class NodeSummary(msgspec.Struct, kw_only=True):
+    """One node, as the answering node last heard of it."""
+
+    name: str
+    url: str
+    role: Role
+    pid: int | None
+    ready: bool
+    # One sentence: what the node does, or what it waits for.
+    detail: str
+    is_voter: bool = False
+    is_etcd_leader: bool = False
+
+
+class NodeStatus(msgspec.Struct, kw_only=True):
+    """The answering node's view. `round` is None until it has read the commit log."""
+
+    name: str
+    cluster_id: str | None
+    round: int | None
+    closes_at: float | None
+    has_quorum: bool
+    nodes: list[NodeSummary]
+
+
+class SiteSelection(msgspec.Struct, forbid_unknown_fields=True):
+    site_ids: Annotated[list[str], msgspec.Meta(max_length=MAX_SITES_PER_ADMIN_REQUEST)]
+
+
+class SiteChange(SiteSelection):
+    action: SiteAction = "enroll"
+
+
+class SiteSummary(msgspec.Struct):
+    site_id: str
+    revoked: bool
+    excluded: bool
+    # The latest closed round that the site took part in.
+    latest_round: int | None
+
+
+class RoundSummary(msgspec.Struct, kw_only=True):
+    round: int
+    # An expired round has its receipts, but no uploads or blends.
+    state: Literal["open", "closed", "expired"]
+    strategy: Strategy
+    closes_at: float
+    closed_at: float | None
+    site_count: int
+    upload_count: int
+
+
+class SiteExplanation(msgspec.Struct, kw_only=True):
+    """A site's receipts in the open round and in its latest closed round, and that blend."""
+
+    site: SiteSummary
+    receipts: list[Receipt]
+    strategy: Strategy | None = None
+    space: str | None = None
+    tags: dict[str, str] = {}
+    # The site's own sample count by class, in its latest closed round.
+    sample_counts: dict[int, int] = {}
+    classes: list[ClassExplanation] = []

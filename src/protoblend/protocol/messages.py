@@ -1,0 +1,31 @@
+"""Media types, headers and the small messages of the site API."""
+
+import msgspec
+
+JSON_MEDIA_TYPE = "application/json"
+MSGPACK_MEDIA_TYPE = "application/msgpack"
+
+# The site's highest committed sequence in the round of the request, if it has one.
+HIGHEST_SEQUENCE_HEADER = "Protoblend-Highest-Sequence"
+# On `GET /v1/rounds/current` and blend responses: base URLs, separated by ", ", of the live
+# nodes that rank first (the owner) and second (the standby) for the site's shard.
+OWNERS_HEADER = "Protoblend-Owners"
+
+
+class CurrentRound(msgspec.Struct, frozen=True):
+    """The open round."""
+
+    round: int
+    # Unix seconds.
+    closes_at: float
+    # The same instant for a site whose clock is wrong. Zero when the close is overdue.
+    seconds_until_close: float
+
+
+class Receipt(msgspec.Struct, frozen=True):
+    """Proof that an upload is committed. `digest` is the hex SHA-256 of its canonical form."""
+
+    site_id: str
+    round: int
+    sequence: int
+    digest: str

@@ -1,0 +1,246 @@
+"""An upload, its validation, and its wire and canonical encodings.
+
+Every `Upload` comes from `create_upload` or from the canonical bytes of one, so its classes are
+sorted and unique and its prototypes are finite.
+"""
+
+import hashlib
+import struct
+from collections.abc import Mapping, Sequence
+from typing import NoReturn
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from protoblend.protocol import limits
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.identifiers import validate_identifier
+from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
+
+ROOM_TYPE_TAG = "room_type"
+HARDWARE_TAG = "hardware"
+# Tags with this prefix report the site's status. They never affect a blend's prototypes.
+STATUS_TAG_PREFIX = "protoblend."
+# "sharing", "shadow" or "fallback".
+MODE_TAG = STATUS_TAG_PREFIX + "mode"
+# Held-out MAE without blends minus held-out MAE with them, as a decimal number.
+GAIN_TAG = STATUS_TAG_PREFIX + "gain"
+
+_CANONICAL_MAGIC = b"PBU1"
+_CANONICAL_HEADER = struct.Struct("<4sHBB")
+_STRING_LENGTH = struct.Struct("<H")
+
+
+class Upload(msgspec.Struct, frozen=True, gc=False):
+    """One site's prototypes. An upload with no classes has dimension 0 and carries only tags."""
+
+    space: str
+    dimension: int
+    classes: tuple[int, ...]
+    sample_counts: tuple[int, ...]
+    # Little-endian float32, one row for each class.
+    prototypes: bytes
+    tags: dict[str, str]
+
+    def get_prototypes(self) -> NDArray[np.float32]:
+        """Return a read-only `[len(classes), dimension]` view."""
+        return np.frombuffer(self.prototypes, "<f4").reshape(len(self.classes), self.dimension)
+
+
+class _UploadBody(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
+    space: str
+    classes: list[int]
+    sample_counts: list[int]
+    tags: dict[str, str] | None = None
+
+
+class JsonUpload(_UploadBody):
+    """An upload as JSON."""
+
+    prototypes: list[list[float]]
+
+
+class MsgpackUpload(_UploadBody):
+    """An upload as MessagePack: little-endian float32, all rows together or one for each class."""
+
+    prototypes: bytes | list[bytes]
+
+
+_JSON_DECODER = msgspec.json.Decoder(JsonUpload)
+_MSGPACK_DECODER = msgspec.msgpack.Decoder(MsgpackUpload)
+
+
+def create_upload(
+    space: str,
+    classes: Sequence[int],
+    sample_counts: Sequence[int],
+    prototypes: ArrayLike,
+    tags: Mapping[str, str] | None = None,
+) -> Upload:
+    """Validate the fields and return them in canonical order. Raises `ProblemError`."""
+    try:
+        validate_identifier("space", space)
+    except ProblemError as error:
+        _reject(error.detail)
+    _validate_classes(classes, sample_counts)
+    _validate_tags(tags or {})
+    rows = _convert_prototypes(prototypes, len(classes))
+    order = sorted(range(len(classes)), key=classes.__getitem__)
+    return Upload(
+        space=space,
+        dimension=rows.shape[1],
+        classes=tuple(int(classes[index]) for index in order),
+        sample_counts=tuple(int(sample_counts[index]) for index in order),
+        prototypes=rows.take(order, axis=0).tobytes(),
+        tags=dict(sorted((tags or {}).items())),
+    )
+
+
+def decode_upload(body: bytes, media_type: str) -> Upload:
+    """Parse and validate a request body. Raises `ProblemError`."""
+    message: JsonUpload | MsgpackUpload
+    try:
+        if media_type == MSGPACK_MEDIA_TYPE:
+            message = _MSGPACK_DECODER.decode(body)
+        elif media_type == JSON_MEDIA_TYPE:
+            message = _JSON_DECODER.decode(body)
+        else:
+            raise ProblemError(
+                ErrorCode.UNSUPPORTED_MEDIA_TYPE,
+                f"Content-Type {media_type[:80]!r} must be {JSON_MEDIA_TYPE} or "
+                f"{MSGPACK_MEDIA_TYPE}",
+            )
+    except msgspec.ValidationError as error:
+        _reject(str(error)[:300])
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ProblemError(ErrorCode.MALFORMED_BODY, f"request body: {error}") from None
+    rows = _parse_rows(message.prototypes, len(message.classes))
+    return create_upload(message.space, message.classes, message.sample_counts, rows, message.tags)
+
+
+def encode_upload(upload: Upload, media_type: str = MSGPACK_MEDIA_TYPE) -> bytes:
+    """Return the request body for `upload`."""
+    fields = msgspec.structs.asdict(upload)
+    del fields["dimension"]
+    if media_type == MSGPACK_MEDIA_TYPE:
+        return msgspec.msgpack.encode(fields)
+    return msgspec.json.encode(fields | {"prototypes": upload.get_prototypes().tolist()})
+
+
+def encode_canonical(upload: Upload) -> bytes:
+    """Return the bytes that are hashed and stored.
+
+    Little-endian: "PBU1", u16 dimension, u8 class count, u8 tag count, the classes as u8, the
+    sample counts as u32, the space and then each tag's key and value (u16 size and UTF-8, sorted
+    by key bytes), and the prototypes as float32.
+    """
+    class_count = len(upload.classes)
+    parts = [
+        _CANONICAL_HEADER.pack(_CANONICAL_MAGIC, upload.dimension, class_count, len(upload.tags)),
+        struct.pack(f"<{class_count}B{class_count}I", *upload.classes, *upload.sample_counts),
+    ]
+    for text in (upload.space, *(text for tag in upload.tags.items() for text in tag)):
+        encoded = text.encode()
+        parts += (_STRING_LENGTH.pack(len(encoded)), encoded)
+    parts.append(upload.prototypes)
+    return b"".join(parts)
+
+
+def decode_canonical(payload: bytes) -> Upload:
+    """Invert `encode_canonical`. Raises `ValueError` if `payload` has another structure."""
+    try:
+        magic, dimension, class_count, tag_count = _CANONICAL_HEADER.unpack_from(payload)
+        offset = _CANONICAL_HEADER.size
+        numbers = struct.unpack_from(f"<{class_count}B{class_count}I", payload, offset)
+        offset += 5 * class_count
+        texts = []
+        for _ in range(1 + 2 * tag_count):
+            (size_bytes,) = _STRING_LENGTH.unpack_from(payload, offset)
+            offset += _STRING_LENGTH.size + size_bytes
+            texts.append(payload[offset - size_bytes : offset].decode())
+    except struct.error as error:
+        raise ValueError(f"canonical upload is truncated: {error}") from None
+    if magic != _CANONICAL_MAGIC or len(payload) - offset != 4 * class_count * dimension:
+        raise ValueError(f"canonical upload has magic {magic!r} and {len(payload)} bytes")
+    tags = dict(zip(texts[1::2], texts[2::2], strict=True))
+    return Upload(
+        texts[0], dimension, numbers[:class_count], numbers[class_count:], payload[offset:], tags
+    )
+
+
+def compute_digest(payload: bytes | memoryview) -> bytes:
+    """Return the content address of `payload`."""
+    return hashlib.sha256(payload).digest()
+
+
+def compute_upload_digest(upload: Upload) -> str:
+    """Return the digest that a receipt for `upload` carries."""
+    return compute_digest(encode_canonical(upload)).hex()
+
+
+def _reject(detail: str) -> NoReturn:
+    raise ProblemError(ErrorCode.INVALID_UPLOAD, detail) from None
+
+
+def _parse_rows(rows: bytes | list[bytes] | list[list[float]], class_count: int) -> ArrayLike:
+    if not rows:
+        return []
+    if isinstance(rows, bytes):
+        if class_count == 0 or len(rows) % (4 * class_count):
+            _reject(f"prototypes has {len(rows)} bytes, which is not {class_count} float32 rows")
+        return np.frombuffer(rows, "<f4").reshape(class_count, -1)
+    if len(rows) != class_count:
+        _reject(f"prototypes has {len(rows)} rows, but classes has {class_count} entries")
+    for index, row in enumerate(rows):
+        if len(row) != len(rows[0]):
+            _reject(f"prototypes[{index}] has length {len(row)}, prototypes[0] has {len(rows[0])}")
+    binary_rows = [row for row in rows if isinstance(row, bytes)]
+    if binary_rows:
+        return _parse_rows(b"".join(binary_rows), class_count)
+    return np.array(rows, dtype=np.float64)
+
+
+def _validate_classes(classes: Sequence[int], sample_counts: Sequence[int]) -> None:
+    if len(sample_counts) != len(classes):
+        _reject(f"sample_counts has {len(sample_counts)} entries, but classes has {len(classes)}")
+    seen_classes = set()
+    for index, (label, sample_count) in enumerate(zip(classes, sample_counts, strict=True)):
+        if not 0 <= label < limits.CLASS_COUNT or label % 1:
+            _reject(f"classes[{index}] is {label}; expected 0 to {limits.CLASS_COUNT - 1}")
+        if label in seen_classes:
+            _reject(f"classes[{index}] repeats class {label}")
+        seen_classes.add(label)
+        if not limits.MIN_SAMPLE_COUNT <= sample_count <= limits.MAX_SAMPLE_COUNT:
+            _reject(
+                f"sample_counts[{index}] is {sample_count}; expected "
+                f"{limits.MIN_SAMPLE_COUNT} to {limits.MAX_SAMPLE_COUNT}"
+            )
+
+
+def _validate_tags(tags: Mapping[str, str]) -> None:
+    if len(tags) > limits.MAX_TAG_COUNT:
+        _reject(f"tags has {len(tags)} entries; the limit is {limits.MAX_TAG_COUNT}")
+    for key, value in tags.items():
+        if max(len(key), len(value)) > limits.MAX_TAG_LENGTH:
+            _reject(
+                f"tags[{key[:40]!r}] has a key of {len(key)} and a value of {len(value)} "
+                f"characters; the limit is {limits.MAX_TAG_LENGTH}"
+            )
+
+
+def _convert_prototypes(prototypes: ArrayLike, class_count: int) -> NDArray[np.float32]:
+    values = np.asarray(prototypes)
+    if class_count == 0 and values.shape[:1] == (0,):
+        return np.empty((0, 0), "<f4")
+    if values.ndim != 2 or len(values) != class_count:
+        _reject(f"prototypes has shape {values.shape}; expected {class_count} rows")
+    if not 1 <= values.shape[1] <= limits.MAX_DIMENSION:
+        _reject(f"prototypes has dimension {values.shape[1]}; expected 1 to {limits.MAX_DIMENSION}")
+    # Adding zero turns -0.0 into 0.0, which JSON encoders do not all preserve.
+    with np.errstate(all="ignore"):
+        rows: NDArray[np.float32] = values.astype("<f4", copy=False) + np.float32(0)
+    if not np.isfinite(rows).all():
+        row, column = np.argwhere(~np.isfinite(rows))[0]
+        _reject(f"prototypes[{row}][{column}] is {values[row, column]}; expected a finite float32")
+    return rows

@@ -1,0 +1,1 @@
+"""Quorum writes, fetch and repair between nodes."""

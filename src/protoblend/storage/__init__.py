@@ -1,0 +1,1 @@
+"""Segments and the blend cache on local disk."""
