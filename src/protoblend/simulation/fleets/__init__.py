@@ -1,0 +1,1 @@
+"""Synthetic fleets and the scenarios that they cover."""
