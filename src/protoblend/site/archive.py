@@ -1,0 +1,67 @@
+"""Versioned `.npz` files of plain arrays, written atomically and read without pickle."""
+
+import os
+import tempfile
+import zipfile
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import Any, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+Arrays = dict[str, NDArray[Any]]
+FORMAT_VERSION = 1
+T = TypeVar("T")
+
+
+def write_archive(path: str | Path, format_name: str, arrays: Mapping[str, Any]) -> None:
+    """Replace `path`, so that a power loss leaves the old file or the new one. Mode is 0600."""
+    path = Path(path)
+    descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+    try:
+        with os.fdopen(descriptor, "wb") as file:
+            np.savez(file, format=format_name, format_version=FORMAT_VERSION, **arrays)
+            file.flush()
+            os.fsync(file.fileno())
+        os.replace(temporary_path, path)
+    finally:
+        Path(temporary_path).unlink(missing_ok=True)
+    directory_descriptor = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(directory_descriptor)
+    finally:
+        os.close(directory_descriptor)
+
+
+def read_archive(path: str | Path, format_name: str, parse: Callable[[Arrays], T]) -> T:
+    """Return `parse(arrays)`. Raises `ValueError` if the file has another format or is corrupt."""
+    with open(path, "rb") as file:
+        try:
+            with np.lib.npyio.NpzFile(file, allow_pickle=False) as archive:
+                arrays = dict(archive)
+            if str(arrays["format"]) != format_name:
+                raise ValueError(f"its format is {str(arrays['format'])!r}")
+            if int(arrays["format_version"]) != FORMAT_VERSION:
+                raise ValueError(
+                    f"format_version is {arrays['format_version']}; expected {FORMAT_VERSION}"
+                )
+            return parse(arrays)
+        except KeyError as error:
+            raise ValueError(f"{path} is not a {format_name} file: no array {error}") from None
+        except (ValueError, TypeError, EOFError, zipfile.BadZipFile) as error:
+            raise ValueError(f"{path} is not a {format_name} file: {error}") from None
+
+
+def add_prefix(prefix: str, arrays: Arrays) -> Arrays:
+    """Return `arrays` under the names `prefix.name`."""
+    return {f"{prefix}.{name}": array for name, array in arrays.items()}
+
+
+def select_prefix(prefix: str, arrays: Arrays) -> Arrays:
+    """Invert `add_prefix`, and leave out all other arrays."""
+    return {
+        name.removeprefix(f"{prefix}."): array
+        for name, array in arrays.items()
+        if name.startswith(f"{prefix}.")
+    }

@@ -1,0 +1,120 @@
+"""The encoder: a versioned affine map from feature rows to the embeddings that sites share."""
+
+import functools
+import hashlib
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from protoblend.protocol.errors import ProblemError
+from protoblend.protocol.identifiers import validate_identifier
+from protoblend.protocol.limits import MAX_DIMENSION
+from protoblend.site.archive import Arrays, read_archive, write_archive
+
+_FORMAT_NAME = "protoblend-encoder"
+
+
+class Encoder:
+    """Computes `features @ weights + bias`. Immutable, so any number of sites can share one.
+
+    `space` names the embedding space. The default is derived from the parameters, so two different
+    encoders never share a space by accident.
+    """
+
+    def __init__(
+        self, weights: ArrayLike, bias: ArrayLike | None = None, space: str | None = None
+    ) -> None:
+        self.weights = np.array(weights, "<f4")
+        shape = self.weights.shape
+        if len(shape) != 2 or shape[0] < 1 or not 1 <= shape[1] <= MAX_DIMENSION:
+            raise ValueError(
+                f"weights has shape {shape}; expected [feature_count, 1 to {MAX_DIMENSION}]"
+            )
+        self.feature_count: int = shape[0]
+        self.dimension: int = shape[1]
+        self.bias = np.zeros(shape[1], "<f4") if bias is None else np.array(bias, "<f4")
+        if self.bias.shape != (self.dimension,):
+            raise ValueError(f"bias has shape {self.bias.shape}; expected ({self.dimension},)")
+        if not (np.isfinite(self.weights).all() and np.isfinite(self.bias).all()):
+            raise ValueError("weights and bias must be finite float32 values")
+        self.weights.flags.writeable = self.bias.flags.writeable = False
+        digest = hashlib.sha256(self.weights.tobytes() + self.bias.tobytes()).hexdigest()
+        self.space = space or f"affine-{shape[0]}x{shape[1]}-{digest[:16]}"
+        try:
+            validate_identifier("space", self.space)
+        except ProblemError as error:
+            raise ValueError(error.detail) from None
+
+    def encode(self, features: ArrayLike) -> NDArray[np.float64]:
+        """Return the `[row_count, dimension]` embeddings of `[row_count, feature_count]` rows."""
+        rows = convert_features(features, self.feature_count).astype(np.float64)
+        return rows @ self.weights + self.bias
+
+    @functools.cached_property
+    def decoding_weights(self) -> NDArray[np.float64] | None:
+        """The matrix that maps `embeddings - bias` back to features; None if encoding is lossy."""
+        weights = self.weights.astype(np.float64)
+        if np.linalg.matrix_rank(weights, rtol=1e-6) < self.feature_count:
+            return None
+        return np.asarray(np.linalg.pinv(weights), np.float64)
+
+    def to_arrays(self) -> Arrays:
+        return {"space": np.array(self.space), "weights": self.weights, "bias": self.bias}
+
+    @classmethod
+    def from_arrays(cls, arrays: Arrays) -> "Encoder":
+        return cls(arrays["weights"], arrays["bias"], str(arrays["space"]))
+
+    def save(self, path: str | Path) -> None:
+        """Write the encoder file atomically."""
+        write_archive(path, _FORMAT_NAME, self.to_arrays())
+
+    @classmethod
+    def load(cls, path: str | Path) -> "Encoder":
+        """Read an encoder file. Raises `ValueError` if `path` is not one."""
+        return read_archive(path, _FORMAT_NAME, cls.from_arrays)
+
+
+def create_encoder(feature_count: int, dimension: int | None = None, seed: int = 0) -> Encoder:
+    """Return an encoder that needs no training data and is bit-identical on every machine.
+
+    `dimension` defaults to `feature_count` (at most 1,024), which gives the identity. A larger one
+    also loses nothing; a smaller one sums features with pseudorandom signs.
+    """
+    if feature_count < 1:
+        raise ValueError(f"feature_count is {feature_count}; expected 1 or more")
+    if dimension is None:
+        dimension = min(feature_count, MAX_DIMENSION)
+    if not 1 <= dimension <= MAX_DIMENSION:
+        raise ValueError(f"dimension is {dimension}; expected 1 to {MAX_DIMENSION}")
+    entry_count = max(feature_count, dimension)
+    random_bytes = hashlib.shake_256(f"{_FORMAT_NAME}:{seed}".encode()).digest(entry_count)
+    signs = np.where(np.frombuffer(random_bytes, np.uint8) & 1, -1.0, 1.0)
+    if seed == 0:
+        signs[: min(feature_count, dimension)] = 1.0
+    indices = np.arange(entry_count)
+    weights = np.zeros((feature_count, dimension), np.float32)
+    weights[indices % feature_count, indices % dimension] = signs
+    # Unit rows keep distances equal when a feature fills several coordinates.
+    return Encoder(weights / np.sqrt(np.square(weights).sum(axis=1, keepdims=True)))
+
+
+def convert_features(features: ArrayLike, feature_count: int) -> NDArray[np.float32]:
+    """Return finite `[row_count, feature_count]` rows, or raise a `ValueError` that says why."""
+    values = np.asarray(features)
+    if values.shape == (0,):
+        values = values.reshape(0, feature_count)
+    if values.ndim != 2 or values.shape[1] != feature_count or values.dtype.kind not in "biuf":
+        raise ValueError(
+            f"features has shape {values.shape} and type {values.dtype}; "
+            f"expected real numbers of shape [row_count, {feature_count}]"
+        )
+    with np.errstate(over="ignore"):
+        rows = values.astype(np.float32, copy=False)
+    if not np.isfinite(rows).all():
+        row, column = np.argwhere(~np.isfinite(rows))[0]
+        raise ValueError(
+            f"features[{row}][{column}] is {values[row, column]}; expected a finite float32"
+        )
+    return rows

@@ -1,0 +1,108 @@
+"""A site's recent labelled samples, and the rule for which of them may be published.
+
+Privacy invariant: the samples of a class form blocks of `BLOCK_SIZE` in order of arrival. A block
+is published whole and evicted whole. Every linear combination of uploads therefore weighs the
+samples of a block equally, and none isolates a sample. Blocks depend only on the order of arrival,
+so this also holds when a site restores an older file and reads the same samples again.
+"""
+
+import dataclasses
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from protoblend.protocol.limits import CLASS_COUNT, MIN_SAMPLE_COUNT
+from protoblend.site.archive import Arrays
+from protoblend.site.encoder import convert_features
+
+BLOCK_SIZE = MIN_SAMPLE_COUNT
+WINDOW_SIZE = 2048
+# A class keeps this many samples however old they are, so that a quiet week erases no rare class.
+RESERVED_SAMPLES_PER_CLASS = 12
+
+
+@dataclasses.dataclass(frozen=True)
+class SampleWindow:
+    """Feature rows in order of arrival. `times` is NaN where the caller gave none."""
+
+    features: NDArray[np.float32]
+    labels: NDArray[np.int64]
+    times: NDArray[np.float64]
+
+    @classmethod
+    def create_empty(cls, feature_count: int) -> "SampleWindow":
+        return cls(np.empty((0, feature_count), np.float32), np.empty(0, np.int64), np.empty(0))
+
+    def add_samples(
+        self, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None
+    ) -> "SampleWindow":
+        """Return the window with these samples added and the oldest blocks evicted."""
+        rows = convert_features(features, self.features.shape[1])
+        new_labels = _convert_labels(labels, len(rows))
+        new_times = _convert_times(times, len(rows))
+        order = np.argsort(new_times, kind="stable")
+        all_labels = np.concatenate([self.labels, new_labels[order]])
+        is_kept = _select_recent_blocks(all_labels)
+        return SampleWindow(
+            np.concatenate([self.features, rows[order]])[is_kept],
+            all_labels[is_kept],
+            np.concatenate([self.times, new_times[order]])[is_kept],
+        )
+
+    def compute_published_means(self) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
+        """Return each class's sample count and mean feature row, over complete blocks only."""
+        counts = np.bincount(self.labels, minlength=CLASS_COUNT) // BLOCK_SIZE * BLOCK_SIZE
+        means = np.zeros((CLASS_COUNT, self.features.shape[1]))
+        for label in np.flatnonzero(counts):
+            rows = self.features[self.labels == label][: counts[label]]
+            means[label] = rows.mean(axis=0, dtype=np.float64)
+        return counts, means
+
+    def to_arrays(self) -> Arrays:
+        return {"features": self.features, "labels": self.labels, "times": self.times}
+
+    @classmethod
+    def from_arrays(cls, arrays: Arrays) -> "SampleWindow":
+        return cls(arrays["features"], arrays["labels"], arrays["times"])
+
+
+def _select_recent_blocks(labels: NDArray[np.int64]) -> NDArray[np.bool_]:
+    is_kept = np.ones(len(labels), bool)
+    if len(labels) > WINDOW_SIZE:
+        for label in range(CLASS_COUNT):
+            indices = np.flatnonzero(labels == label)
+            old_count = int(np.searchsorted(indices, len(labels) - WINDOW_SIZE))
+            evictable_count = max(min(old_count, len(indices) - RESERVED_SAMPLES_PER_CLASS), 0)
+            is_kept[indices[: evictable_count // BLOCK_SIZE * BLOCK_SIZE]] = False
+    return is_kept
+
+
+def _convert_labels(labels: ArrayLike, row_count: int) -> NDArray[np.int64]:
+    values = _convert_column("labels", labels, row_count)
+    invalid_indices = np.flatnonzero(~np.isin(values, np.arange(CLASS_COUNT)))
+    if len(invalid_indices):
+        index = invalid_indices[0]
+        raise ValueError(
+            f"labels[{index}] is {values[index]:g}; expected an integer from 0 to {CLASS_COUNT - 1}"
+        )
+    return values.astype(np.int64)
+
+
+def _convert_times(times: ArrayLike | None, row_count: int) -> NDArray[np.float64]:
+    if times is None:
+        return np.full(row_count, np.nan)
+    values = _convert_column("times", times, row_count)
+    if not np.isfinite(values).all():
+        index = np.flatnonzero(~np.isfinite(values))[0]
+        raise ValueError(f"times[{index}] is {values[index]}; expected a finite number of seconds")
+    return values
+
+
+def _convert_column(name: str, column: ArrayLike, row_count: int) -> NDArray[np.float64]:
+    values = np.asarray(column)
+    if values.shape != (row_count,) or values.dtype.kind not in "biuf":
+        raise ValueError(
+            f"{name} has shape {values.shape} and type {values.dtype}; "
+            f"expected {row_count} numbers, one for each row of features"
+        )
+    return values.astype(np.float64)
