@@ -41,6 +41,8 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     """The contents of `node.toml`."""
 
     format_version: Literal[1] = 1
+    # Random, and the same on every node. A restored cluster has a new one.
+    cluster_id: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9-]{1,64}$")]
     node: NodeAddress
     # The aggregators that the cluster started with or, for a node added later, the aggregators
     # at that time. A node that is not in this list never bootstraps: it joins.
