@@ -1,0 +1,28 @@
+"""Finds the process of a node on this machine."""
+
+import fcntl
+import os
+from pathlib import Path
+
+from protoblend.config.node import NODE_CONFIG_FILE, PID_FILE, load_node_bundle
+
+
+def find_node_pid(bundle_directory: Path) -> int | None:
+    """Return the pid of the process that runs from the bundle, also if it is paused.
+
+    Only the lock proves that the pid is still the node's, and not a later process's.
+    """
+    if not (bundle_directory / NODE_CONFIG_FILE).exists():
+        return None
+    try:
+        with (load_node_bundle(bundle_directory).data_directory / PID_FILE).open("rb") as file:
+            pid = int(file.read())
+            # A node that is starting needs the lock, so probe it only if the pid is in use.
+            os.kill(pid, 0)
+            try:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return pid
+    except (FileNotFoundError, ProcessLookupError, PermissionError, ValueError):
+        return None
+    return None

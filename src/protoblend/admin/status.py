@@ -1,0 +1,84 @@
+"""The state of every node, also of those that do not answer."""
+
+import asyncio
+
+import msgspec
+
+from protoblend.admin.client import AdminClient
+from protoblend.admin.processes import find_node_pid
+from protoblend.protocol.admin import NodeAddress, NodeStatus, NodeSummary
+from protoblend.protocol.errors import ProblemError
+
+
+class ClusterStatus(msgspec.Struct, kw_only=True):
+    """`round` is the open round, or None if no node that knows it answers."""
+
+    cluster_id: str | None
+    round: int | None
+    closes_at: float | None
+    has_quorum: bool
+    nodes: list[NodeSummary]
+
+    def get_node(self, name: str) -> NodeSummary | None:
+        return next((node for node in self.nodes if node.name == name), None)
+
+
+async def collect_status(client: AdminClient) -> ClusterStatus:
+    """Ask all nodes at once. A node is ready only if it says so itself."""
+    nodes = client.cluster.nodes
+    answers = await asyncio.gather(*(_request_status(client, node) for node in nodes))
+    best_view = max(
+        (answer for answer in answers if isinstance(answer, NodeStatus)),
+        key=lambda view: (view.has_quorum, view.round or 0),
+        default=NodeStatus(
+            name="", cluster_id=None, round=None, closes_at=None, has_quorum=False, nodes=[]
+        ),
+    )
+    reported = {summary.name: summary for summary in best_view.nodes}
+    summaries = [
+        _summarize_node(client, node, answer, reported.pop(node.name, None))
+        for node, answer in zip(nodes, answers, strict=True)
+    ]
+    removed_names = client.cluster.config.removed_node_names
+    # Nodes that were added from another copy of the cluster directory.
+    summaries += [node for name, node in reported.items() if name not in removed_names]
+    return ClusterStatus(
+        cluster_id=best_view.cluster_id,
+        round=best_view.round,
+        closes_at=best_view.closes_at,
+        has_quorum=best_view.has_quorum,
+        nodes=summaries,
+    )
+
+
+async def _request_status(client: AdminClient, node: NodeAddress) -> NodeStatus | str:
+    try:
+        return await client.get_status(node.name)
+    except ProblemError as error:
+        return error.detail
+
+
+def _summarize_node(
+    client: AdminClient, node: NodeAddress, answer: NodeStatus | str, reported: NodeSummary | None
+) -> NodeSummary:
+    if isinstance(answer, NodeStatus):
+        for summary in answer.nodes:
+            if summary.name == node.name == answer.name:
+                return summary
+        answer = f"{node.url} answers as {answer.name}"
+    pid = find_node_pid(client.cluster.get_bundle_directory(node.name))
+    if pid is not None:
+        detail = f"Running, but starting, paused or overloaded: {answer}."
+    elif client.cluster.config.is_local:
+        detail = "Not running; `protoblend cluster up` starts it."
+    else:
+        detail = f"No status: {answer}."
+    return NodeSummary(
+        name=node.name,
+        url=node.url,
+        role=node.role,
+        pid=pid,
+        ready=False,
+        detail=detail,
+        is_voter=reported is not None and reported.is_voter,
+    )

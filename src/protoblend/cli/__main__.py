@@ -1,0 +1,5 @@
+"""`python -m protoblend.cli`."""
+
+from protoblend.cli.main import main
+
+main()

@@ -1,0 +1,58 @@
+"""The `protoblend` command. Commands import heavy modules inside their functions."""
+
+import os
+import sys
+from typing import Annotated
+
+import typer
+
+from protoblend.cli import cluster, node, rounds, sites, status
+from protoblend.cli.options import create_group
+from protoblend.cli.output import print_notice
+
+app = create_group("Similar WiFi sensing sites improve each other's occupancy counters.")
+app.add_typer(cluster.app, name="cluster")
+app.add_typer(node.app, name="node")
+app.command("status")(status.show_status)
+app.add_typer(sites.app, name="sites")
+app.add_typer(rounds.app, name="rounds")
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"protoblend {version('protoblend')}")
+        raise typer.Exit
+
+
+@app.callback()
+def parse_global_options(
+    version: Annotated[
+        bool,
+        typer.Option("--version", callback=_print_version, is_eager=True, help="Show the version."),
+    ] = False,
+) -> None:
+    pass
+
+
+def main() -> None:
+    """Run a command. An expected failure is one line on standard error and exit status 1."""
+    # Commands bring their own threads and processes. An idle BLAS pool would only spin, for
+    # seconds of CPU at each start on a large machine.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    try:
+        app(prog_name="protoblend")
+    except OSError as error:
+        path = f"{os.fsdecode(error.filename)}: " if isinstance(error.filename, str) else ""
+        print_notice(f"Error: {path}{error.strerror or error}")
+        sys.exit(1)
+    except Exception as error:
+        from protoblend.admin.errors import AdminError
+        from protoblend.config.node import ConfigError
+        from protoblend.protocol.errors import ProblemError
+
+        if not isinstance(error, AdminError | ConfigError | ProblemError):
+            raise
+        print_notice(f"Error: {error}")
+        sys.exit(1)

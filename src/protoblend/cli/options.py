@@ -1,0 +1,46 @@
+"""Options and helpers that several commands share."""
+
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import typer
+
+if TYPE_CHECKING:
+    from protoblend.admin.client import AdminClient
+
+_Result = TypeVar("_Result")
+
+CLUSTER_OPTION = typer.Option(
+    "--cluster", metavar="DIR", envvar="PROTOBLEND_CLUSTER", help="The cluster directory."
+)
+ClusterOption = Annotated[Path, CLUSTER_OPTION]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON and nothing else.")]
+
+
+def create_group(help_text: str) -> typer.Typer:
+    """Return a command group whose help and errors are plain text."""
+    return typer.Typer(
+        help=help_text,
+        no_args_is_help=True,
+        add_completion=False,
+        rich_markup_mode=None,
+        pretty_exceptions_enable=False,
+        context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
+    )
+
+
+def call_cluster(
+    directory: Path, operation: "Callable[[AdminClient], Awaitable[_Result]]"
+) -> _Result:
+    """Run `operation` with an admin client for the cluster in `directory`."""
+    import asyncio
+
+    from protoblend.admin.client import AdminClient
+    from protoblend.config.cluster import load_cluster
+
+    async def run_operation() -> _Result:
+        async with AdminClient(load_cluster(directory)) as client:
+            return await operation(client)
+
+    return asyncio.run(run_operation())

@@ -1,0 +1,47 @@
+"""`protoblend status`."""
+
+import time
+from typing import TYPE_CHECKING
+
+from protoblend.cli.options import ClusterOption, JsonOption, call_cluster
+from protoblend.cli.output import format_time, print_json, print_line, print_table
+
+if TYPE_CHECKING:
+    from protoblend.admin.status import ClusterStatus
+
+
+def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
+    """Show the open round and every node, also those that are down."""
+    from protoblend.admin.status import collect_status
+
+    status = call_cluster(cluster, collect_status)
+    if as_json:
+        print_json(status)
+        return
+    print_line(_describe_cluster(status))
+    print_table(
+        ["NAME", "ROLE", "URL", "PID", "READY", "DETAIL"],
+        (
+            [
+                node.name,
+                node.role + (" (leader)" if node.is_etcd_leader else ""),
+                *(node.url, node.pid, node.ready, node.detail),
+            ]
+            for node in status.nodes
+        ),
+    )
+
+
+def _describe_cluster(status: "ClusterStatus") -> str:
+    ready_count = sum(node.ready for node in status.nodes)
+    readiness = f"{ready_count} of {len(status.nodes)} nodes are ready."
+    if not status.has_quorum or status.closes_at is None:
+        return (
+            "No quorum: uploads are refused and sites keep their last blend until a majority of "
+            f"aggregators runs. {readiness}"
+        )
+    remaining_seconds = max(status.closes_at - time.time(), 0)
+    return (
+        f"Round {status.round} closes in {remaining_seconds:.0f} s "
+        f"({format_time(status.closes_at)}). {readiness}"
+    )

@@ -1,0 +1,82 @@
+"""A cluster directory: `cluster.toml`, the CA, the secrets and one bundle for each node."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from protoblend.config.node import ConfigError, NodeFiles, load_toml
+from protoblend.protocol.admin import NodeAddress
+
+CLUSTER_CONFIG_FILE = "cluster.toml"
+CA_KEY_FILE = "ca.key"
+# The cluster directory holds the originals of the CA certificate and secrets under these names.
+DEFAULT_FILES = NodeFiles()
+
+
+class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """The contents of `cluster.toml`."""
+
+    format_version: Literal[1] = 1
+    # Whether every node runs on this machine, from its bundle in the cluster directory.
+    is_local: bool = False
+    commit_log: Literal["etcd", "sqlite"] = "etcd"
+    # The CA certificates that clients verify a node's `server_certificate` against.
+    trusted_certificates: str = DEFAULT_FILES.ca_certificate
+    # A removed node's name is never used again.
+    removed_node_names: list[str] = []
+    nodes: Annotated[list[NodeAddress], msgspec.Meta(min_length=1)]
+
+
+@dataclass(frozen=True)
+class Cluster:
+    directory: Path
+    config: ClusterConfig
+    admin_token: str
+
+    def __repr__(self) -> str:
+        return f"Cluster({str(self.directory)!r})"
+
+    @property
+    def nodes(self) -> list[NodeAddress]:
+        return self.config.nodes
+
+    @property
+    def aggregators(self) -> list[NodeAddress]:
+        return [node for node in self.nodes if node.role == "aggregator"]
+
+    @property
+    def urls(self) -> list[str]:
+        return [node.url for node in self.nodes]
+
+    @property
+    def ca_path(self) -> Path:
+        return self.directory / self.config.trusted_certificates
+
+    def get_node(self, name: str) -> NodeAddress:
+        for node in self.nodes:
+            if node.name == name:
+                return node
+        names = ", ".join(node.name for node in self.nodes)
+        raise ConfigError(f"{self.directory} has no node {name!r}; its nodes are {names}")
+
+    def get_bundle_directory(self, name: str) -> Path:
+        return self.directory / name
+
+
+def load_cluster(directory: Path | str) -> Cluster:
+    """Read a cluster directory. Raises `ConfigError`."""
+    directory = Path(directory).resolve()
+    if not (directory / CLUSTER_CONFIG_FILE).exists():
+        raise ConfigError(
+            f"{directory} has no {CLUSTER_CONFIG_FILE}; expected a directory that "
+            "`protoblend cluster up` or `protoblend cluster init` created"
+        )
+    config = load_toml(directory / CLUSTER_CONFIG_FILE, ClusterConfig)
+    token_path = directory / DEFAULT_FILES.admin_token
+    try:
+        admin_token = token_path.read_text(encoding="utf-8-sig").strip()
+    except (OSError, UnicodeDecodeError) as error:
+        raise ConfigError(f"cannot read the admin token in {token_path}: {error}") from None
+    return Cluster(directory, config, admin_token)

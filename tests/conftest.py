@@ -1,0 +1,55 @@
+"""Fixtures that run real local clusters. A missing etcd fails a test and never skips it."""
+
+import contextlib
+
+import pytest
+
+from tests.support.cluster import create_test_cluster, print_node_logs
+
+
+@contextlib.contextmanager
+def _open_cluster_factory(tmp_path_factory):
+    with contextlib.ExitStack() as stack:
+
+        def start_cluster(node_count=3, worker_count=0, *, start=True, **options):
+            directory = tmp_path_factory.mktemp("cluster")
+            local = create_test_cluster(directory, node_count, worker_count, **options)
+            stack.callback(print_node_logs, local)
+            stack.callback(local.stop)
+            stack.callback(local.reload_config)
+            if start:
+                local.start()
+                local.wait_until_ready()
+            return local
+
+        yield start_cluster
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    """A function that returns a ready `LocalCluster`, which stops after the test.
+
+    `start_cluster(node_count=3, worker_count=0, start=True, node_options=None, **settings)`.
+    Rounds close only on request unless `round_interval_seconds` is given.
+    """
+    with _open_cluster_factory(tmp_path_factory) as factory:
+        yield factory
+
+
+@pytest.fixture(scope="module")
+def start_module_cluster(tmp_path_factory):
+    """Like `start_cluster`, for clusters that the tests of one module share."""
+    with _open_cluster_factory(tmp_path_factory) as factory:
+        yield factory
+
+
+@pytest.fixture(scope="module")
+def embedded_cluster(start_module_cluster):
+    """One node on the SQLite log, shared by a module."""
+    return start_module_cluster(1)
+
+
+@pytest.fixture(scope="module")
+def three_node_cluster(start_module_cluster):
+    """Three aggregators on etcd, shared by a module."""
+    return start_module_cluster(3)
