@@ -52,7 +52,10 @@ def create_cluster(
     if len(nodes) == 1:
         nodes = [msgspec.structs.replace(nodes[0], etcd_client_port=0, etcd_peer_port=0)]
     config = ClusterConfig(
-        nodes=nodes, is_local=is_local, commit_log="sqlite" if len(nodes) == 1 else "etcd"
+        cluster_id=secrets.token_hex(8),
+        is_local=is_local,
+        commit_log="sqlite" if len(nodes) == 1 else "etcd",
+        nodes=nodes,
     )
     node_configs = [
         create_node_config(config, node, options | dict(node_options or {})) for node in nodes
@@ -80,6 +83,7 @@ def create_node_config(
     if config.is_local and config.commit_log == "etcd" and "etcd_program" not in options:
         fields["etcd_program"] = find_etcd()
     return NodeConfig(
+        cluster_id=config.cluster_id,
         node=node,
         aggregators=[other for other in config.nodes if other.role == "aggregator"],
         commit_log=config.commit_log,

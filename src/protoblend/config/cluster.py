@@ -19,6 +19,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
     """The contents of `cluster.toml`."""
 
     format_version: Literal[1] = 1
+    cluster_id: str
     # Whether every node runs on this machine, from its bundle in the cluster directory.
     is_local: bool = False
     commit_log: Literal["etcd", "sqlite"] = "etcd"
