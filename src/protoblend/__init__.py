@@ -1,1 +1,65 @@
-"""Prototype exchange for WiFi occupancy counters."""
+"""Occupancy counting sites that improve each other's models by sharing prototypes.
+
+Every name loads on first use, so `import protoblend` is quick and a site never loads a server
+dependency. Only `aggregate` needs one (Numba).
+"""
+
+import importlib
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from protoblend.aggregation import aggregate as aggregate
+    from protoblend.protocol.blends import Blend as Blend
+    from protoblend.protocol.messages import CurrentRound as CurrentRound
+    from protoblend.protocol.messages import Receipt as Receipt
+    from protoblend.protocol.uploads import Upload as Upload
+    from protoblend.site.blocking import SiteClient as SiteClient
+    from protoblend.site.client import AsyncSiteClient as AsyncSiteClient
+    from protoblend.site.client import create_upload as create_upload
+    from protoblend.site.encoder import Encoder as Encoder
+    from protoblend.site.encoder import create_encoder as create_encoder
+    from protoblend.site.errors import AuthenticationError as AuthenticationError
+    from protoblend.site.errors import BlendExpiredError as BlendExpiredError
+    from protoblend.site.errors import ClusterUnavailableError as ClusterUnavailableError
+    from protoblend.site.errors import RequestRefusedError as RequestRefusedError
+    from protoblend.site.errors import SiteError as SiteError
+    from protoblend.site.errors import StateError as StateError
+    from protoblend.site.model import SiteModel as SiteModel
+    from protoblend.site.outcomes import Acknowledged as Acknowledged
+    from protoblend.site.outcomes import Discarded as Discarded
+    from protoblend.site.outcomes import RoundResult as RoundResult
+    from protoblend.site.site import Site as Site
+    from protoblend.site.transport import Attempt as Attempt
+    from protoblend.site.transport import create_ssl_context as create_ssl_context
+else:
+    _EXPORTS_BY_MODULE = {
+        "aggregation": ["aggregate"],
+        "protocol.blends": ["Blend"],
+        "protocol.messages": ["CurrentRound", "Receipt"],
+        "protocol.uploads": ["Upload"],
+        "site.blocking": ["SiteClient"],
+        "site.client": ["AsyncSiteClient", "create_upload"],
+        "site.encoder": ["Encoder", "create_encoder"],
+        "site.errors": [
+            "AuthenticationError",
+            "BlendExpiredError",
+            "ClusterUnavailableError",
+            "RequestRefusedError",
+            "SiteError",
+            "StateError",
+        ],
+        "site.model": ["SiteModel"],
+        "site.outcomes": ["Acknowledged", "Discarded", "RoundResult"],
+        "site.site": ["Site"],
+        "site.transport": ["Attempt", "create_ssl_context"],
+    }
+    _MODULES = {name: module for module, names in _EXPORTS_BY_MODULE.items() for name in names}
+    __all__ = sorted(_MODULES)
+
+    def __getattr__(name):
+        if name not in _MODULES:
+            raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+        return getattr(importlib.import_module(f"{__name__}.{_MODULES[name]}"), name)
+
+    def __dir__():
+        return __all__

@@ -1,0 +1,58 @@
+"""Exceptions of the site SDK.
+
+SiteError
+├── ClusterUnavailableError
+├── RequestRefusedError
+│   ├── AuthenticationError
+│   └── BlendExpiredError
+└── StateError
+
+An invalid argument raises `ValueError` before anything is stored or sent.
+"""
+
+import contextlib
+from collections.abc import Iterator
+
+from protoblend.protocol.errors import Problem, ProblemError
+
+
+class SiteError(Exception):
+    """The base of every exception that the SDK defines."""
+
+
+class ClusterUnavailableError(SiteError):
+    """No node answered within the timeout. An upload in flight stays in the outbox."""
+
+
+class RequestRefusedError(SiteError):
+    """A node refused the request, and repeating it cannot help."""
+
+    def __init__(self, problem: Problem) -> None:
+        super().__init__(problem)
+        self.status = problem.status
+        self.code = problem.code
+        self.detail = problem.detail
+
+    def __str__(self) -> str:
+        return f"{self.status} {self.code}: {self.detail}"
+
+
+class AuthenticationError(RequestRefusedError):
+    """The token is invalid, revoked or belongs to another site."""
+
+
+class BlendExpiredError(RequestRefusedError):
+    """The site's latest round is past retention. The next upload yields a new blend."""
+
+
+class StateError(SiteError):
+    """The site's saved state cannot be read or written, or belongs to another site."""
+
+
+@contextlib.contextmanager
+def raise_problems_as_value_errors() -> Iterator[None]:
+    """Report a failure of the protocol's validation as an invalid argument."""
+    try:
+        yield
+    except ProblemError as error:
+        raise ValueError(error.detail) from None

@@ -1,0 +1,60 @@
+"""The order in which a site tries nodes. No I/O."""
+
+import contextlib
+import math
+import random
+import time
+from collections.abc import Sequence
+from urllib.parse import urlsplit
+
+# How long a node that did not answer ranks last, unless it answers sooner.
+SUSPECT_SECONDS = 30.0
+
+
+def parse_node_url(url: str) -> str:
+    """Return `url` without a trailing slash. Raises `ValueError` unless it is an HTTPS base URL."""
+    url = url.strip().rstrip("/")
+    with contextlib.suppress(ValueError):
+        parts = urlsplit(url)
+        has_extras = parts.query or parts.fragment or parts.username is not None
+        if parts.scheme == "https" and parts.hostname and parts.port != 0 and not has_extras:
+            return url
+    raise ValueError(f"node URL {url!r} must have the form https://HOST[:PORT]")
+
+
+class NodeRanking:
+    """Ranks the site's owner and standby first, then the configured nodes, then suspect nodes."""
+
+    def __init__(self, urls: str | Sequence[str]) -> None:
+        entries = urls.split(",") if isinstance(urls, str) else urls
+        self._configured_urls = [parse_node_url(url) for url in entries if url.strip()]
+        if not self._configured_urls:
+            raise ValueError("urls must name at least one node")
+        # Sites that share a configuration must not all start with the same node.
+        random.shuffle(self._configured_urls)
+        self.owner_urls: list[str] = []
+        self._failed_at: dict[str, float] = {}
+        self._answered_at: dict[str, float] = {}
+
+    def rank_nodes(self) -> list[str]:
+        horizon = time.monotonic() - SUSPECT_SECONDS
+        urls = dict.fromkeys(self.owner_urls + self._configured_urls)
+        return sorted(urls, key=lambda url: max(self._failed_at.get(url, horizon), horizon))
+
+    def get_idle_seconds(self, url: str) -> float:
+        """Return the time since the node last answered on a connection that is still open."""
+        return time.monotonic() - self._answered_at.get(url, -math.inf)
+
+    def record_answer(self, url: str, owners_header: str | None) -> None:
+        self._failed_at.pop(url, None)
+        self._answered_at[url] = time.monotonic()
+        if owners_header:
+            with contextlib.suppress(ValueError):
+                self.owner_urls = [parse_node_url(entry) for entry in owners_header.split(",")]
+
+    def record_failure(self, url: str) -> None:
+        self._failed_at[url] = time.monotonic()
+        self._answered_at.pop(url, None)
+
+    def forget_connections(self, kept_urls: Sequence[str] = ()) -> None:
+        self._answered_at = {url: at for url, at in self._answered_at.items() if url in kept_urls}

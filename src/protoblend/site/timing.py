@@ -1,0 +1,28 @@
+"""Backoff delays and latency estimates. No I/O."""
+
+import random
+import statistics
+
+BACKOFF_BASE_SECONDS = 0.2
+# A request that reaches no node costs the cluster nothing, and a short cap lets a site that
+# comes back online resume within seconds.
+OFFLINE_BACKOFF_CAP_SECONDS = 3.0
+REFUSED_BACKOFF_CAP_SECONDS = 15.0
+
+
+def draw_backoff_seconds(retry_count: int, cap_seconds: float) -> float:
+    """Return a full-jitter delay: uniform between zero and an exponentially growing limit."""
+    return random.uniform(0, min(cap_seconds, BACKOFF_BASE_SECONDS * 2 ** min(retry_count, 16)))
+
+
+class LatencyEstimate:
+    """The low median of the last three latencies, which one failover cannot raise."""
+
+    def __init__(self) -> None:
+        self._samples: list[float] = []
+
+    def add_sample(self, latency_seconds: float) -> None:
+        self._samples = [*self._samples[-2:], latency_seconds]
+
+    def get_seconds(self) -> float | None:
+        return statistics.median_low(self._samples) if self._samples else None
