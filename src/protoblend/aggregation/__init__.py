@@ -1,1 +1,15 @@
-"""Uploads in, blends out. No I/O, clock or randomness."""
+"""Uploads in, blends out, with the same bytes on every machine. No I/O, clock or randomness."""
+
+from protoblend.aggregation.arrays import Aggregate, aggregate
+from protoblend.aggregation.golden import verify_golden_digest
+from protoblend.aggregation.rounds import PreparedRound
+from protoblend.aggregation.strategies import SUPPORTED_ALGORITHM_VERSIONS, validate_parameters
+
+__all__ = [
+    "SUPPORTED_ALGORITHM_VERSIONS",
+    "Aggregate",
+    "PreparedRound",
+    "aggregate",
+    "validate_parameters",
+    "verify_golden_digest",
+]

@@ -1,0 +1,48 @@
+"""Floating-point building blocks that give the same bits on every CPU."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.aggregation.jit import compile_subroutine
+from protoblend.aggregation.simd import view_row
+
+Floats = NDArray[np.float64]
+Integers = NDArray[np.int64]
+
+MAX_DECAY_EXPONENT = 400.0
+
+
+@compile_subroutine
+def compute_decay(exponent: float) -> float:
+    """Return exp(-exponent) for 0 <= exponent <= MAX_DECAY_EXPONENT, without libm.
+
+    It is a Taylor polynomial of exponent / 1024, squared ten times. The relative error is below
+    1e-12 up to an exponent of 16, and below 1e-3 at the maximum.
+    """
+    x = exponent * (-1.0 / 1024.0)
+    value = 1 + x * (1 + x * (1 / 2 + x * (1 / 6 + x * (1 / 24 + x * (1 / 120 + x * (1 / 720))))))
+    for _ in range(10):
+        value *= value
+    return value
+
+
+@compile_subroutine
+def accumulate_rows(addresses: Integers, weights: Floats, count: int, total: Floats) -> None:
+    """Add `weights[k]` times the float32 row at `addresses[k]` to `total`, for k below `count`."""
+    dimension = len(total)
+    for k in range(0, count - 3, 4):
+        row_0 = view_row(addresses[k], dimension)
+        row_1 = view_row(addresses[k + 1], dimension)
+        row_2 = view_row(addresses[k + 2], dimension)
+        row_3 = view_row(addresses[k + 3], dimension)
+        weight_0, weight_1 = weights[k], weights[k + 1]
+        weight_2, weight_3 = weights[k + 2], weights[k + 3]
+        for index in range(dimension):
+            total[index] += (weight_0 * row_0[index] + weight_1 * row_1[index]) + (
+                weight_2 * row_2[index] + weight_3 * row_3[index]
+            )
+    for k in range(count - count % 4, count):
+        row = view_row(addresses[k], dimension)
+        weight = weights[k]
+        for index in range(dimension):
+            total[index] += weight * row[index]

@@ -1,0 +1,108 @@
+"""`aggregate`: the cluster's kernel on NumPy arrays."""
+
+import os
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from protoblend.aggregation.jit import map_ranges
+from protoblend.aggregation.sites import TILE_SIZE, SiteTable
+from protoblend.aggregation.strategies import create_blender, validate_parameters
+from protoblend.protocol.limits import CLASS_COUNT, MAX_DIMENSION, MAX_SAMPLE_COUNT
+from protoblend.protocol.rounds import Strategy
+
+
+class Aggregate(NamedTuple):
+    """`[sites, classes, dimension]` blends and their `[sites, classes]` support."""
+
+    blends: NDArray[np.float32]
+    support: NDArray[np.float64]
+
+
+def aggregate(
+    prototypes: ArrayLike,
+    sample_counts: ArrayLike,
+    strategy: Strategy = "peer",
+    *,
+    parameters: Mapping[str, float] | None = None,
+    thread_count: int | None = None,
+) -> Aggregate:
+    """Return every site's blend, with the bytes that a cluster gives if site ids sort by index.
+
+    `prototypes` is `[sites, classes, dimension]` and `sample_counts` is `[sites, classes]`. A count
+    of 0 marks an absent class, whose prototype is ignored. A class that is left out of a blend has
+    support 0 and a row of zeros. `thread_count` defaults to every available core. Raises
+    `ValueError` for invalid input.
+    """
+    validate_parameters(strategy, parameters or {})
+    if thread_count is None:
+        has_affinity = hasattr(os, "sched_getaffinity")
+        thread_count = len(os.sched_getaffinity(0)) if has_affinity else os.cpu_count() or 1
+    if thread_count < 1:
+        raise ValueError(f"thread_count is {thread_count}; expected at least 1")
+    values = _convert_array("prototypes", prototypes)
+    table = _build_table(values, _convert_array("sample_counts", sample_counts))
+    blender = create_blender(strategy, parameters or {}, table, thread_count)
+    order = np.argsort(blender.sort_keys, kind="stable")
+    result = Aggregate(np.zeros(values.shape, np.float32), np.zeros(values.shape[:2]))
+
+    def blend_range(start: int, stop: int) -> None:
+        sites = order[start:stop]
+        tile = blender.compute_tile(sites)
+        result.support[sites] = tile.support[:, : values.shape[1]]
+        for site, rows, support in zip(sites, tile.rows, tile.support, strict=True):
+            (labels,) = support.nonzero()
+            result.blends[site, labels] = rows[: len(labels)]
+
+    map_ranges(blend_range, len(order), TILE_SIZE, thread_count)
+    return result
+
+
+def _convert_array(name: str, values: ArrayLike) -> NDArray[np.float64]:
+    try:
+        array = np.asarray(values)
+    except ValueError as error:
+        raise ValueError(f"{name} is not a rectangular array: {error}") from None
+    if array.dtype.kind not in "iuf":
+        raise ValueError(f"{name} has dtype {array.dtype}; expected integers or real numbers")
+    return array
+
+
+def _build_table(values: NDArray[np.float64], counts: NDArray[np.float64]) -> SiteTable:
+    if values.ndim != 3:
+        raise ValueError(
+            f"prototypes has shape {values.shape}; expected [sites, classes, dimension]"
+        )
+    site_count, class_count, dimension = values.shape
+    if class_count > CLASS_COUNT or not 1 <= dimension <= MAX_DIMENSION:
+        raise ValueError(
+            f"prototypes has {class_count} classes and dimension {dimension}; expected at most "
+            f"{CLASS_COUNT} classes and dimension 1 to {MAX_DIMENSION}"
+        )
+    if counts.shape != values.shape[:2]:
+        raise ValueError(f"sample_counts has shape {counts.shape}; expected {values.shape[:2]}")
+    sample_counts = np.zeros((site_count, CLASS_COUNT))
+    sample_counts[:, :class_count] = counts
+    is_invalid = np.clip(np.rint(sample_counts), 0, MAX_SAMPLE_COUNT) != sample_counts
+    if is_invalid.any():
+        site, label = np.argwhere(is_invalid)[0]
+        raise ValueError(
+            f"sample_counts[{site}, {label}] is {counts[site, label]}; expected an integer from 0 "
+            f"to {MAX_SAMPLE_COUNT}"
+        )
+    with np.errstate(over="ignore"):
+        rows = np.require(values, np.float32, ["C_CONTIGUOUS", "ALIGNED"])
+    is_invalid = (counts > 0) & ~np.isfinite(rows).all(axis=2)
+    if is_invalid.any():
+        site, label = np.argwhere(is_invalid)[0]
+        index = np.argmin(np.isfinite(rows[site, label]))
+        raise ValueError(
+            f"prototypes[{site}, {label}, {index}] is {values[site, label, index]}; expected a "
+            "finite float32"
+        )
+    row_indices = np.arange(site_count)[:, None] * class_count + np.arange(CLASS_COUNT)
+    is_present = sample_counts > 0
+    addresses = (rows.ctypes.data + row_indices * (4 * dimension)) * is_present
+    return SiteTable(dimension, addresses, sample_counts, is_present, [{}] * site_count, rows)

@@ -1,0 +1,49 @@
+"""The Numba settings of every kernel, and the thread pool that runs them."""
+
+import hashlib
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+import numba
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+Result = TypeVar("Result")
+
+_SOURCE_DIGEST = hashlib.sha256(
+    b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
+).hexdigest()[:12]
+# No fastmath, so LLVM neither reorders nor fuses floating-point operations. Without the runtime
+# (`_nrt`) a kernel cannot allocate, and threads do not contend for reference counts.
+_OPTIONS = {"nogil": True, "error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
+
+
+def compile_kernel(function: Function) -> Function:
+    """Compile a function that Python calls. It releases the GIL and is cached on disk."""
+    # Numba invalidates a cache entry only when the function's own file changes. The digest in the
+    # entry's name also covers the functions and constants that it uses from other files.
+    function.__qualname__ += f"_{_SOURCE_DIGEST}"
+    return cast(Function, numba.njit(cache=True, **_OPTIONS)(function))
+
+
+def compile_subroutine(function: Function) -> Function:
+    """Compile a function that only kernels call."""
+    return cast(Function, numba.njit(no_cpython_wrapper=True, **_OPTIONS)(function))
+
+
+def define_intrinsic(function: Callable[..., Any]) -> Callable[..., Any]:
+    """Register a function that returns a Numba signature and an LLVM IR generator."""
+    return cast(Callable[..., Any], numba.extending.intrinsic(function))
+
+
+def map_ranges(
+    function: Callable[[int, int], Result], item_count: int, range_size: int, thread_count: int
+) -> list[Result]:
+    """Call `function(start, stop)` on consecutive ranges that cover `item_count` items."""
+    starts = range(0, item_count, max(range_size, 1))
+    stops = [min(start + range_size, item_count) for start in starts]
+    if thread_count == 1 or len(starts) <= 1:
+        return list(map(function, starts, stops))
+    with ThreadPoolExecutor(thread_count, "aggregation") as executor:
+        return list(executor.map(function, starts, stops))

@@ -1,0 +1,143 @@
+"""A closed round's uploads in, blends out."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from protoblend.aggregation.sites import TILE_SIZE, Blender, TileBlends, build_site_table
+from protoblend.aggregation.strategies import (
+    SUPPORTED_ALGORITHM_VERSIONS,
+    create_blender,
+    validate_parameters,
+)
+from protoblend.protocol.blends import Blend, ClassExplanation, PeerWeight
+from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.rounds import RoundRecord
+from protoblend.protocol.uploads import Upload
+
+# `fedapa` and `fedproto` blend every holder; an explanation lists this many of the heaviest.
+MAX_EXPLAINED_PEER_COUNT = 256
+
+
+class _Space(NamedTuple):
+    name: str
+    site_ids: list[str]
+    blender: Blender
+
+
+class PreparedRound:
+    """Computes any site's blend of one closed round. All methods are thread-safe.
+
+    A blend's bytes depend only on `record`, `uploads` and `input_digest`. A site id that is not
+    in `uploads` raises `KeyError`.
+    """
+
+    tile_size: int = TILE_SIZE
+
+    def __init__(
+        self,
+        record: RoundRecord,
+        uploads: Mapping[str, Upload],
+        input_digest: str,
+        thread_count: int = 1,
+    ) -> None:
+        if record.algorithm_version not in SUPPORTED_ALGORITHM_VERSIONS:
+            raise ValueError(
+                f"algorithm_version is {record.algorithm_version}; this release supports "
+                f"{sorted(SUPPORTED_ALGORITHM_VERSIONS)}"
+            )
+        validate_parameters(record.strategy, record.parameters)
+        self._round = record.round
+        self._input_digest = input_digest
+        self._spaces: list[_Space] = []
+        # Each site's space index, its sort key there and its index there.
+        self._locations: dict[str, tuple[int, int, int]] = {}
+        excluded_sites = set(record.excluded_sites)
+        for (name, dimension), site_ids in _group_by_space(uploads).items():
+            table = build_site_table(
+                [uploads[site_id] for site_id in site_ids],
+                dimension,
+                [site_id in excluded_sites for site_id in site_ids],
+            )
+            blender = create_blender(record.strategy, record.parameters, table, thread_count)
+            locations = zip(
+                itertools.repeat(len(self._spaces)), blender.sort_keys.tolist(), itertools.count()
+            )
+            self._locations.update(zip(site_ids, locations, strict=True))
+            self._spaces.append(_Space(name, site_ids, blender))
+
+    def sort_sites(self, site_ids: Iterable[str]) -> list[str]:
+        """Return `site_ids` in the order in which consecutive tiles are cheapest."""
+        return sorted(site_ids, key=self._locations.__getitem__)
+
+    def compute_blends(self, site_ids: Sequence[str]) -> list[Blend]:
+        """Return the blends of `site_ids` in their order, computed on the calling thread."""
+        blends: dict[str, Blend] = {}
+        locations = sorted(self._locations[site_id] for site_id in site_ids)
+        for space_index, group in itertools.groupby(locations, key=lambda location: location[0]):
+            space = self._spaces[space_index]
+            sites = [site for _, _, site in group]
+            for start in range(0, len(sites), self.tile_size):
+                tile_sites = sites[start : start + self.tile_size]
+                tile = space.blender.compute_tile(np.array(tile_sites))
+                blends.update(self._build_blends(space, tile_sites, tile))
+        return [blends[site_id] for site_id in site_ids]
+
+    def explain_blend(self, site_id: str) -> list[ClassExplanation]:
+        """Return, for every class, the peers behind it or the reason why it is left out."""
+        space_index, _, site = self._locations[site_id]
+        space = self._spaces[space_index]
+        support = space.blender.compute_tile(np.array([site])).support[0].tolist()
+        explanations = []
+        for label, peers in enumerate(space.blender.explain_site(site)):
+            heaviest = np.argsort(-peers.weights, kind="stable")[:MAX_EXPLAINED_PEER_COUNT]
+            weights = [
+                PeerWeight(
+                    space.site_ids[peers.sites[index]],
+                    float(peers.weights[index]),
+                    float(peers.distances[index]),
+                )
+                for index in heaviest
+                if peers.weights[index] > 0
+            ]
+            explanations.append(
+                ClassExplanation(label, support[label], weights, peers.unfilled_reason)
+            )
+        return explanations
+
+    def _build_blends(self, space: _Space, sites: list[int], tile: TileBlends) -> dict[str, Blend]:
+        # A memoryview copies without releasing the GIL, which is slow to get back on a busy node.
+        values, dimension = tile.rows.ravel().data, tile.rows.shape[2]
+        blends = {}
+        for query, (site, support) in enumerate(zip(sites, tile.support.tolist(), strict=True)):
+            site_id = space.site_ids[site]
+            classes = tuple(itertools.compress(range(CLASS_COUNT), support))
+            start = query * CLASS_COUNT * dimension
+            blends[site_id] = Blend(
+                site_id=site_id,
+                round=self._round,
+                space=space.name,
+                input_digest=self._input_digest,
+                classes=classes,
+                prototypes=values[start : start + len(classes) * dimension].tobytes(),
+                support=tuple(filter(None, support)),
+            )
+        return blends
+
+
+def _group_by_space(uploads: Mapping[str, Upload]) -> dict[tuple[str, int], list[str]]:
+    """Return the sorted site ids of each (space name, dimension).
+
+    Tags-only uploads join the most populated dimension of their space name, the smallest on a tie.
+    """
+    groups: dict[tuple[str, int], list[str]] = defaultdict(list)
+    for site_id, upload in uploads.items():
+        groups[upload.space, upload.dimension].append(site_id)
+    for name in [name for name, dimension in groups if dimension == 0]:
+        site_ids = groups.pop((name, 0))
+        candidates = sorted(key for key in groups if key[0] == name)
+        groups[max(candidates, key=lambda key: len(groups[key]), default=(name, 1))] += site_ids
+    return {key: sorted(groups[key]) for key in sorted(groups)}

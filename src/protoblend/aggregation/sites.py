@@ -1,0 +1,138 @@
+"""The sites of one space as arrays, and the interface that every strategy implements."""
+
+import ctypes
+import itertools
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.aggregation.arithmetic import Floats, Integers
+from protoblend.aggregation.jit import compile_kernel
+from protoblend.aggregation.simd import view_row
+from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.uploads import Upload
+
+TILE_SIZE = 192
+# `support` counts at most this many samples of one prototype.
+SAMPLE_COUNT_CAP = 1000.0
+NO_HOLDER_REASON = "no peer in this space holds the class"
+_MEDIAN_SAMPLE_SIZE = 31
+
+
+@dataclass(frozen=True)
+class SiteTable:
+    """One space's sites in site id order. Prototypes are read in place and never copied."""
+
+    dimension: int
+    # `[site, class]`: the address of a float32 row, or 0 for an absent class.
+    addresses: Integers
+    # `[site, class]`: 0 for an absent class.
+    sample_counts: Floats
+    # `[site, class]`: whether other sites may use the row.
+    is_shared: NDArray[np.bool_]
+    tags: Sequence[dict[str, str]]
+    # Keeps the memory behind `addresses` alive.
+    owner: object
+
+
+class TileBlends(NamedTuple):
+    """The blends of some sites. Site i's filled classes are the first rows of `rows[i]`."""
+
+    rows: NDArray[np.float32]
+    # `[site, class]`: 0 for a class that is left out.
+    support: Floats
+
+
+class ClassPeers(NamedTuple):
+    """The site indices, weights and distances behind one class of one blend."""
+
+    sites: Integers
+    weights: Floats
+    distances: Floats
+    unfilled_reason: str | None = None
+
+
+class Blender(Protocol):
+    """One strategy, prepared for one space. Its methods are thread-safe."""
+
+    # `[site]`: tiles are cheapest when their sites are in ascending order of this key.
+    sort_keys: Integers
+
+    def compute_tile(self, sites: Integers) -> TileBlends: ...
+
+    def explain_site(self, site: int) -> list[ClassPeers]: ...
+
+
+def build_site_table(
+    uploads: Sequence[Upload], dimension: int, is_excluded: Sequence[bool]
+) -> SiteTable:
+    """Return the table of `uploads`, each of which has `dimension` or no classes."""
+    payloads = [upload.prototypes for upload in uploads]
+    row_counts = np.array([len(upload.classes) for upload in uploads], np.int64)
+    labels = np.frombuffer(b"".join([bytes(upload.classes) for upload in uploads]), np.uint8)
+    counts = itertools.chain.from_iterable([upload.sample_counts for upload in uploads])
+    sample_counts = np.zeros((len(uploads), CLASS_COUNT))
+    sites = np.repeat(np.arange(len(uploads)), row_counts)
+    sample_counts[sites, labels] = np.fromiter(counts, np.int64, len(labels))
+    is_present = sample_counts > 0
+    # Kernels do not check bounds, so this check is what keeps their reads inside the payloads.
+    if (is_present.sum(axis=1) * 4 * dimension).tolist() != [len(data) for data in payloads]:
+        raise ValueError(f"an upload's prototypes are not one row of {dimension} for each class")
+    pointers = (ctypes.c_char_p * len(payloads))(*payloads)
+    offsets = (is_present.cumsum(axis=1) - 1) * (4 * dimension)
+    addresses = (np.frombuffer(pointers, np.int64)[:, None] + offsets) * is_present
+    is_shared = is_present & ~np.array(is_excluded, np.bool_)[:, None]
+    tags = [upload.tags for upload in uploads]
+    return SiteTable(dimension, addresses, sample_counts, is_shared, tags, payloads)
+
+
+def allocate_tile(site_count: int, dimension: int) -> TileBlends:
+    """Return uninitialized blends."""
+    rows = np.empty((site_count, CLASS_COUNT, dimension), np.float32)
+    return TileBlends(rows, np.empty((site_count, CLASS_COUNT)))
+
+
+def sample_evenly(sites: Integers, sample_size: int) -> Integers:
+    """Return at most `sample_size` evenly spaced elements of `sites`."""
+    sample_size = min(sample_size, len(sites))
+    return sites[np.arange(sample_size) * len(sites) // max(sample_size, 1)]
+
+
+def compute_class_medians(table: SiteTable, sites: Integers) -> NDArray[np.float32]:
+    """Return each class's coordinate-wise median over a sample of its holders among `sites`."""
+    rows = np.empty((CLASS_COUNT, table.dimension, _MEDIAN_SAMPLE_SIZE), np.float32)
+    middles = np.empty(CLASS_COUNT, np.int64)
+    _sample_rows(table.addresses, table.is_shared, sites, rows, middles)
+    rows.sort()
+    medians: NDArray[np.float32] = rows[np.arange(CLASS_COUNT), :, middles] + np.float32(0)
+    return medians
+
+
+@compile_kernel
+def _sample_rows(
+    addresses: Integers,
+    is_shared: NDArray[np.bool_],
+    sites: Integers,
+    rows: NDArray[np.float32],
+    middles: Integers,
+) -> None:
+    """Copy evenly spaced holders' rows to the columns of `rows[label]`, and pad with infinity."""
+    for label in range(CLASS_COUNT):
+        holder_count = 0
+        for site in sites:
+            holder_count += is_shared[site, label]
+        sample_size = min(holder_count, _MEDIAN_SAMPLE_SIZE)
+        middles[label] = max(sample_size - 1, 0) // 2
+        rows[label] = np.inf if holder_count else 0.0
+        holder_index = column = 0
+        for site in sites:
+            if is_shared[site, label]:
+                if holder_index * sample_size >= column * holder_count and column < sample_size:
+                    row = view_row(addresses[site, label], rows.shape[1])
+                    for index in range(len(row)):
+                        rows[label, index, column] = row[index]
+                    column += 1
+                holder_index += 1
