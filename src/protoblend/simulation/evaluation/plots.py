@@ -1,0 +1,85 @@
+"""Draw an evaluation's plots. This is the only module that needs Matplotlib."""
+
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import numpy as np
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+
+from protoblend.simulation.evaluation.metrics import HARM_THRESHOLD, Scores
+from protoblend.simulation.evaluation.report import Report, get_baseline
+from protoblend.simulation.evaluation.results import METHODS, UNCALIBRATED_SUFFIX, Evaluation
+from protoblend.simulation.evaluation.tables import escape_control_characters, select_largest_groups
+
+_COLORS = dict(
+    zip(METHODS, ["#bbbbbb", "#666666", "#e69f00", "#d55e00", "#0072b2", "#009e73"], strict=False)
+)
+
+
+def write_plots(evaluation: Evaluation, report: Report, output_directory: Path) -> None:
+    """Write methods.png, harm.png and, if the fleet has cohorts, cohorts.png."""
+    healthy = report.groups["healthy"].methods
+    methods = [method for method in healthy if not method.endswith(UNCALIBRATED_SUFFIX)]
+    figures = {
+        "methods.png": _draw_bars(
+            methods,
+            {
+                "all classes": [healthy[method].overall for method in methods],
+                "seen classes": [healthy[method].seen for method in methods],
+                "unseen classes": [healthy[method].unseen for method in methods],
+            },
+        ),
+        "harm.png": _draw_harm(evaluation),
+    }
+    if report.cohorts:
+        cohort_scores = {
+            escape_control_characters(name): [group.methods[method].overall for method in methods]
+            for name, group in select_largest_groups(report.cohorts).items()
+        }
+        figures["cohorts.png"] = _draw_bars(methods, cohort_scores)
+    for name, figure in figures.items():
+        figure.savefig(output_directory / name, dpi=120)
+
+
+def _create_axes(height_inches: float) -> tuple[Figure, Axes]:
+    figure = Figure(figsize=(8, height_inches), layout="constrained")
+    axes = figure.subplots()
+    axes.spines[["top", "right"]].set_visible(False)
+    axes.grid(axis="x", alpha=0.3)
+    return figure, axes
+
+
+def _draw_bars(methods: Sequence[str], groups: Mapping[str, Sequence[Scores | None]]) -> Figure:
+    figure, axes = _create_axes(max(4, 0.6 * len(groups)))
+    positions, bar_height = np.arange(len(groups)), 0.8 / len(methods)
+    for index, method in enumerate(methods):
+        values = [score.mae if (score := scores[index]) else np.nan for scores in groups.values()]
+        offset = (index + 0.5) * bar_height - 0.4
+        axes.barh(positions + offset, values, bar_height, label=method, color=_COLORS[method])
+    axes.set_yticks(positions, list(groups), parse_math=False)
+    axes.set(xlabel="MAE (people)", ylim=(len(groups) - 0.5, -0.5))
+    figure.legend(loc="outside upper center", ncols=len(methods), frameon=False)
+    return figure
+
+
+def _draw_harm(evaluation: Evaluation) -> Figure:
+    figure, axes = _create_axes(4.5)
+    is_healthy = np.array([site.fault is None for site in evaluation.sites])
+    is_scored = is_healthy & (evaluation.count_site_rows() > 0)
+    for method in evaluation.predictions:
+        if method != "local":
+            baseline = get_baseline(method)
+            changes = evaluation.compute_site_mae(method) - evaluation.compute_site_mae(baseline)
+            axes.ecdf(
+                changes[is_scored],
+                label=f"{method} against {baseline}",
+                color=_COLORS[method.removesuffix(UNCALIBRATED_SUFFIX)],
+                linestyle="--" if method.endswith(UNCALIBRATED_SUFFIX) else "-",
+            )
+    axes.axvline(HARM_THRESHOLD, color="black", linewidth=0.8, label="worse beyond this line")
+    axes.set_xscale("symlog", linthresh=0.1)
+    axes.xaxis.set_major_formatter("{x:g}")
+    axes.set(xlabel="change in a site's MAE (people)", ylabel="cumulative share of sites")
+    figure.legend(loc="outside upper center", ncols=3, frameon=False, fontsize="small")
+    return figure
