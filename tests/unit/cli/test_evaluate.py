@@ -1,0 +1,76 @@
+import json
+
+import numpy as np
+import pytest
+import typer
+from typer.testing import CliRunner
+
+from protoblend.cli.evaluate import evaluate_fleet
+from tests.support.fleet_files import create_fleet_arrays, save_fleet
+
+
+def run_evaluate(*arguments):
+    app = typer.Typer()
+    app.command()(evaluate_fleet)
+    return CliRunner().invoke(app, [*map(str, arguments), "--processes", "1"])
+
+
+@pytest.mark.parametrize("strategy", ["peer", "fedapa", "fedproto", "none"])
+def test_json_scores_are_those_of_the_written_predictions(tmp_path, strategy):
+    arrays = create_fleet_arrays()
+    arrays["test_features"] += np.random.default_rng(0).normal(size=arrays["test_features"].shape)
+    output_path = tmp_path / "out.npz"
+    path = save_fleet(tmp_path, arrays)
+    result = run_evaluate(path, "--strategy", strategy, "--predictions", output_path, "--json")
+    assert result.exit_code == 0, result.output
+    scores = json.loads(result.stdout)["groups"]["healthy"]["methods"][strategy]["overall"]
+    with np.load(output_path) as output:
+        errors = np.abs(output["predictions"] - arrays["test_label"])
+    assert scores["mae"] == pytest.approx(errors.mean())
+    assert scores["accuracy"] == pytest.approx(np.mean(errors == 0))
+
+
+def test_predictions_need_no_test_labels(tmp_path):
+    arrays = create_fleet_arrays()
+    path = save_fleet(tmp_path, arrays | {"test_label": None})
+    result = run_evaluate(path, "--predictions", tmp_path / "out.npz")
+    assert "Nothing was scored" in result.stdout
+    with np.load(tmp_path / "out.npz") as output:
+        assert np.mean(output["predictions"] == arrays["test_label"]) > 0.8
+
+
+def test_tags_are_shown_as_text_in_tables_and_plots(tmp_path):
+    tags = {"tag_site": [0, 1, 2], "tag_room_type": ["[/red]", "$\\x$", "a\x1b[2J"]}
+    path = save_fleet(tmp_path, create_fleet_arrays() | tags)
+    result = run_evaluate(path, "--plots", tmp_path / "plots")
+    assert result.exit_code == 0, result.output
+    assert "[/red]/?" in result.stdout
+    assert "\x1b[2J" not in result.stdout
+    for name in ("methods.png", "harm.png", "cohorts.png"):
+        assert (tmp_path / "plots" / name).read_bytes().startswith(b"\x89PNG")
+
+
+def test_built_in_fleet_compares_every_method():
+    result = run_evaluate("--generator", "multipath", "--scenario", "night", "--sites", 8)
+    assert result.exit_code == 0, result.output
+    for text in ("8 sites", "oracle", "fedproto_uncalibrated", "bus/ap"):
+        assert text in result.stdout
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["--scenario", "missing"], "scenario is 'missing'"),
+        (["--strategy", "best"], "--strategy is 'best'"),
+        (["fleet.npz", "--seed", "0"], "cannot be combined with fleet.npz"),
+        (["fleet.npz", "--predictions", "./fleet.npz"], "would overwrite the fleet file"),
+        (["fleet.npz", "--predictions", "missing/out.npz"], "in an existing directory"),
+        (["fleet.npz", "--plots", "plots"], "--plots needs the array test_label"),
+    ],
+)
+def test_bad_options_are_refused(tmp_path, monkeypatch, arguments, message):
+    monkeypatch.chdir(tmp_path)
+    save_fleet(tmp_path, create_fleet_arrays() | {"test_label": None})
+    result = run_evaluate(*arguments)
+    assert result.exit_code == 1
+    assert message in result.stderr
