@@ -1,5 +1,6 @@
 """What the evaluation reads from a fleet, and the built-in fleets in that form."""
 
+import copy
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.simulation.fleets.fleet import Scenario, SiteGenerator
 
-_ORACLE_SAMPLES_PER_CLASS = 500
+_ORACLE_SAMPLES_PER_CLASS = 64
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,8 +69,10 @@ class SyntheticFleet:
         row_count = len(site.test.labels)
 
         def compute_true_means() -> NDArray[np.float64]:
+            # Each copy replays the same random stream. With the same noise in every class, the
+            # sampling error cancels between class means (journal/evaluation.md).
             rows_by_class = (
-                site.draw_features(np.full(_ORACLE_SAMPLES_PER_CLASS, label), 0.0)
+                copy.deepcopy(site.draw_features)(np.full(_ORACLE_SAMPLES_PER_CLASS, label), 0.0)
                 for label in range(CLASS_COUNT)
             )
             return np.array([rows.mean(axis=0, dtype=np.float64) for rows in rows_by_class])
