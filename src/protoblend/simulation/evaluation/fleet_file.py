@@ -99,7 +99,7 @@ def load_fleet_file(path: str | Path) -> FileFleet:
             return FileFleet(FleetArrays(archive))
     except OSError as error:
         raise ValueError(f"cannot read {path}: {error.strerror or error}") from None
-    except zipfile.BadZipFile:
+    except (zipfile.BadZipFile, NotImplementedError):
         raise ValueError(f"{path} is not a complete .npz file; write it with numpy.savez") from None
     except ValueError as error:
         raise ValueError(f"{path}: {error}") from None
