@@ -6,6 +6,8 @@ import re
 from collections.abc import Sequence
 from urllib.parse import urlsplit
 
+import msgspec
+
 from protoblend.admin.errors import AdminError
 from protoblend.admin.ports import LOOPBACK_HOST, allocate_ports
 from protoblend.protocol.admin import NodeAddress, Role
@@ -39,6 +41,15 @@ def create_address(
         etcd_peer_port=port + 3 if role == "aggregator" else 0,
         role=role,
     )
+
+
+def set_public_url(node: NodeAddress, url: str) -> NodeAddress:
+    """Return `node` with the URL that sites and operators use, such as a forwarded port's."""
+    scheme, _, endpoint = url.removesuffix("/").partition("://")
+    if scheme != "https" or "/" in endpoint:
+        raise AdminError(f"public URL {url!r} must have the form https://HOST[:PORT]")
+    _parse_endpoint(endpoint)
+    return msgspec.structs.replace(node, public_url=f"https://{endpoint}")
 
 
 def get_listen_host(host: str) -> str:

@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from protoblend.admin import certificates
-from protoblend.admin.addresses import create_address, get_listen_host
+from protoblend.admin.addresses import create_address, get_listen_host, set_public_url
 from protoblend.admin.errors import AdminError
 from protoblend.admin.files import write_file, write_toml
 from protoblend.config.cluster import (
@@ -35,10 +35,12 @@ def create_cluster(
     worker_hosts: Sequence[str | None] = (),
     settings: RoundSettings | None = None,
     node_options: Mapping[str, Any] | None = None,
+    public_urls: Sequence[str] = (),
 ) -> Cluster:
     """Write a CA, secrets and one bundle for each host. A host of None is a local node.
 
-    `node_options` overrides fields of every `NodeConfig`.
+    `node_options` overrides fields of every `NodeConfig`. `public_urls` is empty or has one URL
+    for each node, aggregators first.
     """
     if len(aggregator_hosts) not in AGGREGATOR_COUNTS:
         raise AdminError(f"a cluster has 1, 3, 5 or 7 aggregators, not {len(aggregator_hosts)}")
@@ -47,6 +49,10 @@ def create_cluster(
         nodes.append(create_address(host, "aggregator", nodes))
     for host in worker_hosts:
         nodes.append(create_address(host, "worker", nodes))
+    if public_urls:
+        if len(public_urls) != len(nodes):
+            raise AdminError(f"got {len(public_urls)} public URLs for {len(nodes)} nodes")
+        nodes = list(map(set_public_url, nodes, public_urls))
     is_local = None in aggregator_hosts
     options = {"initial_settings": settings or RoundSettings()}
     if len(nodes) == 1:
@@ -109,10 +115,7 @@ def write_bundle(cluster_directory: Path, config: NodeConfig) -> None:
     directory.mkdir(mode=0o700)
     files = config.files
     certificates.write_certificates(directory / files.ca_certificate, [authority.certificate])
-    for certificate_name, key_name, usages in (
-        (files.node_certificate, files.node_key, certificates.NODE_USAGES),
-        (files.server_certificate, files.server_key, certificates.SERVER_USAGES),
-    ):
+    for certificate_name, key_name, usages in certificates.list_key_pairs(files):
         key = certificates.create_key(directory / key_name)
         certificate = authority.issue_certificate(
             key, config.node.name, get_hosts(config.node), usages

@@ -16,6 +16,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from protoblend.admin.errors import AdminError
 from protoblend.admin.files import PUBLIC_MODE, write_file
 from protoblend.config.cluster import CA_KEY_FILE, DEFAULT_FILES
+from protoblend.config.node import NodeFiles
 
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 CERTIFICATE_LIFETIME = timedelta(days=2 * 365)
@@ -43,12 +44,20 @@ class CertificateAuthority:
             _start_certificate(name, key, self.key, CERTIFICATE_LIFETIME, is_authority=False)
             .issuer_name(self.certificate.subject)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
-            .add_extension(x509.SubjectAlternativeName(map(convert_host, all_hosts)), False)
+            .add_extension(x509.SubjectAlternativeName(map(_convert_host, all_hosts)), False)
             .sign(self.key, hashes.SHA256())
         )
 
     def has_issued(self, certificate: x509.Certificate) -> bool:
         return certificate.issuer == self.certificate.subject
+
+
+def list_key_pairs(files: NodeFiles) -> list[tuple[str, str, Iterable[x509.ObjectIdentifier]]]:
+    """Return the certificate path, key path and usages of each of a node's key pairs."""
+    return [
+        (files.node_certificate, files.node_key, NODE_USAGES),
+        (files.server_certificate, files.server_key, SERVER_USAGES),
+    ]
 
 
 def create_authority(directory: Path) -> CertificateAuthority:
@@ -107,7 +116,7 @@ def load_certificates(path: Path) -> list[x509.Certificate]:
         raise AdminError(f"{path} holds no PEM certificate") from None
 
 
-def convert_host(host: str) -> x509.IPAddress | x509.DNSName:
+def _convert_host(host: str) -> x509.IPAddress | x509.DNSName:
     try:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:

@@ -82,7 +82,7 @@ class AdminClient:
         for site_id in unique_ids:
             validate_identifier("site_id", site_id)
         tokens: dict[str, str] = {}
-        for batch in _split_batches(unique_ids, MAX_SITES_PER_ADMIN_REQUEST):
+        for batch in split_batches(unique_ids, MAX_SITES_PER_ADMIN_REQUEST):
             message = SiteChange(batch, action)
             body = await self._transport.request(
                 "POST", "/v1/admin/sites", message, is_idempotent=action != "rotate"
@@ -121,7 +121,7 @@ class AdminClient:
     async def get_uploads(self, round_number: int, site_ids: Iterable[str]) -> dict[str, Upload]:
         """Return the effective uploads of `site_ids` in a closed round."""
         uploads = {}
-        for batch in _split_batches(list(site_ids), _UPLOADS_PER_REQUEST):
+        for batch in split_batches(list(site_ids), _UPLOADS_PER_REQUEST):
             body = await self._transport.request(
                 "POST",
                 f"/v1/admin/rounds/{round_number}/uploads",
@@ -137,7 +137,7 @@ class AdminClient:
     ) -> dict[str, str]:
         """Return the hex SHA-256 of each blend, as any node or `node_name` serves it."""
         digests: dict[str, str] = {}
-        for batch in _split_batches(list(site_ids), MAX_SITES_PER_ADMIN_REQUEST):
+        for batch in split_batches(list(site_ids), MAX_SITES_PER_ADMIN_REQUEST):
             body = await self._transport.request(
                 "POST",
                 f"/v1/admin/rounds/{round_number}/blend-digests",
@@ -155,5 +155,5 @@ class AdminClient:
         await self._transport.request("DELETE", f"/v1/admin/nodes/{name}", nodes=other_nodes)
 
 
-def _split_batches(site_ids: list[str], batch_size: int) -> Iterator[list[str]]:
+def split_batches(site_ids: list[str], batch_size: int) -> Iterator[list[str]]:
     return (site_ids[start : start + batch_size] for start in range(0, len(site_ids), batch_size))

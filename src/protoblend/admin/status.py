@@ -1,10 +1,13 @@
 """The state of every node, also of those that do not answer."""
 
 import asyncio
+import time
+from collections.abc import Callable
 
 import msgspec
 
 from protoblend.admin.client import AdminClient
+from protoblend.admin.errors import AdminError
 from protoblend.admin.processes import find_node_pid
 from protoblend.protocol.admin import NodeAddress, NodeStatus, NodeSummary
 from protoblend.protocol.errors import ProblemError
@@ -21,6 +24,11 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
 
     def get_node(self, name: str) -> NodeSummary | None:
         return next((node for node in self.nodes if node.name == name), None)
+
+    def is_ready(self, name: str) -> bool:
+        """Return whether the node serves sites and, if it is an aggregator, votes."""
+        node = self.get_node(name)
+        return node is not None and node.ready and (node.is_voter or node.role == "worker")
 
 
 async def collect_status(client: AdminClient) -> ClusterStatus:
@@ -82,3 +90,21 @@ def _summarize_node(
         detail=detail,
         is_voter=reported is not None and reported.is_voter,
     )
+
+
+async def wait_for_status(
+    client: AdminClient,
+    condition: Callable[[ClusterStatus], bool],
+    goal: str,
+    timeout_seconds: float,
+) -> ClusterStatus:
+    """Poll until `condition` holds. `goal` completes "timed out waiting until ..."."""
+    deadline = time.monotonic() + timeout_seconds
+    while not condition(status := await collect_status(client)):
+        if time.monotonic() > deadline:
+            details = " ".join(f"{n.name}: {n.detail}" for n in status.nodes if not n.ready)
+            raise AdminError(
+                f"timed out after {timeout_seconds:g} s waiting until {goal}. {details}".strip()
+            )
+        await asyncio.sleep(0.25)
+    return status

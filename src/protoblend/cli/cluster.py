@@ -13,6 +13,7 @@ from protoblend.cli.output import format_count, print_line, print_notice, print_
 
 if TYPE_CHECKING:
     from protoblend.admin.launcher import LocalCluster
+    from protoblend.config.cluster import Cluster
 
 app = create_group("Create, start and stop a cluster.")
 
@@ -92,6 +93,14 @@ def initialize_cluster(
         list[str] | None,
         typer.Option("--worker", metavar="HOST[:PORT]", help="A node without a vote. Repeatable."),
     ] = None,
+    public_urls: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--public-url",
+            metavar="URL",
+            help="Where sites reach a node, if not at HOST:PORT. One for each node, in order.",
+        ),
+    ] = None,
     round_interval: IntervalOption = None,
 ) -> None:
     """Write one bundle for each machine. A node uses PORT (default 7443) to PORT+3."""
@@ -99,13 +108,37 @@ def initialize_cluster(
     from protoblend.admin.settings import parse_settings
 
     settings = parse_settings({"round_interval_seconds": round_interval})
-    cluster = create_cluster(directory, hosts + (more_hosts or []), workers or [], settings)
+    cluster = create_cluster(
+        directory, hosts + (more_hosts or []), workers or [], settings, None, public_urls or []
+    )
+    print_bundles(cluster)
+
+
+@app.command("restart")
+def restart_cluster(
+    directory: DirectoryArgument,
+    command: Annotated[
+        str | None,
+        typer.Option(
+            help="Restarts one node on another machine, such as 'ssh {host} sudo systemctl "
+            "restart protoblend'. {host} and {name} are replaced."
+        ),
+    ] = None,
+) -> None:
+    """Restart one node at a time, each only while all others are ready."""
+    from protoblend.admin.restart import restart_nodes
+
+    call_cluster(directory, lambda client: restart_nodes(client, command, print_notice))
+    print_line("Every node has restarted and is ready.")
+
+
+def print_bundles(cluster: "Cluster") -> None:
     print_table(
         ["BUNDLE", "ROLE", "URL"],
-        ([directory / node.name, node.role, node.url] for node in cluster.nodes),
+        ([cluster.get_bundle_directory(node.name), node.role, node.url] for node in cluster.nodes),
     )
     print_line("Copy each bundle to its machine and start it there: protoblend node run BUNDLE")
-    print_line(f"Sites need {directory / cluster.ca_path.name}. Keep the other files private.")
+    print_line(f"Sites need {cluster.ca_path}. Keep the other files private.")
 
 
 def _validate_restart(local: "LocalCluster", nodes: int | None, workers: int | None) -> None:

@@ -6,7 +6,19 @@ from typing import Annotated
 
 import typer
 
-from protoblend.cli import cluster, node, rounds, sites, status
+from protoblend.cli import (
+    certificates,
+    cluster,
+    evaluate,
+    explain,
+    node,
+    nodes,
+    rounds,
+    settings,
+    site_run,
+    sites,
+    status,
+)
 from protoblend.cli.options import create_group
 from protoblend.cli.output import print_notice
 
@@ -16,6 +28,14 @@ app.add_typer(node.app, name="node")
 app.command("status")(status.show_status)
 app.add_typer(sites.app, name="sites")
 app.add_typer(rounds.app, name="rounds")
+app.command("explain")(explain.explain_site)
+app.add_typer(settings.app, name="settings")
+app.add_typer(nodes.app, name="nodes")
+app.add_typer(certificates.app, name="certificates")
+site_app = create_group("Run a site.")
+site_app.command("run")(site_run.run_site)
+app.add_typer(site_app, name="site")
+app.command("evaluate")(evaluate.evaluate_fleet)
 
 
 def _print_version(is_requested: bool) -> None:

@@ -1,13 +1,26 @@
 """`protoblend rounds`."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from protoblend.cli.options import ClusterOption, JsonOption, call_cluster, create_group
-from protoblend.cli.output import format_time, print_json, print_line, print_table
+from protoblend.admin.errors import AdminError
+from protoblend.cli.options import (
+    CLUSTER_OPTION,
+    ClusterOption,
+    JsonOption,
+    call_cluster,
+    create_group,
+)
+from protoblend.cli.output import format_count, format_time, print_json, print_line, print_table
 
 app = create_group("List, close, export and verify rounds.")
+
+ClosedRoundOption = Annotated[
+    int | None,
+    typer.Option("--round", min=1, help="A closed round.  [default: the newest with uploads]"),
+]
 
 
 @app.command("list")
@@ -48,3 +61,72 @@ def close_round(
         )
     else:
         print_line(f"Round {round_number} is closed. Round {current.round} is open.")
+
+
+@app.command("export")
+def export_round(
+    cluster: ClusterOption,
+    round_number: ClosedRoundOption = None,
+    output: Annotated[
+        Path | None,
+        typer.Option("--output", "-o", metavar="FILE", help="[default: round-ROUND.zip]"),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Save a round's receipts, uploads and blend digests in one file."""
+    from protoblend.admin import exports
+
+    number = round_number or call_cluster(cluster, exports.find_latest_round)
+    path = output or Path(f"round-{number}.zip")
+    manifest = call_cluster(cluster, lambda client: exports.export_round(client, number, path))
+    site_count = len(manifest.get_effective_digests())
+    if as_json:
+        print_json({"round": number, "site_count": site_count, "path": str(path)})
+    else:
+        print_line(f"Wrote round {number} ({format_count(site_count, 'site')}) to {path}.")
+
+
+@app.command("verify")
+def verify_round(
+    file: Annotated[
+        Path | None, typer.Argument(metavar="[FILE]", help="An export to verify offline.")
+    ] = None,
+    cluster: Annotated[Path | None, CLUSTER_OPTION] = None,
+    round_number: ClosedRoundOption = None,
+    sample: Annotated[
+        int | None, typer.Option(min=1, metavar="N", help="Check only N random sites.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Recompute a round's blends here, and compare them with every node's or with an export's.
+
+    The exit status is 1 if any blend differs.
+    """
+    from protoblend.admin import exports, verification
+
+    if file is not None:
+        export = exports.load_export(file)
+        if round_number not in (None, export.manifest.record.round):
+            raise AdminError(
+                f"{file} holds round {export.manifest.record.round}, not {round_number}"
+            )
+        result = verification.verify_export(export, sample)
+    elif cluster is not None:
+        number = round_number or call_cluster(cluster, exports.find_latest_round)
+        result = call_cluster(
+            cluster, lambda client: verification.verify_round(client, number, sample)
+        )
+    else:
+        raise AdminError("nothing to verify; pass --cluster DIR or an exported FILE")
+    if as_json:
+        print_json(result)
+    else:
+        checked = f"{result.checked_site_count:,} of {format_count(result.site_count, 'blend')}"
+        print_line(f"Round {result.round}: recomputed {checked}.")
+        print_line(f"Input digest: {result.input_digest}")
+        for source, site_ids in result.mismatches.items():
+            difference = f"{len(site_ids):,} DIFFER, such as {', '.join(site_ids[:5])}"
+            print_line(f"{source}: {difference if site_ids else 'all identical'}")
+        for name in result.unchecked_nodes:
+            print_line(f"{name}: not ready, so not checked")
+    raise typer.Exit(0 if result.is_verified else 1)

@@ -1,6 +1,7 @@
 """`protoblend status`."""
 
 import time
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from protoblend.cli.options import ClusterOption, JsonOption, call_cluster
@@ -11,7 +12,7 @@ if TYPE_CHECKING:
 
 
 def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
-    """Show the open round and every node, also those that are down."""
+    """Show the open round and the state of every node."""
     from protoblend.admin.status import collect_status
 
     status = call_cluster(cluster, collect_status)
@@ -30,6 +31,19 @@ def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
             for node in status.nodes
         ),
     )
+    _warn_of_expiry(cluster)
+
+
+def _warn_of_expiry(directory: Path) -> None:
+    from protoblend.admin.expiry import WARNING_SECONDS, list_file_expiries
+    from protoblend.config.cluster import load_cluster
+
+    for expiry in list_file_expiries(load_cluster(directory)):
+        if expiry.expires_at is not None and expiry.expires_at < time.time() + WARNING_SECONDS:
+            print_line(
+                f"Warning: {expiry.source} is valid until {format_time(expiry.expires_at)}; "
+                "see `protoblend certificates --help`."
+            )
 
 
 def _describe_cluster(status: "ClusterStatus") -> str:

@@ -1,0 +1,68 @@
+"""`protoblend certificates`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from protoblend.cli.options import ClusterOption, JsonOption, create_group
+from protoblend.cli.output import format_time, print_json, print_line, print_table
+
+app = create_group("Check, renew and replace TLS certificates.")
+
+
+@app.command("list")
+def list_certificates(cluster: ClusterOption, as_json: JsonOption = False) -> None:
+    """Show when each certificate in DIR expires, and each one that a node presents now."""
+    from protoblend.admin.expiry import list_file_expiries, list_served_expiries
+    from protoblend.config.cluster import load_cluster
+
+    loaded_cluster = load_cluster(cluster)
+    expiries = list_file_expiries(loaded_cluster) + list_served_expiries(loaded_cluster)
+    if as_json:
+        print_json(expiries)
+        return
+    print_table(
+        ["CERTIFICATE", "EXPIRES_AT"],
+        ([row.source, format_time(row.expires_at) or "no valid connection"] for row in expiries),
+    )
+
+
+@app.command("renew")
+def renew_certificates(cluster: ClusterOption) -> None:
+    """Reissue the generated certificates for two years. Sites need no change."""
+    from protoblend.admin import renewal
+    from protoblend.config.cluster import load_cluster
+
+    loaded_cluster = load_cluster(cluster)
+    _print_changed_files(renewal.renew_certificates(loaded_cluster), loaded_cluster.config.is_local)
+
+
+@app.command("install")
+def install_certificate(
+    cluster: ClusterOption,
+    certificate: Annotated[
+        Path, typer.Option(metavar="PEM", help="The certificate, then its intermediates.")
+    ],
+    key: Annotated[Path, typer.Option(metavar="PEM", help="Its unencrypted private key.")],
+    ca: Annotated[Path, typer.Option(metavar="PEM", help="The root CA that signed it.")],
+    names: Annotated[
+        list[str] | None, typer.Argument(metavar="[NAME]...", help="[default: every node]")
+    ] = None,
+) -> None:
+    """Present your own certificate to sites. They must already trust its CA."""
+    from protoblend.admin import renewal
+    from protoblend.config.cluster import load_cluster
+
+    loaded_cluster = load_cluster(cluster)
+    paths = renewal.install_certificate(loaded_cluster, names or [], certificate, key, ca)
+    _print_changed_files(paths, loaded_cluster.config.is_local)
+    print_line(f"{load_cluster(cluster).ca_path} holds every CA that a site has to trust.")
+
+
+def _print_changed_files(paths: list[Path], is_local: bool) -> None:
+    for path in paths:
+        print_line(f"Wrote {path}")
+    if not is_local:
+        print_line("Copy each file into its node's bundle on that machine.")
+    print_line("Running nodes load the new files by themselves.")

@@ -1,0 +1,71 @@
+"""`protoblend nodes`."""
+
+from typing import Annotated
+
+import typer
+
+from protoblend.cli.options import ClusterOption, call_cluster, create_group
+from protoblend.cli.output import print_line, print_notice
+
+app = create_group("Add, remove and replace the nodes of a running cluster.")
+
+NameArgument = Annotated[str, typer.Argument(metavar="NAME", help="A name from `status`.")]
+
+
+@app.command("add")
+def add_node(
+    cluster: ClusterOption,
+    worker: Annotated[
+        bool, typer.Option("--worker", help="Add a node without a vote, not an aggregator.")
+    ] = False,
+    host: Annotated[
+        str | None, typer.Option(metavar="HOST[:PORT]", help="Its machine, unless DIR is local.")
+    ] = None,
+    public_url: Annotated[
+        str | None, typer.Option(metavar="URL", help="Where sites reach it, if not at HOST:PORT.")
+    ] = None,
+) -> None:
+    """Write a new node's bundle. In a local cluster, also start it and wait until it has joined."""
+    from protoblend.admin import nodes
+    from protoblend.config.cluster import load_cluster
+
+    loaded_cluster = load_cluster(cluster)
+    if loaded_cluster.config.is_local:
+        call_cluster(cluster, nodes.require_quorum_without)
+    node = nodes.add_node(loaded_cluster, "worker" if worker else "aggregator", host, public_url)
+    if loaded_cluster.config.is_local:
+        print_notice(f"Waiting for {node.name} to join...")
+        call_cluster(cluster, lambda client: nodes.start_local_node(client, node.name))
+        print_line(f"{node.name} has joined at {node.url}.")
+    else:
+        print_line(
+            f"Copy {loaded_cluster.get_bundle_directory(node.name)} to {node.host} and start it "
+            "with `protoblend node run`. It joins by itself."
+        )
+    _print_fault_tolerance(cluster)
+
+
+@app.command("remove")
+def remove_node(name: NameArgument, cluster: ClusterOption) -> None:
+    """Remove a node, running or not. Its name is never used again."""
+    from protoblend.admin import nodes
+
+    call_cluster(cluster, lambda client: nodes.remove_node(client, name))
+    print_line(f"{name} is removed. Delete its bundle, which holds the cluster's secrets.")
+    _print_fault_tolerance(cluster)
+
+
+@app.command("replace")
+def replace_node(name: NameArgument, cluster: ClusterOption) -> None:
+    """Restart a local node with an empty data directory, which it refills from the others."""
+    from protoblend.admin import nodes
+
+    call_cluster(cluster, lambda client: nodes.replace_node(client, name))
+    print_line(f"{name} has caught up and rejoined.")
+
+
+def _print_fault_tolerance(directory: ClusterOption) -> None:
+    from protoblend.config.cluster import load_cluster
+
+    count = len(load_cluster(directory).aggregators)
+    print_line(f"Aggregators: {count}, of which {(count - 1) // 2} may fail.")
