@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 
+from protoblend.admin import certificates
 from protoblend.admin.launcher import LocalCluster
 from protoblend.protocol.rounds import RoundSettings
 
@@ -59,3 +60,13 @@ async def wait_until(condition, timeout_seconds=60.0, interval_seconds=0.1):
             return result
         assert time.monotonic() < deadline, f"{condition} was false for {timeout_seconds} s"
         await asyncio.sleep(interval_seconds)
+
+
+def create_own_certificate(directory, host):
+    """Return the certificate, key and CA paths of a server certificate from an unrelated CA."""
+    directory.mkdir()
+    authority = certificates.create_authority(directory)
+    key = certificates.create_key(directory / "own.key")
+    certificate = authority.issue_certificate(key, "own", [host], certificates.SERVER_USAGES)
+    certificates.write_certificates(directory / "own.pem", [certificate])
+    return directory / "own.pem", directory / "own.key", directory / "ca.pem"

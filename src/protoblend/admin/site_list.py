@@ -14,6 +14,7 @@ MAX_FILE_SIZE_BYTES = 256 << 20
 # Titles and notes may precede the header.
 _MAX_HEADER_LINE = 50
 _DELIMITERS = ",;\t|"
+_SUMMARY_LABELS = {"total", "total:", "totals", "subtotal", "sum"}
 _COLUMN_NAME = re.compile(r"\s*site[\s_-]*id\s*", re.IGNORECASE)
 
 
@@ -31,6 +32,11 @@ def read_site_ids(path: Path) -> list[str]:
             validate_identifier("site_id", site_id)
         except ProblemError as error:
             raise AdminError(f"{path}, line {line_number}: {error.detail}") from None
+        if site_id.lower() in _SUMMARY_LABELS:
+            raise AdminError(
+                f"{path}, line {line_number}: {site_id!r} looks like a summary row; delete it or, "
+                "if it is a site, pass it as an argument"
+            )
         site_ids[site_id] = None
     if not site_ids:
         raise AdminError(f"{path} has no site under its site_id header")

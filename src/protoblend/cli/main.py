@@ -1,5 +1,6 @@
 """The `protoblend` command. Commands import heavy modules inside their functions."""
 
+import io
 import os
 import sys
 from typing import Annotated
@@ -61,6 +62,8 @@ def main() -> None:
     # Commands bring their own threads and processes. An idle BLAS pool would only spin, for
     # seconds of CPU at each start on a large machine.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         app(prog_name="protoblend")
     except OSError as error:
