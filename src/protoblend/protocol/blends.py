@@ -6,6 +6,11 @@ from numpy.typing import NDArray
 
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
 
+# By default a `peer` blend is fitted to the site's own prototypes, so a client can use it as it
+# comes. An upload with this tag (any value) gets its peers' shape, only shifted to its own mean:
+# a client that calibrates or validates the blend needs one that is independent of its samples.
+PEERS_ONLY_TAG = "peers_only"
+
 
 class Blend(msgspec.Struct, frozen=True, gc=False):
     """One site's blend of peer prototypes from one closed round, which is its version."""
