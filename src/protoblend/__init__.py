@@ -29,8 +29,8 @@ if TYPE_CHECKING:
     from protoblend.site.outcomes import Discarded as Discarded
     from protoblend.site.outcomes import RoundResult as RoundResult
     from protoblend.site.site import Site as Site
+    from protoblend.site.tls import create_ssl_context as create_ssl_context
     from protoblend.site.transport import Attempt as Attempt
-    from protoblend.site.transport import create_ssl_context as create_ssl_context
 else:
     _EXPORTS_BY_MODULE = {
         "aggregation": ["aggregate"],
@@ -51,7 +51,8 @@ else:
         "site.model": ["SiteModel"],
         "site.outcomes": ["Acknowledged", "Discarded", "RoundResult"],
         "site.site": ["Site"],
-        "site.transport": ["Attempt", "create_ssl_context"],
+        "site.tls": ["create_ssl_context"],
+        "site.transport": ["Attempt"],
     }
     _MODULES = {name: module for module, names in _EXPORTS_BY_MODULE.items() for name in names}
     __all__ = sorted(_MODULES)

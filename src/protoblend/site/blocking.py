@@ -11,7 +11,8 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.messages import Receipt
 from protoblend.site.client import AsyncSiteClient
-from protoblend.site.transport import CertificateAuthority, Observer
+from protoblend.site.tls import CertificateAuthority
+from protoblend.site.transport import Observer
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")

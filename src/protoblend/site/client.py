@@ -20,7 +20,8 @@ from protoblend.site.routing import NodeRanking
 from protoblend.site.schedule import RoundSchedule
 from protoblend.site.state import SiteState
 from protoblend.site.timing import LatencyEstimate
-from protoblend.site.transport import CertificateAuthority, Observer, Transport
+from protoblend.site.tls import CertificateAuthority
+from protoblend.site.transport import Observer, Transport
 from protoblend.site.uploading import Uploader
 
 UploadSource = Upload | Callable[[], Upload]
@@ -135,11 +136,13 @@ class AsyncSiteClient:
         return RoundResult(receipt, await self.wait_for_blend())
 
     async def disconnect(self) -> None:
-        """Close every connection, as after a change of network. The next call reconnects."""
+        """Close every connection, as after a change of network. Calls reconnect by themselves."""
         self._schedule.forget_round()
         await self._dispatcher.disconnect()
 
     async def close(self) -> None:
+        """Cancel the requests in flight and close every connection."""
+        await self._dispatcher.cancel_attempts()
         await self.disconnect()
 
     async def __aenter__(self) -> Self:

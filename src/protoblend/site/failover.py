@@ -138,10 +138,12 @@ class Dispatcher:
         self.ranking.forget_connections(kept_urls)
         await self._transport.close_connections(kept_urls)
 
-    async def disconnect(self) -> None:
+    async def cancel_attempts(self) -> None:
         for task in self._attempts:
             task.cancel()
         await asyncio.gather(*self._attempts, return_exceptions=True)
+
+    async def disconnect(self) -> None:
         self.ranking.forget_connections()
         await self._transport.close_connections()
 

@@ -5,17 +5,14 @@ URLs must be HTTPS, the context must verify, and neither redirects nor proxy set
 """
 
 import re
-import ssl
 import time
 from collections.abc import Callable, Collection, Mapping
-from os import PathLike
 
 import aiohttp
 import msgspec
 
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
-
-CertificateAuthority = str | PathLike[str] | ssl.SSLContext
+from protoblend.site.tls import CertificateAuthority, resolve_ssl_context
 
 # Covers the TLS handshake, which queues at a node when many sites reconnect at once.
 CONNECT_TIMEOUT_SECONDS = 10.0
@@ -51,16 +48,6 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True):
 Observer = Callable[[Attempt], None]
 
 
-def create_ssl_context(ca_path: str | PathLike[str]) -> ssl.SSLContext:
-    """Return a context that trusts only the certificates in `ca_path`. Clients can share it."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    try:
-        context.load_verify_locations(ca_path)
-    except OSError as error:
-        raise ValueError(f"cannot load the CA certificate {ca_path}: {error}") from None
-    return context
-
-
 class Transport:
     """One site's connections. Each node has its own pool, so it can be closed separately."""
 
@@ -69,9 +56,7 @@ class Transport:
     ) -> None:
         if not re.fullmatch(r"[!-~]+", token.strip()):
             raise ValueError("token must be one non-empty string of printable ASCII characters")
-        self._ssl_context = ca if isinstance(ca, ssl.SSLContext) else create_ssl_context(ca)
-        if not self._ssl_context.check_hostname:
-            raise ValueError("ca must be an SSLContext that verifies certificates and host names")
+        self._ssl_context = resolve_ssl_context(ca)
         self._site_id = site_id
         self._headers = {"Authorization": f"Bearer {token.strip()}", "Accept": MSGPACK_MEDIA_TYPE}
         self._observer = observer

@@ -1,0 +1,135 @@
+// Completes one round with nothing but Node.js 18 or newer, and prints {receipt, blend}.
+//
+//   node examples/node_client.mjs UPLOAD.json SITE_ID CA.pem URL [URL ...]
+//
+// The token is in $PROTOBLEND_TOKEN. docs/site-integration.md explains each rule. Firmware should
+// also save its pending upload and its last blend, which this example does not.
+
+import { createHash } from "node:crypto";
+import { once } from "node:events";
+import { readFileSync, realpathSync } from "node:fs";
+import https from "node:https";
+import { json } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+const POLL_SECONDS = 120;
+
+function encodeInteger(value, sizeBytes) {
+  const bytes = Buffer.alloc(sizeBytes);
+  bytes.writeUIntLE(value, 0, sizeBytes);
+  return bytes;
+}
+
+function encodeString(text) {
+  const bytes = Buffer.from(text);
+  return Buffer.concat([encodeInteger(bytes.length, 2), bytes]);
+}
+
+function encodeFloat(value) {
+  const bytes = Buffer.alloc(4);
+  bytes.writeFloatLE(Math.fround(value) + 0); // Adding zero turns -0 into 0.
+  return bytes;
+}
+
+export function computeDigest({ space, classes, sample_counts, prototypes, tags }) {
+  const order = [...classes.keys()].sort((a, b) => classes[a] - classes[b]);
+  const sortedTags = Object.entries(tags ?? {}).sort(([a], [b]) =>
+    Buffer.compare(Buffer.from(a), Buffer.from(b)),
+  );
+  const canonical = Buffer.concat([
+    Buffer.from("PBU1"),
+    encodeInteger(prototypes[0]?.length ?? 0, 2),
+    encodeInteger(classes.length, 1),
+    encodeInteger(sortedTags.length, 1),
+    ...order.map((index) => encodeInteger(classes[index], 1)),
+    ...order.map((index) => encodeInteger(sample_counts[index], 4)),
+    ...[space, ...sortedTags.flat()].map(encodeString),
+    ...order.flatMap((index) => prototypes[index].map(encodeFloat)),
+  ]);
+  return createHash("sha256").update(canonical).digest("hex");
+}
+
+class SiteClient {
+  constructor(siteId, token, urls, ca) {
+    Object.assign(this, { siteId, token, urls, nodeIndex: 0 });
+    this.agent = new https.Agent({ ca, keepAlive: true });
+  }
+
+  async sendOnce(path, body, timeoutSeconds) {
+    const request = https.request(new URL(path, this.urls[this.nodeIndex]), {
+      agent: this.agent,
+      method: body ? "PUT" : "GET",
+      headers: { Authorization: `Bearer ${this.token}`, "Content-Type": "application/json" },
+      signal: AbortSignal.timeout(timeoutSeconds * 1000),
+    });
+    const [response] = await once(request.end(body && JSON.stringify(body)), "response");
+    const { statusCode: status, headers } = response;
+    if (status === 204) response.resume();
+    return { status, headers, body: status === 204 ? {} : await json(response) };
+  }
+
+  // Repeats the request, moving from node to node, until `isAnswer` accepts a response.
+  async sendRequest(path, isAnswer, { body, timeoutSeconds = 15 } = {}) {
+    for (let retryCount = 0; ; retryCount++) {
+      const response = await this.sendOnce(path, body, timeoutSeconds).catch((error) => ({
+        headers: {},
+        body: { detail: error.message },
+      }));
+      if (response.status && isAnswer(response)) return response;
+      const { status, body: problem } = response;
+      const failure = `${path}: ${status ?? "no response"} ${problem.detail ?? ""}`;
+      if (problem.code && status < 500 && status !== 408 && status !== 429) throw Error(failure);
+      console.error(`retrying ${failure}`);
+      this.nodeIndex = (this.nodeIndex + 1) % this.urls.length;
+      const backoffSeconds = Math.random() * Math.min(15, 0.2 * 2 ** retryCount);
+      await sleep(((Number(response.headers["retry-after"]) || 0) + backoffSeconds) * 1000);
+    }
+  }
+
+  async getOpenRound() {
+    const { body } = await this.sendRequest("/v1/rounds/current", ({ body }) => body.round > 0);
+    return body.round;
+  }
+
+  async sendUpload(upload) {
+    const digest = computeDigest(upload);
+    let [round, sequence] = [await this.getOpenRound(), 1];
+    for (;;) {
+      const expected = { site_id: this.siteId, round, sequence, digest };
+      const isReceipt = (body) => Object.keys(expected).every((key) => body[key] === expected[key]);
+      const { headers, body } = await this.sendRequest(
+        `/v1/sites/${this.siteId}/rounds/${round}/uploads/${sequence}`,
+        ({ body }) => isReceipt(body) || ["round_closed", "sequence_conflict"].includes(body.code),
+        { body: upload },
+      );
+      const highestSequence = Number(headers["protoblend-highest-sequence"] ?? 0);
+      if (isReceipt(body) && highestSequence <= sequence) return body;
+      if (body.code === "round_closed") [round, sequence] = [await this.getOpenRound(), 1];
+      else sequence = Math.max(sequence, highestSequence) + 1;
+    }
+  }
+
+  async waitForBlend(round) {
+    for (;;) {
+      const { status, body } = await this.sendRequest(
+        `/v1/sites/${this.siteId}/blend?after=${round - 1}&wait=${POLL_SECONDS}`,
+        ({ status, body }) => status === 204 || (body.site_id === this.siteId && body.round >= round),
+        { timeoutSeconds: POLL_SECONDS + 45 },
+      );
+      if (status === 200) return body;
+    }
+  }
+}
+
+if (process.argv[1] && realpathSync(process.argv[1]) === fileURLToPath(import.meta.url)) {
+  const [uploadPath, siteId, caPath, ...urls] = process.argv.slice(2);
+  const token = process.env.PROTOBLEND_TOKEN;
+  if (!urls.length || !token) {
+    console.error("usage: PROTOBLEND_TOKEN=... node_client.mjs UPLOAD.json SITE_ID CA.pem URL ...");
+    process.exit(2);
+  }
+  const client = new SiteClient(siteId, token, urls, readFileSync(caPath));
+  const receipt = await client.sendUpload(JSON.parse(readFileSync(uploadPath, "utf8")));
+  console.log(JSON.stringify({ receipt, blend: await client.waitForBlend(receipt.round) }));
+}

@@ -1,0 +1,106 @@
+"""`protoblend site run` as a real process, against mock nodes."""
+
+import asyncio
+import contextlib
+import os
+import sys
+from asyncio.subprocess import PIPE
+
+import pytest
+
+from protoblend import create_encoder
+from protoblend.protocol.uploads import MODE_TAG
+from tests.support.cluster import run_cli, wait_until
+from tests.support.mock_cluster import SITE_ID, TOKEN, lose_upload_response, never_answer
+
+HEADER = "label,a,b\n"
+LABELLED_ROWS = "".join(f"{n},{n + i / 50},{i / 70 - n}\n" for i in range(6) for n in range(3))
+
+
+@pytest.fixture
+def arguments(cluster, tmp_path):
+    (tmp_path / "token").write_text(TOKEN + "\r\n", encoding="utf-8-sig")
+    options = ["--site-id", SITE_ID, "--url", ",".join(cluster.urls), "--ca", cluster.ca_path]
+    return ["site", "run", *options, "--state", tmp_path / "state"]
+
+
+@pytest.fixture
+def run_agent(arguments, tmp_path):
+    async def run(text, *options, **keywords):
+        (tmp_path / "rows.csv").write_text(text, encoding="utf-8-sig")
+        options += ("--token-file", tmp_path / "token", tmp_path / "rows.csv")
+        return await asyncio.to_thread(run_cli, *arguments, *options, **keywords)
+
+    return run
+
+
+@contextlib.asynccontextmanager
+async def start_agent(arguments):
+    """Run the agent on a pipe, and kill it at the end, as a power loss would."""
+    command = [sys.executable, "-m", "protoblend.cli", *arguments]
+    environment = os.environ | {"PROTOBLEND_TOKEN": TOKEN}
+    process = await asyncio.create_subprocess_exec(
+        *command, stdin=PIPE, stdout=PIPE, env=environment
+    )
+    try:
+        yield process
+    finally:
+        process.kill()
+        await process.communicate()
+
+
+def get_latest_upload(cluster):
+    return cluster.uploads[max(cluster.uploads)]
+
+
+async def test_rereading_a_file_learns_nothing_twice(cluster, run_agent):
+    text = HEADER + ",0,0\n" + LABELLED_ROWS + ",2,-2\n,0,0\n"
+    result = await run_agent(text, "--shadow", "--tag", "room_type=bus")
+    assert result.stdout == "row,time,count\n1,,\n20,,2\n21,,0\n"
+    assert get_latest_upload(cluster).tags.items() >= {("room_type", "bus"), (MODE_TAG, "shadow")}
+    assert (await run_agent(text)).stdout == "row,time,count\n1,,0\n20,,2\n21,,0\n"
+    assert get_latest_upload(cluster).sample_counts == (6, 6, 6)
+
+
+async def test_offline_agent_counts_and_uploads_later(cluster, run_agent):
+    cluster.set_fault(never_answer)
+    result = await run_agent(HEADER + LABELLED_ROWS + ",1,-1\n")
+    assert result.stdout.endswith("19,,1\n")
+    assert "offline" in result.stderr
+    cluster.set_fault(None)
+    task = asyncio.create_task(run_agent(HEADER, "--wait"))
+    await wait_until(lambda: cluster.count_requests("PUT") and cluster.uploads)
+    cluster.close_round()
+    cluster.schedule_close(2)
+    assert "blend with 3 classes" in (await task).stderr
+
+
+async def test_power_loss_during_an_upload_loses_nothing(cluster, arguments, run_agent):
+    cluster.set_fault(lose_upload_response)
+    async with start_agent(arguments) as process:
+        process.stdin.write(f"{HEADER}{LABELLED_ROWS},1,-1\n".encode())
+        assert [await process.stdout.readline() for _ in range(2)][1] == b"19,,1\n"
+        await wait_until(lambda: cluster.uploads)
+    cluster.set_fault(None)
+    cluster.close_round()
+    assert (await run_agent(HEADER + ",2,-2\n")).stdout.endswith("1,,2\n")
+    assert cluster.count_requests("GET", "/rounds/1/uploads/1") >= 1
+    assert max(cluster.uploads)[0] == 2
+    assert get_latest_upload(cluster).sample_counts == (6, 6, 6)
+
+
+async def test_invalid_row_is_reported_and_skipped(run_agent):
+    result = await run_agent(HEADER + LABELLED_ROWS + "1,oops,0\n,1,-1\n", expected_status=1)
+    assert "line 20: a is 'oops'" in result.stderr
+    assert result.stdout.endswith("20,,1\n")
+
+
+async def test_encoder_with_other_features_is_refused(run_agent, tmp_path):
+    create_encoder(5).save(tmp_path / "encoder.npz")
+    result = await run_agent(HEADER, "--encoder", tmp_path / "encoder.npz", expected_status=1)
+    assert "the header names 2 features; the encoder takes 5" in result.stderr
+
+
+async def test_wrong_token_is_an_error(run_agent, tmp_path):
+    (tmp_path / "token").write_text("another-token")
+    assert "401 unauthorized" in (await run_agent(HEADER, expected_status=1)).stderr
