@@ -12,6 +12,8 @@ from protoblend.protocol.rounds import RoundSettings
 NODE_CONFIG_FILE = "node.toml"
 # In the data directory. The running node holds an exclusive flock on it; it contains the pid.
 PID_FILE = "node.pid"
+# In the data directory of each initial aggregator of a restored cluster: the encoded state.
+RESTORE_FILE = "restore.snapshot"
 
 _Config = TypeVar("_Config", bound=msgspec.Struct)
 

@@ -12,6 +12,9 @@ GET    /v1/admin/rounds/{round}/manifest       -> Manifest, as MessagePack
 POST   /v1/admin/rounds/{round}/uploads        SiteSelection -> MessagePack {site_id: canonical}
 POST   /v1/admin/rounds/{round}/blend-digests  SiteSelection -> {site_id: hex SHA-256 of the
                                                MessagePack blend that this node serves}
+GET    /v1/admin/snapshot                      -> the encoded state, for a backup
+POST   /v1/admin/records                       MessagePack [[kind, number], [digest, ...]] as the
+                                               fields `key` and `digests` -> MessagePack payloads
 DELETE /v1/admin/nodes/{name}                  -> 202; the removal shows in NodeStatus
 """
 

@@ -1,0 +1,88 @@
+"""Calls to etcd's v3 JSON gateway, with failover between members."""
+
+import asyncio
+import itertools
+from collections.abc import Callable, Mapping
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from protoblend.commit_log.hedging import call_hedged
+from protoblend.commit_log.interface import CompactedError
+from protoblend.protocol.errors import UnavailableError
+
+_Response = TypeVar("_Response")
+
+# A call in flight when the leader stops hangs for 7 s, so a new one starts long before that.
+_HEDGE_DELAY_SECONDS = 0.25
+_MAX_ATTEMPTS_IN_FLIGHT = 10
+_RETRY_DELAY_SECONDS = 0.05
+_TIMEOUT_SECONDS = 3.0
+
+
+class EtcdClient:
+    def __init__(self, session: aiohttp.ClientSession, get_urls: Callable[[], list[str]]) -> None:
+        self._session = session
+        self._get_urls = get_urls
+        self._preferred_url = ""
+
+    async def call(
+        self,
+        path: str,
+        request: Mapping[str, object],
+        response_type: type[_Response],
+        validate: Callable[[_Response], object] = lambda response: None,
+    ) -> _Response:
+        """Send a request that is safe to repeat, until a member's answer passes `validate`."""
+        failure = "no member answered"
+
+        async def attempt(url: str) -> _Response:
+            nonlocal failure
+            try:
+                response = await self.call_member(url, path, request, response_type)
+                validate(response)
+            except UnavailableError as error:
+                failure = error.detail
+                raise
+            self._preferred_url = url
+            return response
+
+        try:
+            async with asyncio.timeout(_TIMEOUT_SECONDS):
+                while True:
+                    urls = sorted(self._get_urls(), key=self._preferred_url.__ne__)
+                    targets = itertools.islice(itertools.cycle(urls), _MAX_ATTEMPTS_IN_FLIGHT)
+                    try:
+                        return await call_hedged(attempt, targets, _HEDGE_DELAY_SECONDS)
+                    except UnavailableError:
+                        await asyncio.sleep(_RETRY_DELAY_SECONDS)
+        except TimeoutError:
+            raise UnavailableError(
+                f"a majority of aggregators did not answer within {_TIMEOUT_SECONDS:g} s "
+                f"({failure})"
+            ) from None
+
+    async def call_member(
+        self,
+        url: str,
+        path: str,
+        request: Mapping[str, object],
+        response_type: type[_Response],
+        timeout_seconds: float = 2 * _TIMEOUT_SECONDS,
+    ) -> _Response:
+        """Send one request to one member."""
+        try:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._session.post(f"{url}/v3/{path}", data=msgspec.json.encode(request)) as reply,
+            ):
+                body = await reply.read()
+            if reply.status == 200:
+                # The gateway writes 64-bit integers as strings.
+                return msgspec.json.decode(body, type=response_type, strict=False)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise UnavailableError(f"etcd at {url}: {type(error).__name__}") from None
+        if b"required revision has been compacted" in body:
+            raise CompactedError
+        raise UnavailableError(f"etcd at {url}: {body[:200].decode(errors='replace')}")

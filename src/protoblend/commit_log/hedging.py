@@ -1,0 +1,43 @@
+"""Hedged calls: the first success wins, and a silent target costs only a short delay."""
+
+import asyncio
+from collections.abc import Callable, Coroutine, Iterable
+from typing import Any, TypeVar
+
+from protoblend.protocol.errors import UnavailableError
+
+_Target = TypeVar("_Target")
+_Result = TypeVar("_Result")
+
+
+async def call_hedged(
+    call: Callable[[_Target], Coroutine[Any, Any, _Result]],
+    targets: Iterable[_Target],
+    hedge_delay_seconds: float,
+) -> _Result:
+    """Try each target in turn, when the previous one fails or after `hedge_delay_seconds`.
+
+    Earlier calls keep running, so a slow target can still win. Only `UnavailableError` counts as
+    a failure of one target; it is raised when all have failed.
+    """
+    remaining = list(targets)[::-1]
+    pending: set[asyncio.Task[_Result]] = set()
+    failure = UnavailableError("no other node is known")
+    try:
+        while remaining or pending:
+            if remaining:
+                pending.add(asyncio.create_task(call(remaining.pop())))
+            done, pending = await asyncio.wait(
+                pending,
+                timeout=hedge_delay_seconds if remaining else None,
+                return_when=asyncio.FIRST_COMPLETED,
+            )
+            for task, error in [(task, task.exception()) for task in done]:
+                if not isinstance(error, UnavailableError):
+                    return task.result()
+                failure = error
+        raise failure
+    finally:
+        for task in pending:
+            if not task.cancel():
+                task.exception()

@@ -1,0 +1,32 @@
+"""The state that a new or restored cluster starts from."""
+
+from protoblend.commit_log.receipts import RoundReceipts
+from protoblend.commit_log.state import ClusterState
+from protoblend.commit_log.voters import Membership
+from protoblend.protocol.rounds import RoundRecord, RoundSettings
+
+# Covers a wrong clock at the restore: 12 days of the shortest rounds.
+_MIN_RESTORE_ROUND_GAP = 1 << 20
+
+
+def create_initial_state(
+    settings: RoundSettings, membership: Membership, now: float, snapshot: ClusterState | None
+) -> ClusterState:
+    """Return the first state. With `snapshot`, keep its sites, settings and closed rounds.
+
+    The old cluster may have served blends newer than the snapshot. So a restored cluster drops
+    the snapshot's open round, serves no old blend, and opens a round numbered by Unix
+    milliseconds, which rise faster than any cluster closes rounds.
+    """
+    if snapshot is None:
+        first_round = 1
+        placeholder = RoundReceipts(RoundRecord(round=first_round))
+        state = ClusterState(settings=settings, membership=membership, open_round=placeholder)
+    else:
+        first_round = max(int(now * 1000), snapshot.round + _MIN_RESTORE_ROUND_GAP)
+        state = snapshot
+        state.membership = membership
+        state.latest_rounds = {}
+        state.checkpoint_digests = {}
+    state.start_round(first_round, now, now + state.settings.round_interval_seconds)
+    return state

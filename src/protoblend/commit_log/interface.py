@@ -1,0 +1,42 @@
+"""The commit log: a durable, totally ordered list of opaque entries.
+
+Indexes rise, with gaps. Every method raises `UnavailableError` when it cannot reach a quorum.
+"""
+
+from typing import NamedTuple, Protocol
+
+
+class LogPage(NamedTuple):
+    """The entries up to `last_index`. More follow if `last_index` is below `head_index`."""
+
+    entries: list[bytes]
+    last_index: int
+    head_index: int
+
+
+class Checkpoint(NamedTuple):
+    """The digest of the encoded state after the entries up to `index`."""
+
+    log_index: int
+    digest: bytes
+
+
+class CompactedError(Exception):
+    """The requested entries are deleted. The reader must load the checkpoint."""
+
+
+class CommitLog(Protocol):
+    async def append(self, entry: bytes) -> None:
+        """Commit `entry` at least once. After an error it may still be committed, at any time."""
+
+    async def read(self, after_index: int) -> LogPage:
+        """Return entries above `after_index`. `head_index` is linearizable."""
+
+    async def get_checkpoint(self) -> Checkpoint | None:
+        """Return the newest checkpoint, or None if the cluster is not initialized."""
+
+    async def set_checkpoint(self, checkpoint: Checkpoint) -> None:
+        """Store `checkpoint`, unless one with the same or a higher index exists."""
+
+    async def compact(self, index: int) -> None:
+        """Delete the entries below `index`."""

@@ -1,0 +1,211 @@
+"""The state machine that the commit log drives: commands in, outcomes out. No I/O or clock.
+
+Every node that has applied the same entries holds the same state. It alone decides duplicates,
+conflicts, limits, closes, retention and membership.
+"""
+
+import math
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from protoblend.commit_log import commands
+from protoblend.commit_log.receipts import RoundReceipts, UploadOutcome
+from protoblend.commit_log.voters import Membership
+from protoblend.protocol.rounds import RoundRecord, RoundSettings, Strategy
+
+MIN_VOTER_COUNT = 2
+MAX_VOTER_COUNT = 7
+_REMEMBERED_REQUEST_COUNT = 1024
+# After a late close, a deadline nearer than this fraction of the interval is skipped.
+_MIN_ROUND_FRACTION = 0.25
+
+
+class Refusal(NamedTuple):
+    """The command changed nothing."""
+
+    reason: str
+
+
+STALE_EPOCH = Refusal("the membership changed meanwhile")
+Outcome = list[UploadOutcome] | Refusal | None
+
+
+class SiteRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    # Only the token of this generation is valid.
+    token_generation: int
+    revoked: bool = False
+
+
+class ClosedRound(msgspec.Struct, kw_only=True):
+    strategy: Strategy
+    closes_at: float
+    closed_at: float
+    site_count: int
+    upload_count: int
+    # None until the round is sealed.
+    manifest_digest: bytes | None = None
+
+
+class ClusterState(msgspec.Struct, kw_only=True):
+    format_version: Literal[1] = 1
+    settings: RoundSettings
+    membership: Membership
+    open_round: RoundReceipts
+    # The rounds whose receipts are retained, in ascending order.
+    closed_rounds: dict[int, ClosedRound] = {}
+    unsealed_rounds: dict[int, RoundReceipts] = {}
+    # Uploads and blends of earlier rounds have expired.
+    oldest_upload_round: int = 0
+    sites: dict[str, SiteRecord] = {}
+    excluded_sites: set[str] = set()
+    # The latest closed round that each site took part in.
+    latest_rounds: dict[str, int] = {}
+    checkpoint_digests: dict[int, bytes] = {}
+    admin_request_ids: list[bytes] = []
+
+    @property
+    def round(self) -> int:
+        """The open round."""
+        return self.open_round.record.round
+
+    @property
+    def newest_closed_round(self) -> int | None:
+        return next(reversed(self.closed_rounds), None)
+
+    def get_unsealed_receipts(self, round_number: int) -> RoundReceipts | None:
+        if round_number == self.round:
+            return self.open_round
+        return self.unsealed_rounds.get(round_number)
+
+    def apply(self, command: commands.Command) -> Outcome:
+        match command:
+            case commands.CloseRound():
+                if command.round == self.round:
+                    self._close_round(command)
+            case commands.ChangeSites() | commands.ChangeSettings():
+                return self._apply_once(command)
+            case _ if command.epoch != self.membership.epoch:
+                return STALE_EPOCH
+            case commands.CommitUploads():
+                if command.round != self.round:
+                    return [UploadOutcome.ROUND_CLOSED] * len(command.uploads)
+                return [self.open_round.add_upload(upload) for upload in command.uploads]
+            case commands.SealRound():
+                if self.unsealed_rounds.pop(command.round, None) is not None:
+                    self.closed_rounds[command.round].manifest_digest = command.manifest_digest
+            case commands.RecordCheckpoint():
+                self._record_checkpoint(command)
+            case commands.AdmitDisk():
+                return self._admit_disk(command)
+            case commands.RemoveVoter():
+                return self._remove_voter(command.name)
+            case commands.ConfirmBackfill():
+                self.membership = self.membership.confirm_backfill(command.disk_id)
+        return None
+
+    def start_round(self, round_number: int, now: float, closes_at: float) -> None:
+        self.open_round = RoundReceipts(
+            RoundRecord(
+                round=round_number,
+                closes_at=closes_at,
+                duration_seconds=closes_at - now,
+                strategy=self.settings.strategy,
+                parameters=self.settings.parameters,
+                algorithm_version=self.settings.algorithm_version,
+                excluded_sites=tuple(sorted(self.excluded_sites)),
+            )
+        )
+
+    def _close_round(self, command: commands.CloseRound) -> None:
+        receipts, record = self.open_round, self.open_round.record
+        self.unsealed_rounds[record.round] = receipts
+        self.closed_rounds[record.round] = ClosedRound(
+            strategy=record.strategy,
+            closes_at=record.closes_at,
+            closed_at=command.closed_at,
+            site_count=len(receipts.digests),
+            upload_count=receipts.upload_count,
+        )
+        self.latest_rounds.update(dict.fromkeys(receipts.digests, record.round))
+        self._apply_retention()
+        interval = self.settings.round_interval_seconds
+        origin = record.closes_at if command.is_scheduled else command.closed_at
+        step_count = math.floor((command.closed_at - origin) / interval + _MIN_ROUND_FRACTION) + 1
+        self.start_round(record.round + 1, command.closed_at, origin + step_count * interval)
+
+    def _apply_retention(self) -> None:
+        rounds = list(self.closed_rounds)
+        oldest_retained = rounds[-self.settings.upload_retention_rounds :][0]
+        self.oldest_upload_round = max(self.oldest_upload_round, oldest_retained)
+        for round_number in rounds[: -self.settings.receipt_retention_rounds]:
+            del self.closed_rounds[round_number]
+            self.unsealed_rounds.pop(round_number, None)
+
+    def _record_checkpoint(self, command: commands.RecordCheckpoint) -> None:
+        if command.log_index > max(self.checkpoint_digests, default=-1):
+            digests = self.checkpoint_digests | {command.log_index: command.digest}
+            self.checkpoint_digests = {
+                index: digest for index, digest in digests.items() if index >= command.oldest_index
+            }
+
+    def _apply_once(self, command: commands.ChangeSites | commands.ChangeSettings) -> Outcome:
+        if command.request_id in self.admin_request_ids:
+            return None
+        self.admin_request_ids.append(command.request_id)
+        del self.admin_request_ids[:-_REMEMBERED_REQUEST_COUNT]
+        if isinstance(command, commands.ChangeSites):
+            return self._change_sites(command)
+        try:
+            self.settings = merge_settings(self.settings, command.changes)
+        except msgspec.ValidationError as error:
+            return Refusal(str(error))
+        return None
+
+    def _change_sites(self, command: commands.ChangeSites) -> Outcome:
+        unknown = [site_id for site_id in command.site_ids if site_id not in self.sites]
+        if unknown and command.action != "enroll":
+            return Refusal(f"site {unknown[0]!r} is not enrolled")
+        for site_id in dict.fromkeys(command.site_ids):
+            site = self.sites.get(site_id, SiteRecord(0, revoked=True))
+            match command.action:
+                case "rotate":
+                    self.sites[site_id] = SiteRecord(site.token_generation + 1)
+                case "enroll" if site.revoked:
+                    self.sites[site_id] = SiteRecord(site.token_generation + 1)
+                case "revoke":
+                    self.sites[site_id] = SiteRecord(site.token_generation, revoked=True)
+                case "exclude":
+                    self.excluded_sites.add(site_id)
+                case "include":
+                    self.excluded_sites.discard(site_id)
+        return None
+
+    def _admit_disk(self, command: commands.AdmitDisk) -> Outcome:
+        name = command.address.name
+        if name in self.membership.removed_names:
+            return Refusal(f"node {name!r} was removed; add it under a new name")
+        if len({*self.membership.voters, name}) > MAX_VOTER_COUNT:
+            return Refusal(f"a cluster has at most {MAX_VOTER_COUNT} aggregators")
+        self.membership = self.membership.admit_disk(command.address, command.disk_id)
+        return None
+
+    def _remove_voter(self, name: str) -> Outcome:
+        if name not in self.membership.all_voters:
+            return Refusal(f"node {name!r} is not an aggregator")
+        if len(self.membership.voters.keys() - {name}) < MIN_VOTER_COUNT:
+            return Refusal(f"at least {MIN_VOTER_COUNT} aggregators must remain")
+        self.membership = self.membership.remove_voter(name)
+        return None
+
+
+def merge_settings(settings: RoundSettings, changes: dict[str, object]) -> RoundSettings:
+    """Raises `msgspec.ValidationError`. A new strategy starts from its default parameters."""
+    fields = msgspec.structs.asdict(settings)
+    if changes.get("strategy", settings.strategy) != settings.strategy:
+        fields["parameters"] = {}
+    return msgspec.convert(fields | changes, RoundSettings)
+
+
+encode_state = msgspec.msgpack.Encoder().encode
+decode_state = msgspec.msgpack.Decoder(ClusterState).decode
