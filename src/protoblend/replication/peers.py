@@ -1,0 +1,49 @@
+"""Calls to other nodes: MessagePack over mutual TLS, version 1."""
+
+import asyncio
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.errors import ErrorCode, Problem, ProblemError, UnavailableError
+
+_Response = TypeVar("_Response")
+
+
+def format_peer_path(cluster_id: str, method: str) -> str:
+    """The path names the cluster, so a node of another cluster answers 404."""
+    return f"/peer/1/{cluster_id}/{method}"
+
+
+class PeerClient:
+    def __init__(self, session: aiohttp.ClientSession, cluster_id: str) -> None:
+        self._session = session
+        self._cluster_id = cluster_id
+
+    async def call(
+        self,
+        address: NodeAddress,
+        method: str,
+        request: object,
+        response_type: type[_Response],
+        timeout_seconds: float,
+    ) -> _Response:
+        """Send `request`, which is a message or its encoding. Raises `ProblemError`."""
+        url = address.format_url(address.peer_port) + format_peer_path(self._cluster_id, method)
+        body = request if isinstance(request, bytes) else msgspec.msgpack.encode(request)
+        try:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._session.post(url, data=body) as reply,
+            ):
+                content = await reply.read()
+            if reply.status == 200:
+                return msgspec.msgpack.decode(content, type=response_type)
+            problem = msgspec.json.decode(content, type=Problem)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise UnavailableError(f"node {address.name}: {type(error).__name__}") from None
+        if problem.code == ErrorCode.DISK_FULL:
+            raise ProblemError(ErrorCode.DISK_FULL, problem.detail)
+        raise UnavailableError(f"node {address.name}: {problem.detail}")

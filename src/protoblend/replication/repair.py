@@ -1,0 +1,137 @@
+"""Makes the local disk hold every retained record, and deletes what retention has released."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Collection
+
+from protoblend.commit_log.state import ClusterState
+from protoblend.protocol.errors import UnavailableError
+from protoblend.replication.archive import ReceiptArchive
+from protoblend.replication.follower import LogFollower
+from protoblend.replication.replica import StoreRequest
+from protoblend.replication.replicator import MissingRecordsError, Replicator, split_digests
+from protoblend.storage.segments import FileVersion, SegmentKey, SegmentStore
+
+logger = logging.getLogger(__name__)
+
+# Every file is verified again at this interval, which finds damage that leaves no other trace.
+_SCRUB_INTERVAL_SECONDS = 24 * 3600.0
+
+
+class Repairer:
+    def __init__(self, follower: LogFollower, replicator: Replicator, archive: ReceiptArchive):
+        self.repaired_record_count = 0
+        # Segments with a record that every aggregator has denied holding.
+        self.lost_segments: set[SegmentKey] = set()
+        self._follower = follower
+        self._replicator = replicator
+        self._archive = archive
+        self._store = replicator.replica.store
+        self._verified: dict[SegmentKey, tuple[FileVersion | None, float]] = {}
+        self._lock = asyncio.Lock()
+
+    async def repair(self, *, include_open_round: bool = False) -> None:
+        """Repair every retained segment, newest first. Raises `ProblemError` if any is left."""
+        async with self._lock:
+            state = await self._follower.synchronize()
+            keys = _list_retained_segments(state)
+            if include_open_round:
+                keys.insert(0, SegmentKey("uploads", state.round))
+            versions = await asyncio.to_thread(lambda: list(map(self._store.get_version, keys)))
+            scrub_time = time.monotonic() - _SCRUB_INTERVAL_SECONDS
+            self._verified = {
+                key: entry
+                for key, version in zip(keys, versions, strict=True)
+                if (entry := self._verified.get(key)) and entry[0] == version
+                if entry[1] > scrub_time
+            }
+            self.lost_segments.intersection_update(keys)
+            failure = None
+            for key in keys:
+                try:
+                    if key not in self._verified:
+                        await self._repair_segment(key)
+                except UnavailableError as error:
+                    failure = error
+            if failure is not None:
+                raise failure
+
+    async def _repair_segment(self, key: SegmentKey) -> None:
+        is_final = key.kind != "uploads" or key.number < self._follower.state.round
+        try:
+            expected = await self._list_expected_digests(key)
+            # The index of a round that has just closed was built from verified writes.
+            rescan = key.number != self._follower.state.newest_closed_round and is_final
+            present = await asyncio.to_thread(self._store.list_digests, key, rescan=rescan)
+            await self._fetch_records(key, [digest for digest in expected if digest not in present])
+        except MissingRecordsError as error:
+            await self._tolerate_loss(key, error)
+            return
+        if is_final and key not in self.lost_segments:
+            self._verified[key] = (self._store.get_version(key), time.monotonic())
+
+    async def _fetch_records(self, key: SegmentKey, digests: list[bytes]) -> None:
+        is_lost = False
+        for batch in split_digests(digests):
+            try:
+                records = await self._replicator.fetch(key, batch)
+            except MissingRecordsError as error:
+                await self._tolerate_loss(key, error)
+                is_lost = True
+                continue
+            await self._replicator.replica.store_records(StoreRequest(key, records))
+            self.repaired_record_count += len(records)
+        if not is_lost:
+            self.lost_segments.discard(key)
+
+    async def _tolerate_loss(self, key: SegmentKey, error: MissingRecordsError) -> None:
+        """Raise `error`, unless the records have expired or no aggregator can supply them."""
+        state = await self._follower.synchronize()
+        if key not in _list_retained_segments(state) and key.number != state.round:
+            return
+        other_names = state.membership.voters.keys() - {self._replicator.replica.node_name}
+        if not other_names <= error.answered_names:
+            raise error
+        if key not in self.lost_segments:
+            logger.error("data is lost: %s", error.detail)
+            self.lost_segments.add(key)
+
+    async def _list_expected_digests(self, key: SegmentKey) -> Collection[bytes]:
+        state = self._follower.state
+        if key.kind == "uploads" and (receipts := state.get_unsealed_receipts(key.number)):
+            return receipts.get_all_digests()
+        if key.kind == "checkpoint":
+            digest = state.checkpoint_digests.get(key.number)
+        else:
+            closed_round = state.closed_rounds.get(key.number)
+            digest = closed_round.manifest_digest if closed_round else None
+        if digest is None:
+            return []
+        if key.kind == "uploads":
+            return (await self._archive.load_manifest(key.number, digest)).get_all_digests()
+        return [digest]
+
+
+def _list_retained_segments(state: ClusterState) -> list[SegmentKey]:
+    keys = [SegmentKey("checkpoint", index) for index in state.checkpoint_digests]
+    for round_number, closed_round in reversed(state.closed_rounds.items()):
+        if closed_round.manifest_digest is not None:
+            keys.append(SegmentKey("manifest", round_number))
+        if round_number >= state.oldest_upload_round:
+            keys.append(SegmentKey("uploads", round_number))
+    return keys
+
+
+async def delete_expired_segments(
+    store: SegmentStore, state: ClusterState, *, is_worker: bool
+) -> None:
+    """An aggregator follows retention. A worker keeps the open and the newest closed round."""
+    if is_worker:
+        oldest_upload_round = oldest_manifest_round = state.newest_closed_round or 0
+    else:
+        oldest_upload_round = state.oldest_upload_round
+        oldest_manifest_round = next(iter(state.closed_rounds), 0)
+    await asyncio.to_thread(store.delete_below, "checkpoint", min(state.checkpoint_digests))
+    await asyncio.to_thread(store.delete_below, "uploads", oldest_upload_round)
+    await asyncio.to_thread(store.delete_below, "manifest", oldest_manifest_round)

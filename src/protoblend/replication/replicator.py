@@ -1,0 +1,137 @@
+"""Quorum writes, and reads that fetch what the local disk lacks."""
+
+import asyncio
+import collections
+import contextlib
+from collections.abc import Callable, Collection, Sequence
+
+import msgspec
+
+from protoblend.commit_log.hedging import call_hedged
+from protoblend.commit_log.voters import Membership
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.protocol.uploads import compute_digest
+from protoblend.replication.peers import PeerClient
+from protoblend.replication.replica import ReadRequest, Replica, StoreRequest, StoreResponse
+from protoblend.replication.tasks import spawn_task
+from protoblend.storage.segments import SegmentKey
+
+MAX_RECORDS_PER_READ = 256
+_WRITE_TIMEOUT_SECONDS = 5.0
+_READ_TIMEOUT_SECONDS = 30.0
+_READ_HEDGE_DELAY_SECONDS = 0.3
+# A node that falls further behind is skipped, and repairs itself later.
+_MAX_WRITES_IN_FLIGHT_PER_NODE = 32
+
+
+class MissingRecordsError(UnavailableError):
+    """No reachable node holds these records."""
+
+    def __init__(self, key: SegmentKey, record_count: int, answered_names: set[str]) -> None:
+        super().__init__(
+            f"no reachable node holds {record_count} records of {key.kind} {key.number}"
+        )
+        self.answered_names = answered_names
+
+
+class Replicator:
+    def __init__(
+        self, replica: Replica, peers: PeerClient, list_live_peers: Callable[[], list[NodeAddress]]
+    ) -> None:
+        self.replica = replica
+        self._peers = peers
+        self._list_live_peers = list_live_peers
+        self._write_counts: collections.Counter[str] = collections.Counter()
+
+    async def write(
+        self, key: SegmentKey, records: dict[bytes, bytes], membership: Membership
+    ) -> None:
+        """Send `records` to every node, and return once a quorum of `membership` has fsynced."""
+        request = StoreRequest(key, records)
+        addresses = {address.name: address for address in self._list_live_peers()}
+        addresses |= {name: voter.address for name, voter in membership.all_voters.items()}
+        addresses.pop(self.replica.node_name, None)
+        encoded = msgspec.msgpack.encode(request)
+        pending = {spawn_task(self.replica.store_records(request))}
+        pending |= {spawn_task(self._send(address, encoded)) for address in addresses.values()}
+        disk_ids: set[str] = set()
+        failures: list[ProblemError] = []
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_WRITE_TIMEOUT_SECONDS):
+                while pending and not membership.has_quorum(disk_ids):
+                    done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                    for task in done:
+                        try:
+                            disk_ids.add(task.result().disk_id or "")
+                        except ProblemError as error:
+                            failures.append(error)
+        if not membership.has_quorum(disk_ids):
+            is_full = any(failure.code is ErrorCode.DISK_FULL for failure in failures)
+            causes = "; ".join(failure.detail for failure in failures) or "timeout"
+            raise ProblemError(
+                ErrorCode.DISK_FULL if is_full else ErrorCode.UNAVAILABLE,
+                f"a majority of aggregators did not store the data ({causes})",
+            )
+
+    async def write_payload(self, key: SegmentKey, payload: bytes, membership: Membership) -> bytes:
+        """Write one record, and return its digest."""
+        digest = compute_digest(payload)
+        await self.write(key, {digest: payload}, membership)
+        return digest
+
+    async def read(self, key: SegmentKey, digests: Collection[bytes]) -> dict[bytes, bytes]:
+        """Return all of `digests`, or raise `MissingRecordsError`."""
+        records = await self.replica.read_records(key, digests)
+        missing = [digest for digest in digests if digest not in records]
+        for batch in split_digests(missing):
+            fetched = await self.fetch(key, batch)
+            # A slow or full disk must not hold up the reader.
+            spawn_task(self.replica.store_records(StoreRequest(key, fetched)))
+            records |= fetched
+        return records
+
+    async def read_payload(self, key: SegmentKey, digest: bytes) -> bytes:
+        return (await self.read(key, [digest]))[digest]
+
+    async def fetch(self, key: SegmentKey, digests: Sequence[bytes]) -> dict[bytes, bytes]:
+        """Get up to `MAX_RECORDS_PER_READ` records from other nodes, or `MissingRecordsError`."""
+        missing = set(digests)
+        records = {}
+        answered_names = set()
+
+        async def fetch_from(address: NodeAddress) -> None:
+            request = ReadRequest(key, list(missing))
+            for payload in await self._peers.call(
+                address, "read-records", request, list[bytes], _READ_TIMEOUT_SECONDS
+            ):
+                if (digest := compute_digest(payload)) in missing:
+                    missing.remove(digest)
+                    records[digest] = payload
+            answered_names.add(address.name)
+            if missing:
+                raise UnavailableError(f"node {address.name} lacks {len(missing)} records")
+
+        try:
+            await call_hedged(fetch_from, self._list_live_peers(), _READ_HEDGE_DELAY_SECONDS)
+        except UnavailableError:
+            if records:
+                spawn_task(self.replica.store_records(StoreRequest(key, records)))
+            raise MissingRecordsError(key, len(missing), answered_names) from None
+        return records
+
+    async def _send(self, address: NodeAddress, request: bytes) -> StoreResponse:
+        if self._write_counts[address.name] >= _MAX_WRITES_IN_FLIGHT_PER_NODE:
+            raise UnavailableError(f"node {address.name} is behind on writes")
+        self._write_counts[address.name] += 1
+        try:
+            return await self._peers.call(
+                address, "store-records", request, StoreResponse, _WRITE_TIMEOUT_SECONDS
+            )
+        finally:
+            self._write_counts[address.name] -= 1
+
+
+def split_digests(digests: Sequence[bytes]) -> list[Sequence[bytes]]:
+    starts = range(0, len(digests), MAX_RECORDS_PER_READ)
+    return [digests[start : start + MAX_RECORDS_PER_READ] for start in starts]

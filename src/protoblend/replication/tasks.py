@@ -1,0 +1,81 @@
+"""Small asyncio building blocks that the node's background loops share."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, NoReturn, TypeVar
+
+from protoblend.config.node import ConfigError
+from protoblend.protocol.errors import ProblemError
+
+logger = logging.getLogger(__name__)
+
+_Result = TypeVar("_Result")
+_background_tasks: set[asyncio.Task[Any]] = set()
+_MIN_RETRY_SECONDS = 0.05
+# Failures of the environment, as opposed to bugs.
+_EXPECTED_ERRORS = (ProblemError, OSError, ConfigError)
+
+
+class Signal:
+    """Wakes the tasks that are waiting at the time of `notify`."""
+
+    def __init__(self) -> None:
+        self._waiters: dict[asyncio.Future[None], None] = {}
+
+    def notify(self) -> None:
+        for waiter in self._waiters:
+            _resolve_waiter(waiter)
+
+    async def wait(self, timeout_seconds: float) -> None:
+        """Return after the next `notify` or after `timeout_seconds`, whichever is first."""
+        loop = asyncio.get_running_loop()
+        waiter: asyncio.Future[None] = loop.create_future()
+        self._waiters[waiter] = None
+        timer = loop.call_later(timeout_seconds, _resolve_waiter, waiter)
+        try:
+            await waiter
+        finally:
+            timer.cancel()
+            del self._waiters[waiter]
+
+
+def _resolve_waiter(waiter: asyncio.Future[None]) -> None:
+    if not waiter.done():
+        waiter.set_result(None)
+
+
+def spawn_task(coroutine: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
+    """Start a task that outlives its caller. Only an unexpected failure is logged."""
+    task = asyncio.create_task(coroutine)
+    _background_tasks.add(task)
+    task.add_done_callback(_finish_task)
+    return task
+
+
+def _finish_task(task: asyncio.Task[Any]) -> None:
+    _background_tasks.discard(task)
+    error = None if task.cancelled() else task.exception()
+    if error is not None and not isinstance(error, _EXPECTED_ERRORS):
+        logger.error("background task failed", exc_info=error)
+
+
+async def run_periodically(
+    step: Callable[[], Awaitable[object]],
+    interval_seconds: float,
+    is_enabled: Callable[[], bool] = lambda: True,
+) -> NoReturn:
+    """Call `step` forever, with `interval_seconds` between calls. Log each new failure once."""
+    last_failure = None
+    while True:
+        delay_seconds = max(interval_seconds, _MIN_RETRY_SECONDS)
+        try:
+            if is_enabled():
+                await step()
+                last_failure, delay_seconds = None, interval_seconds
+        except Exception as error:
+            if str(error) != last_failure:
+                is_bug = not isinstance(error, _EXPECTED_ERRORS)
+                logger.warning("%s will be retried: %s", step.__qualname__, error, exc_info=is_bug)
+            last_failure = str(error)
+        await asyncio.sleep(delay_seconds)

@@ -1,0 +1,64 @@
+"""The last blend of each site that has stopped uploading. Blocking and thread-safe.
+
+A site is only ever served the blend of its latest round, so one row a site is enough. Blends can
+be recomputed, so any failure here is a cache miss.
+"""
+
+import logging
+import sqlite3
+import threading
+from collections.abc import Iterable
+from contextlib import closing, suppress
+from pathlib import Path
+
+from protoblend.protocol.blends import Blend, decode_blend, encode_blend
+from protoblend.protocol.uploads import compute_digest
+
+logger = logging.getLogger(__name__)
+
+_SCHEMA = """
+PRAGMA synchronous = OFF;
+CREATE TABLE IF NOT EXISTS blends_1 (site_id TEXT PRIMARY KEY, round INT, digest BLOB, body BLOB);
+"""
+
+
+class BlendCache:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._lock = threading.Lock()
+
+    def get_blend(self, site_id: str, round_number: int) -> Blend | None:
+        query = "SELECT digest, body FROM blends_1 WHERE site_id = ?"
+        for digest, body in self._execute(query, [(site_id,)]):
+            if isinstance(body, bytes) and compute_digest(body) == digest:
+                blend = decode_blend(body)
+                if (blend.site_id, blend.round) == (site_id, round_number):
+                    return blend
+        return None
+
+    def put_blends(self, blends: Iterable[Blend]) -> None:
+        encoded = ((blend, encode_blend(blend)) for blend in blends)
+        self._execute(
+            "INSERT INTO blends_1 VALUES (?1, ?2, ?3, ?4) ON CONFLICT (site_id) "
+            "DO UPDATE SET round = ?2, digest = ?3, body = ?4 WHERE round <= ?2",
+            ((blend.site_id, blend.round, compute_digest(body), body) for blend, body in encoded),
+        )
+
+    def delete_below(self, oldest_round: int) -> None:
+        self._execute("DELETE FROM blends_1 WHERE round < ?", [(oldest_round,)])
+
+    def _execute(
+        self, statement: str, parameter_rows: Iterable[tuple[object, ...]]
+    ) -> list[tuple[object, ...]]:
+        """Run `statement` for each row of parameters. Discard the file if it is unusable."""
+        with self._lock:
+            try:
+                with closing(sqlite3.connect(self._path)) as connection, connection:
+                    connection.executescript(_SCHEMA)
+                    cursors = (connection.execute(statement, values) for values in parameter_rows)
+                    return [row for cursor in cursors for row in cursor]
+            except sqlite3.Error as error:
+                logger.warning("discarding the blend cache: %s", error)
+                with suppress(OSError):
+                    self._path.unlink()
+                return []

@@ -1,0 +1,58 @@
+"""The segment file format, version 1: a sequence of self-verifying records.
+
+A record is the magic bytes, a u32 payload size, the payload's SHA-256 and the payload. A reader
+skips a torn or damaged record and resumes at the next magic bytes, so damage stays local.
+"""
+
+import os
+import struct
+from collections.abc import Mapping
+
+from protoblend.protocol.uploads import compute_digest
+
+_MAGIC = b"\xf7PBSEG1\n"
+_HEADER = struct.Struct("<8sI32s")
+_SEARCH_SIZE_BYTES = 1 << 16
+
+# Payloads by digest.
+Records = Mapping[bytes, bytes]
+# (offset, size_bytes) of each payload, by digest.
+Locations = dict[bytes, tuple[int, int]]
+
+
+def encode_records(records: Records, offset: int) -> tuple[bytes, Locations]:
+    """Return the bytes to write at `offset`, and where their payloads will be."""
+    parts: list[bytes] = []
+    locations = {}
+    for digest, payload in records.items():
+        parts += (_HEADER.pack(_MAGIC, len(payload), digest), payload)
+        locations[digest] = (offset + _HEADER.size, len(payload))
+        offset += _HEADER.size + len(payload)
+    return b"".join(parts), locations
+
+
+def read_payload(descriptor: int, digest: bytes, location: tuple[int, int]) -> bytes | None:
+    """Return the payload at `location`, or None if it does not match `digest`."""
+    payload = os.pread(descriptor, location[1], location[0])
+    return payload if compute_digest(payload) == digest else None
+
+
+def scan_records(descriptor: int, file_size_bytes: int) -> Locations:
+    """Return the location of every intact record."""
+    locations = {}
+    offset = 0
+    while len(header := os.pread(descriptor, _HEADER.size, offset)) == _HEADER.size:
+        magic, size_bytes, digest = _HEADER.unpack(header)
+        location = (offset + _HEADER.size, size_bytes)
+        if (
+            magic == _MAGIC
+            and sum(location) <= file_size_bytes
+            and read_payload(descriptor, digest, location) is not None
+        ):
+            locations[digest] = location
+            offset = sum(location)
+        else:
+            window = os.pread(descriptor, _SEARCH_SIZE_BYTES, offset + 1)
+            position = window.find(_MAGIC)
+            offset += 1 + (position if position >= 0 else _SEARCH_SIZE_BYTES - len(_MAGIC))
+    return locations

@@ -1,0 +1,145 @@
+"""Content-addressed records in append-only segment files. Blocking and thread-safe.
+
+Invariants: `append` returns only after fsync, and `read` returns only payloads that match their
+digest. A record that is missing or damaged is absent; the caller fetches it from another node.
+"""
+
+import os
+import shutil
+import threading
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+from protoblend.storage.files import create_directory, sync_path
+from protoblend.storage.records import (
+    Locations,
+    Records,
+    encode_records,
+    read_payload,
+    scan_records,
+)
+
+# In a node's data directory.
+SEGMENT_DIRECTORY = "segments"
+_CACHED_INDEX_COUNT = 8
+_LOCK_COUNT = 64
+
+SegmentKind = Literal["uploads", "manifest", "checkpoint"]
+# (inode, size_bytes, mtime_ns). It differs after any write, by this process or another.
+FileVersion = tuple[int, int, int]
+
+
+class SegmentKey(NamedTuple):
+    kind: SegmentKind
+    # The round, or a checkpoint's log index.
+    number: int
+
+
+@dataclass
+class _Index:
+    version: FileVersion
+    locations: Locations = field(default_factory=dict)
+
+
+def _get_file_version(status: os.stat_result) -> FileVersion:
+    return status.st_ino, status.st_size, status.st_mtime_ns
+
+
+class SegmentStore:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        create_directory(directory)
+        # One writer at a time for each file: Linux reports a failed fsync to only one caller.
+        self._locks = [threading.Lock() for _ in range(_LOCK_COUNT)]
+        self._indexes: dict[SegmentKey, _Index] = {}
+        self._indexes_lock = threading.Lock()
+
+    def append(self, key: SegmentKey, records: Records) -> None:
+        """Store `records` durably. Raises `OSError`.
+
+        A record that the file already holds is written again, because after a failed fsync the
+        page cache shows data that the disk lacks.
+        """
+        with self._get_lock(key), self._get_path(key).open("a+b") as file:
+            index = self._load_index(key, file.fileno())
+            content, locations = encode_records(records, index.version[1])
+            try:
+                file.write(content)
+                file.flush()
+                os.fdatasync(file.fileno())
+                if not index.locations:
+                    sync_path(self.directory)
+            finally:
+                index.version = _get_file_version(os.fstat(file.fileno()))
+            index.locations.update(locations)
+
+    def read(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
+        """Return those of `digests` that are intact."""
+        records = {}
+        try:
+            with self._get_path(key).open("rb") as file:
+                with self._get_lock(key):
+                    locations = self._load_index(key, file.fileno()).locations
+                for digest in digests:
+                    if (location := locations.get(digest)) is None:
+                        continue
+                    if (payload := read_payload(file.fileno(), digest, location)) is None:
+                        locations.pop(digest, None)
+                    else:
+                        records[digest] = payload
+        except OSError:
+            pass
+        return records
+
+    def list_digests(self, key: SegmentKey, *, rescan: bool = False) -> set[bytes]:
+        """Return the digests of the intact records. `rescan` verifies the file again."""
+        try:
+            with self._get_lock(key), self._get_path(key).open("rb") as file:
+                return set(self._load_index(key, file.fileno(), rescan).locations)
+        except OSError:
+            return set()
+
+    def get_version(self, key: SegmentKey) -> FileVersion | None:
+        try:
+            return _get_file_version(self._get_path(key).stat())
+        except OSError:
+            return None
+
+    def list_numbers(self, kind: SegmentKind) -> list[int]:
+        stems = (path.stem for path in self.directory.glob(f"*.{kind}"))
+        return sorted(int(stem) for stem in stems if stem.isdecimal())
+
+    def delete_below(self, kind: SegmentKind, oldest_number: int) -> None:
+        for number in self.list_numbers(kind):
+            if number < oldest_number:
+                self._get_path(SegmentKey(kind, number)).unlink(missing_ok=True)
+
+    def get_free_bytes(self) -> int:
+        return shutil.disk_usage(self.directory).free
+
+    def _get_path(self, key: SegmentKey) -> Path:
+        return self.directory / f"{key.number}.{key.kind}"
+
+    def _get_lock(self, key: SegmentKey) -> threading.Lock:
+        # The open round must not share a lock with recent rounds, whose scans take seconds.
+        return self._locks[key.number % (_LOCK_COUNT - 1) if key.kind == "uploads" else -1]
+
+    def _load_index(self, key: SegmentKey, descriptor: int, rescan: bool = False) -> _Index:
+        version = _get_file_version(os.fstat(descriptor))
+        index = self._indexes.get(key)
+        if index is None or index.version != version or rescan:
+            index = _Index(version, scan_records(descriptor, version[1]))
+            if index.locations:
+                # A killed process may have left these records in the page cache alone.
+                os.fdatasync(descriptor)
+                sync_path(self.directory)
+        with self._indexes_lock:
+            self._indexes.pop(key, None)
+            self._indexes[key] = index
+            if len(self._indexes) > _CACHED_INDEX_COUNT:
+                # Evict the least recently used, but never the two rounds still being written.
+                newest = sorted(other for other in self._indexes if other.kind == "uploads")[-2:]
+                del self._indexes[next(other for other in self._indexes if other not in newest)]
+        return index
