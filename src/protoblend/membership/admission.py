@@ -1,0 +1,96 @@
+"""An aggregator's part in membership changes. Each step is derived from the current state, so
+the sequence resumes after a crash at any point.
+"""
+
+import asyncio
+import logging
+
+from protoblend.commit_log.commands import AdmitDisk, ConfirmBackfill
+from protoblend.membership.etcd_members import EtcdMembers, MemberStatus
+from protoblend.membership.heartbeats import Heartbeats
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.errors import ProblemError, UnavailableError
+from protoblend.replication.follower import LogFollower
+from protoblend.replication.repair import Repairer
+
+logger = logging.getLogger(__name__)
+
+_BACKFILL_RETRY_SECONDS = 1.0
+_MIN_DEFRAGMENT_SIZE_BYTES = 128 << 20
+
+
+class Admission:
+    def __init__(
+        self,
+        address: NodeAddress,
+        follower: LogFollower,
+        heartbeats: Heartbeats,
+        repairer: Repairer,
+        members: EtcdMembers,
+    ) -> None:
+        self.is_etcd_leader = False
+        self._address = address
+        self._follower = follower
+        self._heartbeats = heartbeats
+        self._repairer = repairer
+        self._members = members
+
+    def has_quorum(self) -> bool:
+        return self._follower.failure is None
+
+    def is_removed(self) -> bool:
+        state = self._follower.current_state
+        return state is not None and self._address.name in state.membership.removed_names
+
+    async def begin_admission(self, disk_id: str) -> int:
+        """Commit the start of this disk's admission, and return its epoch."""
+        membership = (await self._follower.synchronize()).membership
+        other_name = membership.changing_name
+        if other_name not in (None, self._address.name):
+            is_removal = other_name not in (membership.next_voters or {})
+            if other_name in self._heartbeats.get_live_heartbeats() and not is_removal:
+                raise UnavailableError(f"node {other_name} is joining first")
+        await self._follower.submit_or_raise(
+            AdmitDisk(epoch=membership.epoch, address=self._address, disk_id=disk_id)
+        )
+        return membership.epoch + 1
+
+    async def backfill(self) -> None:
+        """Fetch every retained record, while the change in progress is this node's."""
+        while self._follower.state.membership.changing_name == self._address.name:
+            try:
+                return await self._repairer.repair(include_open_round=True)
+            except ProblemError as error:
+                logger.warning("the backfill will be retried: %s", error.detail)
+                await asyncio.sleep(_BACKFILL_RETRY_SECONDS)
+        raise UnavailableError("another membership change superseded this node's admission")
+
+    async def reconcile(self, disk_id: str) -> None:
+        """Take the next step, if any, while the member runs on the trusted disk `disk_id`."""
+        self.is_etcd_leader = False
+        status = await self._members.get_own_status()
+        self.is_etcd_leader = status.is_leader
+        if self._follower.failure is not None or self.is_removed():
+            return
+        if status.is_learner:
+            await self._members.promote_member(status)
+        membership = self._follower.state.membership
+        voter = membership.all_voters.get(self._address.name)
+        if voter is None or voter.disk_id != disk_id:
+            await self.begin_admission(disk_id)
+        elif membership.next_voters and disk_id not in membership.backfilled_disk_ids:
+            is_removal = membership.changing_name not in membership.next_voters
+            if is_removal or membership.changing_name == self._address.name:
+                await self._repairer.repair(include_open_round=True)
+                await self._follower.submit(
+                    ConfirmBackfill(epoch=membership.epoch, disk_id=disk_id)
+                )
+        elif membership.removed_names and status.is_leader:
+            await self._members.remove_members(membership.removed_names)
+        if _needs_defragmentation(status):
+            await self._members.defragment_own_member(status)
+
+
+def _needs_defragmentation(status: MemberStatus) -> bool:
+    """Compaction frees pages for reuse, so the file is mostly empty only after a long burst."""
+    return status.db_size > max(_MIN_DEFRAGMENT_SIZE_BYTES, 4 * status.db_size_in_use)

@@ -1,0 +1,102 @@
+"""etcd's membership and maintenance calls. Every method raises `UnavailableError` on failure."""
+
+from collections.abc import Collection
+
+import msgspec
+
+from protoblend.commit_log.etcd_client import EtcdClient
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.errors import UnavailableError
+
+_STATUS_TIMEOUT_SECONDS = 2.0
+_DEFRAGMENT_TIMEOUT_SECONDS = 60.0
+
+
+class _Member(msgspec.Struct):
+    member_id: int = msgspec.field(name="ID")
+    # Empty until the member has started once.
+    name: str = ""
+    peer_urls: list[str] = msgspec.field(name="peerURLs", default_factory=list)
+    is_learner: bool = msgspec.field(name="isLearner", default=False)
+
+
+class _MemberList(msgspec.Struct):
+    members: list[_Member] = []
+
+
+class _Header(msgspec.Struct):
+    member_id: int
+
+
+class MemberStatus(msgspec.Struct, rename="camel"):
+    header: _Header
+    leader: int = 0
+    is_learner: bool = False
+    db_size: int = 0
+    db_size_in_use: int = 0
+    # Active alarms.
+    errors: list[str] = []
+
+    @property
+    def is_leader(self) -> bool:
+        return self.leader == self.header.member_id
+
+
+class EtcdMembers:
+    def __init__(self, client: EtcdClient, own_address: NodeAddress) -> None:
+        self._client = client
+        self._own_address = own_address
+        self._own_url = own_address.format_url(own_address.etcd_client_port)
+
+    async def get_own_status(self) -> MemberStatus:
+        return await self._client.call_member(
+            self._own_url, "maintenance/status", {}, MemberStatus, _STATUS_TIMEOUT_SECONDS
+        )
+
+    async def replace_own_member(self) -> dict[str, str]:
+        """Remove this node's old member and add a learner. Return the peer URLs by name.
+
+        The new member has a new identifier, so the old disk's votes and log can never return.
+        """
+        name = self._own_address.name
+        peer_url = self._own_address.format_url(self._own_address.etcd_peer_port)
+        for member in await self._list_members():
+            # etcd allows one learner, and any other is from a superseded change.
+            if member.name == name or peer_url in member.peer_urls or member.is_learner:
+                await self._change_members("remove", {"ID": member.member_id})
+        result = await self._change_members("add", {"peerURLs": [peer_url], "isLearner": True})
+        return {
+            name if peer_url in member.peer_urls else member.name or str(member.member_id): url
+            for member in result.members
+            for url in member.peer_urls
+        }
+
+    async def promote_member(self, status: MemberStatus) -> None:
+        await self._change_members("promote", {"ID": status.header.member_id})
+
+    async def remove_members(self, names: Collection[str]) -> None:
+        for member in await self._list_members():
+            if member.name in names:
+                await self._change_members("remove", {"ID": member.member_id})
+
+    async def defragment_own_member(self, status: MemberStatus) -> None:
+        await self._client.call_member(
+            self._own_url, "maintenance/defragment", {}, dict, _DEFRAGMENT_TIMEOUT_SECONDS
+        )
+        if status.errors:
+            alarm = {
+                "action": "DEACTIVATE",
+                "memberID": status.header.member_id,
+                "alarm": "NOSPACE",
+            }
+            await self._client.call("maintenance/alarm", alarm, dict)
+
+    async def _list_members(self) -> list[_Member]:
+        return (await self._client.call("cluster/member/list", {}, _MemberList)).members
+
+    async def _change_members(self, verb: str, request: dict[str, object]) -> _MemberList:
+        """A repeated change fails, so the caller starts again from the member list."""
+        result = await self._client.call(f"cluster/member/{verb}", request, _MemberList)
+        if not result.members:
+            raise UnavailableError(f"etcd returned no members for {verb}")
+        return result

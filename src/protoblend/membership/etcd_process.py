@@ -1,0 +1,95 @@
+"""Runs this aggregator's etcd member as a child process that cannot outlive the node."""
+
+import asyncio
+import os
+import platform
+import shutil
+import subprocess
+import sys
+from collections.abc import Mapping
+from pathlib import Path
+
+import msgspec
+
+from protoblend.config.node import ConfigError, NodeBundle
+
+# Sets PR_SET_PDEATHSIG to SIGKILL, which survives exec, and checks that the parent still lives.
+_LAUNCHER = """
+import ctypes, os, sys
+if ctypes.CDLL(None).prctl(1, 9) == 0 and os.getppid() == int(sys.argv[1]):
+    os.execv(sys.argv[2], sys.argv[2:])
+sys.exit(1)
+"""
+_STOP_TIMEOUT_SECONDS = 2.0
+_POLL_INTERVAL_SECONDS = 0.02
+
+
+def find_etcd_program(bundle: NodeBundle) -> str:
+    program = shutil.which(bundle.config.etcd_program)
+    if program is None:
+        raise ConfigError(
+            f"etcd_program {bundle.config.etcd_program!r} was not found; install etcd 3.4 or "
+            "newer (Debian: etcd-server) or set that key in node.toml"
+        )
+    return program
+
+
+class EtcdProcess:
+    def __init__(
+        self, bundle: NodeBundle, directory: Path, peer_urls: Mapping[str, str], *, is_new: bool
+    ) -> None:
+        """Start the member. etcd ignores `peer_urls` and `is_new` once `directory` has a WAL."""
+        config, node = bundle.config, bundle.config.node
+        listener = msgspec.structs.replace(node, host=config.listen_host)
+        election_timeout_ms = round(config.etcd_election_timeout_seconds * 1000)
+        options: dict[str, object] = {
+            "name": node.name,
+            "data-dir": directory,
+            "listen-client-urls": listener.format_url(node.etcd_client_port),
+            "advertise-client-urls": node.format_url(node.etcd_client_port),
+            "listen-peer-urls": listener.format_url(node.etcd_peer_port),
+            "initial-advertise-peer-urls": node.format_url(node.etcd_peer_port),
+            "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+            "initial-cluster-state": "new" if is_new else "existing",
+            "initial-cluster-token": config.cluster_id,
+            "election-timeout": election_timeout_ms,
+            "heartbeat-interval": election_timeout_ms // 10,
+            "pre-vote": "true",
+            # It would refuse a learner while any voter is down. A rejoin proves the quorum itself.
+            "strict-reconfig-check": "false",
+            "snapshot-count": 5000,
+            "logger": "zap",
+            "log-level": "debug" if config.log_level == "debug" else "error",
+            # The source address of a connection differs from the host behind NAT.
+            "experimental-peer-skip-client-san-verification": "true",
+        }
+        for prefix in ("", "peer-"):
+            options |= {
+                f"{prefix}client-cert-auth": "true",
+                f"{prefix}trusted-ca-file": bundle.resolve_path(config.files.ca_certificate),
+                f"{prefix}cert-file": bundle.resolve_path(config.files.node_certificate),
+                f"{prefix}key-file": bundle.resolve_path(config.files.node_key),
+            }
+        launcher = [sys.executable, "-I", "-S", "-c", _LAUNCHER, str(os.getpid())]
+        flags = [f"--{name}={value}" for name, value in options.items()]
+        self._process = subprocess.Popen(
+            [*launcher, find_etcd_program(bundle), *flags],
+            stdin=subprocess.DEVNULL,
+            # Inherited ETCD_* and proxy variables would override or break the flags.
+            env={"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {},
+        )
+
+    def get_exit_status(self) -> int | None:
+        return self._process.poll()
+
+    async def stop(self) -> None:
+        """SIGTERM lets a leader hand over first. A member without a quorum needs SIGKILL."""
+        self._process.terminate()
+        try:
+            for _ in range(round(_STOP_TIMEOUT_SECONDS / _POLL_INTERVAL_SECONDS)):
+                if self._process.poll() is not None:
+                    break
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        finally:
+            self._process.kill()
+        await asyncio.to_thread(self._process.wait)

@@ -1,0 +1,145 @@
+"""Every node exchanges heartbeats with every node that it has heard of.
+
+They give liveness, the other nodes' clocks and the guard's evidence, and need no agreement.
+"""
+
+import contextlib
+import time
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+import msgspec
+
+from protoblend.commit_log.voters import get_majority_size
+from protoblend.membership.guard import DiskReport
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.errors import ProblemError
+from protoblend.replication.peers import PeerClient
+from protoblend.replication.tasks import spawn_task
+
+HEARTBEAT_INTERVAL_SECONDS = 0.4
+LIVENESS_TIMEOUT_SECONDS = 2.0
+# A silent node that is not an aggregator has left.
+_FORGET_TIMEOUT_SECONDS = 600.0
+
+
+class Heartbeat(msgspec.Struct, kw_only=True):
+    address: NodeAddress
+    pid: int
+    ready: bool
+    detail: str
+    unix_time: float
+    # The newest round whose blends the node has computed for all of its own shards.
+    computed_round: int = 0
+    is_etcd_leader: bool = False
+    disk: DiskReport | None = None
+    live_peers: list[NodeAddress] = []
+
+
+@dataclass
+class Peer:
+    address: NodeAddress
+    # Monotonic times: of the discovery, and of sending and receiving the last answered heartbeat.
+    discovered_time: float
+    request_time: float = float("-inf")
+    response_time: float = float("-inf")
+    heartbeat: Heartbeat | None = None
+    is_exchanging: bool = False
+
+    @property
+    def is_live(self) -> bool:
+        return time.monotonic() - self.response_time < LIVENESS_TIMEOUT_SECONDS
+
+    def get_live_heartbeat(self) -> Heartbeat | None:
+        return self.heartbeat if self.is_live else None
+
+
+class Heartbeats:
+    def __init__(
+        self,
+        own_address: NodeAddress,
+        client: PeerClient,
+        create_heartbeat: Callable[[], Heartbeat],
+        list_aggregators: Callable[[], list[NodeAddress]],
+    ) -> None:
+        self.peers: dict[str, Peer] = {}
+        self._own_address = own_address
+        self._client = client
+        self._create_heartbeat = create_heartbeat
+        self._list_aggregators = list_aggregators
+
+    async def send_heartbeats(self) -> None:
+        aggregators = self._list_aggregators()
+        self._discover_peers(aggregators)
+        for name, peer in list(self.peers.items()):
+            silence_seconds = time.monotonic() - max(peer.discovered_time, peer.response_time)
+            if silence_seconds > _FORGET_TIMEOUT_SECONDS and peer.address not in aggregators:
+                del self.peers[name]
+            elif not peer.is_exchanging:
+                peer.is_exchanging = True
+                spawn_task(self._exchange(peer))
+
+    async def answer_heartbeat(self, sender: NodeAddress) -> Heartbeat:
+        self._discover_peers([sender])
+        if sender.name in self.peers:
+            self.peers[sender.name].address = sender
+        heartbeat = self._create_heartbeat()
+        heartbeat.live_peers = self.list_live_peers()
+        return heartbeat
+
+    def list_live_peers(self) -> list[NodeAddress]:
+        """Return aggregators first, and among them the most recently heard."""
+        live_peers = [peer for peer in self.peers.values() if peer.is_live]
+        live_peers.sort(key=lambda peer: (peer.address.role != "aggregator", -peer.response_time))
+        return [peer.address for peer in live_peers]
+
+    def get_live_heartbeats(self) -> dict[str, Heartbeat]:
+        beats = {name: peer.get_live_heartbeat() for name, peer in self.peers.items()}
+        return {name: heartbeat for name, heartbeat in beats.items() if heartbeat is not None}
+
+    def get_disk_reports(self, since_time: float) -> dict[str, DiskReport]:
+        """Return the reports of live aggregators that were asked after monotonic `since_time`."""
+        return {
+            name: heartbeat.disk
+            for name, heartbeat in self.get_live_heartbeats().items()
+            if heartbeat.disk is not None and self.peers[name].request_time > since_time
+        }
+
+    def get_cluster_time(self) -> float:
+        """Return the latest Unix time that a majority of aggregators' clocks have passed.
+
+        A silent node's clock is extrapolated, so losing a node does not move the result.
+        """
+        aggregators = self._list_aggregators()
+        clocks = []
+        for address in aggregators:
+            peer = self.peers.get(address.name)
+            if address.name == self._own_address.name:
+                clocks.append(time.time())
+            elif peer is not None and peer.heartbeat is not None:
+                clocks.append(peer.heartbeat.unix_time + time.monotonic() - peer.response_time)
+        latest_clocks = sorted(clocks, reverse=True)[: get_majority_size(len(aggregators))]
+        return min(latest_clocks, default=time.time())
+
+    def _discover_peers(self, addresses: Iterable[NodeAddress]) -> None:
+        for address in addresses:
+            if address.name != self._own_address.name and address.name not in self.peers:
+                self.peers[address.name] = Peer(address, time.monotonic())
+
+    async def _exchange(self, peer: Peer) -> None:
+        request_time = time.monotonic()
+        try:
+            with contextlib.suppress(ProblemError):
+                heartbeat = await self._client.call(
+                    peer.address,
+                    "heartbeat",
+                    self._own_address,
+                    Heartbeat,
+                    LIVENESS_TIMEOUT_SECONDS,
+                )
+                if heartbeat.address.name == peer.address.name:
+                    peer.heartbeat = heartbeat
+                    peer.request_time, peer.response_time = request_time, time.monotonic()
+                    self._discover_peers(heartbeat.live_peers)
+        finally:
+            peer.is_exchanging = False

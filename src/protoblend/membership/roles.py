@@ -1,0 +1,151 @@
+"""What differs between a worker, an embedded node and an aggregator with an etcd member."""
+
+import time
+from collections.abc import Coroutine
+from typing import Any, NoReturn
+
+from protoblend.commit_log.etcd_client import EtcdClient
+from protoblend.commit_log.initial_state import create_initial_state
+from protoblend.commit_log.interface import Checkpoint
+from protoblend.commit_log.state import decode_state, encode_state
+from protoblend.commit_log.voters import Membership, Voter
+from protoblend.config.node import RESTORE_FILE, NodeBundle
+from protoblend.membership.admission import Admission
+from protoblend.membership.disk import Disk
+from protoblend.membership.etcd_members import EtcdMembers
+from protoblend.membership.etcd_process import find_etcd_program
+from protoblend.membership.guard import DiskReport
+from protoblend.membership.heartbeats import Heartbeats
+from protoblend.membership.progress_keeper import ProgressKeeper
+from protoblend.membership.supervisor import Supervisor
+from protoblend.protocol.admin import NodeAddress
+from protoblend.replication.follower import LogFollower
+from protoblend.replication.repair import Repairer
+from protoblend.replication.replicator import Replicator
+from protoblend.replication.tasks import run_periodically
+from protoblend.storage.segments import SegmentKey
+
+Loop = Coroutine[Any, Any, NoReturn]
+
+_EMBEDDED_DISK_ID = "embedded"
+_PROGRESS_INTERVAL_SECONDS = 1.0
+_SUPERVISION_INTERVAL_SECONDS = 0.2
+_RECONCILE_INTERVAL_SECONDS = 0.5
+
+
+class WorkerRole:
+    """Has no vote, so nothing to guard. The other roles add to it."""
+
+    def __init__(self, bundle: NodeBundle, follower: LogFollower, replicator: Replicator) -> None:
+        self._bundle = bundle
+        self._follower = follower
+        self._replicator = replicator
+
+    async def start(self) -> list[Loop]:
+        """Check the configuration and the disk, and return the role's background loops."""
+        return []
+
+    def get_waiting_reason(self) -> str | None:
+        """Return why this node must not answer sites, or None if it may."""
+        return None
+
+    def get_disk_report(self) -> DiskReport | None:
+        return None
+
+    def is_etcd_leader(self) -> bool:
+        return False
+
+    def list_aggregators(self) -> list[NodeAddress]:
+        state = self._follower.current_state
+        if state is None:
+            return self._list_known_aggregators()
+        return [voter.address for voter in state.membership.voters.values()]
+
+    def _list_known_aggregators(self) -> list[NodeAddress]:
+        return self._bundle.config.aggregators
+
+    async def _initialize_cluster(self, disk_ids: dict[str, str], now: float) -> None:
+        """Store the first state as checkpoint 0, unless there is one. The first writer wins."""
+        config, log = self._bundle.config, self._follower.log
+        if self._follower.current_state is not None or await log.get_checkpoint() is not None:
+            return
+        membership = Membership(
+            voters={node.name: Voter(node, disk_ids[node.name]) for node in config.aggregators}
+        )
+        restore_path = self._bundle.data_directory / RESTORE_FILE
+        snapshot = decode_state(restore_path.read_bytes()) if restore_path.exists() else None
+        state = create_initial_state(config.initial_settings, membership, now, snapshot)
+        key = SegmentKey("checkpoint", 0)
+        digest = await self._replicator.write_payload(key, encode_state(state), membership)
+        await log.set_checkpoint(Checkpoint(0, digest))
+
+
+class EmbeddedRole(WorkerRole):
+    """The only aggregator, with the commit log in SQLite."""
+
+    async def start(self) -> list[Loop]:
+        self._replicator.replica.disk_id = _EMBEDDED_DISK_ID
+        await self._initialize_cluster(
+            {self._bundle.config.node.name: _EMBEDDED_DISK_ID}, time.time()
+        )
+        return []
+
+
+class AggregatorRole(WorkerRole):
+    def __init__(
+        self,
+        bundle: NodeBundle,
+        follower: LogFollower,
+        replicator: Replicator,
+        heartbeats: Heartbeats,
+        repairer: Repairer,
+        etcd: EtcdClient,
+    ) -> None:
+        super().__init__(bundle, follower, replicator)
+        address = bundle.config.node
+        disk = Disk(bundle.data_directory, bundle.config.cluster_id)
+        members = EtcdMembers(etcd, address)
+        self._name = address.name
+        self._heartbeats = heartbeats
+        self._keeper = ProgressKeeper(disk, address.name, heartbeats, follower)
+        self._admission = Admission(address, follower, heartbeats, repairer, members)
+        self._supervisor = Supervisor(
+            bundle, self._keeper, heartbeats, replicator.replica, members, self._admission
+        )
+
+    async def start(self) -> list[Loop]:
+        find_etcd_program(self._bundle)
+        await self._keeper.load_disk()
+        return [
+            run_periodically(self._keeper.save_progress, _PROGRESS_INTERVAL_SECONDS),
+            run_periodically(self._supervisor.supervise_member, _SUPERVISION_INTERVAL_SECONDS),
+            run_periodically(self._reconcile_membership, _RECONCILE_INTERVAL_SECONDS),
+        ]
+
+    def get_waiting_reason(self) -> str | None:
+        state = self._follower.current_state
+        if self._supervisor.waiting_reason is not None or state is None:
+            return self._supervisor.waiting_reason
+        voter = state.membership.voters.get(self._name)
+        if voter is None or voter.disk_id != self._replicator.replica.disk_id:
+            return "this node is not a voter yet, or no longer"
+        return None
+
+    def get_disk_report(self) -> DiskReport | None:
+        return self._keeper.get_report()
+
+    def is_etcd_leader(self) -> bool:
+        return self._keeper.is_counting and self._admission.is_etcd_leader
+
+    def _list_known_aggregators(self) -> list[NodeAddress]:
+        return self._supervisor.list_known_aggregators()
+
+    async def _reconcile_membership(self) -> None:
+        if not self._keeper.is_counting:
+            return
+        record = self._keeper.disk.record
+        known = record.peer_progress | {self._name: record.progress}
+        if all(node.name in known for node in self._bundle.config.aggregators):
+            disk_ids = {name: progress.disk_id for name, progress in known.items()}
+            await self._initialize_cluster(disk_ids, self._heartbeats.get_cluster_time())
+        await self._admission.reconcile(record.progress.disk_id)

@@ -1,0 +1,136 @@
+"""An aggregator's life cycle: guard the disk, rejoin if needed, run the etcd member, repeat."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Mapping
+
+from protoblend.config.node import NodeBundle
+from protoblend.membership.admission import Admission
+from protoblend.membership.disk import Progress, create_disk_id
+from protoblend.membership.etcd_members import EtcdMembers
+from protoblend.membership.etcd_process import EtcdProcess
+from protoblend.membership.guard import Action, Decision, decide_start
+from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Heartbeats
+from protoblend.membership.progress_keeper import ProgressKeeper
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.errors import ProblemError
+from protoblend.replication.replica import Replica
+
+logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL_SECONDS = 0.05
+# A member that exits by itself this often, and this soon after each start, has damaged files.
+_MAX_CRASH_COUNT = 3
+_CRASH_WINDOW_SECONDS = 30.0
+
+
+class Supervisor:
+    def __init__(
+        self,
+        bundle: NodeBundle,
+        keeper: ProgressKeeper,
+        heartbeats: Heartbeats,
+        replica: Replica,
+        members: EtcdMembers,
+        admission: Admission,
+    ) -> None:
+        # What the node waits for, or None while its member runs on a trusted disk.
+        self.waiting_reason: str | None = "reading the disk"
+        self._bundle = bundle
+        self._keeper = keeper
+        self._heartbeats = heartbeats
+        self._replica = replica
+        self._members = members
+        self._admission = admission
+        self._crash_count = 0
+
+    def list_known_aggregators(self) -> list[NodeAddress]:
+        return self._keeper.disk.record.voters or self._bundle.config.aggregators
+
+    async def supervise_member(self) -> None:
+        """Make one attempt to start the member, and return when it has stopped."""
+        if self._keeper.status is None:
+            self._replica.disk_id = None
+            await self._keeper.load_disk()
+        # Let every reachable aggregator answer, not only the quickest majority.
+        answer_time = self._keeper.loaded_time + 2 * HEARTBEAT_INTERVAL_SECONDS
+        await asyncio.sleep(answer_time - time.monotonic())
+        if self._admission.is_removed():
+            self._set_waiting_reason("this node was removed from the cluster; stop it")
+            return
+        action, reason = self._decide()
+        if action is Action.WAIT:
+            self._set_waiting_reason(reason)
+        elif action is Action.CONDEMN:
+            logger.warning("the disk is behind: %s", reason)
+            await self._keeper.condemn_disk()
+        elif action is Action.REJOIN:
+            await self._rejoin(reason)
+        else:
+            logger.info("starting the etcd member: %s", reason)
+            peer_urls = {
+                address.name: address.format_url(address.etcd_peer_port)
+                for address in [*self._bundle.config.aggregators, self._bundle.config.node]
+            }
+            await self._run_member(peer_urls, is_new=action is Action.BOOTSTRAP)
+
+    def _decide(self) -> Decision:
+        own = self._keeper.get_report()
+        if own is None:
+            return Decision(Action.WAIT, "reading the disk")
+        name = self._bundle.config.node.name
+        names = {address.name for address in self.list_known_aggregators()}
+        if own.status == "intact":
+            # The node may have stopped before its admission finished.
+            names.add(name)
+        reports = self._heartbeats.get_disk_reports(self._keeper.loaded_time)
+        decision = decide_start(name, own, sorted(names), reports)
+        is_crashing = self._crash_count >= _MAX_CRASH_COUNT
+        if decision.action is Action.START and is_crashing and self._admission.has_quorum():
+            return Decision(Action.CONDEMN, "the etcd member crashes on these files")
+        return decision
+
+    async def _rejoin(self, reason: str) -> None:
+        """Nothing on disk changes until the others have committed the admission."""
+        disk_id = create_disk_id()
+        try:
+            disk_epoch = await self._admission.begin_admission(disk_id)
+        except ProblemError as error:
+            self._set_waiting_reason(f"{reason}; waiting to rejoin: {error.detail}")
+            return
+        await self._keeper.condemn_disk(Progress(disk_id, disk_epoch))
+        self._replica.disk_id = disk_id
+        self._crash_count = 0
+        self._set_waiting_reason(f"{reason}; rejoining: fetching the retained data")
+        await self._admission.backfill()
+        await asyncio.to_thread(self._keeper.disk.delete_etcd_state)
+        await self._run_member(await self._members.replace_own_member(), is_new=False)
+
+    async def _run_member(self, peer_urls: Mapping[str, str], *, is_new: bool) -> None:
+        keeper = self._keeper
+        start_time = time.monotonic()
+        process = EtcdProcess(self._bundle, keeper.disk.etcd_directory, peer_urls, is_new=is_new)
+        try:
+            while (exit_status := process.get_exit_status()) is None and keeper.status is not None:
+                if not keeper.is_counting and keeper.disk.has_wal():
+                    await self._start_counting()
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            # A negative status is a signal from outside, which says nothing about the files.
+            is_early = time.monotonic() - start_time < _CRASH_WINDOW_SECONDS
+            is_crash = exit_status is not None and exit_status >= 0 and is_early
+            self._crash_count = self._crash_count + 1 if is_crash else 0
+            self._set_waiting_reason(f"the etcd member stopped (exit status {exit_status})")
+        finally:
+            keeper.status, keeper.is_counting = None, False
+            await process.stop()
+
+    async def _start_counting(self) -> None:
+        await self._keeper.start_counting()
+        self._replica.disk_id = self._keeper.disk.record.progress.disk_id
+        self.waiting_reason = None
+
+    def _set_waiting_reason(self, reason: str) -> None:
+        if reason != self.waiting_reason:
+            logger.warning("%s", reason)
+        self.waiting_reason = reason
