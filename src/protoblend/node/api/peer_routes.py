@@ -1,0 +1,45 @@
+"""The routes that other nodes call. Mutual TLS on the peer port is their authentication."""
+
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from protoblend.node.api.context import create_msgpack_response
+from protoblend.node.blend_source import BlendKey
+from protoblend.node.node import Node
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.blends import Blend
+from protoblend.replication.peers import format_peer_path
+from protoblend.replication.replica import ReadRequest, StoreRequest
+
+
+def create_peer_routes(node: Node) -> list[web.RouteDef]:
+    replica = node.replicator.replica
+
+    async def read_records(request: ReadRequest) -> list[bytes]:
+        return list((await replica.read_records(request.key, request.digests)).values())
+
+    async def read_blend(key: BlendKey) -> list[Blend]:
+        blend = await node.blends.get_stored_blend(key)
+        return [] if blend is None else [blend]
+
+    def create_route(
+        method: str, request_type: object, answer: Callable[[Any], Awaitable[object]]
+    ) -> web.RouteDef:
+        decoder = msgspec.msgpack.Decoder(request_type)
+
+        async def handle_call(request: web.Request) -> web.Response:
+            body = await request.content.read()
+            return create_msgpack_response(await answer(decoder.decode(body)))
+
+        return web.post(format_peer_path(node.config.cluster_id, method), handle_call)
+
+    return [
+        create_route("heartbeat", NodeAddress, node.heartbeats.answer_heartbeat),
+        create_route("store-records", StoreRequest, replica.store_records),
+        create_route("read-records", ReadRequest, read_records),
+        create_route("read-blend", BlendKey, read_blend),
+        create_route("cache-blends", list[Blend], node.blends.cache_blends),
+    ]

@@ -1,0 +1,80 @@
+"""The two HTTPS servers of a node: the public one and the one for other nodes."""
+
+import asyncio
+import ssl
+from collections.abc import Iterable
+
+from aiohttp import web
+
+from protoblend.config.node import ConfigError
+from protoblend.config.tls import NodeTls
+from protoblend.membership.roles import Loop
+from protoblend.node.api import (
+    admin_cluster_routes,
+    admin_round_routes,
+    admin_site_routes,
+    health_routes,
+    site_routes,
+)
+from protoblend.node.api.connections import ConnectionReaper
+from protoblend.node.api.context import AUTHENTICATED_CONNECTIONS, NODE
+from protoblend.node.api.peer_routes import create_peer_routes
+from protoblend.node.api.problems import report_problems
+from protoblend.node.node import Node
+from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES, MAX_WAIT_SECONDS
+from protoblend.replication.tasks import run_periodically
+
+PUBLIC_ROUTES = [
+    *site_routes.routes,
+    *health_routes.routes,
+    *admin_cluster_routes.routes,
+    *admin_site_routes.routes,
+    *admin_round_routes.routes,
+]
+
+_BACKLOG = 4096
+_HANDSHAKE_TIMEOUT_SECONDS = 20.0
+_IDLE_TIMEOUT_SECONDS = 2 * MAX_WAIT_SECONDS
+_REAP_INTERVAL_SECONDS = 2.0
+
+
+async def start_servers(node: Node, tls: NodeTls) -> Loop:
+    """Listen on both ports, and return the loop that tends the public connections."""
+    address = node.config.node
+    await _listen(node, create_peer_routes(node), address.peer_port, tls.peer_server)
+    reaper = await _listen(node, PUBLIC_ROUTES, address.port, tls.public_server)
+    return run_periodically(reaper.close_stalled_connections, _REAP_INTERVAL_SECONDS)
+
+
+async def _listen(
+    node: Node, routes: Iterable[web.AbstractRouteDef], port: int, context: ssl.SSLContext
+) -> ConnectionReaper:
+    application = web.Application(
+        middlewares=[report_problems], client_max_size=MAX_BODY_SIZE_BYTES + 1
+    )
+    application[NODE] = node
+    application[AUTHENTICATED_CONNECTIONS] = set()
+    application.add_routes(routes)
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        # A site that hangs up must stop counting as a waiting one.
+        handler_cancellation=True,
+        keepalive_timeout=_IDLE_TIMEOUT_SECONDS,
+        read_bufsize=MAX_BODY_SIZE_BYTES,
+    )
+    await runner.setup()
+    assert runner.server is not None
+    host = node.config.listen_host
+    try:
+        await asyncio.get_running_loop().create_server(
+            runner.server,
+            host,
+            port,
+            ssl=context,
+            backlog=_BACKLOG,
+            ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS,
+        )
+    except OSError as error:
+        raise ConfigError(f"cannot listen on {host} port {port}: {error.strerror}") from None
+    return ConnectionReaper(runner.server, application[AUTHENTICATED_CONNECTIONS])

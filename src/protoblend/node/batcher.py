@@ -1,0 +1,91 @@
+"""Group commit: uploads are fsynced on a quorum first, and only then get receipts in the log."""
+
+import asyncio
+import collections
+from typing import NamedTuple
+
+from protoblend.commit_log.commands import CommitUploads, UploadReference
+from protoblend.commit_log.receipts import UploadOutcome
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.replication.follower import LogFollower
+from protoblend.replication.replicator import Replicator
+from protoblend.replication.tasks import spawn_task
+from protoblend.storage.segments import SegmentKey
+
+_MAX_BATCHES_IN_FLIGHT = 3
+_MAX_BATCH_UPLOAD_COUNT = 256
+_MAX_QUEUED_UPLOAD_COUNT = 4096
+_COMMIT_TIMEOUT_SECONDS = 8.0
+
+
+class _PendingUpload(NamedTuple):
+    round: int
+    reference: UploadReference
+    payload: bytes
+    outcome: asyncio.Future[UploadOutcome]
+
+
+class UploadBatcher:
+    def __init__(self, follower: LogFollower, replicator: Replicator) -> None:
+        self._follower = follower
+        self._replicator = replicator
+        self._queue: collections.deque[_PendingUpload] = collections.deque()
+        self._drain_task_count = 0
+
+    async def commit_upload(
+        self, round_number: int, reference: UploadReference, payload: bytes
+    ) -> UploadOutcome:
+        """Return the state machine's decision. After a `ProblemError` the outcome is unknown."""
+        if len(self._queue) >= _MAX_QUEUED_UPLOAD_COUNT:
+            raise ProblemError(ErrorCode.OVERLOADED, f"{len(self._queue)} uploads are queued")
+        outcome: asyncio.Future[UploadOutcome] = asyncio.get_running_loop().create_future()
+        self._queue.append(_PendingUpload(round_number, reference, payload, outcome))
+        if self._drain_task_count < _MAX_BATCHES_IN_FLIGHT:
+            self._drain_task_count += 1
+            spawn_task(self._drain_queue())
+        try:
+            async with asyncio.timeout(_COMMIT_TIMEOUT_SECONDS):
+                return await outcome
+        except TimeoutError:
+            raise UnavailableError("the upload was not committed in time; resend it") from None
+
+    async def _drain_queue(self) -> None:
+        try:
+            while batch := self._take_batch():
+                try:
+                    outcomes = await self._commit_batch(batch)
+                except ProblemError as error:
+                    for upload in batch:
+                        if not upload.outcome.done():
+                            upload.outcome.set_exception(ProblemError(error.code, error.detail))
+                    continue
+                for upload, outcome in zip(batch, outcomes, strict=True):
+                    if not upload.outcome.done():
+                        upload.outcome.set_result(outcome)
+        finally:
+            self._drain_task_count -= 1
+
+    def _take_batch(self) -> list[_PendingUpload]:
+        """Take uploads of one round whose clients still wait."""
+        batch: list[_PendingUpload] = []
+        while self._queue and len(batch) < _MAX_BATCH_UPLOAD_COUNT:
+            if batch and self._queue[0].round != batch[0].round:
+                break
+            if not (upload := self._queue.popleft()).outcome.done():
+                batch.append(upload)
+        return batch
+
+    async def _commit_batch(self, batch: list[_PendingUpload]) -> list[UploadOutcome]:
+        round_number = batch[0].round
+        records = {upload.reference.digest: upload.payload for upload in batch}
+        references = [upload.reference for upload in batch]
+        while True:
+            self._follower.require_quorum()
+            membership = self._follower.state.membership
+            await self._replicator.write(SegmentKey("uploads", round_number), records, membership)
+            outcomes = await self._follower.submit(
+                CommitUploads(round=round_number, epoch=membership.epoch, uploads=references)
+            )
+            # Otherwise the membership changed, and the copies may be on a disk that is gone.
+            if isinstance(outcomes, list):
+                return outcomes

@@ -1,0 +1,51 @@
+"""One site's receipts, and the peers behind its latest blend."""
+
+from protoblend.commit_log.state import ClusterState
+from protoblend.node.node import Node
+from protoblend.protocol.admin import SiteExplanation, SiteSummary
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.messages import Receipt
+from protoblend.protocol.uploads import decode_canonical
+from protoblend.storage.segments import SegmentKey
+
+
+def summarize_site(state: ClusterState, site_id: str) -> SiteSummary:
+    return SiteSummary(
+        site_id,
+        revoked=state.sites[site_id].revoked,
+        excluded=site_id in state.excluded_sites,
+        latest_round=state.latest_rounds.get(site_id),
+    )
+
+
+async def explain_site(node: Node, site_id: str) -> SiteExplanation:
+    state = await node.follower.synchronize()
+    if site_id not in state.sites:
+        raise ProblemError(ErrorCode.NOT_FOUND, f"site {site_id[:80]!r} is not enrolled")
+    explanation = SiteExplanation(
+        site=summarize_site(state, site_id),
+        receipts=_list_receipts(site_id, state.round, state.open_round.get_site_receipts(site_id)),
+    )
+    latest_round = explanation.site.latest_round
+    if latest_round is None or latest_round not in state.closed_rounds:
+        return explanation
+    receipts = await node.archive.get_receipts(latest_round)
+    digests = receipts.get_site_receipts(site_id)
+    explanation.receipts[:0] = _list_receipts(site_id, latest_round, digests)
+    explanation.strategy = receipts.record.strategy
+    if latest_round >= state.oldest_upload_round:
+        key = SegmentKey("uploads", latest_round)
+        upload = decode_canonical(await node.replicator.read_payload(key, digests[max(digests)]))
+        explanation.space, explanation.tags = upload.space, upload.tags
+        explanation.sample_counts = dict(zip(upload.classes, upload.sample_counts, strict=True))
+        explanation.classes = await node.blends.run_on_round(
+            latest_round, lambda prepared: prepared.explain_blend(site_id)
+        )
+    return explanation
+
+
+def _list_receipts(site_id: str, round_number: int, digests: dict[int, bytes]) -> list[Receipt]:
+    return [
+        Receipt(site_id, round_number, sequence, digest.hex())
+        for sequence, digest in sorted(digests.items())
+    ]

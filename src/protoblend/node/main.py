@@ -1,0 +1,86 @@
+"""The node process: start-up, process settings and shutdown."""
+
+import asyncio
+import gc
+import logging
+import os
+import resource
+import signal
+import sys
+from pathlib import Path
+from typing import NoReturn
+
+import aiohttp
+import uvloop
+
+from protoblend.config.node import PID_FILE, NodeBundle, load_node_bundle
+from protoblend.config.tls import NodeTls
+from protoblend.node.api.server import start_servers
+from protoblend.node.logs import configure_logging
+from protoblend.node.node import Node
+from protoblend.node.pid_file import PidFile
+from protoblend.replication.tasks import run_periodically
+from protoblend.storage.files import create_directory
+
+logger = logging.getLogger(__name__)
+
+_FILE_CHECK_INTERVAL_SECONDS = 2.0
+# A thread that leaves the kernel or a system call waits this long for the GIL (default 5 ms).
+_GIL_SWITCH_INTERVAL_SECONDS = 0.0005
+# With the default of 700, a close triggers hundreds of collections over live requests.
+_GC_ALLOCATION_THRESHOLD = 200_000
+_READ_BUFFER_SIZE_BYTES = 1 << 22
+
+
+def run_node(directory: Path) -> NoReturn:
+    """Serve until SIGTERM or SIGINT, then end the process. Raises `ConfigError`."""
+    bundle = load_node_bundle(directory)
+    configure_logging(bundle.config.node.name, bundle.config.log_level)
+    os.umask(0o077)
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    sys.setswitchinterval(_GIL_SWITCH_INTERVAL_SECONDS)
+    gc.set_threshold(_GC_ALLOCATION_THRESHOLD)
+    uvloop.new_event_loop().run_until_complete(_serve(bundle))
+    # Whatever was acknowledged is on disk, so nothing is gained by waiting for compute threads.
+    os._exit(0)
+
+
+async def _serve(bundle: NodeBundle) -> None:
+    stop_event = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
+    tls = NodeTls(bundle)
+    create_directory(bundle.data_directory)
+    pid_file = PidFile(bundle.data_directory / PID_FILE)
+    await pid_file.acquire()
+
+    async def reload_certificates() -> None:
+        await asyncio.to_thread(tls.reload_changed_files)
+
+    async def verify_kernel() -> None:
+        await node.verify_kernel()
+        # Modules and compiled code are permanent, so later collections can skip them.
+        gc.freeze()
+
+    async with aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=tls.peer_client, limit=0, keepalive_timeout=60),
+        timeout=aiohttp.ClientTimeout(),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        skip_auto_headers=("Accept-Encoding", "User-Agent"),
+        read_bufsize=_READ_BUFFER_SIZE_BYTES,
+    ) as session:
+        node = Node(bundle, session)
+        loops = [
+            await start_servers(node, tls),
+            *await node.start(),
+            run_periodically(pid_file.acquire, _FILE_CHECK_INTERVAL_SECONDS),
+            run_periodically(reload_certificates, _FILE_CHECK_INTERVAL_SECONDS),
+        ]
+        logger.info("listening at %s", bundle.config.node.url)
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(loop) for loop in (*loops, verify_kernel())]
+            await stop_event.wait()
+            logger.info("stopping")
+            for task in tasks:
+                task.cancel()

@@ -1,0 +1,180 @@
+"""Builds a node's components, and runs their background loops."""
+
+import asyncio
+import logging
+import os
+import time
+
+import aiohttp
+
+from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS, verify_golden_digest
+from protoblend.commit_log.etcd_client import EtcdClient
+from protoblend.commit_log.etcd_log import EtcdLog
+from protoblend.commit_log.sqlite_log import SqliteLog
+from protoblend.config.node import NodeBundle
+from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Heartbeat, Heartbeats
+from protoblend.membership.roles import AggregatorRole, EmbeddedRole, Loop, WorkerRole
+from protoblend.node.authentication import RateLimiter, Tokens
+from protoblend.node.batcher import UploadBatcher
+from protoblend.node.blend_source import BlendSource
+from protoblend.node.compute_pool import ComputePool
+from protoblend.node.delivery import Delivery
+from protoblend.node.ingest import Ingest
+from protoblend.node.metrics import Metrics
+from protoblend.node.old_rounds import OldRounds
+from protoblend.node.owners import Owners
+from protoblend.node.round_clock import RoundClock
+from protoblend.node.round_inputs import RoundInputs
+from protoblend.node.scheduler import Scheduler
+from protoblend.replication.archive import ReceiptArchive
+from protoblend.replication.checkpointer import Checkpointer
+from protoblend.replication.follower import LogFollower
+from protoblend.replication.peers import PeerClient
+from protoblend.replication.repair import Repairer, delete_expired_segments
+from protoblend.replication.replica import Replica
+from protoblend.replication.replicator import Replicator
+from protoblend.replication.tasks import run_periodically
+from protoblend.storage.blend_cache import BlendCache
+from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
+
+logger = logging.getLogger(__name__)
+
+_LIVE_ROUND_NICENESS = 5
+_OLD_ROUND_NICENESS = 10
+
+
+class Node:
+    def __init__(self, bundle: NodeBundle, session: aiohttp.ClientSession) -> None:
+        config, data_directory = bundle.config, bundle.data_directory
+        self.config = config
+        self.name = config.node.name
+        self.tokens = Tokens(bundle)
+        self.rate_limiter = RateLimiter()
+        self.metrics = Metrics()
+
+        self.peers = PeerClient(session, config.cluster_id)
+        self.heartbeats = Heartbeats(
+            config.node, self.peers, self.create_heartbeat, lambda: self.role.list_aggregators()
+        )
+        self.store = SegmentStore(data_directory / SEGMENT_DIRECTORY)
+        replica = Replica(self.name, self.store, config.min_free_disk_bytes)
+        self.replicator = Replicator(replica, self.peers, self.heartbeats.list_live_peers)
+        etcd = EtcdClient(session, self._list_etcd_urls)
+        self.follower = LogFollower(
+            EtcdLog(etcd, config.cluster_id)
+            if config.commit_log == "etcd"
+            else SqliteLog(data_directory / "commit-log.sqlite"),
+            self.replicator,
+        )
+        self.archive = ReceiptArchive(self.follower, self.replicator)
+        self.repairer = Repairer(self.follower, self.replicator, self.archive)
+        self.role: WorkerRole
+        if config.node.role == "worker":
+            self.role = WorkerRole(bundle, self.follower, self.replicator)
+        elif config.commit_log == "sqlite":
+            self.role = EmbeddedRole(bundle, self.follower, self.replicator)
+        else:
+            self.role = AggregatorRole(
+                bundle, self.follower, self.replicator, self.heartbeats, self.repairer, etcd
+            )
+
+        self.clock = RoundClock(self.follower, self.heartbeats)
+        batcher = UploadBatcher(self.follower, self.replicator)
+        self.ingest = Ingest(self.follower, self.archive, batcher, self.clock, self.metrics)
+
+        self._is_kernel_verified = asyncio.Event()
+        self._kernel_detail = "compiling and checking the aggregation kernel"
+        thread_count = config.compute_thread_count or len(os.sched_getaffinity(0))
+        live_pool = ComputePool(thread_count, _LIVE_ROUND_NICENESS, self._is_kernel_verified)
+        old_pool = ComputePool(1, _OLD_ROUND_NICENESS, self._is_kernel_verified)
+        cache = BlendCache(data_directory / "blend-cache.sqlite")
+        self.inputs = RoundInputs(self.follower, self.replicator, self.archive)
+        self.owners = Owners(self.heartbeats, self.create_heartbeat)
+        self.scheduler = Scheduler(
+            self.name, self.follower, self.inputs, self.owners, live_pool, self.metrics
+        )
+        old_rounds = OldRounds(self.follower, self.inputs, old_pool, cache)
+        self.blends = BlendSource(
+            self.name, self.follower, self.scheduler, old_rounds, self.owners, cache, self.peers
+        )
+        self.delivery = Delivery(self.follower, self.blends, self.clock, self.metrics)
+
+    async def start(self) -> list[Loop]:
+        """Check the disk, and return the loops to run. Raises `ConfigError`."""
+        loops = await self.role.start()
+        loops += [
+            self.follower.run(),
+            run_periodically(self.heartbeats.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS),
+            run_periodically(self.scheduler.schedule_shards, 0),
+        ]
+        steps = [
+            (self.inputs.prefetch_uploads, 0.5),
+            (self.blends.cache_departed_blends, 0.5),
+            (self._delete_expired_segments, 5.0),
+        ]
+        if self.config.node.role == "aggregator":
+            checkpointer = Checkpointer(self.follower, self.replicator, self._is_first_aggregator)
+            steps += [
+                (self.clock.close_round_when_due, 0.001),
+                (checkpointer.maintain_log, 1.0),
+                (self.repairer.repair, 2.0),
+            ]
+        return loops + [
+            run_periodically(step, interval_seconds, self._is_following)
+            for step, interval_seconds in steps
+        ]
+
+    async def verify_kernel(self) -> None:
+        """A node whose kernel fails the check still stores and votes, but never computes."""
+        try:
+            await asyncio.to_thread(verify_golden_digest)
+        except Exception as error:
+            self._kernel_detail = f"this node refuses to compute: {error}"
+            logger.exception(self._kernel_detail)
+        else:
+            self._is_kernel_verified.set()
+
+    def get_unready_reason(self) -> str | None:
+        if reason := self.role.get_waiting_reason() or self.follower.failure:
+            return reason
+        if not self._is_kernel_verified.is_set():
+            return self._kernel_detail
+        version = self.follower.state.open_round.record.algorithm_version
+        if version not in SUPPORTED_ALGORITHM_VERSIONS:
+            return f"this node lacks algorithm version {version}; upgrade it"
+        return None
+
+    def create_heartbeat(self) -> Heartbeat:
+        reason = self.get_unready_reason()
+        return Heartbeat(
+            address=self.config.node,
+            pid=os.getpid(),
+            ready=reason is None,
+            detail=reason or "serving",
+            unix_time=time.time(),
+            computed_round=self.scheduler.computed_round,
+            is_etcd_leader=self.role.is_etcd_leader(),
+            disk=self.role.get_disk_report(),
+        )
+
+    def _is_following(self) -> bool:
+        return self.follower.failure is None and self.role.get_waiting_reason() is None
+
+    def _is_first_aggregator(self) -> bool:
+        nodes = self.owners.ready_nodes.values()
+        names = (node.address.name for node in nodes if node.address.role == "aggregator")
+        return self.name <= min(names, default=self.name)
+
+    def _list_etcd_urls(self) -> list[str]:
+        """This node's own member comes first. Live peers cover a changed membership."""
+        nodes = [
+            self.config.node,
+            *self.heartbeats.list_live_peers(),
+            *self.role.list_aggregators(),
+        ]
+        urls = (node.format_url(node.etcd_client_port) for node in nodes if node.etcd_client_port)
+        return list(dict.fromkeys(urls))
+
+    async def _delete_expired_segments(self) -> None:
+        is_worker = self.config.node.role == "worker"
+        await delete_expired_segments(self.store, self.follower.state, is_worker=is_worker)

@@ -1,0 +1,53 @@
+"""Decides when the open round is due, and closes it.
+
+Every aggregator submits the close, and the state machine ignores all but the first. So no
+failover stands between a deadline and its close.
+"""
+
+import time
+
+from protoblend.commit_log.commands import CloseRound
+from protoblend.membership.heartbeats import Heartbeats
+from protoblend.protocol.messages import CurrentRound
+from protoblend.replication.follower import LogFollower
+
+# The estimate of the other nodes' clocks can change during a wait.
+_MAX_WAIT_SECONDS = 0.5
+
+
+class RoundClock:
+    def __init__(self, follower: LogFollower, heartbeats: Heartbeats) -> None:
+        self._follower = follower
+        self._heartbeats = heartbeats
+        self._timed_round = 0
+        self._monotonic_deadline = 0.0
+
+    def get_seconds_until_close(self) -> float:
+        """The round is due by a majority's wall clocks, or else by this node's monotonic one."""
+        record = self._follower.state.open_round.record
+        if record.round != self._timed_round:
+            self._timed_round = record.round
+            self._monotonic_deadline = time.monotonic() + record.duration_seconds
+        wall_seconds = record.closes_at - self._heartbeats.get_cluster_time()
+        return max(0.0, min(wall_seconds, self._monotonic_deadline - time.monotonic()))
+
+    def get_seconds_since_close(self, round_number: int) -> float:
+        """Count from the scheduled close, or from an earlier close by an operator."""
+        closed = self._follower.state.closed_rounds[round_number]
+        return self._heartbeats.get_cluster_time() - min(closed.closes_at, closed.closed_at)
+
+    def get_current_round(self) -> CurrentRound:
+        record = self._follower.state.open_round.record
+        return CurrentRound(record.round, record.closes_at, self.get_seconds_until_close())
+
+    async def close_round_when_due(self) -> None:
+        if (remaining_seconds := self.get_seconds_until_close()) > 0:
+            await self._follower.round_signal.wait(min(remaining_seconds, _MAX_WAIT_SECONDS))
+        if self.get_seconds_until_close() == 0:
+            await self.close_round(self._follower.state.round, is_scheduled=True)
+
+    async def close_round(self, round_number: int, *, is_scheduled: bool) -> None:
+        now = self._heartbeats.get_cluster_time()
+        await self._follower.submit(
+            CloseRound(round=round_number, closed_at=now, is_scheduled=is_scheduled)
+        )

@@ -1,0 +1,63 @@
+"""This node's view of the nodes and the rounds."""
+
+from protoblend.commit_log.state import ClusterState
+from protoblend.node.node import Node
+from protoblend.protocol.admin import NodeStatus, NodeSummary, RoundSummary
+
+
+def create_node_status(node: Node) -> NodeStatus:
+    state = node.follower.current_state
+    heartbeats = node.heartbeats.get_live_heartbeats() | {node.name: node.create_heartbeat()}
+    voters = {address.name: address for address in node.role.list_aggregators()}
+    addresses = {name: peer.address for name, peer in node.heartbeats.peers.items()}
+    addresses |= {node.name: node.config.node}
+    removed_names = state.membership.removed_names if state else ()
+    summaries = []
+    for name, address in sorted((voters | addresses).items()):
+        heartbeat = heartbeats.get(name)
+        if heartbeat is not None or name not in removed_names:
+            summaries.append(
+                NodeSummary(
+                    name=name,
+                    url=address.url,
+                    role=address.role,
+                    pid=heartbeat.pid if heartbeat else None,
+                    ready=heartbeat is not None and heartbeat.ready,
+                    detail=heartbeat.detail if heartbeat else f"does not answer {node.name}",
+                    is_voter=name in voters,
+                    is_etcd_leader=heartbeat is not None and heartbeat.is_etcd_leader,
+                )
+            )
+    return NodeStatus(
+        name=node.name,
+        cluster_id=node.config.cluster_id,
+        round=state.round if state else None,
+        closes_at=state.open_round.record.closes_at if state else None,
+        has_quorum=node.follower.failure is None,
+        nodes=summaries,
+    )
+
+
+def list_round_summaries(state: ClusterState) -> list[RoundSummary]:
+    closed_summaries = [
+        RoundSummary(
+            round=round_number,
+            state="closed" if round_number >= state.oldest_upload_round else "expired",
+            strategy=closed.strategy,
+            closes_at=closed.closes_at,
+            closed_at=closed.closed_at,
+            site_count=closed.site_count,
+            upload_count=closed.upload_count,
+        )
+        for round_number, closed in state.closed_rounds.items()
+    ]
+    open_summary = RoundSummary(
+        round=state.round,
+        state="open",
+        strategy=state.open_round.record.strategy,
+        closes_at=state.open_round.record.closes_at,
+        closed_at=None,
+        site_count=len(state.open_round.digests),
+        upload_count=state.open_round.upload_count,
+    )
+    return [*closed_summaries, open_summary]
