@@ -4,37 +4,23 @@ A distance and the peer's site index are packed into one int64 key: the top 40 b
 distance, then the index. Keys are unique, and they order by distance with ties by site id.
 """
 
-from typing import NamedTuple
-
 import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.jit import compile_kernel, compile_subroutine
-from protoblend.aggregation.panels import Panels, Queries, allocate_queries, quantize_queries
+from protoblend.aggregation.panels import Panels
+from protoblend.aggregation.products import BLOCK_PANEL_COUNT, BLOCK_ROW_COUNT, multiply_block
+from protoblend.aggregation.quantization import Queries, allocate_queries, quantize_queries
 from protoblend.aggregation.rule import PeerParameters, pool_distance
-from protoblend.aggregation.simd import (
-    BLOCK_PANEL_COUNT,
-    BLOCK_ROW_COUNT,
-    LANE_COUNT,
-    load_lanes,
-    multiply_block,
-    store_lanes,
-)
+from protoblend.aggregation.simd import LANE_COUNT, load_lanes, store_lanes
 from protoblend.protocol.limits import CLASS_COUNT
 
 SITE_MASK = (1 << 24) - 1
 # The key of a site itself, of padding and of a peer with no shared class. Its distance is infinite.
 NO_PEER_KEY = 0x7FF << 52
 # The sums of a tile against this many groups stay in the L2 cache.
-_CHUNK_GROUP_COUNT = 12
+_CHUNK_GROUP_COUNT = 16
 _CHUNK_SIZE = _CHUNK_GROUP_COUNT * LANE_COUNT
-
-
-class _Sums(NamedTuple):
-    """`[query, peer in the chunk]`: the arguments of `pool_distance`."""
-
-    weighted: Floats
-    evidence: Floats
 
 
 def compute_keys(
@@ -46,9 +32,9 @@ def compute_keys(
 ) -> Integers:
     """Return `[query, peer]` keys, with peers in the order of `panels.group_sites`."""
     keys = np.empty((len(sites), panels.group_sites.size), np.int64)
-    queries = allocate_queries(addresses, panels.centers.shape[1])
-    sums = _Sums(np.empty((len(sites), _CHUNK_SIZE)), np.empty((len(sites), _CHUNK_SIZE)))
-    _compute_keys(panels, sites, queries, reliabilities, parameters, sums, keys)
+    queries = allocate_queries(addresses, panels.quantizer)
+    sums, evidence = np.empty((len(sites), _CHUNK_SIZE)), np.empty(_CHUNK_SIZE)
+    _compute_keys(panels, sites, queries, reliabilities, parameters, sums, evidence, keys)
     return keys
 
 
@@ -73,25 +59,25 @@ def _compute_keys(
     queries: Queries,
     reliabilities: Floats,
     parameters: PeerParameters,
-    sums: _Sums,
+    sums: Floats,
+    evidence: Floats,
     keys: Integers,
 ) -> None:
-    quantize_queries(queries, panels.centers)
+    quantize_queries(queries, panels.quantizer)
     group_count = len(panels.group_sites)
     for first_group in range(0, group_count, _CHUNK_GROUP_COUNT):
         stop_group = min(first_group + _CHUNK_GROUP_COUNT, group_count)
         for query in range(len(sites)):
             for column in range(_CHUNK_SIZE):
-                sums.weighted[query, column] = 0.0
-                sums.evidence[query, column] = 0.0
+                sums[query, column] = 0.0
         for label in range(CLASS_COUNT):
             _add_class(panels, queries, reliabilities, label, first_group, stop_group, sums)
         peers = panels.group_sites[first_group:stop_group].flat
         for query in range(len(sites)):
-            own_site, own_evidence = sites[query], 0.0
-            for label in range(CLASS_COUNT):
-                own_evidence += reliabilities[query, label]
-            weighted, evidence = sums.weighted[query], sums.evidence[query]
+            own_site, weighted = sites[query], sums[query]
+            own_evidence = _sum_evidence(
+                panels, reliabilities[query], first_group, stop_group, evidence
+            )
             chunk_keys = keys[query, first_group * LANE_COUNT : stop_group * LANE_COUNT]
             for column in range(len(chunk_keys)):
                 distance = pool_distance(
@@ -104,6 +90,27 @@ def _compute_keys(
 
 
 @compile_subroutine
+def _sum_evidence(
+    panels: Panels, reliabilities: Floats, first_group: int, stop_group: int, evidence: Floats
+) -> float:
+    """Write one query's `evidence` about each peer of a chunk, and return its own evidence."""
+    own_evidence = 0.0
+    for column in range(len(evidence)):
+        evidence[column] = 0.0
+    for label in range(CLASS_COUNT):
+        reliability = reliabilities[label]
+        if reliability > 0:
+            own_evidence += reliability
+            for panel in range(
+                panels.offsets[label, first_group], panels.offsets[label, stop_group]
+            ):
+                column = (panels.groups[np.uint64(panel)] - first_group) * LANE_COUNT
+                terms = load_lanes(panels.weights, panel * LANE_COUNT) * reliability
+                store_lanes(evidence, column, load_lanes(evidence, column) + terms)
+    return own_evidence
+
+
+@compile_subroutine
 def _add_class(
     panels: Panels,
     queries: Queries,
@@ -111,7 +118,7 @@ def _add_class(
     label: int,
     first_group: int,
     stop_group: int,
-    sums: _Sums,
+    sums: Floats,
 ) -> None:
     """Add one class's terms to `sums`, for the queries and groups that hold the class."""
     row_count = queries.row_counts[label]
@@ -119,7 +126,8 @@ def _add_class(
     for first_panel in range(panels.offsets[label, first_group], stop_panel, BLOCK_PANEL_COUNT):
         block = panels.values[first_panel : min(first_panel + BLOCK_PANEL_COUNT, stop_panel)]
         for first_row in range(0, row_count, BLOCK_ROW_COUNT):
-            multiply_block(queries.values[label, first_row:], block, queries.products)
+            rows, biases = queries.values[label, first_row:], queries.biases[label, first_row:]
+            multiply_block(rows, biases, block, queries.products, panels.quantizer.uses_bytes)
             for panel in range(first_panel, first_panel + len(block)):
                 scales = load_lanes(panels.scales, panel * LANE_COUNT)
                 squared_norms = load_lanes(panels.squared_norms, panel * LANE_COUNT)
@@ -133,6 +141,4 @@ def _add_class(
                     query = queries.members[label, row]
                     evidence = weights * reliabilities[query, label]
                     index = query * _CHUNK_SIZE + column
-                    weighted = load_lanes(sums.weighted, index) + evidence * distances
-                    store_lanes(sums.weighted, index, weighted)
-                    store_lanes(sums.evidence, index, load_lanes(sums.evidence, index) + evidence)
+                    store_lanes(sums, index, load_lanes(sums, index) + evidence * distances)

@@ -17,20 +17,16 @@ from protoblend.aggregation.arithmetic import (
 )
 from protoblend.aggregation.fedproto import FedProtoBlender, FedProtoParameters
 from protoblend.aggregation.jit import compile_kernel, compile_subroutine
-from protoblend.aggregation.panels import (
-    Panels,
+from protoblend.aggregation.panels import Panels, build_panels
+from protoblend.aggregation.products import BLOCK_PANEL_COUNT, BLOCK_ROW_COUNT, multiply_block
+from protoblend.aggregation.quantization import (
     Queries,
     allocate_queries,
-    build_panels,
+    create_quantizer,
     quantize_queries,
 )
-from protoblend.aggregation.simd import (
-    BLOCK_PANEL_COUNT,
-    BLOCK_ROW_COUNT,
-    LANE_COUNT,
-    multiply_block,
-)
-from protoblend.aggregation.sites import SAMPLE_COUNT_CAP, ClassPeers, SiteTable, TileBlends
+from protoblend.aggregation.simd import LANE_COUNT
+from protoblend.aggregation.sites import ClassPeers, SiteTable, TileBlends, invert_counts
 from protoblend.protocol.limits import CLASS_COUNT
 
 _BLOCK_SIZE = BLOCK_PANEL_COUNT * LANE_COUNT
@@ -73,9 +69,9 @@ class FedApaBlender:
         self._temperature = parameters.temperature
         self._means = FedProtoBlender(table, FedProtoParameters(), thread_count)
         self.sort_keys = self._means.sort_keys
-        centers = np.zeros((CLASS_COUNT, table.dimension))
-        inverse_counts = 1 / np.clip(table.sample_counts, 1, SAMPLE_COUNT_CAP)
-        self._panels = build_panels(table, centers, inverse_counts, thread_count)
+        quantizer = create_quantizer(np.zeros((CLASS_COUNT, table.dimension)), is_coarse=False)
+        inverse_counts = invert_counts(table.sample_counts)
+        self._panels = build_panels(table, quantizer, inverse_counts, thread_count)
 
     def compute_tile(self, sites: Integers) -> TileBlends:
         return self._blend_sites(sites, np.empty((CLASS_COUNT, 0)))
@@ -107,7 +103,7 @@ class FedApaBlender:
             explained_distances=explained_distances,
         )
         blends = self._means.compute_tile(sites)
-        queries = allocate_queries(table.addresses[sites], table.dimension)
+        queries = allocate_queries(table.addresses[sites], self._panels.quantizer)
         _blend_softmax(self._panels, table.addresses, queries, self._temperature, workspace, blends)
         return blends
 
@@ -121,7 +117,7 @@ def _blend_softmax(
     work: _Workspace,
     blends: TileBlends,
 ) -> None:
-    quantize_queries(queries, panels.centers)
+    quantize_queries(queries, panels.quantizer)
     row_index = 0
     for label in range(CLASS_COUNT):
         start_panel, stop_panel = panels.offsets[label, 0], panels.offsets[label, -1]
@@ -136,7 +132,8 @@ def _blend_softmax(
             holder_count = _list_holders(panels, addresses, label, first_panel, len(block), work)
             for row in range(row_count):
                 if row % BLOCK_ROW_COUNT == 0:
-                    multiply_block(queries.values[label, row:], block, queries.products)
+                    rows, biases = queries.values[label, row:], queries.biases[label, row:]
+                    multiply_block(rows, biases, block, queries.products, False)
                 _add_holders(queries, label, row, holder_count, temperature, work)
         for row in range(row_count):
             query = queries.members[label, row]

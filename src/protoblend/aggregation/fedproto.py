@@ -8,11 +8,11 @@ from protoblend.aggregation.arithmetic import Floats, Integers, accumulate_rows
 from protoblend.aggregation.jit import compile_kernel, map_ranges
 from protoblend.aggregation.sites import (
     NO_HOLDER_REASON,
-    SAMPLE_COUNT_CAP,
     ClassPeers,
     SiteTable,
     TileBlends,
     allocate_tile,
+    invert_counts,
 )
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -35,7 +35,7 @@ class FedProtoBlender:
             if len(holders):
                 self._support[label] = _average_rows(
                     table.addresses[holders, label],
-                    table.sample_counts[holders, label],
+                    invert_counts(table.sample_counts[holders, label]),
                     np.full(len(holders), 1 / len(holders)),
                     means[label],
                 )
@@ -63,11 +63,11 @@ class FedProtoBlender:
 
 @compile_kernel
 def _average_rows(
-    addresses: Integers, sample_counts: Floats, weights: Floats, mean: Floats
+    addresses: Integers, inverse_counts: Floats, weights: Floats, mean: Floats
 ) -> float:
     """Add the weighted rows to `mean` and return the support."""
     accumulate_rows(addresses, weights, len(addresses), mean)
     variance = 0.0
     for index in range(len(weights)):
-        variance += weights[index] * weights[index] / min(sample_counts[index], SAMPLE_COUNT_CAP)
+        variance += weights[index] * weights[index] * inverse_counts[index]
     return 1.0 / variance

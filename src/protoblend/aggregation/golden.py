@@ -11,7 +11,7 @@ from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import RoundRecord, Strategy
 from protoblend.protocol.uploads import ROOM_TYPE_TAG, Upload, create_upload
 
-GOLDEN_DIGEST = "693b76a9e556210cb622a89407268064ebcf770b6ec2e156892a3abbad0a825a"
+GOLDEN_DIGEST = "bf68956cfcbfad3a4f10632d57c01919337dcffcf0df0bc97efcf8c0a2d9cf9a"
 
 
 def verify_golden_digest() -> None:
@@ -26,7 +26,8 @@ def verify_golden_digest() -> None:
 
 def compute_golden_digest() -> str:
     """Return the digest of every strategy's blends for the golden round."""
-    uploads = _build_uploads("regular", 300, 37, 2.0**-10)
+    # This space is large enough for 8-bit levels.
+    uploads = _build_uploads("regular", 560, 13, 2.0**-10)
     # This space detects a process in which a library has switched on flush-to-zero.
     uploads |= _build_uploads("subnormal", 12, 4, 2.0**-145)
     digest = hashlib.sha256()

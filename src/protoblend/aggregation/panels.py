@@ -1,23 +1,25 @@
-"""Prototypes as int16 vectors, laid out for exact products.
-
-Each row is centred and scaled by itself, so a huge row costs no other row precision. The scale
-keeps every dot product below 2^31, so it is exact in any order of summation.
-"""
+"""Every peer's quantized rows, laid out for `multiply_block`."""
 
 import math
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers
-from protoblend.aggregation.jit import compile_kernel, compile_subroutine, map_ranges
-from protoblend.aggregation.simd import BLOCK_PANEL_COUNT, BLOCK_ROW_COUNT, LANE_COUNT, view_row
+from protoblend.aggregation.jit import compile_kernel, map_ranges
+from protoblend.aggregation.quantization import (
+    Quantizer,
+    Queries,
+    Words,
+    allocate_queries,
+    quantize_queries,
+)
+from protoblend.aggregation.simd import LANE_COUNT
 from protoblend.aggregation.sites import SiteTable
 from protoblend.protocol.limits import CLASS_COUNT
 
-# Two int16 values in each element.
-Pairs = NDArray[np.int32]
+# XOR with this adds BYTE_OFFSET to each of the four int8 levels in a word.
+_BYTE_SIGN_BITS = 0x80808080
 _CACHE_LINE_SIZE_BYTES = 64
 _MIN_GROUPS_PER_THREAD = 16
 
@@ -25,45 +27,31 @@ _MIN_GROUPS_PER_THREAD = 16
 class Panels(NamedTuple):
     """Every shared row. Peers form groups of LANE_COUNT, with a panel for each class they hold."""
 
-    # `[class, dimension]`: subtracted from each row before it is quantized.
-    centers: Floats
+    quantizer: Quantizer
     # `[group, lane]`: the site index, or -1 for padding.
     group_sites: Integers
     # `[class, group + 1]`: the first panel of the class in this group or a later one.
     offsets: Integers
     # `[panel]`
     groups: Integers
-    # `[panel, pair, lane]`
-    values: Pairs
+    # `[panel, word, lane]`
+    values: Words
     # `[panel, lane]`, all 0 where the lane's site lacks the class.
     scales: Floats
     squared_norms: Floats
     weights: Floats
-    # `[site, class]`: `squared_norms` by site.
+    # `[site, class]`: the same by site.
+    site_scales: Floats
     site_squared_norms: Floats
 
 
-class Queries(NamedTuple):
-    """The rows of one tile's sites, packed class by class, and the scratch space for products."""
-
-    # `[query, class]`
-    addresses: Integers
-    # `[class]`
-    row_counts: Integers
-    # `[class, row]`: the query that the row belongs to.
-    members: Integers
-    # `[class, row, pair]`
-    values: Pairs
-    # `[class, row]`
-    scales: Floats
-    squared_norms: Floats
-    centered_row: Floats
-    products: NDArray[np.int32]
-
-
-def build_panels(table: SiteTable, centers: Floats, weights: Floats, thread_count: int) -> Panels:
+def build_panels(
+    table: SiteTable, quantizer: Quantizer, weights: Floats, thread_count: int
+) -> Panels:
     """Quantize and pack the shared rows of `table`. `weights` is `[site, class]`."""
-    peers = _order_peers(table.is_shared)
+    masks = table.is_shared @ (1 << np.arange(CLASS_COUNT))
+    peers = np.flatnonzero(masks)
+    _order_peers(masks[peers], peers, np.empty(CLASS_COUNT + 1, np.int64))
     group_count = -(-len(peers) // LANE_COUNT)
     group_sites = np.full((group_count, LANE_COUNT), -1)
     group_sites.ravel()[: len(peers)] = peers
@@ -72,19 +60,20 @@ def build_panels(table: SiteTable, centers: Floats, weights: Floats, thread_coun
     starts = np.concatenate([[0], has_panel.cumsum()])
     panel_count = int(starts[-1])
     panels = Panels(
-        centers,
+        quantizer,
         group_sites,
         starts[np.arange(CLASS_COUNT)[:, None] * group_count + np.arange(group_count + 1)],
         np.nonzero(has_panel)[1].copy(),
-        _allocate_aligned((panel_count, (table.dimension + 1) // 2, LANE_COUNT)),
+        _allocate_aligned((panel_count, quantizer.word_count, LANE_COUNT)),
         np.empty((panel_count, LANE_COUNT)),
         np.empty((panel_count, LANE_COUNT)),
         np.empty((panel_count, LANE_COUNT)),
         np.zeros(table.addresses.shape),
+        np.zeros(table.addresses.shape),
     )
 
     def pack_range(start: int, stop: int) -> None:
-        scratch = allocate_queries(np.empty((LANE_COUNT, CLASS_COUNT), np.int64), table.dimension)
+        scratch = allocate_queries(np.empty((LANE_COUNT, CLASS_COUNT), np.int64), quantizer)
         _pack_groups(panels, table.addresses, weights, start, stop, scratch)
 
     range_size = max(-(-group_count // thread_count), _MIN_GROUPS_PER_THREAD)
@@ -92,76 +81,49 @@ def build_panels(table: SiteTable, centers: Floats, weights: Floats, thread_coun
     return panels
 
 
-def allocate_queries(addresses: Integers, dimension: int) -> Queries:
-    """Return the buffers that `quantize_queries` fills for the rows at `addresses`."""
-    shape = (CLASS_COUNT, len(addresses) + BLOCK_ROW_COUNT)
-    return Queries(
-        addresses,
-        np.empty(CLASS_COUNT, np.int64),
-        np.empty(shape, np.int64),
-        np.empty((*shape, (dimension + 1) // 2), np.int32),
-        np.empty(shape),
-        np.empty(shape),
-        np.empty(dimension),
-        np.empty((BLOCK_ROW_COUNT, BLOCK_PANEL_COUNT * LANE_COUNT), np.int32),
-    )
+@compile_kernel
+def _order_peers(masks: Integers, peers: Integers, stops: Integers) -> None:
+    """Reorder `peers` and their class `masks` so that a group's sites hold nearly the same classes.
+
+    Each range is split by the class that the fewest of its peers hold, since that class would
+    waste the most lanes. `stops` is the stack of the ends of the pending ranges.
+    """
+    start, depth = 0, 1
+    stops[0] = len(peers)
+    while depth > 0:
+        stop = stops[depth - 1]
+        split_label, split_count = -1, stop - start
+        for label in range(CLASS_COUNT):
+            count = 0
+            for mask in masks[start:stop]:
+                count += mask >> label & 1
+            if 0 < count < split_count:
+                split_label, split_count = label, count
+        if split_label < 0:
+            start, depth = stop, depth - 1
+            continue
+        middle = start
+        for index in range(start, stop):
+            if masks[index] >> split_label & 1:
+                masks[index], masks[middle] = masks[middle], masks[index]
+                peers[index], peers[middle] = peers[middle], peers[index]
+                middle += 1
+        stops[depth] = middle
+        depth += 1
 
 
-def _order_peers(is_shared: NDArray[np.bool_]) -> Integers:
-    """Return the peers, ordered so that a group's sites hold nearly the same classes."""
-    # A rare class wastes the most lanes, so it is the most significant bit.
-    bits = np.empty(CLASS_COUNT, np.int64)
-    bits[np.argsort(-is_shared.sum(axis=0), kind="stable")] = 1 << np.arange(CLASS_COUNT)
-    masks = is_shared @ bits
-    peers = np.flatnonzero(masks)
-    return peers[np.argsort(masks[peers], kind="stable")]
-
-
-def _allocate_aligned(shape: tuple[int, ...]) -> Pairs:
+def _allocate_aligned(shape: tuple[int, ...]) -> Words:
     size_bytes = 4 * math.prod(shape)
     buffer = np.empty(size_bytes + _CACHE_LINE_SIZE_BYTES, np.uint8)
     start = -buffer.ctypes.data % _CACHE_LINE_SIZE_BYTES
     return buffer[start : start + size_bytes].view(np.int32).reshape(shape)
 
 
-@compile_subroutine
-def quantize_queries(queries: Queries, centers: Floats) -> None:
-    """Fill `queries` from its addresses."""
-    centered = queries.centered_row
-    dimension = len(centered)
-    max_level = np.floor(min(32767.0, np.sqrt((2.0**31 - 1) / dimension)))
-    queries.row_counts[:] = 0
-    for query in range(len(queries.addresses)):
-        for label in range(CLASS_COUNT):
-            if queries.addresses[query, label] == 0:
-                continue
-            row = view_row(queries.addresses[query, label], dimension)
-            center = centers[label]
-            # Magnitudes order like their bit patterns, and an integer maximum vectorizes.
-            max_bits = 0
-            for index in range(dimension):
-                centered[index] = row[index] - center[index]
-                max_bits = max(max_bits, np.float64(abs(centered[index])).view(np.int64))
-            scale = np.int64(max_bits).view(np.float64) / max_level
-            inverse_scale = 1.0 / scale if scale > 0 else 0.0
-            row_index = queries.row_counts[label]
-            levels = queries.values[label, row_index].view(np.int16)
-            levels[-1] = 0
-            squared_norm = 0
-            for index in range(dimension):
-                level = np.int32(np.rint(centered[index] * inverse_scale))
-                levels[index] = level
-                squared_norm += level * level
-            queries.members[label, row_index] = query
-            queries.scales[label, row_index] = scale
-            queries.squared_norms[label, row_index] = scale * scale * squared_norm
-            queries.row_counts[label] += 1
-
-
 @compile_kernel
 def _pack_groups(
     panels: Panels, addresses: Integers, weights: Floats, start: int, stop: int, rows: Queries
 ) -> None:
+    sign_bits = _BYTE_SIGN_BITS if panels.quantizer.uses_bytes else 0
     for group in range(start, stop):
         sites = panels.group_sites[group]
         for lane in range(LANE_COUNT):
@@ -169,7 +131,7 @@ def _pack_groups(
                 rows.addresses[lane, label] = (
                     addresses[sites[lane], label] if sites[lane] >= 0 else 0
                 )
-        quantize_queries(rows, panels.centers)
+        quantize_queries(rows, panels.quantizer)
         for label in range(CLASS_COUNT):
             if rows.row_counts[label] == 0:
                 continue
@@ -184,7 +146,8 @@ def _pack_groups(
                 panels.scales[panel, lane] = rows.scales[label, row]
                 panels.squared_norms[panel, lane] = rows.squared_norms[label, row]
                 panels.weights[panel, lane] = weights[sites[lane], label]
+                panels.site_scales[sites[lane], label] = rows.scales[label, row]
                 panels.site_squared_norms[sites[lane], label] = rows.squared_norms[label, row]
                 source, target = rows.values[label, row], panels.values[panel, :, lane]
-                for pair in range(len(source)):
-                    target[pair] = source[pair]
+                for word in range(len(source)):
+                    target[word] = source[word] ^ sign_bits

@@ -4,9 +4,10 @@ import functools
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from protoblend.aggregation import rule
-from protoblend.aggregation.arithmetic import Floats, Integers, accumulate_rows
+from protoblend.aggregation.arithmetic import Floats, Integers, average_rows
 from protoblend.aggregation.cold_start import Tag, TagIndex, select_required_tags
 from protoblend.aggregation.distances import (
     NO_PEER_KEY,
@@ -16,11 +17,11 @@ from protoblend.aggregation.distances import (
     decode_distances,
     encode_key,
 )
-from protoblend.aggregation.jit import compile_kernel, map_ranges
-from protoblend.aggregation.panels import build_panels
+from protoblend.aggregation.jit import compile_kernel
 from protoblend.aggregation.rule import BANDWIDTH_RANK, Holders, PeerParameters, weigh_holders
 from protoblend.aggregation.selection import (
     ANY_CLASS,
+    ClassMasks,
     Selection,
     allocate_selection,
     select_holders,
@@ -32,25 +33,21 @@ from protoblend.aggregation.sites import (
     TileBlends,
     allocate_tile,
     compute_class_medians,
-    sample_evenly,
+    invert_counts,
 )
+from protoblend.aggregation.survey import compute_bandwidths, survey_space
 from protoblend.protocol.limits import CLASS_COUNT
 
-
-class _Fleet(NamedTuple):
-    """What the kernel reads about each site: `[site]`, then `[site, class]`."""
-
-    class_masks: Integers
-    addresses: Integers
-    sample_counts: Floats
-    reliabilities: Floats
-    squared_norms: Floats
+# What the rule reads about one holder of one class, together so that it costs one cache miss.
+_HOLDER_DTYPE = np.dtype(
+    [("address", "i8"), ("reliability", "f8"), ("inverse_count", "f8"), ("squared_norm", "f8")]
+)
 
 
 class _Result(NamedTuple):
     blends: TileBlends
     selection: Selection
-    # `[query, class, rank]`, for the holders in `selection`.
+    # `[class, query, rank]`, for the holders in `selection`.
     weights: Floats
 
 
@@ -61,20 +58,20 @@ class PeerBlender:
         self._table = table
         self._parameters = parameters
         class_masks = table.is_shared @ (1 << np.arange(CLASS_COUNT))
-        peers = np.flatnonzero(class_masks)
         reliabilities = rule.compute_reliabilities(table.sample_counts, parameters)
-        centers = compute_class_medians(table, peers).astype(np.float64)
-        self._panels = build_panels(table, centers, reliabilities, thread_count)
-        self._fleet = _Fleet(
-            class_masks | 1 << ANY_CLASS,
-            table.addresses,
-            table.sample_counts,
-            reliabilities,
-            self._panels.site_squared_norms,
+        self._panels, self._distance_limit, self.sort_keys = survey_space(
+            table, reliabilities, parameters, thread_count
         )
+        site_masks = (class_masks | 1 << ANY_CLASS).astype(np.int32)
+        self._masks = ClassMasks(site_masks, site_masks[self._panels.group_sites.ravel()])
+        self._reliabilities = reliabilities
+        self._records = np.empty(table.addresses.T.shape, _HOLDER_DTYPE)
+        self._records["address"] = table.addresses.T
+        self._records["reliability"] = reliabilities.T
+        self._records["inverse_count"] = invert_counts(table.sample_counts).T
+        self._records["squared_norm"] = self._panels.site_squared_norms.T
         self._is_tags_only: list[bool] = (~table.addresses.any(axis=1)).tolist()
         self._cold_starts: dict[tuple[Tag, ...], _Result] = {}
-        self._distance_limit, self.sort_keys = self._survey_fleet(peers, thread_count)
 
     def compute_tile(self, sites: Integers) -> TileBlends:
         is_tags_only = [self._is_tags_only[site] for site in sites.tolist()]
@@ -108,9 +105,9 @@ class PeerBlender:
         explanations = []
         for label in range(CLASS_COUNT):
             is_filled = result.blends.support[0, label] > 0
-            count = result.selection.counts[0, label] if is_filled else 0
-            keys = result.selection.keys[0, label, :count]
-            weights = result.weights[0, label, :count]
+            count = result.selection.counts[label, 0] if is_filled else 0
+            keys = result.selection.keys[label, 0, :count]
+            weights = result.weights[label, 0, :count]
             cause = None if is_filled else reason if holder_counts[label] else NO_HOLDER_REASON
             explanations.append(
                 ClassPeers(keys & SITE_MASK, weights, decode_distances(keys), cause)
@@ -121,32 +118,10 @@ class PeerBlender:
     def _tag_index(self) -> TagIndex:
         return TagIndex(self._table)
 
-    def _compute_keys(self, sites: Integers) -> Integers:
-        addresses, reliabilities = self._fleet.addresses[sites], self._fleet.reliabilities[sites]
-        return compute_keys(self._panels, sites, addresses, reliabilities, self._parameters)
-
-    def _survey_fleet(self, peers: Integers, thread_count: int) -> tuple[float, Integers]:
-        """Return the distance limit, and sort keys that group sites by their nearest sample."""
-        sort_keys = np.zeros(len(self._table.addresses), np.int64)
-        sample = sample_evenly(peers, rule.SCALE_SAMPLE_SIZE)
-        if len(sample) == 0:
-            return 0.0, sort_keys
-
-        def survey_range(start: int, stop: int) -> tuple[Floats, Integers]:
-            keys = self._compute_keys(sample[start:stop])
-            labelled_keys = keys & ~SITE_MASK | np.arange(start, stop)[:, None]
-            return _compute_bandwidths(keys), labelled_keys.min(axis=0)
-
-        range_size = -(-len(sample) // thread_count)
-        bandwidths, nearest = zip(
-            *map_ranges(survey_range, len(sample), range_size, thread_count), strict=True
-        )
-        columns = self._panels.group_sites.ravel()[: len(peers)]
-        sort_keys[columns] = np.min(nearest, axis=0)[: len(peers)] & SITE_MASK
-        return rule.compute_distance_limit(np.concatenate(bandwidths), self._parameters), sort_keys
-
     def _blend_sites(self, sites: Integers) -> _Result:
-        return self._blend_keys(self._compute_keys(sites), self._distance_limit)
+        addresses, reliabilities = self._table.addresses[sites], self._reliabilities[sites]
+        keys = compute_keys(self._panels, sites, addresses, reliabilities, self._parameters)
+        return self._blend_keys(keys, self._distance_limit)
 
     def _blend_tags(self, tags: tuple[Tag, ...]) -> _Result:
         """Blend for the median of the peers with `tags`, which a minority of wrong tags spares."""
@@ -161,7 +136,7 @@ class PeerBlender:
                 self._panels, np.array([-1]), addresses * (shares > 0), shares, self._parameters
             )
             keys[0, ~np.isin(self._panels.group_sites.ravel(), peers)] = NO_PEER_KEY
-            own_limit = rule.compute_distance_limit(_compute_bandwidths(keys), self._parameters)
+            own_limit = rule.compute_distance_limit(compute_bandwidths(keys), self._parameters)
             self._cold_starts[tags] = self._blend_keys(keys, max(self._distance_limit, own_limit))
         return self._cold_starts[tags]
 
@@ -171,10 +146,11 @@ class PeerBlender:
         result = _Result(
             allocate_tile(query_count, self._table.dimension),
             allocate_selection(query_count, peer_count, list_size),
-            np.empty((query_count, CLASS_COUNT, list_size)),
+            np.empty((CLASS_COUNT, query_count, list_size)),
         )
         _blend_nearest(
-            self._fleet,
+            self._records,
+            self._masks,
             keys,
             distance_limit,
             self._parameters,
@@ -186,16 +162,10 @@ class PeerBlender:
         return result
 
 
-def _compute_bandwidths(keys: Integers) -> Floats:
-    """Return each row's distance of rank BANDWIDTH_RANK, its largest of fewer, or infinity."""
-    nearest = np.partition(keys, BANDWIDTH_RANK - 1)[:, :BANDWIDTH_RANK]
-    bandwidth_keys = np.where(nearest < NO_PEER_KEY, nearest, -1).max(axis=1)
-    return decode_distances(np.where(bandwidth_keys < 0, NO_PEER_KEY, bandwidth_keys))
-
-
 @compile_kernel
 def _blend_nearest(
-    fleet: _Fleet,
+    records: NDArray[np.void],
+    masks: ClassMasks,
     keys: Integers,
     distance_limit: float,
     parameters: PeerParameters,
@@ -207,37 +177,33 @@ def _blend_nearest(
     blends, selection = result.blends, result.selection
     max_key = encode_key(distance_limit, SITE_MASK)
     for query in range(len(keys)):
-        select_holders(keys[query], max_key, fleet.class_masks, selection, query)
+        select_holders(keys[query], max_key, masks, selection, query)
     # Class by class, so that consecutive sites find their common peers' rows in the cache.
     for label in range(CLASS_COUNT):
         for query in range(len(keys)):
             blends.support[query, label] = 0.0
-            count = min(selection.counts[query, label], int(parameters.peer_count))
-            selection.counts[query, label] = count
+            count = min(selection.counts[label, query], int(parameters.peer_count))
+            selection.counts[label, query] = count
             if count == 0:
                 continue
+            holder_keys, class_records = selection.keys[label, query], records[label]
             for rank in range(count):
-                key = selection.keys[query, label, rank]
-                site = key & SITE_MASK
-                holders.distances[rank] = decode_distance(key)
-                holders.sample_counts[rank] = fleet.sample_counts[site, label]
-                holders.reliabilities[rank] = fleet.reliabilities[site, label]
-                holders.squared_norms[rank] = fleet.squared_norms[site, label]
-                addresses[rank] = fleet.addresses[site, label]
-            bandwidth_rank = min(selection.counts[query, ANY_CLASS], BANDWIDTH_RANK)
-            bandwidth = decode_distance(selection.keys[query, ANY_CLASS, bandwidth_rank - 1])
-            weights = result.weights[query, label]
+                record = class_records[np.uint64(holder_keys[rank] & SITE_MASK)]
+                holders.distances[rank] = decode_distance(holder_keys[rank])
+                holders.reliabilities[rank] = record["reliability"]
+                holders.inverse_counts[rank] = record["inverse_count"]
+                holders.squared_norms[rank] = record["squared_norm"]
+                addresses[rank] = record["address"]
+            bandwidth_rank = min(selection.counts[ANY_CLASS, query], BANDWIDTH_RANK)
+            bandwidth = decode_distance(selection.keys[ANY_CLASS, query, bandwidth_rank - 1])
+            weights = result.weights[label, query]
             support = weigh_holders(holders, count, bandwidth, parameters, weights)
             if support == 0:
                 continue
             while weights[count - 1] == 0:
                 count -= 1
-            total[:] = 0.0
-            accumulate_rows(addresses, weights, count, total)
             row_index = 0
             for earlier_label in range(label):
                 row_index += blends.support[query, earlier_label] > 0
-            row = blends.rows[query, row_index]
-            for index in range(len(total)):
-                row[index] = total[index]
+            average_rows(addresses, weights, count, total, blends.rows[query, row_index])
             blends.support[query, label] = support

@@ -10,7 +10,6 @@ import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, compute_decay
 from protoblend.aggregation.jit import compile_subroutine
-from protoblend.aggregation.sites import SAMPLE_COUNT_CAP
 
 # A site's bandwidth is its distance to the peer of this rank, or to the farthest of fewer peers.
 BANDWIDTH_RANK = 3
@@ -53,8 +52,9 @@ class Holders(NamedTuple):
     """The nearest holders of one class for one site, by ascending distance."""
 
     distances: Floats
-    sample_counts: Floats
     reliabilities: Floats
+    # 1 / min(sample count, SAMPLE_COUNT_CAP).
+    inverse_counts: Floats
     # The squared distance of each holder's prototype from the fleet's median for the class.
     squared_norms: Floats
 
@@ -104,8 +104,9 @@ def weigh_holders(
     for k in range(count):
         total += weights[k]
     for k in range(count):
-        weights[k] /= total
-        variance += weights[k] * weights[k] / min(holders.sample_counts[k], SAMPLE_COUNT_CAP)
+        weights[k] *= 1.0 / total
+    for k in range(count):
+        variance += weights[k] * weights[k] * holders.inverse_counts[k]
     return 1.0 / variance
 
 

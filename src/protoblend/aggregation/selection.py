@@ -1,113 +1,154 @@
 """Each class's nearest holders for one site, found without sorting all peers.
 
-Keys are consumed in small ascending batches. After each batch, the peers that hold no unfilled
-class are dropped, so a rare class scans only its own holders.
+Keys are consumed in small ascending batches. A batch takes only peers that hold an unfilled
+class, so a rare class costs no more than a common one.
 """
 
 from typing import NamedTuple
 
 import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
+from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Integers
 from protoblend.aggregation.distances import NO_PEER_KEY, SITE_MASK
 from protoblend.aggregation.jit import compile_subroutine
+from protoblend.aggregation.simd import LANE_COUNT, match_bits, match_range
 from protoblend.protocol.limits import CLASS_COUNT
 
 # Every peer holds this extra label, so its list is the nearest peers overall.
 ANY_CLASS = CLASS_COUNT
-_BATCH_SIZE = 96
-_MAX_BATCH_SIZE = 192
-# The pivot is the key of this rank among every (_BATCH_SIZE / _PIVOT_RANK)th key.
+# The pivot is the key of this rank among one key of each group, so a batch has about 96 keys.
 _PIVOT_RANK = 6
+_MAX_BATCH_SIZE = 224
+# The ranking loop is fastest on a multiple of this many keys.
+_PADDING_SIZE = 32
+
+
+class ClassMasks(NamedTuple):
+    """Bit c of a mask is set if the peer holds label c."""
+
+    by_site: NDArray[np.int32]
+    # In the order of the keys.
+    by_column: NDArray[np.int32]
 
 
 class Selection(NamedTuple):
     """The result of `select_holders` for each site of a tile, and its scratch space."""
 
-    # `[query, label, rank]` and `[query, label]`, for the classes and ANY_CLASS.
+    # `[label, query, rank]` and `[label, query]`, for the classes and ANY_CLASS.
     keys: Integers
     counts: Integers
-    remaining: Integers
+    matches: Integers
     batch: Integers
     sorted_batch: Integers
 
 
 def allocate_selection(query_count: int, peer_count: int, list_size: int) -> Selection:
     return Selection(
-        np.empty((query_count, CLASS_COUNT + 1, list_size), np.int64),
-        np.empty((query_count, CLASS_COUNT + 1), np.int64),
+        np.empty((CLASS_COUNT + 1, query_count, list_size), np.int64),
+        np.empty((CLASS_COUNT + 1, query_count), np.int64),
         np.empty(peer_count + 1, np.int64),
-        np.empty(peer_count + 1, np.int64),
+        np.empty(peer_count + _MAX_BATCH_SIZE, np.int64),
         np.empty(_MAX_BATCH_SIZE, np.int64),
     )
 
 
 @compile_subroutine
 def select_holders(
-    keys: Integers, max_key: int, class_masks: Integers, selection: Selection, query: int
+    keys: Integers, max_key: int, masks: ClassMasks, selection: Selection, query: int
 ) -> None:
-    """Fill `selection` for `query` with each label's smallest `keys` up to `max_key`.
-
-    Bit c of `class_masks[site]` is set if the site holds label c.
-    """
-    lists, counts = selection.keys[query], selection.counts[query]
-    counts[:] = 0
-    remaining, batch = selection.remaining, selection.batch
-    remaining_count = _copy_smaller(keys, len(keys), min(max_key, NO_PEER_KEY - 1), remaining)
-    unfilled_mask = (1 << len(counts)) - 1
-    while remaining_count > 0:
-        pivot = _choose_pivot(remaining, remaining_count, selection.sorted_batch)
-        batch_size = _copy_smaller(remaining, remaining_count, pivot, batch)
+    """Fill `selection` for `query` with each label's smallest `keys` up to `max_key`."""
+    batch, sorted_batch = selection.batch, selection.sorted_batch
+    list_size = selection.keys.shape[2]
+    selection.counts[:, query] = 0
+    unfilled_mask = (2 << ANY_CLASS) - 1
+    max_key = min(max_key, NO_PEER_KEY - 1)
+    last_key = -1
+    while unfilled_mask != 0 and last_key < max_key:
+        sorted_batch[:_PIVOT_RANK] = max_key
+        for column in range(0, len(keys), LANE_COUNT):
+            is_eligible = (keys[column] > last_key) & (masks.by_column[column] & unfilled_mask != 0)
+            _insert_key(keys[column] if is_eligible else max_key, sorted_batch)
+        pivot = sorted_batch[_PIVOT_RANK - 1]
+        batch_size = _collect_keys(keys, last_key, pivot, masks.by_column, unfilled_mask, selection)
         while batch_size > _MAX_BATCH_SIZE:
-            pivot = _choose_pivot(batch, batch_size, selection.sorted_batch)
-            batch_size = _copy_smaller(batch, batch_size, pivot, batch)
-        # Keys are unique, so the count of smaller keys is a key's index. This loop vectorizes.
+            batch_size, pivot = _shrink_batch(batch, batch_size, sorted_batch)
+        _sort_batch(batch, batch_size, sorted_batch)
         for index in range(batch_size):
-            rank = 0
-            for other in range(batch_size):
-                rank += batch[other] < batch[index]
-            selection.sorted_batch[rank] = batch[index]
-        for label in range(len(counts)):
-            count = counts[label]
-            for index in range(batch_size):
-                if count == lists.shape[1]:
-                    break
-                key = selection.sorted_batch[index]
-                lists[label, count] = key
-                count += class_masks[key & SITE_MASK] >> label & 1
-            counts[label] = count
-            if count == lists.shape[1]:
-                unfilled_mask &= ~(1 << label)
-        if unfilled_mask == 0:
-            return
-        kept_count = 0
-        for index in range(remaining_count):
-            key = remaining[index]
-            remaining[kept_count] = key
-            kept_count += (key > pivot) & (class_masks[key & SITE_MASK] & unfilled_mask != 0)
-        remaining_count = kept_count
+            batch[index] = masks.by_site[np.uint64(sorted_batch[index] & SITE_MASK)]
+        for label in range(ANY_CLASS + 1):
+            if unfilled_mask >> label & 1:
+                holders, count = selection.keys[label, query], selection.counts[label, query]
+                for index in range(batch_size):
+                    holders[np.uint64(count)] = sorted_batch[index]
+                    count += batch[index] >> label & 1
+                    if count == list_size:
+                        unfilled_mask -= 1 << label
+                        break
+                selection.counts[label, query] = count
+        last_key = pivot
 
 
 @compile_subroutine
-def _copy_smaller(keys: Integers, key_count: int, max_key: int, output: Integers) -> int:
-    """Copy the keys up to `max_key` to `output` without a branch, and return their count."""
-    count = 0
-    for index in range(key_count):
-        key = keys[index]
-        output[np.uint64(count)] = key
-        count += key <= max_key
-    return count
+def _insert_key(key: int, smallest: Integers) -> None:
+    """Keep the _PIVOT_RANK smallest keys in ascending order."""
+    if key < smallest[_PIVOT_RANK - 1]:
+        for rank in range(_PIVOT_RANK):
+            smallest[rank], key = min(smallest[rank], key), max(smallest[rank], key)
 
 
 @compile_subroutine
-def _choose_pivot(keys: Integers, key_count: int, smallest: Integers) -> int:
-    """Return a key with about _BATCH_SIZE keys up to it, or NO_PEER_KEY if there are few keys."""
-    if key_count <= _BATCH_SIZE + _BATCH_SIZE // 2:
-        return NO_PEER_KEY
+def _collect_keys(
+    keys: Integers,
+    lower: int,
+    upper: int,
+    masks: NDArray[np.int32],
+    bits: int,
+    selection: Selection,
+) -> int:
+    """Fill the batch with the keys in (`lower`, `upper`] whose mask has one of `bits`.
+
+    Returns their count. Matches are rare and random, so neither loop branches on them.
+    """
+    # A match is a group's first column, shifted above a bit for each matching lane.
+    matches, batch = selection.matches, selection.batch
+    match_count = 0
+    for column in range(0, len(keys), LANE_COUNT):
+        lanes = match_range(keys, column, lower, upper) & match_bits(masks, column, bits)
+        matches[np.uint64(match_count)] = column << LANE_COUNT | lanes
+        match_count += lanes != 0
+    index = 0
+    while index < match_count:
+        match = matches[index]
+        batch[index] = keys[np.uint64((match >> LANE_COUNT) + trailing_zeros(match))]
+        match &= match - 1
+        matches[np.uint64(match_count)] = match
+        match_count += match & (1 << LANE_COUNT) - 1 != 0
+        index += 1
+    return match_count
+
+
+@compile_subroutine
+def _shrink_batch(batch: Integers, batch_size: int, smallest: Integers) -> tuple[int, int]:
+    """Drop the keys above a new pivot. Return the new size and the pivot."""
     smallest[:_PIVOT_RANK] = NO_PEER_KEY
-    for index in range(0, key_count, _BATCH_SIZE // _PIVOT_RANK):
-        key = keys[index]
-        if key < smallest[_PIVOT_RANK - 1]:
-            for rank in range(_PIVOT_RANK):
-                smallest[rank], key = min(smallest[rank], key), max(smallest[rank], key)
-    return smallest[_PIVOT_RANK - 1]  # type: ignore[no-any-return]
+    for index in range(0, batch_size, LANE_COUNT):
+        _insert_key(batch[index], smallest)
+    pivot, count = smallest[_PIVOT_RANK - 1], 0
+    for index in range(batch_size):
+        batch[count] = key = batch[index]
+        count += key <= pivot
+    return count, pivot
+
+
+@compile_subroutine
+def _sort_batch(batch: Integers, batch_size: int, output: Integers) -> None:
+    """Keys are unique, so the count of smaller keys is a key's index. Counting vectorizes."""
+    padded_size = (batch_size + _PADDING_SIZE - 1) // _PADDING_SIZE * _PADDING_SIZE
+    batch[batch_size:padded_size] = NO_PEER_KEY
+    for index in range(batch_size):
+        rank = 0
+        for other in range(padded_size):
+            rank += batch[other] < batch[index]
+        output[rank] = batch[index]

@@ -89,6 +89,11 @@ def build_site_table(
     return SiteTable(dimension, addresses, sample_counts, is_shared, tags, payloads)
 
 
+def invert_counts(sample_counts: Floats) -> Floats:
+    """Return each prototype's variance in units of one sample's. Support is 1 over a blend's."""
+    return 1 / np.clip(sample_counts, 1, SAMPLE_COUNT_CAP)
+
+
 def allocate_tile(site_count: int, dimension: int) -> TileBlends:
     """Return uninitialized blends."""
     rows = np.empty((site_count, CLASS_COUNT, dimension), np.float32)

@@ -1,0 +1,149 @@
+"""The matrix product of quantized rows: exact integer sums, held in vector registers.
+
+An int32 word holds two int16 levels. If the levels fit in int8 and the CPU has AVX-512 VNNI, a
+word holds four instead, which doubles the speed and gives the same products.
+"""
+
+from typing import Any
+
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+
+from protoblend.aggregation.jit import compile_kernel, define_intrinsic
+from protoblend.aggregation.simd import (
+    INT16,
+    INT32,
+    INT64,
+    LANE_COUNT,
+    emit_broadcast,
+    emit_data_pointer,
+    emit_element_pointer,
+    emit_shuffle,
+)
+
+# A block of 6 rows by 4 panels fills 24 of the 32 AVX-512 registers; 6 by 1 fills 12 of AVX2's 16.
+BLOCK_ROW_COUNT = 6
+BLOCK_PANEL_COUNT = 4
+# VNNI multiplies unsigned by signed bytes, so a panel stores each int8 level plus this offset.
+BYTE_OFFSET = 128
+_BYTE_FEATURES = {"+avx512bw", "+avx512vnni"}
+
+
+def _get_features(context: Any) -> set[str]:
+    return set(context.codegen().magic_tuple()[2].split(","))
+
+
+def _emit_call(builder: Any, name: str, result_type: Any, operands: list[Any]) -> Any:
+    function_type = ir.FunctionType(result_type, [value.type for value in operands])
+    function = cgutils.get_or_insert_function(builder.module, function_type, name)
+    return builder.call(function, operands)
+
+
+def _emit_multiply_add(builder: Any, total: Any, panel: Any, row: Any, uses_bytes: bool) -> Any:
+    """Add to each lane of `total` the dot product of the levels in `panel`'s and `row`'s words."""
+    if uses_bytes:
+        return _emit_call(builder, "llvm.x86.avx512.vpdpbusd.512", total.type, [total, panel, row])
+    width = total.type.count
+    operands = [builder.bitcast(value, ir.VectorType(INT16, 2 * width)) for value in (panel, row)]
+    name = {16: "llvm.x86.avx512.pmaddw.d.512", 8: "llvm.x86.avx2.pmadd.wd"}.get(width)
+    if name is not None:
+        return builder.add(total, _emit_call(builder, name, total.type, operands))
+    products = builder.mul(*(builder.sext(v, ir.VectorType(INT32, 2 * width)) for v in operands))
+    halves = [emit_shuffle(builder, products, list(range(start, 2 * width, 2))) for start in (0, 1)]
+    return builder.add(total, builder.add(*halves))
+
+
+def _emit_product(
+    builder: Any, data: list[Any], word_count: Any, width: int, panel_count: int, uses_bytes: bool
+) -> None:
+    """Emit the product of BLOCK_ROW_COUNT rows and `panel_count` panels."""
+    rows, biases, panels, output = data
+    vector_type = ir.VectorType(INT32, width)
+    columns = range(0, panel_count * LANE_COUNT, width)
+    sums = {}
+    for row in range(BLOCK_ROW_COUNT):
+        bias = emit_broadcast(builder, builder.load(builder.gep(biases, [INT64(row)])), width)
+        sums |= {(row, column): cgutils.alloca_once_value(builder, bias) for column in columns}
+    with cgutils.for_range(builder, word_count) as loop:
+
+        def emit_word_index(row: int) -> Any:
+            return builder.add(builder.mul(word_count, INT64(row)), loop.index)
+
+        vectors = {}
+        for column in columns:
+            index = builder.mul(emit_word_index(column // LANE_COUNT), INT64(LANE_COUNT))
+            index = builder.add(index, INT64(column % LANE_COUNT))
+            pointer = emit_element_pointer(builder, panels, index, vector_type)
+            vectors[column] = builder.load(pointer, align=4)
+        for row in range(BLOCK_ROW_COUNT):
+            word = builder.load(builder.gep(rows, [emit_word_index(row)]))
+            words = emit_broadcast(builder, word, width)
+            for column in columns:
+                total = builder.load(sums[row, column])
+                total = _emit_multiply_add(builder, total, vectors[column], words, uses_bytes)
+                builder.store(total, sums[row, column])
+    for (row, column), total in sums.items():
+        index = INT64(row * BLOCK_PANEL_COUNT * LANE_COUNT + column)
+        pointer = emit_element_pointer(builder, output, index, vector_type)
+        builder.store(builder.load(total), pointer, align=4)
+
+
+def _emit_block(builder: Any, data: list[Any], shape: Any, width: int, uses_bytes: bool) -> None:
+    """Emit one product for a full block on AVX-512, and otherwise one for each panel."""
+    rows, biases, panels, output = data
+    panel_count, word_count, _ = cgutils.unpack_tuple(builder, shape)
+    start = INT64(0)
+    if width == LANE_COUNT:
+        is_full = builder.icmp_signed("==", panel_count, INT64(BLOCK_PANEL_COUNT))
+        with builder.if_then(is_full):
+            _emit_product(builder, data, word_count, width, BLOCK_PANEL_COUNT, uses_bytes)
+        start = builder.select(is_full, panel_count, start)
+    with cgutils.for_range(builder, panel_count, start=start) as loop:
+        column = builder.mul(loop.index, INT64(LANE_COUNT))
+        panel = builder.gep(panels, [builder.mul(column, word_count)])
+        panel_data = [rows, biases, panel, builder.gep(output, [column])]
+        _emit_product(builder, panel_data, word_count, width, 1, uses_bytes)
+
+
+@define_intrinsic
+def multiply_block(
+    typing_context: Any, rows: Any, biases: Any, panels: Any, output: Any, uses_bytes: Any
+) -> Any:
+    """Write `biases` plus the dot products of BLOCK_ROW_COUNT `rows` with each lane of `panels`.
+
+    The int32 arrays are `rows[>= BLOCK_ROW_COUNT, words]`, `biases[>= BLOCK_ROW_COUNT]`,
+    `panels[<= BLOCK_PANEL_COUNT, words, LANE_COUNT]` and
+    `output[BLOCK_ROW_COUNT, BLOCK_PANEL_COUNT * LANE_COUNT]`.
+    """
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        features = _get_features(context)
+        width = 16 if "+avx512bw" in features else 8 if "+avx2" in features else 4
+        data = [
+            emit_data_pointer(context, builder, array_type, array)
+            for array_type, array in zip(signature.args[:4], arguments[:4], strict=True)
+        ]
+        shape = context.make_array(panels)(context, builder, arguments[2]).shape
+        with builder.if_else(arguments[4]) as (if_bytes, otherwise):
+            with if_bytes:
+                if features >= _BYTE_FEATURES:
+                    _emit_block(builder, data, shape, width, uses_bytes=True)
+            with otherwise:
+                _emit_block(builder, data, shape, width, uses_bytes=False)
+
+    return types.void(rows, biases, panels, output, types.boolean), generate
+
+
+@define_intrinsic
+def _target_has_byte_features(typing_context: Any) -> Any:
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return context.get_constant(types.boolean, _get_features(context) >= _BYTE_FEATURES)
+
+    return types.boolean(), generate
+
+
+@compile_kernel
+def has_byte_products() -> bool:
+    """Return whether `multiply_block` may be called with `uses_bytes`."""
+    return bool(_target_has_byte_features())

@@ -1,0 +1,125 @@
+"""Prototypes as integer levels.
+
+Each row is centred and scaled by itself, so a huge row costs no other row precision. The scale
+keeps every dot product below 2^31, so it is exact in any order of summation.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.aggregation.arithmetic import Floats, Integers
+from protoblend.aggregation.jit import compile_subroutine
+from protoblend.aggregation.products import (
+    BLOCK_PANEL_COUNT,
+    BLOCK_ROW_COUNT,
+    BYTE_OFFSET,
+    has_byte_products,
+)
+from protoblend.aggregation.simd import LANE_COUNT, view_row
+from protoblend.protocol.limits import CLASS_COUNT
+
+Words = NDArray[np.int32]
+
+
+class Quantizer(NamedTuple):
+    """How the rows of one space become levels."""
+
+    # `[class, dimension]`: subtracted from each row first.
+    centers: Floats
+    # The level of a row's largest magnitude.
+    max_level: int
+    # Only the layout, which does not change any product: int8 instead of int16.
+    uses_bytes: bool
+    word_count: int
+
+
+class Queries(NamedTuple):
+    """The rows of one tile's sites, packed class by class, and the scratch space for products."""
+
+    # `[query, class]`
+    addresses: Integers
+    # `[class]`
+    row_counts: Integers
+    # `[class, row, word]`
+    values: Words
+    # `[class, row]`: the query that the row belongs to, and what cancels BYTE_OFFSET.
+    members: Integers
+    biases: Words
+    # `[class, row]`
+    scales: Floats
+    squared_norms: Floats
+    centered_row: Floats
+    levels: NDArray[np.int16]
+    products: Words
+
+
+def create_quantizer(centers: Floats, is_coarse: bool) -> Quantizer:
+    """Return a quantizer with 8 bits if `is_coarse`, else with all that fit (12 to 16)."""
+    dimension = centers.shape[1]
+    max_level = min(127 if is_coarse else 32767, math.isqrt((2**31 - 1) // dimension))
+    uses_bytes = is_coarse and has_byte_products()
+    return Quantizer(centers, max_level, uses_bytes, -(-dimension // (4 if uses_bytes else 2)))
+
+
+def allocate_queries(addresses: Integers, quantizer: Quantizer) -> Queries:
+    """Return the buffers that `quantize_queries` fills for the rows at `addresses`."""
+    # `multiply_block` reads a whole block of rows, and the extra products are ignored.
+    shape = (CLASS_COUNT, len(addresses) + BLOCK_ROW_COUNT)
+    return Queries(
+        addresses=addresses,
+        row_counts=np.empty(CLASS_COUNT, np.int64),
+        values=np.empty((*shape, quantizer.word_count), np.int32),
+        members=np.empty(shape, np.int64),
+        biases=np.empty(shape, np.int32),
+        scales=np.empty(shape),
+        squared_norms=np.empty(shape),
+        centered_row=np.empty(quantizer.centers.shape[1]),
+        levels=np.empty(quantizer.centers.shape[1], np.int16),
+        products=np.empty((BLOCK_ROW_COUNT, BLOCK_PANEL_COUNT * LANE_COUNT), np.int32),
+    )
+
+
+@compile_subroutine
+def quantize_queries(queries: Queries, quantizer: Quantizer) -> None:
+    """Fill `queries` from its addresses."""
+    queries.row_counts[:] = 0
+    for query in range(len(queries.addresses)):
+        for label in range(CLASS_COUNT):
+            if queries.addresses[query, label] != 0:
+                _quantize_row(queries, quantizer, query, label)
+
+
+@compile_subroutine
+def _quantize_row(queries: Queries, quantizer: Quantizer, query: int, label: int) -> None:
+    center, centered = quantizer.centers[label], queries.centered_row
+    prototype = view_row(queries.addresses[query, label], len(center))
+    # Magnitudes order like their bit patterns, and an integer maximum vectorizes.
+    max_bits = np.int64(0)
+    for index in range(len(center)):
+        centered[index] = prototype[index] - center[index]
+        bits = np.float64(abs(centered[index])).view(np.int64)
+        max_bits = bits if bits > max_bits else max_bits
+    scale = np.int64(max_bits).view(np.float64) / quantizer.max_level
+    inverse_scale = 1.0 / scale if scale > 0 else 0.0
+    row = queries.row_counts[label]
+    words = queries.values[label, row]
+    words[-1] = 0
+    levels = queries.levels if quantizer.uses_bytes else words.view(np.int16)
+    squared_norm = level_sum = np.int64(0)
+    for index in range(len(center)):
+        level = np.int32(np.rint(centered[index] * inverse_scale))
+        levels[index] = level
+        level_sum += level
+        squared_norm += level * level
+    if quantizer.uses_bytes:
+        byte_levels = words.view(np.int8)
+        for index in range(len(center)):
+            byte_levels[index] = levels[index]
+    queries.members[label, row] = query
+    queries.biases[label, row] = -BYTE_OFFSET * level_sum if quantizer.uses_bytes else 0
+    queries.scales[label, row] = scale
+    queries.squared_norms[label, row] = scale * scale * squared_norm
+    queries.row_counts[label] += 1
