@@ -1,12 +1,28 @@
-"""Prometheus metrics. No label holds a site identifier."""
+"""Prometheus counters and histograms. No label holds a site identifier."""
 
-from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
+import collections
+import math
 
+from prometheus_client import (
+    CollectorRegistry,
+    Counter,
+    Histogram,
+    ProcessCollector,
+    disable_created_metrics,
+)
+
+from protoblend.protocol.errors import ErrorCode
+
+RECENT_ROUND_COUNT = 24
 _LATENCY_BUCKETS_SECONDS = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 4, 10, 30, 60, 120)
+# Latencies by round are rounded up to a power of this ratio.
+_LATENCY_RATIO = 1.02
+_MIN_LATENCY_SECONDS = 0.001
 
 
 class Metrics:
     def __init__(self) -> None:
+        disable_created_metrics()  # type: ignore[no-untyped-call]
         self.registry = CollectorRegistry()
         ProcessCollector(registry=self.registry)
         self.uploads = self._create_counter("uploads", "Acknowledged uploads.", "outcome")
@@ -19,9 +35,23 @@ class Metrics:
         self.close_to_blend_seconds = self._create_histogram(
             "close_to_blend_seconds", "From the scheduled close to the answer to a waiting site."
         )
+        # For each recent round, the number of answers by close-to-blend latency in seconds.
+        self.latency_counts_by_round: dict[int, collections.Counter[float]] = {}
+        # `increase()` misses the first event of a series that does not start at 0.
+        for outcome in ("created", "duplicate"):
+            self.uploads.labels(outcome)
+        for code in ErrorCode:
+            self.refusals.labels(code.value)
 
-    def create_gauge(self, name: str, description: str) -> Gauge:
-        return Gauge(name, description, namespace="protoblend", registry=self.registry)
+    def observe_close_to_blend(self, round_number: int, latency_seconds: float) -> None:
+        self.close_to_blend_seconds.observe(latency_seconds)
+        counts = self.latency_counts_by_round.get(round_number)
+        if counts is None:
+            counts = self.latency_counts_by_round[round_number] = collections.Counter()
+            if len(self.latency_counts_by_round) > RECENT_ROUND_COUNT:
+                del self.latency_counts_by_round[min(self.latency_counts_by_round)]
+        exponent = math.ceil(math.log(max(latency_seconds, _MIN_LATENCY_SECONDS), _LATENCY_RATIO))
+        counts[_LATENCY_RATIO**exponent] += 1
 
     def _create_counter(self, name: str, description: str, *labels: str) -> Counter:
         return Counter(name, description, labels, namespace="protoblend", registry=self.registry)
