@@ -1,0 +1,23 @@
+"""`protoblend demo`."""
+
+from typing import Annotated
+
+import typer
+
+from protoblend.cli import simulation_output
+from protoblend.cli.output import print_line, print_notice
+
+
+def run_demo(
+    sites: Annotated[int, typer.Option(min=1, help="Sites in the fleet.")] = 300,
+    rounds: Annotated[int, typer.Option(min=2, help="Rounds. The first one uses FedAPA.")] = 3,
+) -> None:
+    """Start a temporary cluster, run a fleet on it through a crash, and show what sharing gains."""
+    from protoblend.simulation.demo import run_demo_fleet
+
+    report = run_demo_fleet(sites, rounds, print_notice)
+    print_line()
+    simulation_output.print_verdict(report)
+    simulation_output.print_counting_errors(report)
+    simulation_output.print_latencies(report)
+    raise typer.Exit(0 if report.passed else 1)

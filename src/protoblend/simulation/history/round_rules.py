@@ -1,0 +1,152 @@
+"""Rules that compare a closed round's manifest and blends with the clients' own records."""
+
+import random
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from protoblend.aggregation import PreparedRound
+from protoblend.protocol.blends import encode_blend
+from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
+from protoblend.protocol.rounds import Manifest, RoundRecord, compute_input_digest
+from protoblend.protocol.uploads import (
+    Upload,
+    compute_digest,
+    compute_upload_digest,
+    decode_canonical,
+)
+from protoblend.simulation.history.files import HistoryError, HistoryPart
+from protoblend.simulation.history.records import PayloadLocation
+from protoblend.simulation.history.site_history import SiteHistory
+from protoblend.simulation.history.violations import Finding, Rule
+from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
+
+# From this many sites in a round on, a random sample of its blends is recomputed.
+SAMPLING_THRESHOLD = 40_000
+SAMPLE_SIZE = 2_000
+
+UploadSource = UploadRecipe | tuple[HistoryPart, PayloadLocation] | Upload
+# (site_id, is_json, SHA-256 of the response body, node_url)
+ReceivedBlend = tuple[str, bool, bytes, str]
+
+
+@dataclass
+class RoundEvidence:
+    """What clients saw of one round."""
+
+    receipts: dict[tuple[str, int], bytes] = field(default_factory=dict)
+    blends: set[ReceivedBlend] = field(default_factory=set)
+    # One site that received each distinct `input_digest`.
+    input_digests: dict[bytes, str] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Recomputation:
+    """The input of one round's recomputation, and the blends to compare with it."""
+
+    record: RoundRecord
+    # Each site's effective upload: its digest and where its content comes from.
+    uploads: dict[str, tuple[bytes, UploadSource]]
+    blends: list[ReceivedBlend]
+
+
+def collect_evidence(site: SiteHistory, rounds: defaultdict[int, RoundEvidence]) -> None:
+    for (round_number, sequence), exchange in site.acknowledgements.items():
+        rounds[round_number].receipts[site.site_id, sequence] = exchange.answer_digest
+    for exchange in site.exchanges:
+        if exchange.kind == "blend" and exchange.is_success:
+            evidence = rounds[exchange.answer_round]
+            evidence.input_digests.setdefault(exchange.input_digest, site.site_id)
+            evidence.blends.add(
+                (site.site_id, exchange.is_json, exchange.answer_digest, exchange.node_url)
+            )
+
+
+def check_manifest(
+    manifest: Manifest, evidence: RoundEvidence, recorded_sites: set[str]
+) -> Iterator[Finding]:
+    """Check that the manifest lists exactly the receipts that the recorded sites hold."""
+    keys = zip(manifest.site_ids, manifest.sequences, strict=True)
+    listed = dict(zip(keys, manifest.get_all_digests(), strict=True))
+    subject = f"the manifest of round {manifest.record.round}"
+    for (site_id, sequence), _ in sorted(evidence.receipts.items() - listed.items()):
+        yield Rule.LOST_UPLOAD, f"{subject} lacks acknowledged sequence {sequence} of {site_id}"
+    for site_id, sequence in sorted(listed.keys() - evidence.receipts.keys()):
+        if site_id in recorded_sites:
+            detail = f"lists sequence {sequence} of {site_id}, for which the site has no receipt"
+            yield Rule.PHANTOM_UPLOAD, f"{subject} {detail}"
+
+
+def select_effective_digests(
+    manifest: Manifest, evidence: RoundEvidence, recorded_sites: set[str]
+) -> dict[str, bytes]:
+    """Return each site's effective digest. Only unrecorded sites are taken from the manifest."""
+    digests = {
+        site_id: digest
+        for site_id, digest in manifest.get_effective_digests().items()
+        if site_id not in recorded_sites
+    }
+    return digests | {site_id: digest for (site_id, _), digest in sorted(evidence.receipts.items())}
+
+
+def check_input_digests(
+    round_number: int, effective_digests: dict[str, bytes], evidence: RoundEvidence
+) -> Iterator[Finding]:
+    expected = compute_input_digest(effective_digests.items())
+    for input_digest, site_id in evidence.input_digests.items():
+        if input_digest.hex() != expected:
+            yield (
+                Rule.PARTIAL_ROUND,
+                f"site {site_id}: the blend of round {round_number} has input_digest "
+                f"{input_digest.hex()}, but the acknowledged uploads give {expected}",
+            )
+
+
+def select_blends(
+    evidence: RoundEvidence, effective_digests: dict[str, bytes]
+) -> list[ReceivedBlend]:
+    """Return the received blends that are to be recomputed."""
+    blends = sorted(blend for blend in evidence.blends if blend[0] in effective_digests)
+    if len(effective_digests) < SAMPLING_THRESHOLD:
+        return blends
+    return random.sample(blends, min(SAMPLE_SIZE, len(blends)))
+
+
+def recompute_blends(recomputation: Recomputation) -> list[Finding]:
+    """Compute the round on one thread, and compare each received body with the expected one."""
+    uploads = {
+        site_id: _load_upload(digest, source)
+        for site_id, (digest, source) in recomputation.uploads.items()
+    }
+    input_digest = compute_input_digest(
+        (site_id, digest) for site_id, (digest, _) in recomputation.uploads.items()
+    )
+    prepared = PreparedRound(recomputation.record, uploads, input_digest)
+    received: dict[str, list[ReceivedBlend]] = defaultdict(list)
+    for entry in recomputation.blends:
+        received[entry[0]].append(entry)
+    site_ids = prepared.sort_sites(received)
+    findings = []
+    for start in range(0, len(site_ids), prepared.tile_size):
+        for blend in prepared.compute_blends(site_ids[start : start + prepared.tile_size]):
+            for site_id, is_json, body_digest, node_url in received[blend.site_id]:
+                body = encode_blend(blend, JSON_MEDIA_TYPE if is_json else MSGPACK_MEDIA_TYPE)
+                if compute_digest(body) != body_digest:
+                    subject = f"site {site_id}: the blend of round {blend.round} from {node_url}"
+                    findings.append((Rule.WRONG_BLEND, f"{subject} differs from the recomputation"))
+    return findings
+
+
+def _load_upload(digest: bytes, source: UploadSource) -> Upload:
+    if isinstance(source, UploadRecipe):
+        upload = generate_upload(source)
+    elif isinstance(source, Upload):
+        upload = source
+    else:
+        try:
+            upload = decode_canonical(source[0].read_payload(source[1]))
+        except (OSError, ValueError) as error:
+            raise HistoryError(f"{source[0].payloads_path} is damaged: {error}") from None
+    if compute_upload_digest(upload) != digest.hex():
+        raise HistoryError(f"the content recorded for upload {digest.hex()} has another digest")
+    return upload

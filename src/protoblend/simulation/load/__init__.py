@@ -1,0 +1,1 @@
+"""The load driver: simulated sites on real connections to a running cluster."""

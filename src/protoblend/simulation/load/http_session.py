@@ -1,0 +1,143 @@
+"""Recorded HTTP requests that go to a different node each time. It shares no logic with the SDK."""
+
+import asyncio
+import math
+import random
+import ssl
+import time
+from collections.abc import Collection, Mapping, Sequence
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from protoblend.protocol.errors import Problem
+from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
+from protoblend.site.transport import Attempt, Observer
+
+_Answer = TypeVar("_Answer")
+
+# How long a node is left out after an attempt on it got no answer.
+_EXCLUSION_SECONDS = 5.0
+_MAX_RETRY_DELAY_SECONDS = 1.0
+
+
+class HoppingSession:
+    """Keeps connections alive and uses the nodes in rotation, from a random one on."""
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        ssl_context: ssl.SSLContext,
+        observer: Observer,
+        media_type: str = MSGPACK_MEDIA_TYPE,
+    ) -> None:
+        self.media_type = media_type
+        self._urls = random.sample(urls, len(urls))
+        self._ssl_context = ssl_context
+        self._observer = observer
+        self._failure_times = dict.fromkeys(urls, -math.inf)
+        self._session: aiohttp.ClientSession | None = None
+
+    async def send_until_answered(
+        self,
+        site_id: str,
+        token: str,
+        path: str,
+        body: bytes | None = None,
+        *,
+        final_codes: Collection[str] = (),
+        timeout_seconds: float = 10.0,
+    ) -> Attempt:
+        """GET `path`, or PUT `body`, until a node answers with success or one of `final_codes`."""
+        delay_seconds = 0.02
+        while True:
+            attempt = await self.send_request(site_id, token, path, body, timeout_seconds)
+            if attempt.status in (200, 201, 204) or read_problem_code(attempt) in final_codes:
+                return attempt
+            await asyncio.sleep(random.uniform(0, delay_seconds))
+            delay_seconds = min(2 * delay_seconds, _MAX_RETRY_DELAY_SECONDS)
+
+    async def send_request(
+        self, site_id: str, token: str, path: str, body: bytes | None, timeout_seconds: float
+    ) -> Attempt:
+        """Make one attempt and report it to the observer, also if it is cancelled."""
+        url = self._choose_url()
+        method = "PUT" if body else "GET"
+        request_headers = {"Authorization": f"Bearer {token}", "Accept": self.media_type}
+        if body:
+            request_headers["Content-Type"] = self.media_type
+        headers: Mapping[str, str] = {}
+        status, content = None, b""
+        error: str | None = "cancelled"
+        started_at, started_monotonic = time.time(), time.monotonic()
+        try:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._get_session().request(
+                    method, url + path, data=body, headers=request_headers, allow_redirects=False
+                ) as response,
+            ):
+                content = await response.read()
+            status, headers, error = response.status, response.headers, None
+        except (aiohttp.ClientError, OSError) as exception:
+            error = "timeout" if isinstance(exception, TimeoutError) else type(exception).__name__
+            self._failure_times[url] = time.monotonic()
+        finally:
+            attempt = Attempt(
+                site_id=site_id,
+                method=method,
+                node_url=url,
+                path=path,
+                request_body=body,
+                started_at=started_at,
+                finished_at=time.time(),
+                started_monotonic=started_monotonic,
+                finished_monotonic=time.monotonic(),
+                status=status,
+                headers=headers,
+                body=content,
+                error=error,
+            )
+            self._observer(attempt)
+        return attempt
+
+    def decode_answer(self, attempt: Attempt, answer_type: type[_Answer]) -> _Answer:
+        codec = msgspec.json if self.media_type == JSON_MEDIA_TYPE else msgspec.msgpack
+        answer: _Answer = codec.decode(attempt.body, type=answer_type)
+        return answer
+
+    async def close(self) -> None:
+        """Close every connection. The next request opens a new one."""
+        if self._session:
+            session, self._session = self._session, None
+            await session.close()
+
+    def _choose_url(self) -> str:
+        failed_before = time.monotonic() - _EXCLUSION_SECONDS
+        url = min(self._urls, key=lambda url: max(self._failure_times[url], failed_before))
+        self._urls.remove(url)
+        self._urls.append(url)
+        return url
+
+    def _get_session(self) -> aiohttp.ClientSession:
+        if self._session is None:
+            self._session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(
+                    ssl=self._ssl_context, limit=0, keepalive_timeout=1800
+                ),
+                cookie_jar=aiohttp.DummyCookieJar(),
+            )
+        return self._session
+
+
+def format_upload_path(site_id: str, round_number: int, sequence: int) -> str:
+    return f"/v1/sites/{site_id}/rounds/{round_number}/uploads/{sequence}"
+
+
+def read_problem_code(attempt: Attempt) -> str:
+    """Return the code of the attempt's problem document, or "" if it has none."""
+    try:
+        return msgspec.json.decode(attempt.body, type=Problem).code
+    except msgspec.DecodeError:
+        return ""

@@ -1,0 +1,47 @@
+"""Follows the open round for the whole driver, on the driver's clock."""
+
+import asyncio
+import math
+
+from protoblend.config.cluster import Cluster
+from protoblend.protocol.messages import CurrentRound
+from protoblend.simulation.history.recorder import Recorder
+from protoblend.simulation.load.http_session import HoppingSession
+from protoblend.simulation.load.shared_state import Control
+from protoblend.site.tls import create_ssl_context
+
+POLL_INTERVAL_SECONDS = 0.05
+_MAX_REQUEST_INTERVAL_SECONDS = 0.2
+
+
+async def watch_rounds(
+    cluster: Cluster, recorder: Recorder, control: Control, interval_seconds: float
+) -> None:
+    """Keep `control` up to date until cancelled. Each answer also goes into the history."""
+    session = HoppingSession(
+        cluster.urls, create_ssl_context(cluster.ca_path), recorder.observe_attempt
+    )
+    try:
+        while True:
+            attempt = await session.send_request(
+                "", cluster.admin_token, "/v1/rounds/current", None, timeout_seconds=1.0
+            )
+            if attempt.status == 200:
+                current = session.decode_answer(attempt, CurrentRound)
+                if current.round > control.open_round:
+                    duration_seconds = current.seconds_until_close
+                    # The round has just opened, so such a value comes from a node's wrong clock.
+                    if control.open_round and not 0 < duration_seconds < 2 * interval_seconds:
+                        duration_seconds = interval_seconds
+                    control.closes_at = recorder.get_time() + duration_seconds
+                    control.duration_seconds = duration_seconds
+                    control.open_round = current.round
+            recorder.flush()
+            remaining_seconds = control.closes_at - recorder.get_time()
+            is_near_close = math.isclose(remaining_seconds, 0, abs_tol=1)
+            await asyncio.sleep(
+                POLL_INTERVAL_SECONDS if is_near_close else _MAX_REQUEST_INTERVAL_SECONDS
+            )
+    finally:
+        recorder.flush()
+        await session.close()

@@ -1,0 +1,54 @@
+"""The numbers that a driver's coordinator and site processes share, each with a single writer."""
+
+import ctypes
+import math
+from multiprocessing.context import SpawnContext
+
+
+class Control(ctypes.Structure):
+    """Written by the coordinator. Zero means not known yet."""
+
+    first_round: int
+    open_round: int
+    closes_at: float
+    duration_seconds: float
+    is_stopping: bool
+
+    _fields_ = (
+        ("first_round", ctypes.c_int64),
+        ("open_round", ctypes.c_int64),
+        ("closes_at", ctypes.c_double),
+        ("duration_seconds", ctypes.c_double),
+        ("is_stopping", ctypes.c_bool),
+    )
+
+
+class ProcessProgress(ctypes.Structure):
+    """Written by one site process."""
+
+    is_ready: bool
+    # The earliest step that any of its sites has yet to complete: a round's number while it
+    # uploads, and that number plus `BLEND_STEP` while it waits for the blend.
+    step: float
+    receipt_count: int
+    blend_count: int
+
+    _fields_ = (
+        ("is_ready", ctypes.c_bool),
+        ("step", ctypes.c_double),
+        ("receipt_count", ctypes.c_int64),
+        ("blend_count", ctypes.c_int64),
+    )
+
+
+BLEND_STEP = 0.5
+FINISHED_STEP = math.inf
+
+
+class SharedState:
+    def __init__(self, context: SpawnContext, process_count: int) -> None:
+        self.control = context.RawValue(Control)
+        self.processes = context.RawArray(ProcessProgress, process_count)
+
+    def get_slowest_step(self) -> float:
+        return float(min(process.step for process in self.processes))
