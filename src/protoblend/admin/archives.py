@@ -2,7 +2,7 @@
 
     header.json                 ArchiveHeader
     rounds/R/manifest           Manifest, as MessagePack
-    rounds/R/uploads/K          a MessagePack array of canonical uploads
+    rounds/R/uploads/K          a MessagePack array of the next 256 distinct canonical uploads
 
 Exports and backups add their own members. Archives are written with mode 0600.
 """
@@ -21,12 +21,13 @@ from protoblend.admin.client import AdminClient, split_batches
 from protoblend.admin.errors import AdminError
 from protoblend.admin.files import open_atomically
 from protoblend.protocol.rounds import Manifest
-from protoblend.protocol.uploads import compute_digest, encode_canonical
+from protoblend.protocol.uploads import compute_digest
 
 ArchiveKind = Literal["round export", "backup"]
 FORMAT_VERSION = 1
 _HEADER_MEMBER = "header.json"
-_UPLOADS_PER_MEMBER = 1000
+# Part of the format.
+_UPLOADS_PER_MEMBER = 256
 
 
 class ArchiveHeader(msgspec.Struct, frozen=True, kw_only=True):
@@ -81,32 +82,32 @@ def list_archived_rounds(archive: zipfile.ZipFile) -> list[int]:
 async def download_uploads(
     client: AdminClient, archive: zipfile.ZipFile, manifest: Manifest
 ) -> None:
-    """Copy a closed round's effective uploads into `archive`, checking each one's digest."""
-    round_number, digests = manifest.record.round, manifest.get_effective_digests()
-    for index, site_ids in enumerate(split_batches(list(digests), _UPLOADS_PER_MEMBER)):
-        uploads = await client.get_uploads(round_number, site_ids)
-        payloads = {site_id: encode_canonical(upload) for site_id, upload in uploads.items()}
-        for site_id in site_ids:
-            if compute_digest(payloads.get(site_id, b"")) != digests[site_id]:
-                raise AdminError(
-                    f"the cluster returned no upload with the receipt's digest for {site_id} in "
-                    f"round {round_number}"
-                )
-        content = msgspec.msgpack.encode(list(payloads.values()))
-        archive.writestr(f"rounds/{round_number}/uploads/{index}", content)
+    """Copy every acknowledged upload of a closed round into `archive`."""
+    round_number = manifest.record.round
+    for member_name, digests in _list_upload_members(manifest):
+        payloads = await client.get_upload_records(round_number, digests)
+        _check_digests(payloads, digests, f"the cluster's round {round_number}")
+        archive.writestr(member_name, msgspec.msgpack.encode(payloads))
 
 
 def read_uploads(archive: zipfile.ZipFile, manifest: Manifest) -> Iterator[dict[bytes, bytes]]:
-    """Yield a round's effective canonical uploads by digest, in batches."""
-    round_number, digests = manifest.record.round, manifest.get_effective_digests()
-    for index, site_ids in enumerate(split_batches(list(digests), _UPLOADS_PER_MEMBER)):
-        content = archive.read(f"rounds/{round_number}/uploads/{index}")
-        payloads = msgspec.msgpack.decode(content, type=list[bytes])
-        records = {compute_digest(payload): payload for payload in payloads}
-        for site_id in site_ids:
-            if digests[site_id] not in records:
-                raise AdminError(
-                    f"{archive.filename} has no upload with the receipt's digest for {site_id} "
-                    f"in round {round_number}"
-                )
-        yield records
+    """Yield a round's canonical uploads by digest, in batches."""
+    for member_name, digests in _list_upload_members(manifest):
+        payloads = msgspec.msgpack.decode(archive.read(member_name), type=list[bytes])
+        _check_digests(payloads, digests, f"{member_name} in {archive.filename}")
+        yield dict(zip(digests, payloads, strict=True))
+
+
+def has_uploads(archive: zipfile.ZipFile, manifest: Manifest) -> bool:
+    return all(name in archive.NameToInfo for name, _ in _list_upload_members(manifest))
+
+
+def _list_upload_members(manifest: Manifest) -> Iterator[tuple[str, list[bytes]]]:
+    digests = list(dict.fromkeys(manifest.get_all_digests()))
+    for index, batch in enumerate(split_batches(digests, _UPLOADS_PER_MEMBER)):
+        yield f"rounds/{manifest.record.round}/uploads/{index}", batch
+
+
+def _check_digests(payloads: list[bytes], digests: list[bytes], source: str) -> None:
+    if list(map(compute_digest, payloads)) != digests:
+        raise AdminError(f"the uploads of {source} do not match the digests of their receipts")

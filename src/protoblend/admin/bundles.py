@@ -21,12 +21,15 @@ from protoblend.config.cluster import (
     ClusterConfig,
     load_cluster,
 )
-from protoblend.config.node import NODE_CONFIG_FILE, NodeConfig
+from protoblend.config.node import NODE_CONFIG_FILE, NodeConfig, load_node_bundle
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.rounds import RoundSettings
 
 AGGREGATOR_COUNTS = (1, 3, 5, 7)
 SECRET_FILES = (DEFAULT_FILES.token_secret, DEFAULT_FILES.admin_token)
+# What sites and operators know a cluster by. A restore keeps these files.
+IDENTITY_FILES = (DEFAULT_FILES.ca_certificate, CA_KEY_FILE, *SECRET_FILES)
+_NODE_SPECIFIC_FIELDS = {"cluster_id", "node", "aggregators", "commit_log", "listen_host", "files"}
 
 
 def create_cluster(
@@ -42,6 +45,28 @@ def create_cluster(
     `node_options` overrides fields of every `NodeConfig`. `public_urls` is empty or has one URL
     for each node, aggregators first.
     """
+    config = plan_cluster(aggregator_hosts, worker_hosts, public_urls)
+    options = {"initial_settings": settings or RoundSettings(), **(node_options or {})}
+    node_configs = [create_node_config(config, node, options) for node in config.nodes]
+    for name in [CLUSTER_CONFIG_FILE, *IDENTITY_FILES, *(node.name for node in config.nodes)]:
+        if (directory / name).exists():
+            raise AdminError(f"{directory / name} already exists; choose a new cluster directory")
+    directory.mkdir(parents=True, exist_ok=True)
+    certificates.create_authority(directory)
+    for name in SECRET_FILES:
+        write_file(directory / name, secrets.token_hex(32).encode())
+    for node_config in node_configs:
+        write_bundle(directory, node_config)
+    write_toml(directory / CLUSTER_CONFIG_FILE, config)
+    return load_cluster(directory)
+
+
+def plan_cluster(
+    aggregator_hosts: Sequence[str | None],
+    worker_hosts: Sequence[str | None] = (),
+    public_urls: Sequence[str] = (),
+) -> ClusterConfig:
+    """Choose the names and ports of a new cluster's nodes."""
     if len(aggregator_hosts) not in AGGREGATOR_COUNTS:
         raise AdminError(f"a cluster has 1, 3, 5 or 7 aggregators, not {len(aggregator_hosts)}")
     nodes: list[NodeAddress] = []
@@ -53,32 +78,18 @@ def create_cluster(
         if len(public_urls) != len(nodes):
             raise AdminError(f"got {len(public_urls)} public URLs for {len(nodes)} nodes")
         nodes = list(map(set_public_url, nodes, public_urls))
-    is_local = None in aggregator_hosts
-    options = {"initial_settings": settings or RoundSettings()}
     if len(nodes) == 1:
         nodes = [msgspec.structs.replace(nodes[0], etcd_client_port=0, etcd_peer_port=0)]
-    config = ClusterConfig(
-        cluster_id=secrets.token_hex(8),
-        is_local=is_local,
+    return ClusterConfig(
+        cluster_id=create_cluster_id(),
+        is_local=None in aggregator_hosts,
         commit_log="sqlite" if len(nodes) == 1 else "etcd",
         nodes=nodes,
     )
-    node_configs = [
-        create_node_config(config, node, options | dict(node_options or {})) for node in nodes
-    ]
 
-    reserved_names = [CLUSTER_CONFIG_FILE, CA_KEY_FILE, DEFAULT_FILES.ca_certificate, *SECRET_FILES]
-    for name in reserved_names + [node.name for node in nodes]:
-        if (directory / name).exists():
-            raise AdminError(f"{directory / name} already exists; choose a new cluster directory")
-    directory.mkdir(parents=True, exist_ok=True)
-    certificates.create_authority(directory)
-    for name in SECRET_FILES:
-        write_file(directory / name, secrets.token_hex(32).encode())
-    for node_config in node_configs:
-        write_bundle(directory, node_config)
-    write_toml(directory / CLUSTER_CONFIG_FILE, config)
-    return load_cluster(directory)
+
+def create_cluster_id() -> str:
+    return secrets.token_hex(8)
 
 
 def create_node_config(
@@ -95,6 +106,16 @@ def create_node_config(
         commit_log=config.commit_log,
         **(fields | dict(options)),
     )
+
+
+def read_node_options(cluster: Cluster) -> dict[str, Any]:
+    """Return the `node.toml` options that a new node takes over from an existing one."""
+    for node in cluster.nodes:
+        directory = cluster.get_bundle_directory(node.name)
+        if (directory / NODE_CONFIG_FILE).exists():
+            fields = msgspec.structs.asdict(load_node_bundle(directory).config)
+            return {key: fields[key] for key in fields.keys() - _NODE_SPECIFIC_FIELDS}
+    return {}
 
 
 def find_etcd() -> str:

@@ -1,7 +1,7 @@
 """The admin API, one method for each route."""
 
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Self
+from typing import Self, TypeVar
 
 import msgspec
 
@@ -21,6 +21,8 @@ from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST
 from protoblend.protocol.messages import CurrentRound
 from protoblend.protocol.rounds import Manifest, RoundSettings
 from protoblend.protocol.uploads import Upload, decode_canonical
+
+_Item = TypeVar("_Item")
 
 # For requests that make a node read or compute a whole round.
 _COMPUTE_TIMEOUT_SECONDS = 300.0
@@ -148,6 +150,16 @@ class AdminClient:
             digests |= msgspec.json.decode(body, type=dict[str, str])
         return digests
 
+    async def get_snapshot(self) -> bytes:
+        """Return the sites, settings and list of retained rounds, in an opaque format."""
+        return await self._transport.request("GET", "/v1/admin/snapshot")
+
+    async def get_upload_records(self, round_number: int, digests: list[bytes]) -> list[bytes]:
+        """Return canonical uploads by digest, including superseded ones."""
+        message = {"key": ["uploads", round_number], "digests": digests}
+        body = await self._transport.request("POST", "/v1/admin/records", message)
+        return msgspec.msgpack.decode(body, type=list[bytes])
+
     async def remove_node(self, name: str) -> None:
         """Request the removal of an aggregator. It is complete once `NodeStatus` shows it."""
         validate_identifier("node name", name)
@@ -155,5 +167,5 @@ class AdminClient:
         await self._transport.request("DELETE", f"/v1/admin/nodes/{name}", nodes=other_nodes)
 
 
-def split_batches(site_ids: list[str], batch_size: int) -> Iterator[list[str]]:
-    return (site_ids[start : start + batch_size] for start in range(0, len(site_ids), batch_size))
+def split_batches(items: list[_Item], batch_size: int) -> Iterator[list[_Item]]:
+    return (items[start : start + batch_size] for start in range(0, len(items), batch_size))

@@ -32,7 +32,7 @@ async def find_latest_round(client: AdminClient) -> int:
 
 
 async def export_round(client: AdminClient, round_number: int, path: Path) -> Manifest:
-    """Write the round's receipts, effective uploads and blend digests to `path`."""
+    """Write the round's receipts, uploads and blend digests to `path`."""
     manifest = await client.get_manifest(round_number)
     with archives.create_archive(path, "round export", client.cluster.config.cluster_id) as archive:
         archives.write_manifest(archive, manifest)

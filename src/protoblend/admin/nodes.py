@@ -3,14 +3,12 @@
 import shutil
 import tempfile
 from pathlib import Path
-from typing import Any
-
-import msgspec
 
 from protoblend.admin.addresses import create_address, set_public_url
 from protoblend.admin.bundles import (
     AGGREGATOR_COUNTS,
     create_node_config,
+    read_node_options,
     update_cluster,
     write_bundle,
 )
@@ -19,12 +17,11 @@ from protoblend.admin.errors import AdminError
 from protoblend.admin.launcher import LocalCluster
 from protoblend.admin.status import ClusterStatus, collect_status, wait_for_status
 from protoblend.config.cluster import Cluster
-from protoblend.config.node import NODE_CONFIG_FILE, load_node_bundle
+from protoblend.config.node import load_node_bundle
 from protoblend.protocol.admin import NodeAddress, Role
 
 # A change of aggregators first copies every retained upload.
 CHANGE_TIMEOUT_SECONDS = 3600.0
-_NODE_SPECIFIC_FIELDS = {"cluster_id", "node", "aggregators", "commit_log", "listen_host", "files"}
 
 
 def add_node(
@@ -51,16 +48,6 @@ def add_node(
     write_bundle(cluster.directory, create_node_config(cluster.config, node, options))
     update_cluster(cluster, nodes=[*cluster.nodes, node])
     return node
-
-
-def read_node_options(cluster: Cluster) -> dict[str, Any]:
-    """Return the `node.toml` options that a new node takes over from an existing one."""
-    for node in cluster.nodes:
-        directory = cluster.get_bundle_directory(node.name)
-        if (directory / NODE_CONFIG_FILE).exists():
-            fields = msgspec.structs.asdict(load_node_bundle(directory).config)
-            return {key: fields[key] for key in fields.keys() - _NODE_SPECIFIC_FIELDS}
-    return {}
 
 
 async def start_local_node(client: AdminClient, name: str) -> None:

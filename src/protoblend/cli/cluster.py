@@ -22,6 +22,18 @@ IntervalOption = Annotated[
     float | None,
     typer.Option(metavar="SECONDS", help="The time between round closes.  [default: 600]"),
 ]
+WorkerHostsOption = Annotated[
+    list[str] | None,
+    typer.Option("--worker", metavar="HOST[:PORT]", help="A node without a vote. Repeatable."),
+]
+PublicUrlsOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--public-url",
+        metavar="URL",
+        help="Where sites reach a node, if not at HOST:PORT. One for each node, in order.",
+    ),
+]
 
 
 @app.command("up")
@@ -89,18 +101,8 @@ def initialize_cluster(
     more_hosts: Annotated[
         list[str] | None, typer.Argument(metavar="[HOST]...", help="More aggregators.")
     ] = None,
-    workers: Annotated[
-        list[str] | None,
-        typer.Option("--worker", metavar="HOST[:PORT]", help="A node without a vote. Repeatable."),
-    ] = None,
-    public_urls: Annotated[
-        list[str] | None,
-        typer.Option(
-            "--public-url",
-            metavar="URL",
-            help="Where sites reach a node, if not at HOST:PORT. One for each node, in order.",
-        ),
-    ] = None,
+    workers: WorkerHostsOption = None,
+    public_urls: PublicUrlsOption = None,
     round_interval: IntervalOption = None,
 ) -> None:
     """Write one bundle for each machine. A node uses PORT (default 7443) to PORT+3."""

@@ -8,14 +8,17 @@ from typing import Annotated
 import typer
 
 from protoblend.cli import (
+    backup,
     certificates,
     cluster,
+    demo,
     evaluate,
     explain,
     node,
     nodes,
     rounds,
     settings,
+    simulate,
     site_run,
     sites,
     status,
@@ -24,6 +27,7 @@ from protoblend.cli.options import create_group
 from protoblend.cli.output import print_notice
 
 app = create_group("Similar WiFi sensing sites improve each other's occupancy counters.")
+app.command("demo")(demo.run_demo)
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(node.app, name="node")
 app.command("status")(status.show_status)
@@ -33,9 +37,14 @@ app.command("explain")(explain.explain_site)
 app.add_typer(settings.app, name="settings")
 app.add_typer(nodes.app, name="nodes")
 app.add_typer(certificates.app, name="certificates")
+app.command("backup")(backup.back_up_cluster)
+app.command("restore")(backup.restore_cluster)
+app.command("recover")(backup.recover_cluster)
 site_app = create_group("Run a site.")
 site_app.command("run")(site_run.run_site)
 app.add_typer(site_app, name="site")
+app.command("simulate")(simulate.simulate_sites)
+app.command("check-history")(simulate.check_history)
 app.command("evaluate")(evaluate.evaluate_fleet)
 
 

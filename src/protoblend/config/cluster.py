@@ -23,8 +23,10 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
     # Whether every node runs on this machine, from its bundle in the cluster directory.
     is_local: bool = False
     commit_log: Literal["etcd", "sqlite"] = "etcd"
-    # The CA certificates that clients verify a node's `server_certificate` against.
-    trusted_certificates: str = DEFAULT_FILES.ca_certificate
+    # The file in this directory that clients verify a node's `server_certificate` against.
+    trusted_certificates: Annotated[str, msgspec.Meta(pattern=r"^[^/]+$")] = (
+        DEFAULT_FILES.ca_certificate
+    )
     # A removed node's name is never used again.
     removed_node_names: list[str] = []
     nodes: Annotated[list[NodeAddress], msgspec.Meta(min_length=1)]
