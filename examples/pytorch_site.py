@@ -53,6 +53,7 @@ def build_upload(embeddings: torch.Tensor, labels: torch.Tensor) -> Upload:
 def main() -> None:
     site_id, ca, *urls = sys.argv[1:]
     features, labels = read_samples()
+    torch.set_num_threads(1)
     torch.manual_seed(0)
     encoder = nn.Sequential(nn.Linear(FEATURE_COUNT, 64), nn.ReLU(), nn.Linear(64, DIMENSION))
     counter = nn.Linear(DIMENSION, CLASS_COUNT)

@@ -1,5 +1,6 @@
 """Parses the site agent's input: CSV with a `label` column, an optional `time`, and features."""
 
+import contextlib
 import csv
 import itertools
 import math
@@ -16,6 +17,8 @@ LABEL_COLUMN = "label"
 TIME_COLUMN = "time"
 _DELIMITERS = ",;\t"
 _MAX_FEATURE_VALUE = float(np.finfo(np.float32).max)
+# The year 5138. A larger value is a time in milliseconds.
+_MAX_UNIX_SECONDS = 1e11
 
 
 class Row(NamedTuple):
@@ -104,10 +107,10 @@ class RowReader:
         return int(value)
 
     def _parse_time(self, text: str) -> float:
-        try:
-            return self._parse_number(TIME_COLUMN, text)
-        except ValueError:
-            pass
+        with contextlib.suppress(ValueError):
+            seconds = self._parse_number(TIME_COLUMN, text)
+            if abs(seconds) <= _MAX_UNIX_SECONDS:
+                return seconds
         try:
             time = datetime.fromisoformat(text)
         except ValueError:

@@ -35,6 +35,7 @@ def test_spellings_of_one_file_give_the_same_rows(text):
         ("1,1", "b is ''; expected a finite float32"),
         ('1,"1,2,0', "a is '1,2,0'; expected a finite float32"),
         ("1,1,2,0,7", "5 columns; the header has 4"),
+        ("1,1,2,1800000000000", "time is '1800000000000'; expected Unix seconds"),
         ("1,1,2,01/02/2027", "time is '01/02/2027'; expected Unix seconds or ISO 8601"),
     ],
 )
