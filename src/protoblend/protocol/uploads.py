@@ -4,7 +4,9 @@ Every `Upload` comes from `create_upload` or from the canonical bytes of one, so
 sorted and unique and its prototypes are finite.
 """
 
+import contextlib
 import hashlib
+import json
 import struct
 from collections.abc import Mapping, Sequence
 from typing import NoReturn
@@ -104,7 +106,7 @@ def decode_upload(body: bytes, media_type: str) -> Upload:
         if media_type == MSGPACK_MEDIA_TYPE:
             message = _MSGPACK_DECODER.decode(body)
         elif media_type == JSON_MEDIA_TYPE:
-            message = _JSON_DECODER.decode(body)
+            message = _decode_json(body)
         else:
             raise ProblemError(
                 ErrorCode.UNSUPPORTED_MEDIA_TYPE,
@@ -181,6 +183,19 @@ def compute_upload_digest(upload: Upload) -> str:
 
 def _reject(detail: str) -> NoReturn:
     raise ProblemError(ErrorCode.INVALID_UPLOAD, detail) from None
+
+
+def _decode_json(body: bytes) -> JsonUpload:
+    try:
+        return _JSON_DECODER.decode(body)
+    except msgspec.DecodeError:
+        # Some encoders write NaN and Infinity, which JSON lacks. Read them to name their position.
+        if b"NaN" in body or b"Infinity" in body:
+            with contextlib.suppress(ValueError, RecursionError):
+                message = msgspec.convert(json.loads(body), JsonUpload)
+                class_count = len(message.classes)
+                _convert_prototypes(_parse_rows(message.prototypes, class_count), class_count)
+        raise
 
 
 def _parse_rows(rows: bytes | list[bytes] | list[list[float]], class_count: int) -> ArrayLike:

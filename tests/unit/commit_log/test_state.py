@@ -1,0 +1,185 @@
+"""The state machine: one test for each race, and a property test against a plain model."""
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from protoblend.commit_log import commands
+from protoblend.commit_log.initial_state import create_initial_state
+from protoblend.commit_log.receipts import UploadOutcome
+from protoblend.commit_log.state import STALE_EPOCH, Refusal, decode_state, encode_state
+from protoblend.commit_log.voters import Membership, Voter
+from protoblend.protocol import limits
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.rounds import RoundSettings
+
+
+def create_address(name):
+    return NodeAddress(name=name, host="127.0.0.1", port=1, peer_port=2)
+
+
+def create_state(names="abc", **round_settings):
+    voters = {name: Voter(create_address(name), f"disk-{name}") for name in names}
+    return create_initial_state(RoundSettings(**round_settings), Membership(voters=voters), 0, None)
+
+
+def create_commit(round_number=1, site_id="s", sequence=1, content=0, epoch=0, space="x/4"):
+    upload = commands.UploadReference(site_id, sequence, bytes([content]) * 32, space)
+    return commands.CommitUploads(round=round_number, epoch=epoch, uploads=[upload])
+
+
+def create_close(round_number, closed_at=0.0, is_scheduled=False):
+    return commands.CloseRound(round=round_number, closed_at=closed_at, is_scheduled=is_scheduled)
+
+
+def test_resend_against_original():
+    state = create_state()
+    assert state.apply(create_commit()) == [UploadOutcome.CREATED]
+    before = encode_state(state)
+    assert state.apply(create_commit()) == [UploadOutcome.DUPLICATE]
+    assert state.apply(create_commit(content=1)) == [UploadOutcome.CONFLICT]
+    assert encode_state(state) == before
+
+
+def test_commit_against_close():
+    state = create_state()
+    state.apply(create_close(1))
+    assert state.apply(create_commit()) == [UploadOutcome.ROUND_CLOSED]
+    assert state.unsealed_rounds[1].digests == state.open_round.digests == {}
+
+
+def test_close_against_close():
+    state = create_state()
+    state.apply(create_close(1))
+    state.apply(create_close(1))
+    assert state.round == 2
+
+
+def test_commit_against_disk_replacement():
+    state = create_state()
+    state.apply(commands.AdmitDisk(epoch=0, address=create_address("b"), disk_id="new"))
+    assert state.apply(create_commit(epoch=0)) is STALE_EPOCH
+    assert not state.membership.has_quorum({"disk-a", "new"})
+    assert not state.membership.has_quorum({"disk-a", "disk-b"})
+    state.apply(commands.ConfirmBackfill(epoch=1, disk_id="disk-a"))
+    assert state.membership.next_voters is not None
+    state.apply(commands.ConfirmBackfill(epoch=1, disk_id="new"))
+    assert state.membership.has_quorum({"disk-a", "new"})
+    assert not state.membership.has_quorum({"disk-a", "disk-b"})
+
+
+def test_removal_waits_for_a_majority_of_the_remaining_disks():
+    state = create_state("abcde")
+    state.apply(commands.RemoveVoter(epoch=0, name="e"))
+    for name in "abe":
+        state.apply(commands.ConfirmBackfill(epoch=1, disk_id=f"disk-{name}"))
+    assert "e" in state.membership.voters
+    state.apply(commands.ConfirmBackfill(epoch=1, disk_id="disk-c"))
+    assert "e" not in state.membership.voters
+    admission = commands.AdmitDisk(epoch=2, address=create_address("e"), disk_id="new")
+    assert isinstance(state.apply(admission), Refusal)
+
+
+def test_delayed_copy_of_an_enrolment_against_revocation():
+    state = create_state()
+    enrolment = commands.ChangeSites(action="enroll", site_ids=["s"])
+    state.apply(enrolment)
+    state.apply(commands.ChangeSites(action="revoke", site_ids=["s"]))
+    state.apply(enrolment)
+    assert state.sites["s"].revoked
+
+
+def test_seal_against_retention():
+    state = create_state(upload_retention_rounds=2, receipt_retention_rounds=3)
+    for round_number in range(1, 6):
+        state.apply(create_close(round_number))
+    state.apply(commands.SealRound(round=1, epoch=0, manifest_digest=b"m"))
+    assert list(state.closed_rounds) == list(state.unsealed_rounds) == [3, 4, 5]
+    assert state.oldest_upload_round == 4
+
+
+def test_longer_retention_does_not_revive_expired_uploads():
+    state = create_state(upload_retention_rounds=2)
+    for round_number in range(1, 5):
+        state.apply(create_close(round_number))
+    state.apply(commands.ChangeSettings(changes={"upload_retention_rounds": 100}))
+    state.apply(create_close(5))
+    assert state.oldest_upload_round == 3
+
+
+def test_settings_and_exclusions_apply_from_the_next_round():
+    state = create_state()
+    state.apply(commands.ChangeSites(action="enroll", site_ids=["s"]))
+    state.apply(commands.ChangeSites(action="exclude", site_ids=["s"]))
+    state.apply(commands.ChangeSettings(changes={"strategy": "fedapa"}))
+    state.apply(create_close(1))
+    closed, opened = state.unsealed_rounds[1].record, state.open_round.record
+    assert (closed.strategy, closed.excluded_sites) == ("peer", ())
+    assert (opened.strategy, opened.excluded_sites) == ("fedapa", ("s",))
+
+
+@pytest.mark.parametrize(
+    ("closed_at", "expected"), [(600.01, 1200), (599.9, 1200), (1190, 1800), (6010, 6600)]
+)
+def test_missed_intervals_are_skipped(closed_at, expected):
+    state = create_state()
+    state.apply(create_close(1, closed_at, is_scheduled=True))
+    assert (state.round, state.open_round.record.closes_at) == (2, expected)
+
+
+def test_one_site_cannot_use_up_the_spaces():
+    state = create_state()
+    for sequence in range(limits.MAX_UPLOADS_PER_SITE_AND_ROUND):
+        state.apply(create_commit(sequence=sequence, space=f"{sequence}/4"))
+    assert state.apply(create_commit(sequence=999)) == [UploadOutcome.TOO_MANY_UPLOADS]
+    outcomes = [
+        state.apply(create_commit(site_id=f"t{index}", space=f"t{index}/4"))[0]
+        for index in range(limits.MAX_SPACES_PER_ROUND)
+    ]
+    assert outcomes.index(UploadOutcome.TOO_MANY_SPACES) == limits.MAX_SPACES_PER_ROUND - 1
+
+
+def test_restore_opens_a_higher_round_and_serves_no_old_blend():
+    old = create_state()
+    old.apply(create_commit())
+    old.apply(create_close(1))
+    restored = create_initial_state(old.settings, old.membership, 1.8e9, old)
+    assert restored.round == 1_800_000_000_000
+    assert restored.latest_rounds == {}
+    assert list(restored.closed_rounds) == [1]
+
+
+ROUNDS = st.integers(1, 4)
+COMMANDS = st.one_of(
+    st.builds(create_commit, ROUNDS, st.sampled_from("st"), st.integers(0, 2), st.integers(0, 1)),
+    st.builds(create_close, ROUNDS),
+)
+
+
+@settings(derandomize=True, max_examples=300, deadline=None)
+@given(st.lists(COMMANDS, max_size=60), st.randoms(use_true_random=False))
+def test_receipts_match_a_model_despite_repeats_and_checkpoints(log, random):
+    state, open_round, expected = create_state(), 1, {}
+    for index, command in enumerate(log):
+        for entry in (command, random.choice(log[: index + 1])):
+            state.apply(commands.decode_command(commands.encode_command(entry)))
+            if entry.round == open_round and isinstance(entry, commands.CloseRound):
+                open_round += 1
+            elif entry.round == open_round:
+                (upload,) = entry.uploads
+                expected.setdefault((open_round, upload.site_id, upload.sequence), upload.digest)
+        if random.random() < 0.2:
+            state = decode_state(encode_state(state))
+
+    assert state.round == open_round
+    actual = {}
+    for round_number in range(1, open_round + 1):
+        receipts = state.get_unsealed_receipts(round_number)
+        manifest = receipts.build_manifest()
+        for site_id in "st":
+            for sequence, digest in manifest.get_site_receipts(site_id).items():
+                actual[round_number, site_id, sequence] = digest
+        effective = {k[1]: expected[k] for k in sorted(expected) if k[0] == round_number}
+        assert receipts.get_effective_digests() == manifest.get_effective_digests() == effective
+    assert actual == expected
+    assert state.latest_rounds == {k[1]: k[0] for k in sorted(expected) if k[0] < open_round}

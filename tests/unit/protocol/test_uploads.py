@@ -1,0 +1,79 @@
+import json
+
+import msgspec
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from protoblend.protocol import uploads
+from protoblend.protocol.errors import ProblemError
+from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
+
+BODY = {
+    "space": "encoder-1",
+    "classes": [4, 0],
+    "sample_counts": [5, 9],
+    "prototypes": [[0.1, -0.0], [3, 4]],
+    "tags": {"room_type": "bus", "hardware": "äp"},
+}
+
+
+def decode_json(**changes):
+    return uploads.decode_upload(json.dumps(BODY | changes).encode(), JSON_MEDIA_TYPE)
+
+
+def test_encoding_and_order_do_not_change_the_digest():
+    rows = np.array([[3, 4], [0.1, 0]], "<f4")
+    reordered = BODY | {"classes": [0, 4], "sample_counts": [9, 5]}
+    reordered["tags"] = dict(reversed(BODY["tags"].items()))
+    for prototypes in (rows.tobytes(), [row.tobytes() for row in rows]):
+        body = msgspec.msgpack.encode(reordered | {"prototypes": prototypes})
+        upload = uploads.decode_upload(body, MSGPACK_MEDIA_TYPE)
+        assert uploads.compute_upload_digest(upload) == uploads.compute_upload_digest(decode_json())
+
+
+@pytest.mark.parametrize("media_type", [JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE])
+@pytest.mark.parametrize("changes", [{}, {"classes": [], "sample_counts": [], "prototypes": []}])
+def test_an_upload_survives_every_encoding(media_type, changes):
+    upload = decode_json(**changes)
+    assert uploads.decode_upload(uploads.encode_upload(upload, media_type), media_type) == upload
+    assert uploads.decode_canonical(uploads.encode_canonical(upload)) == upload
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({"classes": [4, 21]}, r"classes\[1\] is 21"),
+        ({"classes": [4, 4]}, r"classes\[1\] repeats class 4"),
+        ({"sample_counts": [5, 2]}, r"sample_counts\[1\] is 2"),
+        ({"sample_counts": [5]}, "sample_counts has 1 entries"),
+        ({"prototypes": [[1, 2], [3]]}, r"prototypes\[1\] has length 1"),
+        ({"prototypes": [[1, 2]]}, "prototypes has 1 rows"),
+        ({"prototypes": [[], []]}, "dimension 0"),
+        ({"prototypes": [[1, 2], [3, 1e39]]}, r"prototypes\[1\]\[1\] is 1e\+39"),
+        ({"prototypes": [[1, 2], [float("nan"), 4]]}, r"prototypes\[1\]\[0\] is nan"),
+        ({"prototypes": [[1, float("-inf")], [3, 4]]}, r"prototypes\[0\]\[1\] is -inf"),
+        ({"space": "a b"}, "space 'a b'"),
+        ({"tags": {"room_type": "x" * 129}}, "129"),
+        ({"weights": []}, "weights"),
+    ],
+)
+def test_an_invalid_upload_names_the_field_and_value(changes, expected):
+    with pytest.raises(ProblemError, match=expected) as error:
+        decode_json(**changes)
+    assert error.value.code.status == 422
+
+
+@settings(derandomize=True, max_examples=600, deadline=None)
+@given(st.sampled_from([JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE]), st.data())
+def test_a_damaged_body_is_refused_or_valid(media_type, data):
+    body = bytearray(uploads.encode_upload(decode_json(), media_type))
+    start = data.draw(st.integers(0, len(body)))
+    body[start : start + data.draw(st.integers(0, 4))] = data.draw(st.binary(max_size=4))
+    try:
+        upload = uploads.decode_upload(bytes(body), media_type)
+    except ProblemError:
+        return
+    assert np.isfinite(upload.get_prototypes()).all()
+    assert uploads.decode_canonical(uploads.encode_canonical(upload)) == upload

@@ -1,0 +1,54 @@
+"""The read barrier, against a log whose reads the test completes one by one."""
+
+import asyncio
+
+import pytest
+
+from protoblend.commit_log.commands import CloseRound, encode_command
+from protoblend.commit_log.initial_state import create_initial_state
+from protoblend.commit_log.interface import LogPage
+from protoblend.commit_log.voters import Membership
+from protoblend.protocol.errors import UnavailableError
+from protoblend.protocol.rounds import RoundSettings
+from protoblend.replication.follower import LogFollower
+
+
+class SteppedLog:
+    def __init__(self):
+        self.reads = asyncio.Queue()
+
+    async def read(self, after_index):
+        answer = asyncio.get_running_loop().create_future()
+        self.reads.put_nowait(answer)
+        return await answer
+
+
+@pytest.fixture
+async def follower():
+    follower = LogFollower(SteppedLog(), replicator=None)
+    follower.current_state = create_initial_state(RoundSettings(), Membership(voters={}), 0, None)
+    task = asyncio.create_task(follower.run())
+    (await follower.log.reads.get()).set_result(LogPage([], 0, 0))
+    yield follower
+    task.cancel()
+
+
+async def test_a_request_does_not_share_a_read_that_began_before_it(follower):
+    earlier_read = await follower.log.reads.get()
+    barrier = asyncio.create_task(follower.synchronize())
+    await asyncio.sleep(0)
+    earlier_read.set_result(LogPage([], 0, 0))
+    later_read = await follower.log.reads.get()
+    assert not barrier.done()
+    close = CloseRound(round=1, closed_at=0, is_scheduled=False)
+    later_read.set_result(LogPage([encode_command(close)], 1, 1))
+    assert (await barrier).round == 2
+
+
+async def test_a_failed_read_fails_the_request(follower):
+    read = await follower.log.reads.get()
+    barrier = asyncio.create_task(follower.synchronize())
+    await asyncio.sleep(0)
+    read.set_exception(UnavailableError("no quorum"))
+    with pytest.raises(UnavailableError, match="no quorum"):
+        await barrier

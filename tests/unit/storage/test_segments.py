@@ -1,0 +1,92 @@
+import os
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from protoblend.protocol.blends import Blend
+from protoblend.protocol.uploads import compute_digest
+from protoblend.storage.blend_cache import BlendCache
+from protoblend.storage.segments import SegmentKey, SegmentStore
+
+KEY = SegmentKey("uploads", 7)
+
+
+def create_records(*payloads):
+    return {compute_digest(payload): payload for payload in payloads}
+
+
+def test_records_survive_a_restart(tmp_path):
+    records = create_records(b"a" * 100, b"b", b"")
+    SegmentStore(tmp_path).append(KEY, records)
+    assert SegmentStore(tmp_path).read(KEY, [*records, b"absent"]) == records
+
+
+def test_format_version_1_is_stable(tmp_path):
+    digest = compute_digest(b"abc")
+    (tmp_path / "7.uploads").write_bytes(b"\xf7PBSEG1\n\x03\0\0\0" + digest + b"abc")
+    assert SegmentStore(tmp_path).read(KEY, [digest]) == {digest: b"abc"}
+
+
+@settings(derandomize=True, max_examples=150, deadline=None)
+@given(st.integers(0, 1439), st.binary(min_size=1, max_size=40), st.booleans())
+def test_damage_loses_only_the_records_that_it_touches(tmp_path_factory, offset, junk, is_torn):
+    directory = tmp_path_factory.mktemp("segments")
+    record_size_bytes = 144
+    records = create_records(*(bytes([number]) * 100 for number in range(10)))
+    store = SegmentStore(directory)
+    store.append(KEY, records)
+    path = directory / "7.uploads"
+    content = path.read_bytes()
+    path.write_bytes(content[:offset] + (b"" if is_torn else junk + content[offset + len(junk) :]))
+    later = create_records(b"written after the damage")
+    store.append(KEY, later)
+
+    first, last = offset // record_size_bytes, (offset + len(junk)) // record_size_bytes
+    digests = list(records)
+    expected = {*digests[:first], *([] if is_torn else digests[last + 1 :]), *later}
+    for reader in (store, SegmentStore(directory)):
+        actual = reader.read(KEY, records | later)
+        assert expected <= actual.keys()
+        assert actual.items() <= (records | later).items()
+
+
+def test_a_record_after_a_long_hole_is_found(tmp_path):
+    for hole_size_bytes in range(65520, 65545):
+        key, records = SegmentKey("uploads", hole_size_bytes), create_records(b"payload")
+        (tmp_path / f"{hole_size_bytes}.uploads").write_bytes(bytes(hole_size_bytes))
+        SegmentStore(tmp_path).append(key, records)
+        assert SegmentStore(tmp_path).list_digests(key) == records.keys()
+
+
+def test_a_record_whose_fsync_failed_does_not_count(tmp_path, monkeypatch):
+    def fail_fsync(descriptor):
+        raise OSError(5, "Input/output error")
+
+    store, records = SegmentStore(tmp_path), create_records(b"payload")
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fdatasync", fail_fsync)
+        with pytest.raises(OSError, match="Input/output"):
+            store.append(KEY, records)
+    assert store.list_digests(KEY) == set()
+    store.append(KEY, records)
+    assert store.read(KEY, records) == records
+
+
+def test_deletion_keeps_other_kinds_and_later_rounds(tmp_path):
+    store = SegmentStore(tmp_path)
+    for key in (("uploads", 9), ("uploads", 10), ("manifest", 9)):
+        store.append(SegmentKey(*key), create_records(b"x"))
+    store.delete_below("uploads", 10)
+    assert (store.list_numbers("uploads"), store.list_numbers("manifest")) == ([10], [9])
+
+
+def test_the_blend_cache_keeps_the_newest_round_and_survives_damage(tmp_path):
+    old, new = (Blend("s", number, "x", "d", (1,), bytes(8), (3.0,)) for number in (1, 2))
+    cache = BlendCache(tmp_path / "cache")
+    cache.put_blends([new, old])
+    assert (cache.get_blend("s", 1), cache.get_blend("s", 2)) == (None, new)
+    (tmp_path / "cache").write_bytes(b"junk" * 1000)
+    assert cache.get_blend("s", 2) is None
+    cache.put_blends([new])
+    assert cache.get_blend("s", 2) == new
