@@ -35,15 +35,14 @@ class EtcdClient:
         validate: Callable[[_Response], object] = lambda response: None,
     ) -> _Response:
         """Send a request that is safe to repeat, until a member's answer passes `validate`."""
-        failure = "no member answered"
+        failures: dict[str, str] = {}
 
         async def attempt(url: str) -> _Response:
-            nonlocal failure
             try:
                 response = await self.call_member(url, path, request, response_type)
                 validate(response)
             except UnavailableError as error:
-                failure = error.detail
+                failures[url] = error.detail
                 raise
             self._preferred_url = url
             return response
@@ -60,7 +59,7 @@ class EtcdClient:
         except TimeoutError:
             raise UnavailableError(
                 f"a majority of aggregators did not answer within {_TIMEOUT_SECONDS:g} s "
-                f"({failure})"
+                f"({'; '.join(sorted(failures.values())) or 'timeout'})"
             ) from None
 
     async def call_member(

@@ -8,6 +8,7 @@ See journal/commit-log.md.
 import contextlib
 import struct
 import zlib
+from collections.abc import Iterable
 
 import msgspec
 
@@ -23,8 +24,14 @@ _CHECKSUM_SIZE_BYTES = 4
 
 
 class _KeyValue(msgspec.Struct):
+    key: bytes
     mod_revision: int
     value: bytes
+
+
+class _Header(msgspec.Struct):
+    member_id: int
+    revision: int
 
 
 class _Range(msgspec.Struct):
@@ -33,40 +40,39 @@ class _Range(msgspec.Struct):
     count: int = 0
 
 
+class _RangeResponse(_Range, kw_only=True):
+    header: _Header
+
+
 class _Operation(msgspec.Struct):
     response_range: _Range = msgspec.field(default_factory=_Range)
 
 
 class _Transaction(msgspec.Struct):
+    header: _Header
     succeeded: bool = False
     responses: list[_Operation] = []
 
-
-def _append_checksum(data: bytes) -> bytes:
-    return data + zlib.crc32(data).to_bytes(_CHECKSUM_SIZE_BYTES)
-
-
-def _strip_checksum(item: _KeyValue) -> bytes:
-    """etcd's database file has no checksums, so a member can serve a damaged value."""
-    data = item.value[:-_CHECKSUM_SIZE_BYTES]
-    if _append_checksum(data) != item.value:
-        raise UnavailableError(f"etcd revision {item.mod_revision} fails its checksum")
-    return data
+    def list_items(self) -> list[_KeyValue]:
+        return [item for operation in self.responses for item in operation.response_range.kvs]
 
 
-def _get_entries(transaction: _Transaction) -> list[bytes]:
-    ranges = [operation.response_range for operation in transaction.responses]
-    return [_strip_checksum(item) for result in ranges for item in result.kvs]
+def _append_checksum(key: bytes, data: bytes) -> bytes:
+    return data + zlib.crc32(data, zlib.crc32(key)).to_bytes(_CHECKSUM_SIZE_BYTES)
 
 
 class EtcdLog:
     def __init__(self, client: EtcdClient, cluster_id: str) -> None:
         self._client = client
-        self._head_key = f"protoblend/1/{cluster_id}/head".encode()
-        self._checkpoint_key = f"protoblend/1/{cluster_id}/checkpoint".encode()
+        prefix = f"protoblend/1/{cluster_id}/".encode()
+        self._head_key = prefix + b"head"
+        self._checkpoint_key = prefix + b"checkpoint"
+        self._key_range = {"key": prefix, "range_end": prefix + b"\xff"}
+        # The members that have reported a revision that wrote neither key.
+        self._gap_witnesses: dict[int, set[int]] = {}
 
     async def append(self, entry: bytes) -> None:
-        request = {"key": self._head_key, "value": _append_checksum(entry)}
+        request = {"key": self._head_key, "value": _append_checksum(self._head_key, entry)}
         await self._client.call("kv/put", request, dict)
 
     async def read(self, after_index: int) -> LogPage:
@@ -74,32 +80,25 @@ class EtcdLog:
         if head is None:
             return LogPage([], after_index, after_index)
         last_index = min(head.mod_revision, after_index + _PAGE_SIZE)
-        entries = []
-        if revisions := range(after_index + 1, min(last_index + 1, head.mod_revision)):
-            # The filter drops revisions that wrote another key.
-            ranges = [
-                {"request_range": {"key": self._head_key, "revision": at, "min_mod_revision": at}}
-                for at in revisions
-            ]
-            request = {"success": ranges}
-            entries = _get_entries(
-                await self._client.call("kv/txn", request, _Transaction, _get_entries)
-            )
+        revisions = range(after_index + 1, min(last_index + 1, head.mod_revision))
+        items = await self._read_revisions(revisions) if revisions else []
         if last_index == head.mod_revision:
-            entries.append(_strip_checksum(head))
+            items.append(head)
+        entries = [item.value[:-_CHECKSUM_SIZE_BYTES] for item in items if item.key == head.key]
         return LogPage(entries, last_index, head.mod_revision)
 
     async def get_checkpoint(self) -> Checkpoint | None:
         item = await self._read_key(self._checkpoint_key, 0)
         if item is None:
             return None
-        data = _strip_checksum(item)
-        return Checkpoint(_CHECKPOINT_INDEX.unpack_from(data)[0], data[_CHECKPOINT_INDEX.size :])
+        (index,) = _CHECKPOINT_INDEX.unpack_from(item.value)
+        return Checkpoint(index, item.value[_CHECKPOINT_INDEX.size : -_CHECKSUM_SIZE_BYTES])
 
     async def set_checkpoint(self, checkpoint: Checkpoint) -> None:
         index = _CHECKPOINT_INDEX.pack(checkpoint.log_index)
         key = self._checkpoint_key
-        put = {"request_put": {"key": key, "value": _append_checksum(index + checkpoint.digest)}}
+        value = _append_checksum(key, index + checkpoint.digest)
+        put = {"request_put": {"key": key, "value": value}}
         # A comparison of values fails if the key does not exist.
         is_older = {"key": key, "target": "VALUE", "result": "LESS", "value": index}
         is_absent = {"key": key, "target": "VERSION", "result": "EQUAL", "version": 0}
@@ -116,12 +115,38 @@ class EtcdLog:
     async def _read_key(self, key: bytes, after_index: int) -> _KeyValue | None:
         """Make a linearizable read. Return None unless `key` changed after `after_index`."""
 
-        def validate(result: _Range) -> None:
+        def validate(result: _RangeResponse) -> None:
             if after_index and not result.count:
                 raise UnavailableError("the etcd member belongs to another cluster")
-            for item in result.kvs:
-                _strip_checksum(item)
+            newest = result.header.revision
+            is_known = newest == after_index or not result.count
+            self._verify_items(result.header, result.kvs, [] if is_known else [newest])
 
-        request = {"key": key, "min_mod_revision": after_index + 1}
-        result = await self._client.call("kv/range", request, _Range, validate)
-        return result.kvs[0] if result.kvs else None
+        request = self._key_range | {"min_mod_revision": after_index + 1}
+        result = await self._client.call("kv/range", request, _RangeResponse, validate)
+        return next((item for item in result.kvs if item.key == key), None)
+
+    async def _read_revisions(self, revisions: range) -> list[_KeyValue]:
+        def validate(result: _Transaction) -> None:
+            self._verify_items(result.header, result.list_items(), revisions)
+
+        ranges = [self._key_range | {"revision": at, "min_mod_revision": at} for at in revisions]
+        request = {"success": [{"request_range": item} for item in ranges]}
+        return (await self._client.call("kv/txn", request, _Transaction, validate)).list_items()
+
+    def _verify_items(
+        self, header: _Header, items: list[_KeyValue], revisions: Iterable[int]
+    ) -> None:
+        """etcd's database has no checksums, so a member can serve a damaged item or omit one.
+
+        A revision without an item is accepted once two members agree: another program wrote it.
+        """
+        for item in items:
+            if _append_checksum(item.key, item.value[:-_CHECKSUM_SIZE_BYTES]) != item.value:
+                raise UnavailableError(f"etcd revision {item.mod_revision} fails its checksum")
+        # Revision 1 is the empty store.
+        gaps = set(revisions).difference([1], (item.mod_revision for item in items))
+        for revision in gaps:
+            self._gap_witnesses.setdefault(revision, set()).add(header.member_id)
+        if unconfirmed := [revision for revision in gaps if len(self._gap_witnesses[revision]) < 2]:
+            raise UnavailableError(f"an etcd member lacks revision {unconfirmed[0]}")

@@ -4,6 +4,7 @@ They give liveness, the other nodes' clocks and the guard's evidence, and need n
 """
 
 import contextlib
+import math
 import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
@@ -105,10 +106,11 @@ class Heartbeats:
             if heartbeat.disk is not None and self.peers[name].request_time > since_time
         }
 
-    def get_cluster_time(self) -> float:
+    def get_cluster_time(self, *, is_upper_bound: bool = False) -> float:
         """Return the latest Unix time that a majority of aggregators' clocks have passed.
 
-        A silent node's clock is extrapolated, so losing a node does not move the result.
+        A silent node's clock is extrapolated, so losing a node does not move the result. A clock
+        that was never heard is left out, or with `is_upper_bound` counts as the latest.
         """
         aggregators = self._list_aggregators()
         clocks = []
@@ -118,6 +120,8 @@ class Heartbeats:
                 clocks.append(time.time())
             elif peer is not None and peer.heartbeat is not None:
                 clocks.append(peer.heartbeat.unix_time + time.monotonic() - peer.response_time)
+            elif is_upper_bound:
+                clocks.append(math.inf)
         latest_clocks = sorted(clocks, reverse=True)[: get_majority_size(len(aggregators))]
         return min(latest_clocks, default=time.time())
 

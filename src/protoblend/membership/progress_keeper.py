@@ -51,6 +51,11 @@ class ProgressKeeper:
             await asyncio.to_thread(self.disk.save, record)
             self.status = "lost"
 
+    async def verify_writable(self) -> None:
+        async with self._lock:
+            if await asyncio.to_thread(self.disk.is_unchanged):
+                await asyncio.to_thread(self.disk.save, self.disk.record)
+
     async def start_counting(self) -> None:
         """Record that the disk is trusted. etcd's WAL must exist."""
         async with self._lock:

@@ -23,6 +23,10 @@ _POLL_INTERVAL_SECONDS = 0.05
 # A member that exits by itself this often, and this soon after each start, has damaged files.
 _MAX_CRASH_COUNT = 3
 _CRASH_WINDOW_SECONDS = 30.0
+_ADMISSION_INTERVAL_SECONDS = 5.0
+# A member that fails this many status checks in a row is restarted.
+_MAX_FAILED_CHECK_COUNT = 5
+_CHECK_INTERVAL_SECONDS = 1.0
 
 
 class Supervisor:
@@ -44,6 +48,7 @@ class Supervisor:
         self._members = members
         self._admission = admission
         self._crash_count = 0
+        self._admission_time = time.monotonic() - _ADMISSION_INTERVAL_SECONDS
 
     def list_known_aggregators(self) -> list[NodeAddress]:
         return self._keeper.disk.record.voters or self._bundle.config.aggregators
@@ -94,11 +99,15 @@ class Supervisor:
     async def _rejoin(self, reason: str) -> None:
         """Nothing on disk changes until the others have committed the admission."""
         disk_id = create_disk_id()
+        # Each admission makes the commits in flight start again, so a failing node must pause.
+        await asyncio.sleep(self._admission_time + _ADMISSION_INTERVAL_SECONDS - time.monotonic())
         try:
+            await self._keeper.verify_writable()
             disk_epoch = await self._admission.begin_admission(disk_id)
-        except ProblemError as error:
-            self._set_waiting_reason(f"{reason}; waiting to rejoin: {error.detail}")
+        except (ProblemError, OSError) as error:
+            self._set_waiting_reason(f"{reason}; waiting to rejoin: {error}")
             return
+        self._admission_time = time.monotonic()
         await self._keeper.condemn_disk(Progress(disk_id, disk_epoch))
         self._replica.disk_id = disk_id
         self._crash_count = 0
@@ -111,8 +120,11 @@ class Supervisor:
         keeper = self._keeper
         start_time = time.monotonic()
         process = EtcdProcess(self._bundle, keeper.disk.etcd_directory, peer_urls, is_new=is_new)
+        watchdog = asyncio.create_task(self._wait_until_member_hangs())
         try:
-            while (exit_status := process.get_exit_status()) is None and keeper.status is not None:
+            while (exit_status := process.get_exit_status()) is None:
+                if keeper.status is None or watchdog.done():
+                    break
                 if not keeper.is_counting and keeper.disk.has_wal():
                     await self._start_counting()
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
@@ -122,8 +134,21 @@ class Supervisor:
             self._crash_count = self._crash_count + 1 if is_crash else 0
             self._set_waiting_reason(f"the etcd member stopped (exit status {exit_status})")
         finally:
+            watchdog.cancel()
             keeper.status, keeper.is_counting = None, False
             await process.stop()
+
+    async def _wait_until_member_hangs(self) -> None:
+        # A starting member is silent until it has a quorum, and may replay its WAL for a while.
+        failure_count, max_failure_count = 0, 12 * _MAX_FAILED_CHECK_COUNT
+        while failure_count < max_failure_count:
+            await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+            try:
+                await self._members.get_own_status()
+                failure_count, max_failure_count = 0, _MAX_FAILED_CHECK_COUNT
+            except ProblemError:
+                failure_count += 1
+        logger.error("restarting the etcd member: it failed %d status checks", failure_count)
 
     async def _start_counting(self) -> None:
         await self._keeper.start_counting()

@@ -55,5 +55,5 @@ class Delivery:
         self._metrics.blends_served.inc()
         if latest_round >= arrival_round and latest_round in self._follower.state.closed_rounds:
             latency_seconds = self._clock.get_seconds_since_close(latest_round)
-            self._metrics.close_to_blend_seconds.observe(latency_seconds)
+            self._metrics.observe_close_to_blend(latest_round, latency_seconds)
         return blend

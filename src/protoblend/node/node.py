@@ -82,11 +82,11 @@ class Node:
         batcher = UploadBatcher(self.follower, self.replicator)
         self.ingest = Ingest(self.follower, self.archive, batcher, self.clock, self.metrics)
 
-        self._is_kernel_verified = asyncio.Event()
+        self.is_kernel_verified = asyncio.Event()
         self._kernel_detail = "compiling and checking the aggregation kernel"
         thread_count = config.compute_thread_count or len(os.sched_getaffinity(0))
-        live_pool = ComputePool(thread_count, _LIVE_ROUND_NICENESS, self._is_kernel_verified)
-        old_pool = ComputePool(1, _OLD_ROUND_NICENESS, self._is_kernel_verified)
+        live_pool = ComputePool(thread_count, _LIVE_ROUND_NICENESS, self.is_kernel_verified)
+        old_pool = ComputePool(1, _OLD_ROUND_NICENESS, self.is_kernel_verified)
         cache = BlendCache(data_directory / "blend-cache.sqlite")
         self.inputs = RoundInputs(self.follower, self.replicator, self.archive)
         self.owners = Owners(self.heartbeats, self.create_heartbeat)
@@ -132,12 +132,12 @@ class Node:
             self._kernel_detail = f"this node refuses to compute: {error}"
             logger.exception(self._kernel_detail)
         else:
-            self._is_kernel_verified.set()
+            self.is_kernel_verified.set()
 
     def get_unready_reason(self) -> str | None:
         if reason := self.role.get_waiting_reason() or self.follower.failure:
             return reason
-        if not self._is_kernel_verified.is_set():
+        if not self.is_kernel_verified.is_set():
             return self._kernel_detail
         version = self.follower.state.open_round.record.algorithm_version
         if version not in SUPPORTED_ALGORITHM_VERSIONS:
@@ -146,11 +146,12 @@ class Node:
 
     def create_heartbeat(self) -> Heartbeat:
         reason = self.get_unready_reason()
+        disk_failure = self.replicator.replica.failure
         return Heartbeat(
             address=self.config.node,
             pid=os.getpid(),
             ready=reason is None,
-            detail=reason or "serving",
+            detail=reason or (f"serving, but {disk_failure}" if disk_failure else "serving"),
             unix_time=time.time(),
             computed_round=self.scheduler.computed_round,
             is_etcd_leader=self.role.is_etcd_leader(),

@@ -48,6 +48,10 @@ class RoundClock:
 
     async def close_round(self, round_number: int, *, is_scheduled: bool) -> None:
         now = self._heartbeats.get_cluster_time()
+        if is_scheduled:
+            # Later deadlines move back only if a majority of clocks says that they must.
+            closes_at = self._follower.state.open_round.record.closes_at
+            now = max(now, min(closes_at, self._heartbeats.get_cluster_time(is_upper_bound=True)))
         await self._follower.submit(
             CloseRound(round=round_number, closed_at=now, is_scheduled=is_scheduled)
         )

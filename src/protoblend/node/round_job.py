@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import itertools
 import logging
 import math
 from collections.abc import Iterable
@@ -9,7 +10,7 @@ from collections.abc import Iterable
 from protoblend.aggregation import PreparedRound
 from protoblend.node.compute_pool import ComputePool
 from protoblend.node.metrics import Metrics
-from protoblend.node.round_inputs import RoundInputs
+from protoblend.node.round_inputs import RoundData, RoundInputs
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ProblemError
 from protoblend.replication.tasks import Signal, spawn_task
@@ -29,6 +30,7 @@ class RoundJob:
         self.round = round_number
         self.blends: dict[str, Blend] = {}
         self.site_ids: list[str] = []
+        self.data: RoundData | None = None
         self.prepared: PreparedRound | None = None
         # Why the round could not be loaded yet.
         self.failure: str | None = None
@@ -91,6 +93,10 @@ class RoundJob:
                 if self.failure != error.detail:
                     logger.warning("cannot compute round %d yet: %s", self.round, error.detail)
                 self.failure = error.detail
+                # Another node may have the round, so the waiting sites must hear of this.
+                for waiter in itertools.chain(*self._waiters.values()):
+                    if not waiter.done():
+                        waiter.set_exception(ProblemError(error.code, error.detail))
                 await asyncio.sleep(_LOAD_RETRY_SECONDS)
         # Each thread has a second tile queued, so that it does not wait for a busy event loop.
         await asyncio.gather(
@@ -100,12 +106,12 @@ class RoundJob:
                 for _ in range(self._pool.thread_count)
             )
         )
-        self.prepared = None
+        self.prepared = self.data = None
 
     async def _prepare(self) -> None:
         data = await self._inputs.load_round(self.round)
         self.prepared = await self._pool.run(data.prepare, self._pool.thread_count)
-        self.site_ids, self.failure = list(data.digests_by_site), None
+        self.data, self.site_ids, self.failure = data, list(data.digests_by_site), None
 
     async def _compute_tiles(self, prepared: PreparedRound, *, takes_assigned: bool) -> None:
         while True:

@@ -15,6 +15,8 @@ from protoblend.storage.segments import SegmentKey
 
 # Sealing holds the GIL for up to a second at 100,000 sites, so it waits for blend delivery.
 _SEAL_DELAY_SECONDS_PER_SITE = 0.0005
+# With more, the responsible node is failing at it, and the others step in.
+_MAX_UNSEALED_ROUND_COUNT = 2
 # Bounds etcd's size and a restart's replay in very long rounds.
 _MAX_ENTRIES_BETWEEN_CHECKPOINTS = 20_000
 
@@ -32,9 +34,9 @@ class Checkpointer:
         self._checkpointed_summary: object = None
 
     async def maintain_log(self) -> None:
-        if not self._is_responsible():
-            return
         state = self._follower.state
+        if not self._is_responsible() and len(state.unsealed_rounds) <= _MAX_UNSEALED_ROUND_COUNT:
+            return
         self._seal_times = {
             number: self._seal_times.get(number)
             or time.monotonic() + len(receipts.digests) * _SEAL_DELAY_SECONDS_PER_SITE

@@ -11,6 +11,7 @@ from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.replica import StoreRequest
 from protoblend.replication.replicator import MissingRecordsError, Replicator, split_digests
+from protoblend.storage.files import create_directory
 from protoblend.storage.segments import FileVersion, SegmentKey, SegmentStore
 
 logger = logging.getLogger(__name__)
@@ -35,6 +36,7 @@ class Repairer:
         """Repair every retained segment, newest first. Raises `ProblemError` if any is left."""
         async with self._lock:
             state = await self._follower.synchronize()
+            await asyncio.to_thread(create_directory, self._store.directory)
             keys = _list_retained_segments(state)
             if include_open_round:
                 keys.insert(0, SegmentKey("uploads", state.round))

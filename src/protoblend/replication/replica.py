@@ -2,6 +2,8 @@
 
 import asyncio
 import errno
+import math
+import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,7 +14,9 @@ from protoblend.storage.records import Records
 from protoblend.storage.segments import SegmentKey, SegmentStore
 
 _MAX_QUEUED_BYTES = 128 << 20
+_MAX_QUEUED_WRITE_COUNT = 256
 _WRITER_THREAD_COUNT = 4
+_STALL_SECONDS = 1.0
 
 
 class StoreRequest(msgspec.Struct):
@@ -39,27 +43,37 @@ class Replica:
         # Sees every record that arrives, even if the disk then refuses it.
         self.on_records: Callable[[SegmentKey, Records], None] = lambda key, records: None
         self._min_free_bytes = min_free_bytes
-        self._queued_bytes = 0
+        # Why the last write failed, or None if it succeeded.
+        self.failure: str | None = None
+        # (monotonic start time, size_bytes) of each unfinished write, oldest first.
+        self._writes: dict[asyncio.Future[None], tuple[float, int]] = {}
         self._executor = ThreadPoolExecutor(_WRITER_THREAD_COUNT, "segment-writer")
+
+    def is_stalled(self) -> bool:
+        start_time, _ = next(iter(self._writes.values()), (math.inf, 0))
+        return time.monotonic() - start_time > _STALL_SECONDS
 
     async def store_records(self, request: StoreRequest) -> StoreResponse:
         """Return after fsync. Raises `ProblemError`."""
         self.on_records(request.key, request.records)
-        if self._queued_bytes > _MAX_QUEUED_BYTES:
-            raise UnavailableError(f"the disk of node {self.node_name} is too slow")
-        size_bytes = sum(map(len, request.records.values()))
+        queued_bytes = sum(size_bytes for _, size_bytes in self._writes.values())
+        if queued_bytes > _MAX_QUEUED_BYTES or len(self._writes) >= _MAX_QUEUED_WRITE_COUNT:
+            self.failure = f"the disk of node {self.node_name} is too slow"
+            raise UnavailableError(self.failure)
         disk_id = self.disk_id
-        self._queued_bytes += size_bytes
+        write = asyncio.get_running_loop().run_in_executor(self._executor, self._append, request)
+        self._writes[write] = (time.monotonic(), sum(map(len, request.records.values())))
+        # The write stays queued, and counted, even if its caller is cancelled.
+        write.add_done_callback(self._writes.pop)
         try:
-            await asyncio.get_running_loop().run_in_executor(self._executor, self._append, request)
+            await asyncio.shield(write)
         except OSError as error:
+            self.failure = f"node {self.node_name} cannot write to its disk: {error.strerror}"
             is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
-            raise ProblemError(
-                ErrorCode.DISK_FULL if is_full else ErrorCode.UNAVAILABLE,
-                f"node {self.node_name} cannot write to its disk: {error.strerror}",
-            ) from None
-        finally:
-            self._queued_bytes -= size_bytes
+            code = ErrorCode.DISK_FULL if is_full else ErrorCode.UNAVAILABLE
+            raise ProblemError(code, self.failure) from None
+        if request.key.kind == "uploads":
+            self.failure = None
         return StoreResponse(disk_id if disk_id == self.disk_id else None)
 
     async def read_records(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:

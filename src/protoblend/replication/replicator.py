@@ -20,6 +20,7 @@ from protoblend.storage.segments import SegmentKey
 MAX_RECORDS_PER_READ = 256
 _WRITE_TIMEOUT_SECONDS = 5.0
 _READ_TIMEOUT_SECONDS = 30.0
+_LOCAL_READ_TIMEOUT_SECONDS = 5.0
 _READ_HEDGE_DELAY_SECONDS = 0.3
 # A node that falls further behind is skipped, and repairs itself later.
 _MAX_WRITES_IN_FLIGHT_PER_NODE = 32
@@ -82,7 +83,11 @@ class Replicator:
 
     async def read(self, key: SegmentKey, digests: Collection[bytes]) -> dict[bytes, bytes]:
         """Return all of `digests`, or raise `MissingRecordsError`."""
-        records = await self.replica.read_records(key, digests)
+        records: dict[bytes, bytes] = {}
+        # A disk that hangs must not block data that other nodes hold.
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._get_local_read_timeout()):
+                records = await self.replica.read_records(key, digests)
         missing = [digest for digest in digests if digest not in records]
         for batch in split_digests(missing):
             fetched = await self.fetch(key, batch)
@@ -119,6 +124,11 @@ class Replicator:
                 spawn_task(self.replica.store_records(StoreRequest(key, records)))
             raise MissingRecordsError(key, len(missing), answered_names) from None
         return records
+
+    def _get_local_read_timeout(self) -> float | None:
+        if not self._list_live_peers():
+            return None
+        return 0 if self.replica.is_stalled() else _LOCAL_READ_TIMEOUT_SECONDS
 
     async def _send(self, address: NodeAddress, request: bytes) -> StoreResponse:
         if self._write_counts[address.name] >= _MAX_WRITES_IN_FLIGHT_PER_NODE:
