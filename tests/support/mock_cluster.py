@@ -14,6 +14,7 @@ from protoblend.protocol.blends import Blend, encode_blend
 from protoblend.protocol.errors import PROBLEM_MEDIA_TYPE, ErrorCode, Problem
 from protoblend.protocol.messages import (
     HIGHEST_SEQUENCE_HEADER,
+    JSON_MEDIA_TYPE,
     MSGPACK_MEDIA_TYPE,
     OWNERS_HEADER,
     CurrentRound,
@@ -42,9 +43,15 @@ def build_problem_response(code, headers=None):
     )
 
 
-def build_message_response(message, status=200, headers=None):
-    body = msgspec.msgpack.encode(message)
-    return web.Response(status=status, body=body, content_type=MSGPACK_MEDIA_TYPE, headers=headers)
+def build_message_response(message, status=200, headers=None, request=None):
+    """Answer in MessagePack, unless `request` does not ask for it."""
+    is_json = request is not None and request.headers.get("Accept") != MSGPACK_MEDIA_TYPE
+    media_type = JSON_MEDIA_TYPE if is_json else MSGPACK_MEDIA_TYPE
+    if isinstance(message, Blend):
+        body = encode_blend(message, media_type)
+    else:
+        body = (msgspec.json if is_json else msgspec.msgpack).encode(message)
+    return web.Response(status=status, body=body, content_type=media_type, headers=headers)
 
 
 class MockNode:
@@ -145,7 +152,7 @@ class MockCluster:
         remaining_seconds = max(0.0, self.close_time - time.monotonic())
         current = CurrentRound(self.round, 1.8e9 + remaining_seconds, remaining_seconds)
         owners = ", ".join(node.url for node in self.owners)
-        return build_message_response(current, headers={OWNERS_HEADER: owners})
+        return build_message_response(current, headers={OWNERS_HEADER: owners}, request=request)
 
     async def put_upload(self, request):
         key = self._parse_key(request)
@@ -156,16 +163,16 @@ class MockCluster:
                 code = ErrorCode.ROUND_CLOSED if is_closed else ErrorCode.ROUND_NOT_OPEN
                 return build_problem_response(code)
             self.uploads[key] = upload
-            return self._build_receipt_response(key, 201)
+            return self._build_receipt_response(request, key, 201)
         if self.uploads[key] != upload:
             return build_problem_response(ErrorCode.SEQUENCE_CONFLICT, self._build_headers(key))
-        return self._build_receipt_response(key, 200)
+        return self._build_receipt_response(request, key, 200)
 
     async def get_receipt(self, request):
         key = self._parse_key(request)
         if key not in self.uploads:
             return build_problem_response(ErrorCode.RECEIPT_NOT_FOUND, self._build_headers(key))
-        return self._build_receipt_response(key, 200)
+        return self._build_receipt_response(request, key, 200)
 
     async def get_blend(self, request):
         with contextlib.suppress(TimeoutError):
@@ -173,8 +180,7 @@ class MockCluster:
                 while True:
                     latest = max((key[0] for key in self.uploads if key[0] < self.round), default=0)
                     if latest > int(request.query["after"]):
-                        body = encode_blend(self.build_blend(latest))
-                        return web.Response(body=body, content_type=MSGPACK_MEDIA_TYPE)
+                        return build_message_response(self.build_blend(latest), request=request)
                     await self._closed.wait()
         return web.Response(status=204)
 
@@ -188,9 +194,9 @@ class MockCluster:
         sequence = self._get_highest_sequence(key[0])
         return {} if sequence is None else {HIGHEST_SEQUENCE_HEADER: str(sequence)}
 
-    def _build_receipt_response(self, key, status):
+    def _build_receipt_response(self, request, key, status):
         receipt = Receipt(SITE_ID, *key, compute_upload_digest(self.uploads[key]))
-        return build_message_response(receipt, status, self._build_headers(key))
+        return build_message_response(receipt, status, self._build_headers(key), request)
 
 
 async def never_answer(request, handler):

@@ -24,6 +24,13 @@ HedgeTrigger = Callable[[Sequence[str]], Coroutine[Any, Any, None]]
 MIN_HEDGE_DELAY_SECONDS = 1.0
 # Both the attempts in flight for one request, and the failures between two backoff delays.
 MAX_PARALLEL_ATTEMPTS = 3
+_HEDGE_DELAY_STEP_COUNT = 10
+
+
+async def _wait_in_steps(delay_seconds: float) -> None:
+    """Sleep so that a stall of this event loop, which is no node's fault, counts as one step."""
+    for _ in range(_HEDGE_DELAY_STEP_COUNT):
+        await asyncio.sleep(delay_seconds / _HEDGE_DELAY_STEP_COUNT)
 
 
 class RetryPlan:
@@ -107,7 +114,7 @@ class Dispatcher:
                     timer = asyncio.create_task(
                         wait_for_hedge(list(running.values()))
                         if wait_for_hedge and url
-                        else asyncio.sleep(self._get_hedge_delay(request, len(running)))
+                        else _wait_in_steps(self._get_hedge_delay(request, len(running)))
                     )
                 await asyncio.wait([timer, *running], return_when=asyncio.FIRST_COMPLETED)
                 for task in [task for task in running if task.done()]:

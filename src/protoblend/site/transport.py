@@ -16,8 +16,9 @@ from protoblend.site.tls import CertificateAuthority, resolve_ssl_context
 
 # Covers the TLS handshake, which queues at a node when many sites reconnect at once.
 CONNECT_TIMEOUT_SECONDS = 10.0
-# Several default rounds, so that the standby connection is opened only once.
-KEEPALIVE_SECONDS = 1800.0
+# Longer than a default round, so that the standby connection is opened only once, and shorter than
+# a node's idle timeout.
+KEEPALIVE_SECONDS = 1500.0
 
 
 class Attempt(msgspec.Struct, frozen=True, kw_only=True):

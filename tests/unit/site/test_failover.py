@@ -1,6 +1,7 @@
 import asyncio
 import itertools
 import random
+import time
 
 import pytest
 
@@ -52,13 +53,24 @@ async def test_silent_connection_to_the_only_url_is_hedged(cluster, create_clien
 
 
 async def test_slow_link_is_hedged_once_and_keeps_connections(cluster, client, uploads, attempts):
-    cluster.set_fault(delay_responses(1.3))
+    cluster.set_fault(delay_responses(1.6))
     for upload in uploads[:2]:
         await client.send_upload(upload)
     await wait_until(lambda: sum(attempt.method == "PUT" for attempt in attempts) == 3)
     assert [node.count_requests("PUT") for node in cluster.nodes] == [2, 1, 0]
     assert [len(node.client_ports) for node in cluster.nodes[:2]] == [1, 1]
     assert all(attempt.error is None for attempt in attempts)
+
+
+async def test_stall_of_the_site_is_not_hedged(cluster, client, uploads):
+    async def stall_event_loop(request, handler):
+        time.sleep(1.2)
+        await asyncio.sleep(0.05)
+        return await handler(request)
+
+    cluster.nodes[0].fault = stall_event_loop
+    await client.send_upload(uploads[0])
+    assert cluster.count_requests("PUT") == 1
 
 
 async def test_retry_after_is_honoured_for_each_node(cluster, client, uploads, attempts):
