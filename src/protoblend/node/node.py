@@ -46,6 +46,7 @@ _OLD_ROUND_NICENESS = 10
 class Node:
     def __init__(self, bundle: NodeBundle, session: aiohttp.ClientSession) -> None:
         config, data_directory = bundle.config, bundle.data_directory
+        self.bundle = bundle
         self.config = config
         self.name = config.node.name
         self.tokens = Tokens(bundle)
