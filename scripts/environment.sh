@@ -28,6 +28,8 @@ install_uv() {
 install_python_packages() {
     has_program uv || install_uv
     UV_PROJECT_ENVIRONMENT="$PWD/.venv" uv sync --frozen --inexact --compile-bytecode "$@"
+    # uv does not compile an editable install, and every node and command imports it.
+    python -m compileall -q src
 }
 
 # Unpacks Debian package $1, and those of its dependencies that the system lacks, under

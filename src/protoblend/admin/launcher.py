@@ -13,6 +13,7 @@ from typing import Any, Self
 
 from protoblend.admin.bundles import create_cluster
 from protoblend.admin.errors import AdminError
+from protoblend.admin.ports import is_listening
 from protoblend.admin.processes import find_node_pid
 from protoblend.admin.tls import create_client_context
 from protoblend.config.cluster import Cluster, load_cluster
@@ -20,6 +21,7 @@ from protoblend.protocol.rounds import RoundSettings
 
 READY_TIMEOUT_SECONDS = 180.0
 STOP_TIMEOUT_SECONDS = 20.0
+_PORT_RELEASE_SECONDS = 3.0
 _POLL_INTERVAL_SECONDS = 0.05
 
 
@@ -88,9 +90,20 @@ class LocalCluster:
 
     def start_node(self, name: str, environment: Mapping[str, str] | None = None) -> bool:
         """Start the node with extra `environment` variables. Return False if it already runs."""
-        bundle_directory = self.cluster.get_bundle_directory(self.cluster.get_node(name).name)
+        node, bundle_directory = (
+            self.cluster.get_node(name),
+            self.cluster.get_bundle_directory(name),
+        )
         if self.get_pid(name) is not None:
             return False
+        # The other process's `/readyz` could pass for this node's. A killed one needs a moment.
+        deadline = time.monotonic() + _PORT_RELEASE_SECONDS
+        while is_listening(node.host, node.port):
+            if time.monotonic() > deadline:
+                raise AdminError(
+                    f"cannot start {name}: another process listens on port {node.port}"
+                )
+            time.sleep(_POLL_INTERVAL_SECONDS)
         self.get_log_path(name).parent.mkdir(mode=0o700, exist_ok=True)
         with self.get_log_path(name).open("ab") as log_file:
             self._children[name] = subprocess.Popen(

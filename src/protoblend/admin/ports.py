@@ -36,6 +36,14 @@ def allocate_ports(port_count: int) -> int:
     raise AdminError(f"no free loopback port between {PORT_RANGE.start} and {PORT_RANGE.stop}")
 
 
+def is_listening(host: str, port: int) -> bool:
+    try:
+        socket.create_connection((host, port), timeout=1).close()
+    except OSError:
+        return False
+    return True
+
+
 def _is_port_free(port: int) -> bool:
     with socket.socket() as probe:
         try:

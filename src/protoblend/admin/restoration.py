@@ -5,7 +5,6 @@ no node or disk of the old cluster can join it. Its nodes open a round above any
 cluster could have reached, so that no blend version is used twice.
 """
 
-import socket
 import tempfile
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -16,6 +15,7 @@ import msgspec
 from protoblend.admin import bundles, certificates
 from protoblend.admin.errors import AdminError
 from protoblend.admin.files import PUBLIC_MODE, SECRET_MODE, write_file, write_toml
+from protoblend.admin.ports import is_listening
 from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.commit_log.state import ClusterState, decode_state, encode_state
 from protoblend.config.cluster import (
@@ -149,11 +149,8 @@ def _keep_own_certificates(old_cluster: Cluster, cluster: Cluster) -> None:
 def _require_stopped_nodes(old_cluster: Cluster) -> None:
     """Two clusters at one set of addresses would each take a part of the sites."""
     for node in old_cluster.nodes:
-        try:
-            socket.create_connection((node.host, node.port), timeout=1).close()
-        except OSError:
-            continue
-        raise AdminError(
-            f"{node.name} of the old cluster still listens at {node.format_url(node.port)}; "
-            "stop it first, or choose new addresses with --nodes or --host"
-        )
+        if is_listening(node.host, node.port):
+            raise AdminError(
+                f"{node.name} of the old cluster still listens at {node.format_url(node.port)}; "
+                "stop it first, or choose new addresses with --nodes or --host"
+            )

@@ -19,7 +19,10 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     cluster_id: str | None
     round: int | None
     closes_at: float | None
+    # Whether uploads can be saved: the commit log answers, and a majority of voters is ready.
     has_quorum: bool
+    # An etcd member outlives the pause of its node, so the log alone may have a quorum.
+    has_commit_log: bool
     nodes: list[NodeSummary]
 
     def get_node(self, name: str) -> NodeSummary | None:
@@ -42,6 +45,8 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
             name="", cluster_id=None, round=None, closes_at=None, has_quorum=False, nodes=[]
         ),
     )
+    voters = [summary for summary in best_view.nodes if summary.is_voter]
+    has_ready_majority = 2 * sum(voter.ready for voter in voters) > len(voters)
     reported = {summary.name: summary for summary in best_view.nodes}
     summaries = [
         _summarize_node(client, node, answer, reported.pop(node.name, None))
@@ -54,31 +59,32 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
         cluster_id=best_view.cluster_id,
         round=best_view.round,
         closes_at=best_view.closes_at,
-        has_quorum=best_view.has_quorum,
+        has_quorum=best_view.has_quorum and has_ready_majority,
+        has_commit_log=best_view.has_quorum,
         nodes=summaries,
     )
 
 
 async def _request_status(client: AdminClient, node: NodeAddress) -> NodeStatus | str:
     try:
-        return await client.get_status(node.name)
+        status = await client.get_status(node.name)
     except ProblemError as error:
         return error.detail
+    if (status.cluster_id, status.name) != (client.cluster.config.cluster_id, node.name):
+        return f"{node.url} answers as {status.name} of cluster {status.cluster_id}"
+    return status
 
 
 def _summarize_node(
     client: AdminClient, node: NodeAddress, answer: NodeStatus | str, reported: NodeSummary | None
 ) -> NodeSummary:
     if isinstance(answer, NodeStatus):
-        for summary in answer.nodes:
-            if summary.name == node.name == answer.name:
-                return summary
-        answer = f"{node.url} answers as {answer.name}"
+        return next(summary for summary in answer.nodes if summary.name == node.name)
     pid = find_node_pid(client.cluster.get_bundle_directory(node.name))
     if pid is not None:
         detail = f"Running, but starting, paused or overloaded: {answer}."
     elif client.cluster.config.is_local:
-        detail = "Not running; `protoblend cluster up` starts it."
+        detail = f"Not running ({answer}); `protoblend cluster up` starts it."
     else:
         detail = f"No status: {answer}."
     return NodeSummary(

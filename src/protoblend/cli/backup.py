@@ -81,7 +81,7 @@ def recover_cluster(
     from protoblend.config.cluster import load_cluster
 
     config = _plan_addresses(node_count, hosts, workers, public_urls)
-    if call_cluster(cluster, collect_status).has_quorum:
+    if call_cluster(cluster, collect_status).has_commit_log:
         raise AdminError(
             f"{cluster} has a quorum, so a lost node can rejoin without any loss; see "
             "`protoblend nodes replace`"

@@ -1,0 +1,121 @@
+"""Backup, restore, and recovery from the loss of a majority."""
+
+import shutil
+
+import pytest
+
+from protoblend.admin.launcher import LocalCluster
+from protoblend.commit_log.state import decode_state
+from protoblend.config.cluster import load_cluster
+from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
+from tests.support.cluster import print_node_logs, run_cli, run_cli_json, wait_until
+from tests.support.operations import (
+    assert_receipts_exist,
+    call_node,
+    enroll_sites,
+    run_round,
+    send_uploads,
+)
+
+
+@pytest.fixture
+def new_directory(tmp_path):
+    yield tmp_path / "new"
+    if (tmp_path / "new").exists():
+        local = LocalCluster(tmp_path / "new")
+        local.stop()
+        print_node_logs(local)
+
+
+def get_checkpoint_round(bundle_directory):
+    """Return the open round in the node's newest checkpoint."""
+    store = SegmentStore(bundle_directory / "data" / SEGMENT_DIRECTORY)
+    for number in store.list_numbers("checkpoint")[-1:]:
+        key = SegmentKey("checkpoint", number)
+        for payload in store.read(key, store.list_digests(key)).values():
+            return decode_state(payload).round
+    return None
+
+
+def assert_cluster_continues(cluster, tokens, receipts, highest_old_round):
+    assert_receipts_exist(cluster, tokens, receipts)
+    assert run_cli_json("rounds", "verify", "--cluster", cluster.directory, "--round", 1)[
+        "checked_site_count"
+    ] == len(tokens)
+    assert call_node(cluster, tokens["bus-0"], "GET", "/v1/sites/bus-0/blend")[0] == 204
+    assert run_round(cluster, tokens)[0]["round"] > highest_old_round
+
+
+def test_restore_keeps_tokens_and_receipts_and_never_reuses_a_version(
+    start_cluster, new_directory, tmp_path
+):
+    local = start_cluster(1, strategy="fedproto")
+    cluster, path = local.cluster, tmp_path / "backup.zip"
+    tokens = enroll_sites(cluster)
+    receipts = send_uploads(cluster, tokens, sequence=0) + run_round(cluster, tokens)
+    revoked_token = tokens["bus-5"]
+    tokens |= run_cli_json("sites", "rotate", "bus-5", "--cluster", local.directory)
+    run_cli("backup", path, "--cluster", local.directory)
+    assert path.stat().st_mode & 0o777 == 0o600
+    later_round = run_round(cluster, tokens)[0]["round"]
+
+    assert "still listens" in run_cli("restore", path, new_directory, expected_status=1).stderr
+    assert "not empty" in run_cli("restore", path, local.directory, expected_status=1).stderr
+    local.stop()
+    damaged = bytearray(path.read_bytes())
+    damaged[damaged.rindex(b"PBU1") + 20] ^= 1
+    (tmp_path / "damaged.zip").write_bytes(damaged)
+    result = run_cli("restore", tmp_path / "damaged.zip", new_directory, expected_status=1)
+    assert "not an intact backup" in result.stderr
+    assert not new_directory.exists()
+
+    run_cli("restore", path, new_directory, "--nodes", 3)
+    restored = load_cluster(new_directory)
+    assert restored.ca_path.read_bytes() == cluster.ca_path.read_bytes()
+    assert call_node(restored, revoked_token, "GET", "/v1/rounds/current")[0] == 401
+    assert run_cli_json("settings", "show", "--cluster", new_directory)["strategy"] == "fedproto"
+    assert_cluster_continues(restored, tokens, receipts, later_round + 1)
+    # A backup reads every record, so it fails if the restore left one out.
+    assert (
+        "2 closed rounds"
+        in run_cli("backup", tmp_path / "2.zip", "--cluster", new_directory).stdout
+    )
+
+
+async def test_one_survivor_recovers_the_cluster_at_its_addresses(start_cluster, new_directory):
+    local = start_cluster()
+    cluster, option = local.cluster, ["--cluster", local.directory]
+    tokens = enroll_sites(cluster)
+    receipts = run_round(cluster, tokens)
+    assert "has a quorum" in run_cli("recover", new_directory, *option, expected_status=1).stderr
+
+    await wait_until(lambda: get_checkpoint_round(local.directory / "node3") == 2)
+    for name in ("node1", "node2"):
+        local.kill_node(name)
+        shutil.rmtree(local.directory / name / "data")
+    await wait_until(lambda: not run_cli_json("status", *option)["has_commit_log"])
+
+    assert "uploads of round 2 and later" in run_cli("recover", new_directory, *option).stdout
+    recovered = load_cluster(new_directory)
+    assert recovered.urls == cluster.urls
+    assert recovered.config.cluster_id != cluster.config.cluster_id
+    assert not any(node["ready"] for node in run_cli_json("status", *option)["nodes"])
+    assert "another process" in run_cli("cluster", "up", local.directory, expected_status=1).stderr
+    assert_cluster_continues(recovered, tokens, receipts, highest_old_round=2)
+
+
+async def test_recovery_expires_a_round_whose_uploads_no_survivor_holds(
+    start_cluster, new_directory
+):
+    local = start_cluster(1)
+    tokens = enroll_sites(local.cluster)
+    receipts = run_round(local.cluster, tokens)
+    await wait_until(lambda: get_checkpoint_round(local.directory / "node1") == 2)
+    local.stop()
+    (local.directory / "node1/data" / SEGMENT_DIRECTORY / "1.uploads").write_bytes(b"damaged")
+
+    output = run_cli("recover", new_directory, "--cluster", local.directory).stdout
+    assert "Uploads of round 1 and earlier" in output
+    rounds = run_cli_json("rounds", "list", "--cluster", new_directory)
+    assert [row["state"] for row in rounds] == ["expired", "open"]
+    assert_receipts_exist(load_cluster(new_directory), tokens, receipts)
