@@ -13,6 +13,8 @@ from protoblend.protocol.limits import MAX_DIMENSION
 from protoblend.site.archive import Arrays, read_archive, write_archive
 
 _FORMAT_NAME = "protoblend-encoder"
+# Below this, decoding would amplify the rounding of float32 prototypes too much.
+_MIN_SINGULAR_VALUE_RATIO = 1e-4
 
 
 class Encoder:
@@ -49,15 +51,25 @@ class Encoder:
     def encode(self, features: ArrayLike) -> NDArray[np.float64]:
         """Return the `[row_count, dimension]` embeddings of `[row_count, feature_count]` rows."""
         rows = convert_features(features, self.feature_count).astype(np.float64)
-        return rows @ self.weights + self.bias
+        return np.asarray(rows @ self.weights + self.bias)
 
     @functools.cached_property
     def decoding_weights(self) -> NDArray[np.float64] | None:
         """The matrix that maps `embeddings - bias` back to features; None if encoding is lossy."""
-        weights = self.weights.astype(np.float64)
-        if np.linalg.matrix_rank(weights, rtol=1e-6) < self.feature_count:
+        if self.dimension < self.feature_count:
             return None
-        return np.asarray(np.linalg.pinv(weights), np.float64)
+        weights = self.weights.astype(np.float64)
+        # Features in different units give rows of different norms, which lose nothing.
+        norms = np.maximum(np.linalg.norm(weights, axis=1), 1e-300)
+        left, singular_values, right = np.linalg.svd(weights / norms[:, None], full_matrices=False)
+        if singular_values[-1] <= _MIN_SINGULAR_VALUE_RATIO * singular_values[0]:
+            return None
+        return np.asarray(right.T / singular_values @ left.T / norms)
+
+    def decode(self, embeddings: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Invert `encode`. Requires `decoding_weights`."""
+        assert self.decoding_weights is not None
+        return np.asarray((embeddings - self.bias) @ self.decoding_weights)
 
     def to_arrays(self) -> Arrays:
         return {"space": np.array(self.space), "weights": self.weights, "bias": self.bias}

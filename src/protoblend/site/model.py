@@ -1,5 +1,7 @@
 """A site's own model: its labelled samples, what it learned from blends, and its counter."""
 
+import dataclasses
+import functools
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal, cast, get_args
@@ -7,80 +9,153 @@ from typing import Literal, cast, get_args
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from protoblend.protocol.blends import Blend
-from protoblend.protocol.limits import CLASS_COUNT
-from protoblend.protocol.uploads import MODE_TAG, Upload, create_upload
+from protoblend.protocol.blends import PEERS_ONLY_TAG, Blend
+from protoblend.protocol.limits import MAX_TAG_COUNT
+from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG, Upload, create_upload
 from protoblend.site.archive import Arrays, add_prefix, read_archive, select_prefix, write_archive
-from protoblend.site.encoder import Encoder
+from protoblend.site.calibration import ClassMeans
+from protoblend.site.cold_start import fit_cold_start
+from protoblend.site.counter import BlendFit, Counter
+from protoblend.site.encoder import Encoder, convert_features
+from protoblend.site.fitting import SampleStatistics
+from protoblend.site.memory import BlendMemory, decay_support
+from protoblend.site.noise import Floats
 from protoblend.site.window import SampleWindow
 
 Mode = Literal["sharing", "shadow", "none"]
 _FORMAT_NAME = "protoblend-site-model"
+# The model adds PEERS_ONLY_TAG, MODE_TAG and GAIN_TAG.
+MAX_SITE_TAG_COUNT = MAX_TAG_COUNT - 3
+
+
+@dataclasses.dataclass(frozen=True)
+class _LocalState:
+    """The samples and the encoder. Immutable, so its statistics are computed at most once."""
+
+    encoder: Encoder
+    window: SampleWindow
+
+    @functools.cached_property
+    def statistics(self) -> SampleStatistics | None:
+        if len(self.window.labels) == 0:
+            return None
+        rows = self.convert_features(self.window.features)
+        return SampleStatistics(rows, self.window.labels, self.window.times)
+
+    @property
+    def counts_features(self) -> bool:
+        """Whether the counter works on the features, as it does if blends can be decoded."""
+        return self.encoder.decoding_weights is not None
+
+    def convert_features(self, features: ArrayLike) -> Floats:
+        """Return `features` in the counter's coordinates."""
+        if self.counts_features:
+            return convert_features(features, self.encoder.feature_count).astype(np.float64)
+        return self.encoder.encode(features)
+
+    def convert_embeddings(self, embeddings: NDArray[np.float32]) -> Floats:
+        """Return `embeddings` in the counter's coordinates."""
+        rows = embeddings.astype(np.float64)
+        return self.encoder.decode(rows) if self.counts_features else rows
 
 
 class SiteModel:
-    """Counts people at one site. Not thread-safe."""
+    """Counts people at one site. Not thread-safe; `copy.copy` gives an independent model.
+
+    In mode `sharing` the site counts with its blends, as far as its held-out samples support them.
+    In mode `shadow` it reports what they would gain, but counts without them. In mode `none` it
+    ignores blends and uploads no prototypes.
+    """
 
     def __init__(self, encoder: Encoder, *, mode: Mode = "sharing") -> None:
-        if mode not in get_args(Mode):
-            raise ValueError(f"mode is {mode!r}; expected one of {get_args(Mode)}")
-        self.encoder = encoder
         self.mode = mode
-        self._window = SampleWindow.create_empty(encoder.feature_count)
-        self._prototypes = np.zeros((CLASS_COUNT, encoder.dimension))
-        self._support = np.zeros(CLASS_COUNT)
+        self._local = _LocalState(encoder, SampleWindow.create_empty(encoder.feature_count))
+        self._memory: BlendMemory | None = None
+        self._cached_fit: BlendFit | None = None
+
+    @property
+    def mode(self) -> Mode:
+        return self._mode
+
+    @mode.setter
+    def mode(self, mode: Mode) -> None:
+        if mode not in get_args(Mode):
+            raise ValueError(f"mode is {mode!r}; expected one of {', '.join(get_args(Mode))}")
+        self._mode = mode
+
+    @property
+    def encoder(self) -> Encoder:
+        return self._local.encoder
 
     @property
     def can_predict(self) -> bool:
         """Whether the site has a labelled sample or a blend to count with."""
-        return len(self._window.labels) > 0 or (self.mode == "sharing" and self._support.any())
+        has_blend = self.mode == "sharing" and self._memory is not None
+        return has_blend or len(self._local.window.labels) > 0
 
     def add_samples(
         self, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None = None
     ) -> None:
-        """Add ground-truth samples. Invalid input raises `ValueError` and adds nothing."""
-        self._window = self._window.add_samples(features, labels, times)
+        """Add ground-truth samples. Invalid input raises `ValueError` and adds nothing.
+
+        `times` is in seconds. Without it, each call counts as one later instant.
+        """
+        window = self._local.window.add_samples(features, labels, times)
+        self._set_state(dataclasses.replace(self._local, window=window), self._memory)
+
+    def set_encoder(self, encoder: Encoder) -> None:
+        """Switch to another encoder. The samples stay, and so do blends that can be decoded."""
+        if encoder.feature_count != self.encoder.feature_count:
+            raise ValueError(
+                f"encoder {encoder.space} has feature_count {encoder.feature_count}, but the "
+                f"site's samples have {self.encoder.feature_count} features"
+            )
+        local = _LocalState(encoder, self._local.window)
+        memory = self._memory if self._local.counts_features else None
+        self._set_state(local, memory and memory.map_means(local.convert_features))
 
     def build_upload(self, tags: Mapping[str, str] | None = None) -> Upload:
-        """Return the site's current prototypes, with `tags` and its status tags."""
-        counts, means = self._window.compute_published_means()
-        classes = np.flatnonzero(counts)
+        """Return the site's current prototypes, with `tags` and the model's own tags."""
+        if tags and len(tags) > MAX_SITE_TAG_COUNT:
+            raise ValueError(f"tags has {len(tags)} entries; the limit is {MAX_SITE_TAG_COUNT}")
+        counts, means = self._local.window.compute_published_means()
+        classes = np.flatnonzero(counts * (self.mode != "none"))
         return create_upload(
             self.encoder.space,
             classes.tolist(),
             counts[classes].tolist(),
             self.encoder.encode(means[classes]),
-            {**(tags or {}), MODE_TAG: "shadow" if self.mode == "shadow" else "sharing"},
+            {**(tags or {}), PEERS_ONLY_TAG: "true", **self._build_status_tags()},
         )
 
     def apply_blend(self, blend: Blend) -> None:
-        """Learn from `blend`. A blend of another space is ignored."""
-        if blend.space == self.encoder.space and blend.classes:
-            self._prototypes[list(blend.classes)] = blend.get_prototypes()
-            self._support[list(blend.classes)] = blend.support
+        """Learn from `blend`. One of another space is ignored, and repeating one has no effect."""
+        prototypes = blend.get_prototypes()
+        space = (self.encoder.space, self.encoder.dimension)
+        if self.mode == "none" or (blend.space, prototypes.shape[1]) != space:
+            return
+        retained = self._memory and self._memory.retained
+        if self._memory is not None and self._memory.round != blend.round:
+            retained = decay_support(self._fit_blends(self._memory).blend)
+        means = self._local.convert_embeddings(prototypes)
+        latest = ClassMeans(np.array(blend.classes), np.array(blend.support, np.float64), means)
+        self._set_state(self._local, BlendMemory(blend.round, latest, retained))
 
     def predict(self, features: ArrayLike) -> NDArray[np.int64]:
-        """Return the count for each row; zeros unless `can_predict`."""
-        rows = self.encoder.encode(features)
-        members = np.eye(CLASS_COUNT)[self._window.labels]
-        counts = members.sum(axis=0)
-        sums = members.T @ self.encoder.encode(self._window.features)
-        support = np.minimum(self._support, 30) * (self.mode == "sharing")
-        means = (sums + support[:, None] * self._prototypes) / np.maximum(counts + support, 1e-9)[
-            :, None
-        ]
-        scores = rows @ means.T - 0.5 * np.square(means).sum(axis=1)
-        return np.where(counts + support > 0, scores, -np.inf).argmax(axis=1)
+        """Return the count for each row of `features`; zeros unless `can_predict`."""
+        rows = self._local.convert_features(features)
+        counter = self._get_counter()
+        return np.zeros(len(rows), np.int64) if counter is None else counter.predict(rows)
 
     def save(self, path: str | Path) -> None:
-        """Write the whole model atomically."""
-        arrays = {"mode": self.mode, "prototypes": self._prototypes, "support": self._support}
+        """Write the whole model atomically. The file holds raw samples, so its mode is 0600."""
         write_archive(
             path,
             _FORMAT_NAME,
-            arrays
+            {"mode": np.array(self.mode)}
             | add_prefix("encoder", self.encoder.to_arrays())
-            | add_prefix("window", self._window.to_arrays()),
+            | add_prefix("window", self._local.window.to_arrays())
+            | add_prefix("memory", self._memory.to_arrays() if self._memory else {}),
         )
 
     @classmethod
@@ -91,7 +166,38 @@ class SiteModel:
     @classmethod
     def _from_arrays(cls, arrays: Arrays) -> "SiteModel":
         encoder = Encoder.from_arrays(select_prefix("encoder", arrays))
+        window = SampleWindow.from_arrays(select_prefix("window", arrays))
+        memory = select_prefix("memory", arrays)
         model = cls(encoder, mode=cast(Mode, str(arrays["mode"])))
-        model._window = SampleWindow.from_arrays(select_prefix("window", arrays))
-        model._prototypes, model._support = arrays["prototypes"], arrays["support"]
+        model._set_state(
+            _LocalState(encoder, window), BlendMemory.from_arrays(memory) if memory else None
+        )
         return model
+
+    def _set_state(self, local: _LocalState, memory: BlendMemory | None) -> None:
+        self._local, self._memory, self._cached_fit = local, memory, None
+
+    def _get_counter(self) -> Counter | None:
+        if self.mode == "sharing" and self._memory is not None:
+            return self._fit_blends(self._memory).counter
+        statistics = self._local.statistics
+        return None if statistics is None else statistics.local_counter
+
+    def _fit_blends(self, memory: BlendMemory) -> BlendFit:
+        if self._cached_fit is None:
+            statistics = self._local.statistics
+            fit = fit_cold_start if statistics is None else statistics.fit_blends
+            self._cached_fit = fit(memory.list_candidates())
+        return self._cached_fit
+
+    def _build_status_tags(self) -> dict[str, str]:
+        if self.mode == "none":
+            return {}
+        tags: dict[str, str] = {MODE_TAG: self.mode}
+        if self._memory is not None:
+            fit = self._fit_blends(self._memory)
+            if fit.gain is not None:
+                tags[GAIN_TAG] = f"{fit.gain:.2f}"
+            if fit.is_fallback and self.mode == "sharing":
+                tags[MODE_TAG] = "fallback"
+        return tags

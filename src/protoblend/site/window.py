@@ -23,7 +23,7 @@ RESERVED_SAMPLES_PER_CLASS = 12
 
 @dataclasses.dataclass(frozen=True)
 class SampleWindow:
-    """Feature rows in order of arrival. `times` is NaN where the caller gave none."""
+    """Feature rows in order of arrival."""
 
     features: NDArray[np.float32]
     labels: NDArray[np.int64]
@@ -39,8 +39,12 @@ class SampleWindow:
         """Return the window with these samples added and the oldest blocks evicted."""
         rows = convert_features(features, self.features.shape[1])
         new_labels = _convert_labels(labels, len(rows))
-        new_times = _convert_times(times, len(rows))
+        if times is None:
+            new_times = np.full(len(rows), self.times.max(initial=0.0) + 1)
+        else:
+            new_times = _convert_times(times, len(rows))
         order = np.argsort(new_times, kind="stable")
+        order = order[~self._find_repeats(rows, new_times)[order]]
         all_labels = np.concatenate([self.labels, new_labels[order]])
         is_kept = _select_recent_blocks(all_labels)
         return SampleWindow(
@@ -57,6 +61,16 @@ class SampleWindow:
             rows = self.features[self.labels == label][: counts[label]]
             means[label] = rows.mean(axis=0, dtype=np.float64)
         return counts, means
+
+    def _find_repeats(
+        self, rows: NDArray[np.float32], times: NDArray[np.float64]
+    ) -> NDArray[np.bool_]:
+        """Mark the rows that the window already holds with the same time, as after a replay."""
+        is_repeat = np.isin(times, self.times)
+        if is_repeat.any():
+            held = set(zip(self.times, map(bytes, self.features), strict=True))
+            is_repeat[:] = [key in held for key in zip(times, map(bytes, rows), strict=True)]
+        return is_repeat
 
     def to_arrays(self) -> Arrays:
         return {"features": self.features, "labels": self.labels, "times": self.times}
@@ -88,9 +102,7 @@ def _convert_labels(labels: ArrayLike, row_count: int) -> NDArray[np.int64]:
     return values.astype(np.int64)
 
 
-def _convert_times(times: ArrayLike | None, row_count: int) -> NDArray[np.float64]:
-    if times is None:
-        return np.full(row_count, np.nan)
+def _convert_times(times: ArrayLike, row_count: int) -> NDArray[np.float64]:
     values = _convert_column("times", times, row_count)
     if not np.isfinite(values).all():
         index = np.flatnonzero(~np.isfinite(values))[0]

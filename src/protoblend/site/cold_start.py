@@ -1,0 +1,63 @@
+"""Counters for a site that has a blend, but too few labelled samples to measure its own noise."""
+
+import numpy as np
+
+from protoblend.site.calibration import ClassMeans, fit_calibration
+from protoblend.site.counter import BlendFit, Counter, DecisionRule, estimate_log_prior
+from protoblend.site.noise import Floats, NoiseModel, compute_fallback_scale, estimate_noise
+
+# The likelihood can only raise the noise level, so smoothing starts from this fraction of it.
+_SMOOTHING_NOISE_FACTOR = 0.3
+# With the noise understated so far, each row's own distance to the means sets its temperature.
+_COUNTING_NOISE_FACTOR = 0.01
+_SHARPNESS = 0.35
+
+
+def fit_cold_start(blends: list[ClassMeans]) -> BlendFit:
+    """Return the counter of a site with no labelled sample: the blend, smoothed and completed."""
+    blend = _choose_blend(blends)
+    noise = _estimate_noise(blend, blend.means[:0]).rescale(_SMOOTHING_NOISE_FACTOR)
+    calibration = fit_calibration(blend, np.zeros(len(blend.labels)), None, noise)
+    return _build_fit(
+        calibration.estimate_means(blend, noise), noise, blend.select(slice(0)), blend
+    )
+
+
+def fit_few_samples(
+    own: ClassMeans, ages: Floats, contrasts: Floats, blends: list[ClassMeans]
+) -> BlendFit:
+    """Return the counter of a site with the groups `own`, which hold only a few `contrasts`."""
+    blend = _choose_blend(blends)
+    noise = _estimate_noise(blend, contrasts)
+    calibration = fit_calibration(own, ages, blend, noise)
+    return _build_fit(calibration.estimate_means(own, noise), noise, own, blend)
+
+
+def _choose_blend(blends: list[ClassMeans]) -> ClassMeans:
+    return max(blends, key=lambda blend: blend.counts.sum())
+
+
+def _build_fit(means: Floats, noise: NoiseModel, own: ClassMeans, blend: ClassMeans) -> BlendFit:
+    rule = DecisionRule(estimate_log_prior(own, blend), _SHARPNESS)
+    counter = Counter(means, noise.rescale(_COUNTING_NOISE_FACTOR), rule)
+    return BlendFit(counter, blend)
+
+
+def _estimate_noise(blend: ClassMeans, own_contrasts: Floats) -> NoiseModel:
+    """Estimate the noise from the blend's second differences, which cancel a smooth signal."""
+    gaps = np.diff(blend.labels)
+    before = (gaps[1:] / (gaps[1:] + gaps[:-1]))[:, None]
+    after = 1 - before
+    means, variances = blend.means, 1 / blend.counts[:, None]
+    differences = means[1:-1] - before * means[:-2] - after * means[2:]
+    rows = differences / np.sqrt(
+        variances[1:-1] + before**2 * variances[:-2] + after**2 * variances[2:]
+    )
+    if own_contrasts.any() and rows.any():
+        rows *= np.sqrt(np.square(own_contrasts).mean() / np.square(rows).mean())
+    noise = estimate_noise(np.concatenate([own_contrasts, rows]), compute_fallback_scale(means))
+    if not rows.any():
+        return noise
+    # The differences of a rough signal are signal, and whitening along them would remove it.
+    roughness = np.square(differences / noise.scales).mean() / (means / noise.scales).var(0).mean()
+    return NoiseModel(noise.scales, noise.axes, noise.contractions * max(0.0, 1 - roughness))

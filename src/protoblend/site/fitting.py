@@ -1,0 +1,184 @@
+"""Fit counters to a site's samples, with and without a blend, and compare them on held-out ones."""
+
+import functools
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.site.calibration import Calibration, ClassMeans, fit_calibration
+from protoblend.site.cold_start import fit_few_samples
+from protoblend.site.counter import (
+    BlendFit,
+    Counter,
+    DecisionRule,
+    Scores,
+    compute_scores,
+    estimate_log_prior,
+    fit_decision_rule,
+)
+from protoblend.site.noise import (
+    Floats,
+    Integers,
+    NoiseModel,
+    compute_contrasts,
+    compute_fallback_scale,
+    estimate_noise,
+)
+
+_FOLD_COUNT = 4
+# Further folds are skipped once this many samples have been held out.
+_HELD_OUT_SAMPLE_TARGET = 256
+_MIN_VALIDATION_SAMPLE_COUNT = 8
+# With fewer contrasts of its own, a site adds the blend's roughness to them.
+_MIN_CONTRAST_COUNT = 4
+# The samples are split into periods at these quantiles of their times.
+_PERIOD_QUANTILES = (0.5, 0.8)
+_OUTLIER_RATIO = 6.0
+# The blend's share of the class means is 0.75 + 0.2 z, where z is its held-out gain in standard
+# errors. Below _FALLBACK_Z_SCORE the site counts without it.
+_NEUTRAL_TRUST = 0.75
+_TRUST_PER_Z_SCORE = 0.2
+_FALLBACK_Z_SCORE = -2.0
+
+
+class _ValidatedCounter(NamedTuple):
+    counter: Counter
+    # `[held-out sample]`: the absolute error, and its expectation under the posterior, which is
+    # less noisy.
+    errors: Integers
+    risks: Floats
+
+
+class _Fold(NamedTuple):
+    is_held_out: NDArray[np.bool_]
+    own: ClassMeans
+    noise: NoiseModel
+
+
+class SampleStatistics:
+    """What one or more samples give without any blend. Every fit of the site shares it."""
+
+    def __init__(self, rows: Floats, labels: Integers, times: Floats) -> None:
+        is_inlier = _find_inliers(rows, labels)
+        self._rows, self._labels, times = rows[is_inlier], labels[is_inlier], times[is_inlier]
+        edges = np.quantile(times, _PERIOD_QUANTILES, method="lower")
+        periods = np.searchsorted(edges, times)
+        keys, self._groups = np.unique(periods * CLASS_COUNT + self._labels, return_inverse=True)
+        self._group_labels = keys % CLASS_COUNT
+        ages = (times.max() - times) / (np.ptp(times) or 1.0)
+        period_ages = np.bincount(periods, ages) / np.maximum(np.bincount(periods), 1)
+        self._ages = period_ages[keys // CLASS_COUNT]
+        self._fallback_scale = compute_fallback_scale(self._rows)
+
+        is_used = np.ones(len(self._labels), bool)
+        self._own = self._average_groups(is_used)
+        self._contrasts = compute_contrasts(self._rows, self._labels)
+        # These contrasts are independent of the class means, so this metric is unbiased for them.
+        metric = estimate_noise(self._contrasts, self._fallback_scale)
+        self._calibration = fit_calibration(self._own, self._ages, None, metric)
+        self._noise = self._estimate_noise(is_used, self._own)
+
+    @property
+    def local_counter(self) -> Counter:
+        """The counter without sharing."""
+        return self._local.counter
+
+    def fit_blends(self, blends: list[ClassMeans]) -> BlendFit:
+        """Calibrate the likeliest of `blends`, and use it as far as held-out samples support it."""
+        if len(self._contrasts) < _MIN_CONTRAST_COUNT:
+            return fit_few_samples(self._own, self._ages, self._contrasts, blends)
+        calibration = max(
+            (fit_calibration(self._own, self._ages, blend, self._noise) for blend in blends),
+            key=lambda candidate: candidate.compute_log_evidence(self._own, self._noise),
+        )
+        blend = calibration.blend
+        shared, local = self._fit_counter(calibration, blend), self._local
+        if not self._folds:
+            return BlendFit(shared.counter, blend)
+        gain = float(np.mean(local.errors - shared.errors))
+        differences = local.risks - shared.risks
+        z_score = differences.mean() * np.sqrt(len(differences)) / (differences.std() + 1e-9)
+        if z_score < _FALLBACK_Z_SCORE:
+            return BlendFit(local.counter, blend, gain, is_fallback=True)
+        trust = min(_NEUTRAL_TRUST + _TRUST_PER_Z_SCORE * z_score, 1.0)
+        means = trust * shared.counter.means + (1 - trust) * local.counter.means
+        return BlendFit(Counter(means, self._noise, shared.counter.rule), blend, gain)
+
+    @functools.cached_property
+    def _local(self) -> _ValidatedCounter:
+        return self._fit_counter(self._calibration, None)
+
+    def _fit_counter(self, calibration: Calibration, blend: ClassMeans | None) -> _ValidatedCounter:
+        noise = self._noise
+        means = calibration.estimate_means(self._own, noise)
+        log_prior = estimate_log_prior(self._own, blend)
+        if not self._folds:
+            counter = Counter(means, noise, DecisionRule(log_prior))
+            return _ValidatedCounter(counter, np.empty(0, np.int64), np.empty(0))
+        fold_scores = [
+            compute_scores(
+                self._rows[fold.is_held_out],
+                calibration.estimate_means(fold.own, fold.noise),
+                fold.noise,
+            )
+            for fold in self._folds
+        ]
+        scores = Scores(*map(np.concatenate, zip(*fold_scores, strict=True)))
+        labels = np.concatenate([self._labels[fold.is_held_out] for fold in self._folds])
+        rule = fit_decision_rule(log_prior, scores, labels)
+        errors = np.abs(np.arange(CLASS_COUNT) - labels[:, None])
+        return _ValidatedCounter(
+            Counter(means, noise, rule),
+            np.abs(rule.predict(scores) - labels),
+            (rule.compute_probabilities(scores) * errors).sum(axis=1),
+        )
+
+    @functools.cached_property
+    def _folds(self) -> list[_Fold]:
+        sample_count = len(self._labels)
+        if (
+            sample_count < _MIN_VALIDATION_SAMPLE_COUNT
+            or len(self._contrasts) < _MIN_CONTRAST_COUNT
+        ):
+            return []
+        # A fold is a contiguous run of each class, so samples that are correlated stay together.
+        members = self._labels[:, None] == np.arange(CLASS_COUNT)
+        ranks = members.cumsum(axis=0)[members] - 1
+        class_counts = members.sum(axis=0)
+        fold_indices = ranks * _FOLD_COUNT // np.maximum(class_counts[self._labels], _FOLD_COUNT)
+        rotations = (np.cumsum(class_counts) - class_counts) * (class_counts < _FOLD_COUNT)
+        fold_indices = (fold_indices + rotations[self._labels]) % _FOLD_COUNT
+        fold_count = -(-_HELD_OUT_SAMPLE_TARGET * _FOLD_COUNT // sample_count)
+        folds = []
+        for index in range(_FOLD_COUNT)[-fold_count:]:
+            is_held_out = fold_indices == index
+            own = self._average_groups(~is_held_out)
+            folds.append(_Fold(is_held_out, own, self._estimate_noise(~is_held_out, own)))
+        return folds
+
+    def _average_groups(self, is_used: NDArray[np.bool_]) -> ClassMeans:
+        members = (self._groups == np.arange(len(self._group_labels))[:, None]) * is_used * 1.0
+        counts = members.sum(axis=1)
+        means = members @ self._rows / np.maximum(counts, 1)[:, None]
+        return ClassMeans(self._group_labels, counts, means)
+
+    def _estimate_noise(self, is_used: NDArray[np.bool_], own: ClassMeans) -> NoiseModel:
+        within_groups = compute_contrasts(self._rows[is_used], self._groups[is_used])
+        between_groups = self._calibration.compute_noise_contrasts(own)
+        return estimate_noise(np.concatenate([within_groups, between_groups]), self._fallback_scale)
+
+
+def _find_inliers(rows: Floats, labels: Integers) -> NDArray[np.bool_]:
+    """Mark all rows but glitches, which are far from their class's median by any measure."""
+    distances, limits = np.empty(len(rows)), np.empty(len(rows))
+    for label in np.unique(labels):
+        indices = np.flatnonzero(labels == label)
+        middle = len(indices) // 2
+        members = rows[indices]
+        class_distances = np.square(members - np.sort(members, axis=0)[middle]).sum(axis=1)
+        distances[indices] = class_distances
+        limits[indices] = np.sort(class_distances)[middle]
+    limits = np.maximum(limits, np.quantile(distances, 0.9, method="lower"))
+    return np.asarray((distances <= _OUTLIER_RATIO**2 * limits) | (limits == 0))

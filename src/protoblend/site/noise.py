@@ -1,0 +1,113 @@
+"""A site's noise covariance, estimated from fewer rows than it has dimensions if need be."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+Floats = NDArray[np.float64]
+Integers = NDArray[np.int64]
+
+_SCALE_FOLD_COUNT = 4
+# Candidate variance floors, as multiples of the median feature variance.
+_VARIANCE_FLOORS = np.geomspace(1e-6, 100.0, 17)
+# A class that the site has not seen can activate a feature that was almost constant so far.
+_FLOOR_MARGIN = 10.0
+_BANDWIDTH = 0.5
+_BANDWIDTH_OFFSET = 0.3
+
+
+@dataclass(frozen=True)
+class NoiseModel:
+    """Whitens rows: divides each feature by its scale, then contracts along principal axes."""
+
+    scales: Floats
+    # `[dimension, axis]`, orthonormal.
+    axes: Floats
+    # `[axis]`: the fraction of a row's component along the axis that whitening removes.
+    contractions: Floats
+
+    def whiten(self, rows: Floats) -> Floats:
+        """Return `rows` in coordinates where the noise has unit variance in every direction."""
+        scaled = rows / self.scales
+        return scaled - (scaled @ self.axes * self.contractions) @ self.axes.T
+
+    def rescale(self, factor: float) -> "NoiseModel":
+        """Return the model of noise whose standard deviation is `factor` times as large."""
+        return NoiseModel(factor * self.scales, self.axes, self.contractions)
+
+
+def compute_contrasts(rows: Floats, groups: Integers) -> Floats:
+    """Return Helmert contrasts: uncorrelated rows with the covariance of the noise in a group.
+
+    A group of n rows gives n - 1. Plain residuals would be linearly dependent, and so mislead
+    every estimator that counts its rows.
+    """
+    order = np.argsort(groups, kind="stable")
+    starts = np.searchsorted(groups[order], groups[order])
+    ranks = np.arange(len(order)) - starts
+    shifted = rows[order] - rows[order[starts]]
+    sums = np.cumsum(shifted, axis=0) - shifted
+    later = np.flatnonzero(ranks)
+    counts = ranks[later, None]
+    earlier_means = (sums[later] - sums[starts[later]]) / counts
+    return np.asarray((shifted[later] - earlier_means) * np.sqrt(counts / (counts + 1)))
+
+
+def estimate_noise(contrasts: Floats, fallback_scale: float) -> NoiseModel:
+    """Fit zero-mean `contrasts`. If all are zero, the noise is isotropic with `fallback_scale`."""
+    row_count, dimension = contrasts.shape
+    if not contrasts.any():
+        return NoiseModel(np.full(dimension, fallback_scale), np.empty((dimension, 0)), np.empty(0))
+    scales = _estimate_scales(np.square(contrasts))
+    rows = contrasts / (scales * np.sqrt(row_count))
+    is_wide = row_count < dimension
+    eigenvalues, vectors = np.linalg.eigh(rows @ rows.T if is_wide else rows.T @ rows)
+    is_positive = eigenvalues > 1e-10 * eigenvalues[-1]
+    eigenvalues, vectors = eigenvalues[is_positive], vectors[:, is_positive]
+    axes = rows.T @ vectors / np.sqrt(eigenvalues) if is_wide else vectors
+    variances = _shrink_eigenvalues(eigenvalues, row_count, dimension)
+    return NoiseModel(
+        scales * np.sqrt(variances[0]), axes, 1 - np.sqrt(variances[0] / variances[1:])
+    )
+
+
+def _estimate_scales(squares: Floats) -> Floats:
+    """Return each feature's standard deviation, with the floor that best predicts held-out rows.
+
+    Features in different units get almost no floor. Features in one unit, and sparse ones whose
+    sample variance is unreliable, get a high one.
+    """
+    variances = squares.mean(axis=0)
+    is_varying = variances > 0
+    typical = np.median(variances[is_varying])
+    fold_count = min(len(squares), _SCALE_FOLD_COUNT)
+    held_out = np.array([squares[fold::fold_count].mean(axis=0) for fold in range(fold_count)])
+    held_out = held_out[:, is_varying] / typical
+    fitted = np.maximum(held_out.sum(axis=0) - held_out, 0) / max(fold_count - 1, 1)
+    candidates = fitted + _VARIANCE_FLOORS[:, None, None]
+    costs = np.log(candidates).mean(axis=(1, 2)) + np.log((held_out / candidates).mean(axis=(1, 2)))
+    floor = _FLOOR_MARGIN * typical * _VARIANCE_FLOORS[costs.argmin() if fold_count > 1 else -1]
+    return np.asarray(np.sqrt(np.where(is_varying, variances, typical) + floor))
+
+
+def _shrink_eigenvalues(eigenvalues: Floats, row_count: int, dimension: int) -> Floats:
+    """Return the variance of a new row in the null space, then along each sample eigenvector.
+
+    This is nonlinear shrinkage. With the resolvent G(z) = (S - z)^-1 and t = trace(S G) / n, a
+    held-out row has E[x' G x] = n t / (1 - t). The imaginary parts of that and of trace(G) are
+    kernel sums over the eigenvalues near z, so their ratio is the held-out variance there.
+    """
+    spectrum = np.concatenate([[0.0], eigenvalues])
+    multiplicities = np.concatenate([[dimension - len(eigenvalues)], np.ones(len(eigenvalues))])
+    widths = _BANDWIDTH * (spectrum + _BANDWIDTH_OFFSET * np.median(eigenvalues))
+    resolvents = 1 / (spectrum - (spectrum + 1j * widths / np.cbrt(row_count))[:, None])
+    leverages = resolvents @ spectrum / row_count
+    variances = row_count * (leverages / (1 - leverages)).imag / (resolvents @ multiplicities).imag
+    variances = np.maximum(variances, 1e-6 * np.median(eigenvalues))
+    return np.asarray(variances * eigenvalues.sum() / (variances @ multiplicities))
+
+
+def compute_fallback_scale(rows: Floats) -> float:
+    """Return a noise scale for data that show no noise: small against the spread of `rows`."""
+    return 0.01 * float(np.sqrt(rows.var(axis=0).mean())) or 1.0
