@@ -13,6 +13,20 @@ MAX_DECAY_EXPONENT = 400.0
 _MAX_FLOAT32 = float(np.finfo(np.float32).max)
 
 
+def compute_lower_median(values: Floats, default: float) -> Floats:
+    """Return the lower median along the first axis, or `default` if there are no values."""
+    if len(values) == 0:
+        return np.array(default)
+    # Adding zero gives the same sign whichever of 0.0 and -0.0 the sort put in the middle.
+    return np.asarray(np.sort(values, axis=0)[(len(values) - 1) // 2] + 0.0)
+
+
+@compile_subroutine
+def get_magnitude_bits(value: float) -> int:
+    """Return an integer that orders like `abs(value)`. An integer maximum vectorizes."""
+    return int(np.float64(abs(value)).view(np.int64))
+
+
 @compile_subroutine
 def compute_decay(exponent: float) -> float:
     """Return exp(-exponent) for 0 <= exponent <= MAX_DECAY_EXPONENT, without libm.
@@ -55,7 +69,7 @@ def average_rows(
 ) -> None:
     """Write the mean of `count` rows to `mean`. `weights` sum to 1, and `total` is scratch space.
 
-    Eight rows at a time are summed in float32, which takes 30% less time than `accumulate_rows`.
+    Eight rows at a time are summed in float32, which is faster than `accumulate_rows`.
     """
     dimension = len(total)
     total[:] = 0.0
@@ -76,6 +90,11 @@ def average_rows(
             pair_3 = weight_6 * row_6[index] + weight_7 * row_7[index]
             total[index] += (pair_0 + pair_1) + (pair_2 + pair_3)
     accumulate_rows(addresses[stop:], weights[stop:], count - stop, total)
-    # Rounding can carry a mean of the largest float32 values to infinity.
-    for index in range(dimension):
-        mean[index] = max(min(total[index], _MAX_FLOAT32), -_MAX_FLOAT32)
+    round_row(total, mean)
+
+
+@compile_subroutine
+def round_row(values: Floats, row: NDArray[np.float32]) -> None:
+    """Write `values` to `row`, clamped to the finite float32 range."""
+    for index in range(len(values)):
+        row[index] = max(min(values[index], _MAX_FLOAT32), -_MAX_FLOAT32)

@@ -6,6 +6,7 @@ import numpy as np
 
 from protoblend.aggregation.arithmetic import Integers
 from protoblend.aggregation.sites import SiteTable
+from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, STATUS_TAG_PREFIX
 
 Tag = tuple[str, str]
@@ -14,7 +15,9 @@ Tag = tuple[str, str]
 def select_required_tags(tags: dict[str, str]) -> tuple[Tag, ...]:
     """Return the tags that a peer must match: room type and hardware, or all if both are absent."""
     keys = [key for key in (HARDWARE_TAG, ROOM_TYPE_TAG) if key in tags]
-    keys = keys or sorted(key for key in tags if not key.startswith(STATUS_TAG_PREFIX))
+    keys = keys or sorted(
+        key for key in tags if key != PEERS_ONLY_TAG and not key.startswith(STATUS_TAG_PREFIX)
+    )
     return tuple((key, tags[key]) for key in keys)
 
 

@@ -4,6 +4,8 @@ A distance and the peer's site index are packed into one int64 key: the top 40 b
 distance, then the index. Keys are unique, and they order by distance with ties by site id.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Integers
@@ -12,7 +14,7 @@ from protoblend.aggregation.panels import Panels
 from protoblend.aggregation.products import BLOCK_PANEL_COUNT, BLOCK_ROW_COUNT, multiply_block
 from protoblend.aggregation.quantization import Queries, allocate_queries, quantize_queries
 from protoblend.aggregation.rule import PeerParameters, pool_distance
-from protoblend.aggregation.simd import LANE_COUNT, load_lanes, store_lanes
+from protoblend.aggregation.simd import LANE_COUNT, allocate_aligned, load_lanes, store_lanes
 from protoblend.protocol.limits import CLASS_COUNT
 
 SITE_MASK = (1 << 24) - 1
@@ -23,18 +25,36 @@ _CHUNK_GROUP_COUNT = 16
 _CHUNK_SIZE = _CHUNK_GROUP_COUNT * LANE_COUNT
 
 
+class _Workspace(NamedTuple):
+    queries: Queries
+    # `[query, class]`
+    reliabilities: Floats
+    # The arguments of `pool_distance` for one chunk of peers: `[query, peer]` and `[peer]`.
+    sums: Floats
+    evidence: Floats
+
+
 def compute_keys(
     panels: Panels,
-    sites: Integers,
     addresses: Integers,
     reliabilities: Floats,
+    rows: Integers,
+    own_sites: Integers,
     parameters: PeerParameters,
 ) -> Integers:
-    """Return `[query, peer]` keys, with peers in the order of `panels.group_sites`."""
-    keys = np.empty((len(sites), panels.group_sites.size), np.int64)
-    queries = allocate_queries(addresses, panels.quantizer)
-    sums, evidence = np.empty((len(sites), _CHUNK_SIZE)), np.empty(_CHUNK_SIZE)
-    _compute_keys(panels, sites, queries, reliabilities, parameters, sums, evidence, keys)
+    """Return `[query, peer]` keys, with peers in the order of `panels.group_sites`.
+
+    Query q is row `rows[q]` of `addresses` and `reliabilities`, and is not its own peer
+    `own_sites[q]`.
+    """
+    keys = allocate_aligned((len(rows), panels.group_sites.size), np.int64)
+    workspace = _Workspace(
+        allocate_queries(len(rows), panels.quantizer),
+        np.empty((len(rows), CLASS_COUNT)),
+        allocate_aligned((len(rows), _CHUNK_SIZE), np.float64),
+        allocate_aligned((_CHUNK_SIZE,), np.float64),
+    )
+    _compute_keys(panels, addresses, reliabilities, rows, own_sites, parameters, workspace, keys)
     return keys
 
 
@@ -55,15 +75,19 @@ def encode_key(distance: float, site: int) -> int:
 @compile_kernel
 def _compute_keys(
     panels: Panels,
+    addresses: Integers,
+    all_reliabilities: Floats,
+    rows: Integers,
     sites: Integers,
-    queries: Queries,
-    reliabilities: Floats,
     parameters: PeerParameters,
-    sums: Floats,
-    evidence: Floats,
+    workspace: _Workspace,
     keys: Integers,
 ) -> None:
-    quantize_queries(queries, panels.quantizer)
+    queries, reliabilities, sums, evidence = workspace
+    quantize_queries(queries, rows, addresses, panels.quantizer)
+    for query in range(len(rows)):
+        for label in range(CLASS_COUNT):
+            reliabilities[query, label] = all_reliabilities[rows[query], label]
     group_count = len(panels.group_sites)
     for first_group in range(0, group_count, _CHUNK_GROUP_COUNT):
         stop_group = min(first_group + _CHUNK_GROUP_COUNT, group_count)
@@ -84,7 +108,7 @@ def _compute_keys(
                     weighted[column], evidence[column], own_evidence, parameters
                 )
                 # Rounding can leave the distance between near-identical sites below zero.
-                key = encode_key(distance if distance > 0 else 0.0, peers[column])
+                key = encode_key(distance if distance > 0 else 0.0, int(peers[column]))
                 is_peer = (evidence[column] > 0) & (peers[column] != own_site)
                 chunk_keys[column] = key if is_peer else NO_PEER_KEY
 

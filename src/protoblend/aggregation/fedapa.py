@@ -69,7 +69,8 @@ class FedApaBlender:
         self._temperature = parameters.temperature
         self._means = FedProtoBlender(table, FedProtoParameters(), thread_count)
         self.sort_keys = self._means.sort_keys
-        quantizer = create_quantizer(np.zeros((CLASS_COUNT, table.dimension)), is_coarse=False)
+        centers = np.zeros((CLASS_COUNT, table.dimension))
+        quantizer = create_quantizer(centers, np.ones(table.dimension), is_coarse=False)
         inverse_counts = invert_counts(table.sample_counts)
         self._panels = build_panels(table, quantizer, inverse_counts, thread_count)
 
@@ -103,8 +104,10 @@ class FedApaBlender:
             explained_distances=explained_distances,
         )
         blends = self._means.compute_tile(sites)
-        queries = allocate_queries(table.addresses[sites], self._panels.quantizer)
-        _blend_softmax(self._panels, table.addresses, queries, self._temperature, workspace, blends)
+        queries = allocate_queries(len(sites), self._panels.quantizer)
+        _blend_softmax(
+            self._panels, table.addresses, sites, queries, self._temperature, workspace, blends
+        )
         return blends
 
 
@@ -112,12 +115,13 @@ class FedApaBlender:
 def _blend_softmax(
     panels: Panels,
     addresses: Integers,
+    sites: Integers,
     queries: Queries,
     temperature: float,
     work: _Workspace,
     blends: TileBlends,
 ) -> None:
-    quantize_queries(queries, panels.quantizer)
+    quantize_queries(queries, sites, addresses, panels.quantizer)
     row_index = 0
     for label in range(CLASS_COUNT):
         start_panel, stop_panel = panels.offsets[label, 0], panels.offsets[label, -1]

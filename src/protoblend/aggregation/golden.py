@@ -11,7 +11,7 @@ from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import RoundRecord, Strategy
 from protoblend.protocol.uploads import ROOM_TYPE_TAG, Upload, create_upload
 
-GOLDEN_DIGEST = "bf68956cfcbfad3a4f10632d57c01919337dcffcf0df0bc97efcf8c0a2d9cf9a"
+GOLDEN_DIGEST = "9a359938b91eaf70dc7a1c27d9844068dc3e088110007f4f8a95ac7937b6eee8"
 
 
 def verify_golden_digest() -> None:

@@ -1,6 +1,5 @@
 """Every peer's quantized rows, laid out for `multiply_block`."""
 
-import math
 from typing import NamedTuple
 
 import numpy as np
@@ -14,13 +13,12 @@ from protoblend.aggregation.quantization import (
     allocate_queries,
     quantize_queries,
 )
-from protoblend.aggregation.simd import LANE_COUNT
-from protoblend.aggregation.sites import SiteTable
+from protoblend.aggregation.simd import LANE_COUNT, allocate_aligned
+from protoblend.aggregation.sites import SiteTable, compute_class_masks
 from protoblend.protocol.limits import CLASS_COUNT
 
 # XOR with this adds BYTE_OFFSET to each of the four int8 levels in a word.
 _BYTE_SIGN_BITS = 0x80808080
-_CACHE_LINE_SIZE_BYTES = 64
 _MIN_GROUPS_PER_THREAD = 16
 
 
@@ -49,14 +47,14 @@ def build_panels(
     table: SiteTable, quantizer: Quantizer, weights: Floats, thread_count: int
 ) -> Panels:
     """Quantize and pack the shared rows of `table`. `weights` is `[site, class]`."""
-    masks = table.is_shared @ (1 << np.arange(CLASS_COUNT))
+    masks = compute_class_masks(table)
     peers = np.flatnonzero(masks)
     _order_peers(masks[peers], peers, np.empty(CLASS_COUNT + 1, np.int64))
     group_count = -(-len(peers) // LANE_COUNT)
     group_sites = np.full((group_count, LANE_COUNT), -1)
     group_sites.ravel()[: len(peers)] = peers
-    # Padding repeats the last peer here, so it adds no class to its group.
-    has_panel = table.is_shared[np.where(group_sites < 0, peers[-1:], group_sites)].any(axis=1).T
+    is_held = table.is_shared[group_sites] & (group_sites >= 0)[:, :, None]
+    has_panel = np.any(is_held, axis=1).T
     starts = np.concatenate([[0], has_panel.cumsum()])
     panel_count = int(starts[-1])
     panels = Panels(
@@ -64,16 +62,16 @@ def build_panels(
         group_sites,
         starts[np.arange(CLASS_COUNT)[:, None] * group_count + np.arange(group_count + 1)],
         np.nonzero(has_panel)[1].copy(),
-        _allocate_aligned((panel_count, quantizer.word_count, LANE_COUNT)),
-        np.empty((panel_count, LANE_COUNT)),
-        np.empty((panel_count, LANE_COUNT)),
-        np.empty((panel_count, LANE_COUNT)),
+        allocate_aligned((panel_count, quantizer.word_count, LANE_COUNT), np.int32),
+        allocate_aligned((panel_count, LANE_COUNT), np.float64),
+        allocate_aligned((panel_count, LANE_COUNT), np.float64),
+        allocate_aligned((panel_count, LANE_COUNT), np.float64),
         np.zeros(table.addresses.shape),
         np.zeros(table.addresses.shape),
     )
 
     def pack_range(start: int, stop: int) -> None:
-        scratch = allocate_queries(np.empty((LANE_COUNT, CLASS_COUNT), np.int64), quantizer)
+        scratch = allocate_queries(LANE_COUNT, quantizer)
         _pack_groups(panels, table.addresses, weights, start, stop, scratch)
 
     range_size = max(-(-group_count // thread_count), _MIN_GROUPS_PER_THREAD)
@@ -112,13 +110,6 @@ def _order_peers(masks: Integers, peers: Integers, stops: Integers) -> None:
         depth += 1
 
 
-def _allocate_aligned(shape: tuple[int, ...]) -> Words:
-    size_bytes = 4 * math.prod(shape)
-    buffer = np.empty(size_bytes + _CACHE_LINE_SIZE_BYTES, np.uint8)
-    start = -buffer.ctypes.data % _CACHE_LINE_SIZE_BYTES
-    return buffer[start : start + size_bytes].view(np.int32).reshape(shape)
-
-
 @compile_kernel
 def _pack_groups(
     panels: Panels, addresses: Integers, weights: Floats, start: int, stop: int, rows: Queries
@@ -126,12 +117,7 @@ def _pack_groups(
     sign_bits = _BYTE_SIGN_BITS if panels.quantizer.uses_bytes else 0
     for group in range(start, stop):
         sites = panels.group_sites[group]
-        for lane in range(LANE_COUNT):
-            for label in range(CLASS_COUNT):
-                rows.addresses[lane, label] = (
-                    addresses[sites[lane], label] if sites[lane] >= 0 else 0
-                )
-        quantize_queries(rows, panels.quantizer)
+        quantize_queries(rows, sites, addresses, panels.quantizer)
         for label in range(CLASS_COUNT):
             if rows.row_counts[label] == 0:
                 continue

@@ -61,7 +61,7 @@ def _emit_product(
     rows, biases, panels, output = data
     vector_type = ir.VectorType(INT32, width)
     columns = range(0, panel_count * LANE_COUNT, width)
-    sums = {}
+    sums: dict[tuple[int, int], Any] = {}
     for row in range(BLOCK_ROW_COUNT):
         bias = emit_broadcast(builder, builder.load(builder.gep(biases, [INT64(row)])), width)
         sums |= {(row, column): cgutils.alloca_once_value(builder, bias) for column in columns}

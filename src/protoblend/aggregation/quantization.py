@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation.arithmetic import Floats, Integers
+from protoblend.aggregation.arithmetic import Floats, Integers, get_magnitude_bits
 from protoblend.aggregation.jit import compile_subroutine
 from protoblend.aggregation.products import (
     BLOCK_PANEL_COUNT,
@@ -18,7 +18,7 @@ from protoblend.aggregation.products import (
     BYTE_OFFSET,
     has_byte_products,
 )
-from protoblend.aggregation.simd import LANE_COUNT, view_row
+from protoblend.aggregation.simd import LANE_COUNT, allocate_aligned, view_row
 from protoblend.protocol.limits import CLASS_COUNT
 
 Words = NDArray[np.int32]
@@ -29,6 +29,8 @@ class Quantizer(NamedTuple):
 
     # `[class, dimension]`: subtracted from each row first.
     centers: Floats
+    # `[dimension]`: multiplies each centred row.
+    feature_weights: Floats
     # The level of a row's largest magnitude.
     max_level: int
     # Only the layout, which does not change any product: int8 instead of int16.
@@ -39,8 +41,6 @@ class Quantizer(NamedTuple):
 class Queries(NamedTuple):
     """The rows of one tile's sites, packed class by class, and the scratch space for products."""
 
-    # `[query, class]`
-    addresses: Integers
     # `[class]`
     row_counts: Integers
     # `[class, row, word]`
@@ -56,52 +56,53 @@ class Queries(NamedTuple):
     products: Words
 
 
-def create_quantizer(centers: Floats, is_coarse: bool) -> Quantizer:
+def create_quantizer(centers: Floats, feature_weights: Floats, is_coarse: bool) -> Quantizer:
     """Return a quantizer with 8 bits if `is_coarse`, else with all that fit (12 to 16)."""
     dimension = centers.shape[1]
     max_level = min(127 if is_coarse else 32767, math.isqrt((2**31 - 1) // dimension))
     uses_bytes = is_coarse and has_byte_products()
-    return Quantizer(centers, max_level, uses_bytes, -(-dimension // (4 if uses_bytes else 2)))
+    word_count = -(-dimension // (4 if uses_bytes else 2))
+    return Quantizer(centers, feature_weights, max_level, uses_bytes, word_count)
 
 
-def allocate_queries(addresses: Integers, quantizer: Quantizer) -> Queries:
-    """Return the buffers that `quantize_queries` fills for the rows at `addresses`."""
+def allocate_queries(query_count: int, quantizer: Quantizer) -> Queries:
+    """Return the buffers that `quantize_queries` fills."""
     # `multiply_block` reads a whole block of rows, and the extra products are ignored.
-    shape = (CLASS_COUNT, len(addresses) + BLOCK_ROW_COUNT)
+    shape = (CLASS_COUNT, query_count + BLOCK_ROW_COUNT)
     return Queries(
-        addresses=addresses,
         row_counts=np.empty(CLASS_COUNT, np.int64),
         values=np.empty((*shape, quantizer.word_count), np.int32),
         members=np.empty(shape, np.int64),
         biases=np.empty(shape, np.int32),
         scales=np.empty(shape),
         squared_norms=np.empty(shape),
-        centered_row=np.empty(quantizer.centers.shape[1]),
+        centered_row=allocate_aligned(quantizer.feature_weights.shape, np.float64),
         levels=np.empty(quantizer.centers.shape[1], np.int16),
-        products=np.empty((BLOCK_ROW_COUNT, BLOCK_PANEL_COUNT * LANE_COUNT), np.int32),
+        products=allocate_aligned((BLOCK_ROW_COUNT, BLOCK_PANEL_COUNT * LANE_COUNT), np.int32),
     )
 
 
 @compile_subroutine
-def quantize_queries(queries: Queries, quantizer: Quantizer) -> None:
-    """Fill `queries` from its addresses."""
+def quantize_queries(
+    queries: Queries, sites: Integers, addresses: Integers, quantizer: Quantizer
+) -> None:
+    """Fill `queries` with the rows at `addresses[sites]`. A site of -1 is padding."""
     queries.row_counts[:] = 0
-    for query in range(len(queries.addresses)):
+    for query in range(len(sites)):
         for label in range(CLASS_COUNT):
-            if queries.addresses[query, label] != 0:
-                _quantize_row(queries, quantizer, query, label)
+            if sites[query] >= 0 and addresses[sites[query], label] != 0:
+                _quantize_row(queries, quantizer, addresses[sites[query], label], query, label)
 
 
 @compile_subroutine
-def _quantize_row(queries: Queries, quantizer: Quantizer, query: int, label: int) -> None:
+def _quantize_row(
+    queries: Queries, quantizer: Quantizer, address: int, query: int, label: int
+) -> None:
     center, centered = quantizer.centers[label], queries.centered_row
-    prototype = view_row(queries.addresses[query, label], len(center))
-    # Magnitudes order like their bit patterns, and an integer maximum vectorizes.
-    max_bits = np.int64(0)
+    prototype, max_bits = view_row(address, len(center)), 0
     for index in range(len(center)):
-        centered[index] = prototype[index] - center[index]
-        bits = np.float64(abs(centered[index])).view(np.int64)
-        max_bits = bits if bits > max_bits else max_bits
+        centered[index] = (prototype[index] - center[index]) * quantizer.feature_weights[index]
+        max_bits = max(max_bits, get_magnitude_bits(centered[index]))
     scale = np.int64(max_bits).view(np.float64) / quantizer.max_level
     inverse_scale = 1.0 / scale if scale > 0 else 0.0
     row = queries.row_counts[label]

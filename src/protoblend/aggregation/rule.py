@@ -8,44 +8,58 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.aggregation.arithmetic import Floats, compute_decay
+from protoblend.aggregation.arithmetic import Floats, compute_decay, compute_lower_median
 from protoblend.aggregation.jit import compile_subroutine
 
 # A site's bandwidth is its distance to the peer of this rank, or to the farthest of fewer peers.
 BANDWIDTH_RANK = 3
-# The fleet scale is the median bandwidth of this many evenly spaced peers.
-SCALE_SAMPLE_SIZE = 96
-# A holder whose weight would decay by more than exp(-MAX_EXPONENT) is left out.
-MAX_EXPONENT = 12.0
 # The typical magnitude of a class is the median over this many nearest holders.
 _MAGNITUDE_SAMPLE_SIZE = 5
+# Stands in for a distance of 0 as a divisor.
+_MIN_DISTANCE = 1e-100
 
 
 class PeerParameters(NamedTuple):
     """The parameters of `peer`, with their defaults."""
 
     # The number of nearest holders that each class blends.
-    peer_count: float = 64.0
+    peer_count: float = 32.0
     # A prototype of n samples has reliability n / (n + half_weight_samples).
-    half_weight_samples: float = 10.0
-    # A holder's weight decays as exp(-sharpness * (distance - nearest distance) / bandwidth).
+    half_weight_samples: float = 5.0
+    # A peer's weight decays as exp(-sharpness * (distance - reference) / bandwidth).
     sharpness: float = 4.0
-    # A site farther than this multiple of the fleet scale is not a peer.
+    # A site whose weight would decay by more than exp(-max_exponent) is not a peer.
+    max_exponent: float = 3.5
+    # Nor is a site farther than this multiple of the fleet scale, which is the median bandwidth.
     abstention_ratio: float = 4.0
     # The distance to a site that shares almost no evidence grows by this fraction.
-    overlap_penalty: float = 0.5
+    overlap_penalty: float = 1.0
     # A prototype loses weight once its squared magnitude exceeds this multiple of the typical one.
     outlier_ratio: float = 4.0
+    # The share of each peer's own offset that is removed before blending. See `alignment`.
+    alignment: float = 0.8
 
 
 PARAMETER_RANGES = {
     "peer_count": (1, 256),
     "half_weight_samples": (0.0, 1e6),
-    "sharpness": (0.0, 1e3),
+    "sharpness": (1e-3, 1e3),
+    "max_exponent": (0.0, 16.0),
     "abstention_ratio": (1.0, 1e12),
     "overlap_penalty": (0.0, 1e3),
     "outlier_ratio": (1.0, 1e12),
+    "alignment": (0.0, 0.99),
 }
+
+
+class Neighborhood(NamedTuple):
+    """The distances that set the weights of one site's peers, in every class."""
+
+    bandwidth: float
+    # Peers up to this distance have full weight.
+    reference: float
+    # Sites past this distance are not peers.
+    cutoff: float
 
 
 class Holders(NamedTuple):
@@ -64,12 +78,20 @@ def compute_reliabilities(sample_counts: Floats, parameters: PeerParameters) -> 
     return sample_counts / np.maximum(sample_counts + parameters.half_weight_samples, 1.0)
 
 
-def compute_distance_limit(bandwidths: Floats, parameters: PeerParameters) -> float:
-    """Return the distance past which a site is not a peer, from sampled sites' `bandwidths`."""
-    known = np.sort(bandwidths[np.isfinite(bandwidths)])
-    if len(known) == 0:
-        return 0.0
-    return float(parameters.abstention_ratio * known[(len(known) - 1) // 2])
+def compute_fleet_scale(bandwidths: Floats) -> float:
+    """Return the typical bandwidth of sampled sites. It is infinite for a site with no peer."""
+    return float(compute_lower_median(bandwidths[np.isfinite(bandwidths)], default=0.0))
+
+
+def compute_distance_limits(
+    fleet_scale: float, relative_noise: Floats, parameters: PeerParameters
+) -> Floats:
+    """Return the distance past which each site has no peer.
+
+    `relative_noise` is a site's sampling variance over the typical site's. A site with few samples
+    is far from every other site for that reason alone.
+    """
+    return fleet_scale * np.maximum(parameters.abstention_ratio, 1 + relative_noise)
 
 
 @compile_subroutine
@@ -86,20 +108,37 @@ def pool_distance(
 
 
 @compile_subroutine
+def define_neighborhood(
+    nearest: float, bandwidth: float, limit: float, fleet_scale: float, parameters: PeerParameters
+) -> Neighborhood:
+    """Return a site's neighborhood, given the `nearest` and `bandwidth` distances up to `limit`.
+
+    One cutoff serves all classes, so a class that only unlike sites hold stays unfilled.
+    """
+    # The lower bound keeps one clone of the site from cutting off all other peers.
+    reference = max(nearest, 0.5 * min(bandwidth, fleet_scale))
+    cutoff = reference + bandwidth * (parameters.max_exponent / parameters.sharpness)
+    return Neighborhood(max(bandwidth, _MIN_DISTANCE), reference, min(cutoff, limit))
+
+
+@compile_subroutine
 def weigh_holders(
-    holders: Holders, count: int, bandwidth: float, parameters: PeerParameters, weights: Floats
+    holders: Holders,
+    count: int,
+    neighborhood: Neighborhood,
+    parameters: PeerParameters,
+    weights: Floats,
 ) -> float:
     """Write the `weights` of the first `count` holders, which sum to 1, and return the support.
 
-    `count` is at least 1. A support of 0 leaves the class out.
+    `count` is at least 1. The support must be positive: `alignment` relies on every class of a
+    peer being filled.
     """
-    nearest = holders.distances[0]
-    decay_rate = parameters.sharpness / max(bandwidth, 1e-150)
+    decay_rate = parameters.sharpness / neighborhood.bandwidth
     for k in range(count):
-        exponent = (holders.distances[k] - nearest) * decay_rate
-        decay = compute_decay(min(exponent, MAX_EXPONENT))
-        weights[k] = holders.reliabilities[k] * decay if exponent <= MAX_EXPONENT else 0.0
-    _cap_influence(holders, count, bandwidth, parameters, weights)
+        exponent = max(holders.distances[k] - neighborhood.reference, 0.0) * decay_rate
+        weights[k] = holders.reliabilities[k] * compute_decay(exponent)
+    _cap_influence(holders, count, neighborhood.bandwidth, parameters, weights)
     total = variance = 0.0
     for k in range(count):
         total += weights[k]
@@ -122,8 +161,7 @@ def _cap_influence(
         smaller_count = 0
         for other in range(sample_size):
             smaller_count += norms[other] < norms[k]
-        if smaller_count <= (sample_size - 1) // 2:
-            median = max(median, norms[k])
-    limit = max(parameters.outlier_ratio * (median + bandwidth), 1e-150)
+        median = max(median, norms[k] if smaller_count <= (sample_size - 1) // 2 else 0.0)
+    limit = parameters.outlier_ratio * (median + bandwidth)
     for k in range(count):
         weights[k] *= limit / max(norms[k], limit)

@@ -16,8 +16,6 @@ from protoblend.aggregation.jit import compile_subroutine
 from protoblend.aggregation.simd import LANE_COUNT, match_bits, match_range
 from protoblend.protocol.limits import CLASS_COUNT
 
-# Every peer holds this extra label, so its list is the nearest peers overall.
-ANY_CLASS = CLASS_COUNT
 # The pivot is the key of this rank among one key of each group, so a batch has about 96 keys.
 _PIVOT_RANK = 6
 _MAX_BATCH_SIZE = 224
@@ -26,7 +24,7 @@ _PADDING_SIZE = 32
 
 
 class ClassMasks(NamedTuple):
-    """Bit c of a mask is set if the peer holds label c."""
+    """Bit c of a mask is set if the peer holds class c."""
 
     by_site: NDArray[np.int32]
     # In the order of the keys.
@@ -36,7 +34,7 @@ class ClassMasks(NamedTuple):
 class Selection(NamedTuple):
     """The result of `select_holders` for each site of a tile, and its scratch space."""
 
-    # `[label, query, rank]` and `[label, query]`, for the classes and ANY_CLASS.
+    # `[label, query, rank]` and `[label, query]`.
     keys: Integers
     counts: Integers
     matches: Integers
@@ -46,8 +44,8 @@ class Selection(NamedTuple):
 
 def allocate_selection(query_count: int, peer_count: int, list_size: int) -> Selection:
     return Selection(
-        np.empty((CLASS_COUNT + 1, query_count, list_size), np.int64),
-        np.empty((CLASS_COUNT + 1, query_count), np.int64),
+        np.empty((CLASS_COUNT, query_count, list_size), np.int64),
+        np.empty((CLASS_COUNT, query_count), np.int64),
         np.empty(peer_count + 1, np.int64),
         np.empty(peer_count + _MAX_BATCH_SIZE, np.int64),
         np.empty(_MAX_BATCH_SIZE, np.int64),
@@ -62,14 +60,13 @@ def select_holders(
     batch, sorted_batch = selection.batch, selection.sorted_batch
     list_size = selection.keys.shape[2]
     selection.counts[:, query] = 0
-    unfilled_mask = (2 << ANY_CLASS) - 1
-    max_key = min(max_key, NO_PEER_KEY - 1)
+    unfilled_mask = (1 << CLASS_COUNT) - 1
     last_key = -1
     while unfilled_mask != 0 and last_key < max_key:
         sorted_batch[:_PIVOT_RANK] = max_key
         for column in range(0, len(keys), LANE_COUNT):
             is_eligible = (keys[column] > last_key) & (masks.by_column[column] & unfilled_mask != 0)
-            _insert_key(keys[column] if is_eligible else max_key, sorted_batch)
+            _insert_key(keys[column] if is_eligible else max_key, sorted_batch, _PIVOT_RANK)
         pivot = sorted_batch[_PIVOT_RANK - 1]
         batch_size = _collect_keys(keys, last_key, pivot, masks.by_column, unfilled_mask, selection)
         while batch_size > _MAX_BATCH_SIZE:
@@ -77,7 +74,7 @@ def select_holders(
         _sort_batch(batch, batch_size, sorted_batch)
         for index in range(batch_size):
             batch[index] = masks.by_site[np.uint64(sorted_batch[index] & SITE_MASK)]
-        for label in range(ANY_CLASS + 1):
+        for label in range(CLASS_COUNT):
             if unfilled_mask >> label & 1:
                 holders, count = selection.keys[label, query], selection.counts[label, query]
                 for index in range(batch_size):
@@ -91,10 +88,25 @@ def select_holders(
 
 
 @compile_subroutine
-def _insert_key(key: int, smallest: Integers) -> None:
-    """Keep the _PIVOT_RANK smallest keys in ascending order."""
-    if key < smallest[_PIVOT_RANK - 1]:
-        for rank in range(_PIVOT_RANK):
+def find_smallest_keys(keys: Integers, max_key: int, smallest: Integers) -> int:
+    """Write the smallest `keys` up to `max_key` to `smallest`, ascending. Return their count."""
+    smallest[:] = max_key + 1
+    for start in range(0, len(keys), LANE_COUNT):
+        lanes = match_range(keys, start, -1, smallest[-1])
+        while lanes != 0:
+            _insert_key(keys[start + trailing_zeros(lanes)], smallest, len(smallest))
+            lanes &= lanes - 1
+    count = 0
+    for key in smallest:
+        count += key <= max_key
+    return count
+
+
+@compile_subroutine
+def _insert_key(key: int, smallest: Integers, size: int) -> None:
+    """Keep the `size` smallest keys in ascending order."""
+    if key < smallest[size - 1]:
+        for rank in range(size):
             smallest[rank], key = min(smallest[rank], key), max(smallest[rank], key)
 
 
@@ -134,7 +146,7 @@ def _shrink_batch(batch: Integers, batch_size: int, smallest: Integers) -> tuple
     """Drop the keys above a new pivot. Return the new size and the pivot."""
     smallest[:_PIVOT_RANK] = NO_PEER_KEY
     for index in range(0, batch_size, LANE_COUNT):
-        _insert_key(batch[index], smallest)
+        _insert_key(batch[index], smallest, _PIVOT_RANK)
     pivot, count = smallest[_PIVOT_RANK - 1], 0
     for index in range(batch_size):
         batch[count] = key = batch[index]

@@ -4,17 +4,21 @@ Each is exact integer arithmetic or one IEEE operation per lane, so the instruct
 the speed and never the result. Arrays must be C-contiguous; indices are flat and unchecked.
 """
 
+import math
 import operator
 from collections.abc import Callable
 from typing import Any
 
+import numpy as np
 from llvmlite import ir
 from numba import extending, types
 from numba.np.arrayobj import populate_array
+from numpy.typing import DTypeLike, NDArray
 
 from protoblend.aggregation.jit import define_intrinsic
 
 LANE_COUNT = 16
+_CACHE_LINE_SIZE_BYTES = 64
 
 INT16, INT32, INT64 = ir.IntType(16), ir.IntType(32), ir.IntType(64)
 _LANES_IR = ir.VectorType(ir.DoubleType(), LANE_COUNT)
@@ -28,6 +32,14 @@ _LANES = _LanesType("Lanes")
 extending.register_model(_LanesType)(
     lambda manager, lanes: extending.models.PrimitiveModel(manager, lanes, _LANES_IR)
 )
+
+
+def allocate_aligned(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
+    """Return an uninitialized array that starts on a cache line, so vector loads do not split."""
+    size_bytes = np.dtype(dtype).itemsize * math.prod(shape)
+    buffer = np.empty(size_bytes + _CACHE_LINE_SIZE_BYTES, np.uint8)
+    start = -buffer.ctypes.data % _CACHE_LINE_SIZE_BYTES
+    return buffer[start : start + size_bytes].view(dtype).reshape(shape)
 
 
 def emit_data_pointer(context: Any, builder: Any, array_type: Any, array: Any) -> Any:
@@ -83,6 +95,20 @@ def store_lanes(typing_context: Any, array: Any, index: Any, lanes: Any) -> Any:
         )
 
     return types.void(array, types.int64, _LANES), generate
+
+
+@define_intrinsic
+def sum_lanes(typing_context: Any, lanes: Any) -> Any:
+    """Return the sum of `lanes`, adding the upper half to the lower half until one is left."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        vector = arguments[0]
+        while (half := vector.type.count // 2) > 0:
+            parts = [list(range(start, start + half)) for start in (0, half)]
+            vector = builder.fadd(*(emit_shuffle(builder, vector, part) for part in parts))
+        return builder.extract_element(vector, INT32(0))
+
+    return types.float64(_LANES), generate
 
 
 def _load_vector(context: Any, builder: Any, array_type: Any, array: Any, index: Any) -> Any:

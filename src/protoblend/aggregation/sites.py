@@ -37,6 +37,10 @@ class SiteTable:
     # Keeps the memory behind `addresses` alive.
     owner: object
 
+    def select_sites(self, sites: Integers) -> "SiteTable":
+        arrays = self.addresses[sites], self.sample_counts[sites], self.is_shared[sites]
+        return SiteTable(self.dimension, *arrays, [self.tags[site] for site in sites], self.owner)
+
 
 class TileBlends(NamedTuple):
     """The blends of some sites. Site i's filled classes are the first rows of `rows[i]`."""
@@ -83,7 +87,7 @@ def build_site_table(
         raise ValueError(f"an upload's prototypes are not one row of {dimension} for each class")
     pointers = (ctypes.c_char_p * len(payloads))(*payloads)
     offsets = (is_present.cumsum(axis=1) - 1) * (4 * dimension)
-    addresses = (np.frombuffer(pointers, np.int64)[:, None] + offsets) * is_present
+    addresses = (np.frombuffer(bytes(pointers), np.int64)[:, None] + offsets) * is_present
     is_shared = is_present & ~np.array(is_excluded, np.bool_)[:, None]
     tags = [upload.tags for upload in uploads]
     return SiteTable(dimension, addresses, sample_counts, is_shared, tags, payloads)
@@ -100,10 +104,10 @@ def allocate_tile(site_count: int, dimension: int) -> TileBlends:
     return TileBlends(rows, np.empty((site_count, CLASS_COUNT)))
 
 
-def sample_evenly(sites: Integers, sample_size: int) -> Integers:
-    """Return at most `sample_size` evenly spaced elements of `sites`."""
-    sample_size = min(sample_size, len(sites))
-    return sites[np.arange(sample_size) * len(sites) // max(sample_size, 1)]
+def compute_class_masks(table: SiteTable) -> Integers:
+    """Return a mask for each site, whose bit c is set if the site shares class c."""
+    masks: Integers = table.is_shared @ (1 << np.arange(CLASS_COUNT))
+    return masks
 
 
 def compute_class_medians(table: SiteTable, sites: Integers) -> NDArray[np.float32]:

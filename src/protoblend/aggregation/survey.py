@@ -5,15 +5,18 @@ from typing import NamedTuple
 import numpy as np
 
 from protoblend.aggregation import rule
-from protoblend.aggregation.arithmetic import Floats, Integers
+from protoblend.aggregation.arithmetic import Floats, Integers, compute_lower_median
 from protoblend.aggregation.distances import NO_PEER_KEY, SITE_MASK, compute_keys, decode_distances
-from protoblend.aggregation.jit import map_ranges
+from protoblend.aggregation.jit import compile_kernel, map_ranges
 from protoblend.aggregation.panels import Panels, build_panels
 from protoblend.aggregation.quantization import create_quantizer
-from protoblend.aggregation.sites import SiteTable, compute_class_medians, sample_evenly
+from protoblend.aggregation.simd import view_row
+from protoblend.aggregation.sites import SiteTable, compute_class_medians
+from protoblend.protocol.limits import CLASS_COUNT
 
+_SAMPLE_SIZE = 96
 # Below this many peers, 8-bit levels would save a few milliseconds at most.
-MIN_COARSE_PEER_COUNT = 512
+_MIN_COARSE_PEER_COUNT = 512
 # 8-bit levels are kept only if, for 95% of the sampled sites, the squared rounding error of every
 # class is below this share of the site's bandwidth. See journal/exact-arithmetic.md.
 _MAX_COARSE_ERROR = 0.01
@@ -21,9 +24,10 @@ _COARSE_SITE_SHARE = 0.95
 
 
 class Survey(NamedTuple):
+    # Evenly spaced peers.
+    sample: Integers
     panels: Panels
-    # A site farther than this is not a peer.
-    distance_limit: float
+    fleet_scale: float
     # `[site]`: the nearest sampled site. Sites with equal keys have many peers in common.
     sort_keys: Integers
 
@@ -33,37 +37,38 @@ def survey_space(
 ) -> Survey:
     """Quantize the space with as few bits as resolve its distances, and measure its scale."""
     peers = np.flatnonzero(table.is_shared.any(axis=1))
-    sample = sample_evenly(peers, rule.SCALE_SAMPLE_SIZE)
+    sample_size = min(_SAMPLE_SIZE, len(peers))
+    sample = peers[np.arange(sample_size) * len(peers) // max(sample_size, 1)]
     centers = compute_class_medians(table, peers).astype(np.float64)
+    feature_weights = _weigh_features(
+        table.select_sites(sample), reliabilities[sample], centers, parameters
+    )
 
     def build_survey(is_coarse: bool) -> tuple[Survey, Floats]:
-        quantizer = create_quantizer(centers, is_coarse)
+        quantizer = create_quantizer(centers, feature_weights, is_coarse)
         panels = build_panels(table, quantizer, reliabilities, thread_count)
 
         def measure_range(start: int, stop: int) -> tuple[Floats, Integers]:
             sites = sample[start:stop]
-            keys = compute_keys(
-                panels, sites, table.addresses[sites], reliabilities[sites], parameters
-            )
+            keys = compute_keys(panels, table.addresses, reliabilities, sites, sites, parameters)
             labelled_keys = keys & ~SITE_MASK | np.arange(start, stop)[:, None]
             return compute_bandwidths(keys), labelled_keys.min(axis=0)
 
-        range_size = -(-len(sample) // thread_count)
-        results = map_ranges(measure_range, len(sample), range_size, thread_count)
+        range_size = -(-sample_size // thread_count)
+        results = map_ranges(measure_range, sample_size, range_size, thread_count)
         bandwidths = np.concatenate([np.empty(0), *(result[0] for result in results)])
-        sort_keys = np.zeros(len(table.addresses), np.int64)
+        sort_keys = np.full(len(table.addresses), -1)
         if results:
             nearest = np.min([result[1] for result in results], axis=0)[: len(peers)]
             sort_keys[panels.group_sites.ravel()[: len(peers)]] = nearest & SITE_MASK
-        distance_limit = rule.compute_distance_limit(bandwidths, parameters)
-        return Survey(panels, distance_limit, sort_keys), bandwidths
+        return Survey(sample, panels, rule.compute_fleet_scale(bandwidths), sort_keys), bandwidths
 
-    if len(peers) >= MIN_COARSE_PEER_COUNT:
+    if len(peers) >= _MIN_COARSE_PEER_COUNT:
         survey, bandwidths = build_survey(is_coarse=True)
         # Rounding to a step of `scale` has variance scale^2 / 12 in each coordinate.
         scales = survey.panels.site_scales[sample].max(axis=1)
         is_resolved = scales * scales * (table.dimension / 12) <= _MAX_COARSE_ERROR * bandwidths
-        if is_resolved.sum() >= _COARSE_SITE_SHARE * len(sample):
+        if is_resolved.sum() >= _COARSE_SITE_SHARE * sample_size:
             return survey
         del survey
     return build_survey(is_coarse=False)[0]
@@ -74,3 +79,42 @@ def compute_bandwidths(keys: Integers) -> Floats:
     nearest = np.partition(keys, rule.BANDWIDTH_RANK - 1)[:, : rule.BANDWIDTH_RANK]
     bandwidth_keys = np.where(nearest < NO_PEER_KEY, nearest, -1).max(axis=1)
     return decode_distances(np.where(bandwidth_keys < 0, NO_PEER_KEY, bandwidth_keys))
+
+
+def _weigh_features(
+    sample: SiteTable, reliabilities: Floats, centers: Floats, parameters: rule.PeerParameters
+) -> Floats:
+    """Return 1 over each feature's spread between nearest neighbors in `sample`.
+
+    Otherwise the features with the largest units would decide every distance.
+    """
+    ones = np.ones(sample.dimension)
+    panels = build_panels(sample, create_quantizer(centers, ones, False), reliabilities, 1)
+    sites = np.arange(len(reliabilities))
+    keys = compute_keys(panels, sample.addresses, reliabilities, sites, sites, parameters)
+    nearest_keys = keys.min(axis=1, initial=NO_PEER_KEY)
+    sites = np.flatnonzero(nearest_keys < NO_PEER_KEY)
+    squares = np.zeros((len(sites), sample.dimension))
+    _pool_squares(sample.addresses, reliabilities, sites, nearest_keys[sites] & SITE_MASK, squares)
+    variances = ones * compute_lower_median(squares, default=0.0)
+    return 1 / np.sqrt(variances + compute_lower_median(variances[variances > 0], default=1.0))
+
+
+@compile_kernel
+def _pool_squares(
+    addresses: Integers, reliabilities: Floats, sites: Integers, others: Integers, squares: Floats
+) -> None:
+    """Add each pair's squared differences, averaged over its shared classes, to `squares`."""
+    for pair in range(len(sites)):
+        site, other, total, evidence = sites[pair], others[pair], squares[pair], 0.0
+        for label in range(CLASS_COUNT):
+            weight = reliabilities[site, label] * reliabilities[other, label]
+            if weight > 0:
+                evidence += weight
+                row = view_row(addresses[site, label], len(total))
+                other_row = view_row(addresses[other, label], len(total))
+                for index in range(len(total)):
+                    difference = np.float64(row[index]) - other_row[index]
+                    total[index] += weight * (difference * difference)
+        for index in range(len(total)):
+            total[index] /= evidence

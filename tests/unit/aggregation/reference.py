@@ -48,39 +48,109 @@ def compute_pooled_distances(prototypes, reliabilities, overlap_penalty):
     return distances
 
 
-def blend_peer(prototypes, sample_counts, **overrides):
-    """Requires that every site shares a class with at least three others."""
-    parameters = PeerParameters(**overrides)
-    prototypes = prototypes.astype(np.float64)
-    site_count = len(prototypes)
-    reliabilities = sample_counts / (sample_counts + parameters.half_weight_samples)
-    distances = compute_pooled_distances(prototypes, reliabilities, parameters.overlap_penalty)
-    bandwidths = np.sort(distances)[:, 2]
-    sample_size = min(96, site_count)
-    fleet_scale = compute_lower_median(
-        bandwidths[np.arange(sample_size) * site_count // sample_size]
-    )
-    blends, support = np.zeros(prototypes.shape), np.zeros(sample_counts.shape)
+def compute_class_medians(prototypes, sample_counts):
+    medians = np.zeros(prototypes.shape[1:])
     for label in np.flatnonzero(sample_counts.any(axis=0)):
         holders = np.flatnonzero(sample_counts[:, label])
         sample_size = min(31, len(holders))
         sample = holders[-(-np.arange(sample_size) * len(holders) // sample_size)]
-        center = compute_lower_median(prototypes[sample, label])
-        magnitudes = ((prototypes[:, label] - center) ** 2).sum(axis=1)
-        for site in range(site_count):
-            order = np.argsort(distances[site], kind="stable")
-            order = order[distances[site, order] <= parameters.abstention_ratio * fleet_scale]
-            peers = order[sample_counts[order, label] > 0][: int(parameters.peer_count)]
-            if len(peers) == 0:
-                continue
-            bandwidth = distances[site, order[:3][-1]]
-            excess = distances[site, peers] - distances[site, peers[0]]
-            exponents = parameters.sharpness * excess / bandwidth
-            weights = reliabilities[peers, label] * np.exp(-exponents) * (exponents <= 12)
-            typical = compute_lower_median(magnitudes[peers[:5]])
-            limit = parameters.outlier_ratio * (typical + bandwidth)
-            weights *= limit / np.maximum(magnitudes[peers], limit)
-            weights /= weights.sum()
-            blends[site, label] = weights @ prototypes[peers, label]
-            support[site, label] = compute_support(weights, sample_counts[peers, label])
+        medians[label] = compute_lower_median(prototypes[sample, label])
+    return medians
+
+
+def compute_feature_scales(prototypes, reliabilities, overlap_penalty):
+    nearest = compute_pooled_distances(prototypes, reliabilities, overlap_penalty).argmin(axis=1)
+    terms = reliabilities * reliabilities[nearest]
+    squares = np.einsum("ic,icd->id", terms, (prototypes - prototypes[nearest]) ** 2)
+    variances = compute_lower_median(squares / terms.sum(axis=1, keepdims=True))
+    return np.sqrt(variances + compute_lower_median(variances))
+
+
+def compute_offset_shares(scaled, scaled_medians, reliabilities):
+    center = compute_lower_median(scaled_medians)
+    typical = compute_lower_median(np.abs(scaled_medians - center).max(axis=1))
+    magnitudes = np.where(reliabilities > 0, np.abs(scaled - center).max(axis=2), np.inf)
+    limits = 4 * np.maximum(magnitudes.min(axis=1, keepdims=True), typical)
+    shares = reliabilities * (magnitudes <= limits)
+    return shares / shares.sum(axis=1, keepdims=True)
+
+
+def weigh_peers(distances, limit, fleet_scale, reliabilities, magnitudes, parameters):
+    """Return one site's `[peer, class]` weights."""
+    weights = np.zeros(reliabilities.shape)
+    order = np.argsort(distances, kind="stable")
+    order = order[distances[order] <= limit]
+    if len(order) == 0:
+        return weights
+    bandwidth = distances[order[:3][-1]]
+    reference = max(distances[order[0]], 0.5 * min(bandwidth, fleet_scale))
+    exponents = parameters.sharpness * np.maximum(distances - reference, 0) / bandwidth
+    order = order[exponents[order] <= parameters.max_exponent]
+    for label in np.flatnonzero(reliabilities[order].any(axis=0)):
+        peers = order[reliabilities[order, label] > 0][: int(parameters.peer_count)]
+        typical = compute_lower_median(magnitudes[peers[:5], label])
+        cap = parameters.outlier_ratio * (typical + bandwidth)
+        column = reliabilities[peers, label] * np.exp(-exponents[peers])
+        column *= cap / np.maximum(magnitudes[peers, label], cap)
+        weights[peers, label] = column / column.sum()
+    return weights
+
+
+def calibrate_blend(blend, support, rows, counts, reliabilities, feature_scales, is_offset_only):
+    own = np.flatnonzero((counts > 0) & (support > 0))
+    residuals = rows[own] - blend[own]
+    mean = np.average(residuals, axis=0, weights=reliabilities[own])
+    if is_offset_only or len(own) < 2:
+        return blend + mean
+    scaled = (residuals - mean) / feature_scales
+    labels = np.arange(len(blend))
+    trend = np.outer(labels, labels) / 400 + np.minimum.outer(labels, labels) / 20
+    fits = []
+    for trend_variance in (0.02, 0.3, 5, 100):
+        prior = trend_variance * trend + np.diag(1 / np.where(support > 0, support, 1)) + 1e4
+        covariance = prior[own][:, own] + np.diag(1 / np.minimum(counts[own], 1000))
+        misfit = np.sum(scaled * np.linalg.solve(covariance, scaled))
+        cost = np.linalg.slogdet(covariance)[1] + (len(own) - 1) * np.log(misfit)
+        fits.append((cost, prior[:, own] @ np.linalg.solve(covariance, residuals - mean)))
+    return blend + mean + min(fits, key=lambda fit: fit[0])[1]
+
+
+def blend_peer(prototypes, sample_counts, is_offset_only=False, **overrides):
+    """Requires that every site shares a class with at least three others."""
+    parameters = PeerParameters(**overrides)
+    prototypes = prototypes.astype(np.float64)
+    site_count, class_count = sample_counts.shape
+    sample_size = min(96, site_count)
+    sample = np.arange(sample_size) * site_count // sample_size
+    reliabilities = sample_counts / (sample_counts + parameters.half_weight_samples)
+    penalty = parameters.overlap_penalty
+    feature_scales = compute_feature_scales(prototypes[sample], reliabilities[sample], penalty)
+    scaled = prototypes / feature_scales
+    medians = compute_class_medians(scaled, sample_counts)
+    magnitudes = ((scaled - medians) ** 2).sum(axis=2)
+    distances = compute_pooled_distances(scaled, reliabilities, penalty)
+    fleet_scale = compute_lower_median(np.sort(distances)[sample, 2])
+    capped_counts = np.clip(sample_counts, 1, 1000)
+    noise = np.average(1 / capped_counts, axis=1, weights=reliabilities)
+    ratios = np.maximum(
+        parameters.abstention_ratio, 1 + noise / compute_lower_median(noise[sample])
+    )
+    shares = compute_offset_shares(scaled, medians[sample_counts.any(axis=0)], reliabilities)
+    site_means = np.einsum("jc,jcd->jd", shares, prototypes)
+    blends, support = np.zeros(prototypes.shape), np.zeros(sample_counts.shape)
+    for site in range(site_count):
+        limit = ratios[site] * fleet_scale
+        weights = weigh_peers(
+            distances[site], limit, fleet_scale, reliabilities, magnitudes, parameters
+        )
+        is_filled = weights.any(axis=0)
+        if not is_filled.any():
+            continue
+        support[site, is_filled] = compute_support(weights.T[is_filled], capped_counts.T[is_filled])
+        coupling = parameters.alignment * weights.T
+        targets = np.einsum("jc,jcd->cd", weights, prototypes) - coupling @ site_means
+        blend = np.linalg.solve(np.eye(class_count) - coupling @ shares, targets)
+        own = prototypes[site], sample_counts[site], reliabilities[site]
+        blend = calibrate_blend(blend, support[site], *own, feature_scales, is_offset_only)
+        blends[site, is_filled] = blend[is_filled]
     return blends, support

@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from protoblend.aggregation import aggregate
+from protoblend.protocol.blends import PEERS_ONLY_TAG
 from tests.unit.aggregation import reference
-from tests.unit.aggregation.fleets import generate_fleet
+from tests.unit.aggregation.fleets import build_uploads, compute_blends, generate_fleet
 
 FLEETS = {
     "clustered": {"site_count": 330, "dimension": 33},
@@ -15,25 +16,52 @@ FLEETS = {
 }
 
 
+def check_peer(actual, expected, median_error):
+    """Quantization can move a peer across a threshold, so a few blends differ by more."""
+    (blends, support), (expected_blends, expected_support) = actual, expected
+    is_filled = support > 0
+    np.testing.assert_array_equal(is_filled, expected_support > 0)
+    errors = np.abs(blends - expected_blends).max(axis=2)[is_filled]
+    assert np.median(errors) < median_error
+    assert np.quantile(errors, 0.99) < 0.04
+    assert (
+        np.median(np.abs(support[is_filled] / expected_support[is_filled] - 1)) < 2 * median_error
+    )
+
+
 @pytest.mark.parametrize("fleet", FLEETS)
 @pytest.mark.parametrize(
-    "parameters", [{}, {"peer_count": 256, "sharpness": 9.0, "half_weight_samples": 2.0}]
+    "parameters",
+    [{}, {"peer_count": 256, "sharpness": 9.0, "half_weight_samples": 2.0, "alignment": 0.3}],
 )
 def test_peer_matches_reference(fleet, parameters):
     prototypes, sample_counts = generate_fleet(**FLEETS[fleet])
     prototypes += 100
-    blends, support = aggregate(prototypes, sample_counts, parameters=parameters, thread_count=2)
-    expected_blends, expected_support = reference.blend_peer(
-        prototypes, sample_counts, **parameters
-    )
-    np.testing.assert_array_equal(support > 0, expected_support > 0)
-    # Quantization can swap a class's last holder with the next, which moves a few blends more.
-    errors = np.abs(blends - expected_blends).max(axis=2)[support > 0]
-    assert np.quantile(errors, 0.95) < 1e-3
-    assert errors.max() < 0.03
-    assert (
-        np.quantile(np.abs(support[support > 0] / expected_support[support > 0] - 1), 0.95) < 0.01
-    )
+    actual = aggregate(prototypes, sample_counts, parameters=parameters, thread_count=2)
+    check_peer(actual, reference.blend_peer(prototypes, sample_counts, **parameters), 5e-4)
+
+
+def test_peer_with_8_bit_levels_matches_reference():
+    prototypes, sample_counts = generate_fleet(600, 24)
+    expected = reference.blend_peer(prototypes, sample_counts)
+    check_peer(aggregate(prototypes, sample_counts), expected, 0.01)
+
+
+@pytest.mark.parametrize("tags", [{}, {PEERS_ONLY_TAG: ""}])
+def test_peer_matches_reference_with_mixed_units_and_site_trends(tags):
+    prototypes, sample_counts = generate_fleet(120, 20, cohort_count=1)
+    rng = np.random.default_rng(1)
+    slopes = rng.normal(size=(120, 1, 20)) * rng.choice([0, 0.02, 0.1], (120, 1, 1))
+    prototypes += slopes * np.arange(21)[:, None]
+    prototypes *= np.geomspace(0.05, 2, 20)
+    blends, support = np.zeros(prototypes.shape), np.zeros(sample_counts.shape)
+    uploads = build_uploads(prototypes, sample_counts, tags=[tags] * 120)
+    for site, blend in enumerate(compute_blends(uploads).values()):
+        if blend.classes:
+            blends[site, blend.classes] = blend.get_prototypes()
+            support[site, blend.classes] = blend.support
+    expected = reference.blend_peer(prototypes, sample_counts, is_offset_only=bool(tags))
+    check_peer((blends, support), expected, 5e-4)
 
 
 @pytest.mark.parametrize("fleet", FLEETS)

@@ -1,0 +1,138 @@
+"""A blend's bytes depend on the round's record and uploads, and on nothing else."""
+
+import os
+import platform
+import random
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+import pytest
+from numpy._core._multiarray_umath import __cpu_dispatch__, __cpu_features__
+
+from protoblend.aggregation import golden, verify_golden_digest
+from protoblend.protocol.blends import PEERS_ONLY_TAG
+from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG
+from tests.unit.aggregation.fleets import (
+    STRATEGIES,
+    build_uploads,
+    compute_blends,
+    digest_blends,
+    generate_fleet,
+    prepare_round,
+)
+
+REPOSITORY_DIRECTORY = Path(__file__).parents[3]
+
+
+def build_round():
+    """Return a space with 8-bit levels and one with 12, both with every kind of upload."""
+    uploads = {}
+    for space, site_count, dimension in ("large", 640, 64), ("small", 90, 255):
+        prototypes, sample_counts = generate_fleet(site_count, dimension)
+        sample_counts[5::31] = 0
+        prototypes[10:15], sample_counts[10:15] = prototypes[10], sample_counts[10]
+        tags = [
+            {"room_type": str(site % 3)} | ({PEERS_ONLY_TAG: ""} if site % 2 else {})
+            for site in range(site_count)
+        ]
+        for site_id, upload in build_uploads(prototypes, sample_counts, space, tags).items():
+            uploads[f"{space}-{site_id}"] = upload
+    return uploads
+
+
+def digest_round(uploads, strategy):
+    return digest_blends(compute_blends(uploads, strategy=strategy).values())
+
+
+def digest_all_strategies():
+    return " ".join(digest_round(build_round(), strategy) for strategy in STRATEGIES)
+
+
+@pytest.fixture(scope="module")
+def uploads():
+    return build_round()
+
+
+@pytest.mark.parametrize("strategy", STRATEGIES)
+def test_upload_order(uploads, strategy):
+    shuffled = dict(random.Random(0).sample(list(uploads.items()), len(uploads)))
+    assert digest_round(shuffled, strategy) == digest_round(uploads, strategy)
+
+
+@pytest.mark.parametrize("strategy", STRATEGIES)
+@pytest.mark.parametrize("tile_size", [1, 7, 1000])
+def test_tile_size(uploads, strategy, tile_size):
+    prepared = prepare_round(uploads, strategy=strategy)
+    prepared.tile_size = tile_size
+    assert digest_blends(prepared.compute_blends(list(uploads))) == digest_round(uploads, strategy)
+
+
+@pytest.mark.parametrize("strategy", STRATEGIES)
+def test_shard_split_across_nodes(uploads, strategy):
+    site_ids = random.Random(1).sample(list(uploads), len(uploads))
+    blends = []
+    for node in range(5):
+        prepared = prepare_round(uploads, strategy=strategy)
+        blends += prepared.compute_blends(prepared.sort_sites(site_ids[node::5]))
+    assert digest_blends(blends) == digest_round(uploads, strategy)
+
+
+@pytest.mark.parametrize("strategy", STRATEGIES)
+@pytest.mark.parametrize("thread_count", [2, 7])
+def test_thread_count(uploads, strategy, thread_count):
+    prepared = prepare_round(uploads, thread_count, strategy=strategy)
+    with ThreadPoolExecutor(thread_count) as executor:
+        tiles = executor.map(prepared.compute_blends, [list(uploads)[i::20] for i in range(20)])
+    assert digest_blends(blend for tile in tiles for blend in tile) == digest_round(
+        uploads, strategy
+    )
+
+
+def test_status_tags(uploads):
+    tagged = {
+        site_id: msgspec.structs.replace(
+            upload, tags=upload.tags | {MODE_TAG: "shadow", GAIN_TAG: site_id}
+        )
+        for site_id, upload in uploads.items()
+    }
+    assert digest_round(tagged, "peer") == digest_round(uploads, "peer")
+
+
+def list_environments():
+    dispatched = " ".join(name for name in __cpu_dispatch__ if __cpu_features__[name])
+    environments = {
+        "numpy-baseline": {"NPY_DISABLE_CPU_FEATURES": dispatched, "PYTHONHASHSEED": "1"},
+        "numba-generic": {"NUMBA_CPU_NAME": "generic", "NUMBA_CPU_FEATURES": ""},
+    }
+    if platform.machine() == "x86_64":
+        environments["blas-nehalem"] = {"OPENBLAS_CORETYPE": "Nehalem", "OPENBLAS_NUM_THREADS": "2"}
+    if __cpu_features__.get("AVX2"):
+        environments["numba-avx2"] = {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": "+avx2"}
+    return [pytest.param(variables, id=name) for name, variables in environments.items()]
+
+
+@pytest.mark.parametrize("variables", list_environments())
+def test_cpu_features(variables):
+    expected = digest_all_strategies()
+    script = (
+        "from tests.unit.aggregation.test_determinism import *;"
+        "verify_golden_digest(); print(digest_all_strategies())"
+    )
+    process = subprocess.run(
+        [sys.executable, "-c", script],
+        cwd=REPOSITORY_DIRECTORY,
+        env=os.environ | variables,
+        capture_output=True,
+        text=True,
+    )
+    assert process.stdout.strip() == expected, process.stderr
+
+
+def test_golden_digest_rejects_other_bytes(monkeypatch):
+    verify_golden_digest()
+    monkeypatch.setattr(golden, "encode_blend", lambda blend: blend.prototypes)
+    with pytest.raises(RuntimeError, match=f"expected {golden.GOLDEN_DIGEST}"):
+        verify_golden_digest()
