@@ -31,6 +31,7 @@ def parse_arguments():
     parser.add_argument("--sites", type=int, default=4000)
     parser.add_argument("--processes", type=int, help="driver processes")
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--warmup-rounds", type=int, default=1, help="checked but not measured")
     parser.add_argument("--interval", type=float, default=15, help="seconds in a round")
     parser.add_argument("--uploads", choices=["typical", "full", "model"], default="typical")
     parser.add_argument("--scenario", choices=["steady", "burst", "storm"], default="steady")
@@ -70,6 +71,7 @@ def main():
             site_count=arguments.sites,
             process_count=arguments.processes,
             round_count=arguments.rounds,
+            warmup_round_count=arguments.warmup_rounds,
             round_interval_seconds=arguments.interval,
             uploads=arguments.uploads,
             scenario=arguments.scenario,

@@ -30,6 +30,9 @@ def simulate_sites(
         ),
     ] = "steady",
     rounds: Annotated[int, typer.Option(min=1, help="Rounds to measure.")] = 3,
+    warmup_rounds: Annotated[
+        int, typer.Option(min=0, help="Rounds before those, which are checked but not measured.")
+    ] = 0,
     round_interval: Annotated[
         float | None,
         typer.Option(
@@ -51,8 +54,9 @@ def simulate_sites(
         typer.Option(
             min=0,
             max=1,
-            help="Share of sites that use plain HTTP instead of the SDK. They hop between nodes, "
-            "send duplicates and conflicts, and in a storm replay every offline round.",
+            help="Share of sites that use plain HTTP instead of the SDK. They hop between nodes "
+            "and send duplicates and conflicts. In a storm: the share of the buses, which then "
+            "replay every offline round.",
         ),
     ] = 0.0,
     kill_node: Annotated[
@@ -99,6 +103,7 @@ def simulate_sites(
         process_count=processes,
         scenario=scenario,
         round_count=rounds,
+        warmup_round_count=warmup_rounds,
         round_interval_seconds=round_interval,
         uploads=uploads,
         plain_fraction=plain_fraction,

@@ -113,7 +113,7 @@ class Header(msgspec.Struct, kw_only=True):
     scenario: str
     settings: RoundSettings
     # Sites take part in rounds `first_round` to `last_round`. Rounds before
-    # `first_measured_round` only prepare the scenario and are closed early.
+    # `first_measured_round` are checked, but count in no latency.
     first_round: int
     first_measured_round: int
     last_round: int

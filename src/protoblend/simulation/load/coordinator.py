@@ -18,7 +18,7 @@ from protoblend.simulation.load.node_faults import FaultInjector
 from protoblend.simulation.load.options import NodeFault, SimulationOptions
 from protoblend.simulation.load.process_pool import ProcessPool, validate_file_limit
 from protoblend.simulation.load.round_watcher import POLL_INTERVAL_SECONDS, watch_rounds
-from protoblend.simulation.load.schedule import RoundPlan, create_plan
+from protoblend.simulation.load.schedule import RoundPlan
 from protoblend.simulation.load.shared_state import BLEND_STEP, FINISHED_STEP
 from protoblend.simulation.load.site_process import Assignment
 
@@ -71,13 +71,13 @@ class Coordinator:
             await self._start_processes(admin, history)
 
             first_round = await self._choose_first_round(admin, settings, stack)
-            plan = create_plan(self._options, first_round)
             self._control.first_round = first_round
+            plan = RoundPlan(self._options, self._control)
             self._report_progress(
                 f"The sites take part in rounds {first_round} to {plan.last_round}, "
                 f"{interval_seconds:g} s each"
             )
-            self._start_task(self._close_preparation_rounds(admin, plan))
+            self._start_task(self._close_rounds_early(admin, plan))
             self._start_task(self._follow_rounds(admin, history, plan))
             with contextlib.ExitStack() as fault_stack:
                 if fault and injector:
@@ -106,7 +106,7 @@ class Coordinator:
 
     async def wait_for_round(self, index: int, seconds_before_close: float | None = None) -> int:
         control = self._control
-        offset = self._options.preparation_round_count + index
+        offset = self._options.unmeasured_round_count + index
         while not 0 < control.first_round <= control.open_round - offset:
             if self._has_ended:
                 raise RuntimeError(f"the simulation ended before its round with index {index}")
@@ -114,6 +114,9 @@ class Coordinator:
         if seconds_before_close is not None and control.open_round == control.first_round + offset:
             await asyncio.sleep(control.closes_at - seconds_before_close - self.get_time())
         return control.first_round + offset
+
+    def finish_after(self, extra_round_count: int) -> None:
+        self._control.round_limit = self._control.open_round + extra_round_count
 
     async def _start_processes(self, admin: AdminClient, history: History) -> None:
         prefix = self._options.site_prefix or await self._choose_prefix(admin)
@@ -175,11 +178,11 @@ class Coordinator:
         required_seconds = min(0.75 * settings.round_interval_seconds, _SUFFICIENT_SECONDS)
         return current.round + (current.seconds_until_close < required_seconds)
 
-    async def _close_preparation_rounds(self, admin: AdminClient, plan: RoundPlan) -> None:
+    async def _close_rounds_early(self, admin: AdminClient, plan: RoundPlan) -> None:
         """Close each round before a storm as soon as every online site has its receipt."""
         if 0 not in self._options.site_indices:
             return
-        for round_number in range(plan.first_round, plan.first_measured_round):
+        for round_number in range(plan.first_round, plan.first_scheduled_round):
             while self._shared.get_slowest_step() < round_number + BLEND_STEP:
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
             with contextlib.suppress(ProblemError):
@@ -187,7 +190,9 @@ class Coordinator:
 
     async def _follow_rounds(self, admin: AdminClient, history: History, plan: RoundPlan) -> None:
         """Report each round once its blends have arrived, and save its manifest."""
-        for round_number in range(plan.first_round, plan.last_round + 1):
+        for round_number in itertools.count(plan.first_round):
+            if round_number > plan.last_round:
+                return
             while not round_number < min(
                 self._shared.get_slowest_step() - BLEND_STEP, self._control.open_round
             ):

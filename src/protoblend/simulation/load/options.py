@@ -35,8 +35,10 @@ class SimulationOptions:
     scenario: ScenarioName = "steady"
     # The number of measured rounds.
     round_count: int = 3
+    # Checked but not measured: the sites open their connections in them. A storm needs none.
+    warmup_round_count: int = 0
     uploads: UploadKind = "model"
-    # The share of sites that speak plain HTTP. In a storm, these buses replay their backlog.
+    # The share of sites that speak plain HTTP; in a storm, the share of the buses.
     plain_fraction: float = 0.0
     seed: int = 0
     # The site indices that this driver runs, if several drivers share the fleet.
@@ -80,6 +82,10 @@ class SimulationOptions:
                 0 <= self.plain_fraction <= 1,
                 f"the plain fraction is {self.plain_fraction}; expected 0 to 1",
             ),
+            (
+                self.warmup_round_count >= 0,
+                f"the warm-up round count is {self.warmup_round_count}; expected at least 0",
+            ),
             (self.seed >= 0, f"the seed is {self.seed}; expected at least 0"),
             (
                 self.offline_round_count >= 0,
@@ -100,9 +106,13 @@ class SimulationOptions:
         return range(self.site_count) if self.site_range is None else self.site_range
 
     @property
-    def preparation_round_count(self) -> int:
+    def early_close_round_count(self) -> int:
         """The rounds before a storm: one in which every bus uploads, and those that it misses."""
         return 1 + self.offline_round_count if self.scenario == "storm" else 0
+
+    @property
+    def unmeasured_round_count(self) -> int:
+        return self.early_close_round_count or self.warmup_round_count
 
     def choose_process_count(self) -> int:
         core_count = len(os.sched_getaffinity(0))

@@ -7,23 +7,23 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from protoblend.simulation.load.options import SimulationOptions
-from protoblend.simulation.load.shared_state import FINISHED_STEP
+from protoblend.simulation.load.shared_state import FINISHED_STEP, Control
 
 
-@dataclass(frozen=True)
 class RoundPlan:
-    """The rounds of a run."""
+    """The rounds of a run, once `control` has the first one."""
 
-    first_round: int
-    first_measured_round: int
-    last_round: int
+    def __init__(self, options: SimulationOptions, control: Control) -> None:
+        self.first_round = control.first_round
+        # Earlier rounds are closed as soon as every online site has uploaded once.
+        self.first_scheduled_round = self.first_round + options.early_close_round_count
+        self.first_measured_round = self.first_round + options.unmeasured_round_count
+        self._planned_last_round = self.first_measured_round + options.round_count - 1
+        self._control = control
 
-
-def create_plan(options: SimulationOptions, first_round: int) -> RoundPlan:
-    first_measured_round = first_round + options.preparation_round_count
-    return RoundPlan(
-        first_round, first_measured_round, first_measured_round + options.round_count - 1
-    )
+    @property
+    def last_round(self) -> int:
+        return min(self._planned_last_round, self._control.round_limit or self._planned_last_round)
 
 
 @dataclass(frozen=True)

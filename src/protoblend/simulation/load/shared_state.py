@@ -9,6 +9,8 @@ class Control(ctypes.Structure):
     """Written by the coordinator. Zero means not known yet."""
 
     first_round: int
+    # Set to end the run before its planned last round.
+    round_limit: int
     open_round: int
     closes_at: float
     duration_seconds: float
@@ -16,6 +18,7 @@ class Control(ctypes.Structure):
 
     _fields_ = (
         ("first_round", ctypes.c_int64),
+        ("round_limit", ctypes.c_int64),
         ("open_round", ctypes.c_int64),
         ("closes_at", ctypes.c_double),
         ("duration_seconds", ctypes.c_double),

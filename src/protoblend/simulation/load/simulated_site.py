@@ -47,9 +47,9 @@ class SimulatedSite:
         self._random = random.Random(f"{context.options.seed}:{site_id}")
         self._prepared_uploads: deque[Upload] = deque()
 
-    def prepare_uploads(self, is_measured: bool) -> None:
+    def prepare_uploads(self, is_scheduled: bool) -> None:
         """Build a round's uploads ahead of time, so that building them delays no request."""
-        while len(self._prepared_uploads) < self._get_upload_count(is_measured):
+        while len(self._prepared_uploads) < self._get_upload_count(is_scheduled):
             self._prepared_uploads.append(self.workload.build_upload())
 
     async def run(self, plan: RoundPlan) -> None:
@@ -73,9 +73,9 @@ class SimulatedSite:
 
     async def _send_round_uploads(self, window: UploadWindow, plan: RoundPlan) -> int:
         """Return the round of the last receipt."""
-        is_measured = window.round >= plan.first_measured_round
+        is_scheduled = window.round >= plan.first_scheduled_round
         times = [window.starts_at]
-        if is_measured:
+        if is_scheduled:
             times = traffic.draw_upload_times(
                 self._context.options.scenario, window, self._get_upload_count(True), self._random
             )
@@ -131,9 +131,9 @@ class SimulatedSite:
         finally:
             self._recorder.add_operation("offline", self.site_id, started_at)
 
-    def _get_upload_count(self, is_measured: bool) -> int:
-        return self._profile.uploads_per_round if is_measured else 1
+    def _get_upload_count(self, is_scheduled: bool) -> int:
+        return self._profile.uploads_per_round if is_scheduled else 1
 
     def _take_upload(self) -> Upload:
-        self.prepare_uploads(is_measured=False)
+        self.prepare_uploads(is_scheduled=False)
         return self._prepared_uploads.popleft()

@@ -68,6 +68,10 @@ class Simulation:
         """
         return await self._coordinator.wait_for_round(index, seconds_before_close)
 
+    def finish_after(self, extra_round_count: int) -> None:
+        """End after the open round and this many more, unless `round_count` ends the run first."""
+        self._coordinator.finish_after(extra_round_count)
+
     @contextlib.contextmanager
     def declare_outage(self) -> Iterator[None]:
         """Mark a period without a reachable majority. The 60 s deadlines restart at its end."""

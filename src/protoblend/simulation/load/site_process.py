@@ -29,7 +29,7 @@ from protoblend.simulation.load.clients import Client, SdkClient
 from protoblend.simulation.load.http_session import HoppingSession, format_upload_path
 from protoblend.simulation.load.options import SimulationOptions
 from protoblend.simulation.load.plain_client import PlainClient
-from protoblend.simulation.load.schedule import RoundPlan, Schedule, UploadWindow, create_plan
+from protoblend.simulation.load.schedule import RoundPlan, Schedule, UploadWindow
 from protoblend.simulation.load.shared_state import FINISHED_STEP, SharedState
 from protoblend.simulation.load.simulated_site import SimulatedSite, SiteContext
 from protoblend.simulation.load.traffic import create_profile
@@ -46,7 +46,8 @@ _QUIET_LEAD_SECONDS = 0.5
 _MAX_QUIET_FRACTION = 0.6
 # About 2 ms of decoding and hashing.
 _FLUSH_ATTEMPT_COUNT = 50
-_CONCURRENT_REQUEST_COUNT = 32
+# For each process. More would only queue behind the nodes' TLS handshakes, and trigger hedges.
+_CONCURRENT_REQUEST_COUNT = 8
 _FULL_COLLECTION_INTERVAL_ROUNDS = 10
 _LOOKUP_CODES = (ErrorCode.RECEIPT_NOT_FOUND, ErrorCode.RECEIPT_EXPIRED)
 
@@ -87,14 +88,14 @@ class _SiteProcess:
         self._lags_seconds = [0.0]
 
     async def run(self) -> ProcessSummary:
-        await self._prepare_round(is_measured=not self._context.options.preparation_round_count)
+        await self._prepare_round(is_scheduled=not self._context.options.early_close_round_count)
         await _run_concurrently(self._sites, lambda site: site.client.connect())
         _collect_garbage(is_full=True)
         self._progress.is_ready = True
         while not self._control.first_round:
             await self._wait_for_tick()
 
-        plan = create_plan(self._context.options, self._control.first_round)
+        plan = RoundPlan(self._context.options, self._control)
         started_at, cpu_at_start = time.monotonic(), time.process_time()
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(site.run(plan)) for site in self._sites]
@@ -150,7 +151,7 @@ class _SiteProcess:
                 or remaining_seconds < (1 - _MAX_QUIET_FRACTION) * duration_seconds
             ):
                 if plan.first_round < open_round <= plan.last_round:
-                    await self._prepare_round(open_round >= plan.first_measured_round)
+                    await self._prepare_round(open_round >= plan.first_scheduled_round)
                     measured_count = open_round - plan.first_measured_round
                     _collect_garbage(measured_count % _FULL_COLLECTION_INTERVAL_ROUNDS == 0)
                 now = self._recorder.get_time()
@@ -158,11 +159,11 @@ class _SiteProcess:
                     UploadWindow(open_round, now, closes_at, duration_seconds)
                 )
 
-    async def _prepare_round(self, is_measured: bool) -> None:
+    async def _prepare_round(self, is_scheduled: bool) -> None:
         while self._recorder.flush(_FLUSH_ATTEMPT_COUNT):
             await asyncio.sleep(0)
         for site in self._sites:
-            site.prepare_uploads(is_measured)
+            site.prepare_uploads(is_scheduled)
             await asyncio.sleep(0)
 
     async def _look_up_receipts(self) -> None:

@@ -29,14 +29,15 @@ def create_profile(options: SimulationOptions, site_index: int) -> SiteProfile:
     # Pareto: 78% of sites upload once a round, and 1% upload 8 times or more.
     upload_count = min(int(generator.paretovariate(2.2)), _MAX_UPLOADS_PER_ROUND)
     last_online_round_index = None
-    if options.scenario == "storm" and bus_draw < _BUS_FRACTION:
+    is_storm, is_bus = options.scenario == "storm", bus_draw < _BUS_FRACTION
+    if is_storm and is_bus:
         # Most buses miss every offline round. The rest leave later, so that the blends that they
         # come back for are spread over many old rounds.
         last_online_round_index = (
             0 if departure_draw < 0.75 else generator.randint(0, options.offline_round_count)
         )
     return SiteProfile(
-        is_plain=plain_draw < options.plain_fraction,
+        is_plain=plain_draw < options.plain_fraction and (is_bus or not is_storm),
         is_json=json_draw < 0.5,
         # A site model's upload changes only with its samples, which arrive once a round.
         uploads_per_round=1 if options.uploads == "model" else upload_count,

@@ -68,7 +68,7 @@ async def test_defective_server_fails(cluster, defect, expected_rule):
 
 
 async def test_sites_carry_on_through_an_outage(cluster):
-    simulation = create_simulation(cluster, round_count=3, scenario="burst")
+    simulation = create_simulation(cluster, round_count=1000, scenario="burst")
     async with ReferenceCluster(cluster) as server:
         task = asyncio.create_task(simulation.run())
         await simulation.wait_for_round(0, seconds_before_close=0.3)
@@ -76,8 +76,10 @@ async def test_sites_carry_on_through_an_outage(cluster):
             server.is_available = False
             await asyncio.sleep(1)
             server.is_available = True
+        simulation.finish_after(1)
         report = await task
 
+    assert 2 <= len(report.rounds) < 10
     assert report.violations == []
     assert report.refusal_counts["unavailable"] > 0
 

@@ -1,0 +1,61 @@
+"""`protoblend simulate`, `check-history` and `demo` on real nodes."""
+
+import os
+import signal
+import subprocess
+import sys
+
+from tests.support.cluster import run_cli, run_cli_json
+
+
+def test_every_promise_holds_with_a_node_killed(start_cluster, tmp_path):
+    local = start_cluster(3)
+    cluster_option = ("--cluster", local.directory)
+
+    report = run_cli_json(
+        *("simulate", *cluster_option, "--sites", 40, "--uploads", "typical", "--kill-node"),
+        *("--plain-fraction", 0.5, "--round-interval", 4, "--history", tmp_path),
+    )
+
+    assert report["violations"] == []
+    assert sum(local.get_pid(name) is None for name in local.node_names) == 1
+    assert sum(row["checked_blend_count"] for row in report["rounds"]) >= 40
+
+    next(tmp_path.glob("manifest-*")).unlink()
+    result = run_cli("check-history", tmp_path, *cluster_option, expected_status=1)
+    assert "no node returned the manifest" in result.stdout
+
+
+def start_demo(tmp_path, **environment):
+    return subprocess.Popen(
+        [sys.executable, "-m", "protoblend.cli", "demo", "--sites", "12", "--rounds", "2"],
+        env=os.environ | {"TMPDIR": str(tmp_path), **environment},
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+    )
+
+
+def test_demo_without_etcd_runs_the_embedded_node(tmp_path):
+    with start_demo(tmp_path, PATH="") as demo:
+        output, progress = demo.communicate()
+
+    assert demo.returncode == 0, output + progress
+    assert "etcd is not on PATH" in progress
+    assert "NO SHARING  FEDAPA  PEER" in output
+    assert list(tmp_path.glob("protoblend-demo-*")) == []
+
+
+def test_interrupted_demo_leaves_nothing_behind(tmp_path):
+    with start_demo(tmp_path) as demo:
+        assert any("take part" in line for line in demo.stderr)
+        node_pids = [int(path.read_text()) for path in tmp_path.glob("*/cluster/*/data/node.pid")]
+        demo.send_signal(signal.SIGINT)
+        # Site processes share these pipes, so this returns only when they have ended too.
+        _, progress = demo.communicate()
+
+    assert demo.returncode != 0
+    assert "Traceback" not in progress
+    assert len(node_pids) == 3
+    assert not any(os.path.exists(f"/proc/{pid}") for pid in node_pids)
+    assert list(tmp_path.glob("protoblend-demo-*")) == []
