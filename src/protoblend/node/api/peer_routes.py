@@ -8,6 +8,8 @@ from aiohttp import web
 
 from protoblend.node.api.context import create_msgpack_response
 from protoblend.node.blend_source import BlendKey
+from protoblend.node.dashboard.activity import Activity
+from protoblend.node.dashboard.fleet import Fleet
 from protoblend.node.node import Node
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend
@@ -15,7 +17,7 @@ from protoblend.replication.peers import format_peer_path
 from protoblend.replication.replica import ReadRequest, StoreRequest
 
 
-def create_peer_routes(node: Node) -> list[web.RouteDef]:
+def create_peer_routes(node: Node, activity: Activity, fleet: Fleet) -> list[web.RouteDef]:
     replica = node.replicator.replica
 
     async def read_records(request: ReadRequest) -> list[bytes]:
@@ -42,4 +44,6 @@ def create_peer_routes(node: Node) -> list[web.RouteDef]:
         create_route("read-records", ReadRequest, read_records),
         create_route("read-blend", BlendKey, read_blend),
         create_route("cache-blends", list[Blend], node.blends.cache_blends),
+        create_route("read-activity", None, activity.read_activity),
+        create_route("measure-sites", int, fleet.measure_sites),
     ]

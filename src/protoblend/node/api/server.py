@@ -13,6 +13,7 @@ from protoblend.node.api import (
     admin_cluster_routes,
     admin_round_routes,
     admin_site_routes,
+    dashboard_routes,
     health_routes,
     site_routes,
 )
@@ -20,41 +21,59 @@ from protoblend.node.api.connections import ConnectionReaper
 from protoblend.node.api.context import AUTHENTICATED_CONNECTIONS, NODE
 from protoblend.node.api.peer_routes import create_peer_routes
 from protoblend.node.api.problems import report_problems
+from protoblend.node.dashboard.activity import Activity
+from protoblend.node.dashboard.fleet import Fleet
+from protoblend.node.gauges import GaugeCollector
 from protoblend.node.node import Node
 from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES, MAX_WAIT_SECONDS
 from protoblend.replication.tasks import run_periodically
 
-PUBLIC_ROUTES = [
+API_ROUTES = [
     *site_routes.routes,
     *health_routes.routes,
     *admin_cluster_routes.routes,
     *admin_site_routes.routes,
     *admin_round_routes.routes,
+    *dashboard_routes.routes,
 ]
 
 _BACKLOG = 4096
 _HANDSHAKE_TIMEOUT_SECONDS = 20.0
 _IDLE_TIMEOUT_SECONDS = 2 * MAX_WAIT_SECONDS
-_REAP_INTERVAL_SECONDS = 2.0
+_MAINTENANCE_INTERVAL_SECONDS = 2.0
 
 
 async def start_servers(node: Node, tls: NodeTls) -> Loop:
-    """Listen on both ports, and return the loop that tends the public connections."""
-    address = node.config.node
-    await _listen(node, create_peer_routes(node), address.peer_port, tls.peer_server)
-    reaper = await _listen(node, PUBLIC_ROUTES, address.port, tls.public_server)
-    return run_periodically(reaper.close_stalled_connections, _REAP_INTERVAL_SECONDS)
+    """Listen on both ports, and return the loop that does the servers' periodic work."""
+    node.metrics.registry.register(GaugeCollector(node))
+    activity, fleet = Activity(node), Fleet(node)
+    peer_application = _create_application(node, create_peer_routes(node, activity, fleet))
+    application = _create_application(node, [*API_ROUTES, *dashboard_routes.page_routes])
+    application[dashboard_routes.ACTIVITY] = activity
+    application[dashboard_routes.FLEET] = fleet
+    await _listen(peer_application, node.config.node.peer_port, tls.peer_server)
+    reaper = await _listen(application, node.config.node.port, tls.public_server)
+
+    async def maintain_servers() -> None:
+        activity.sample_counters()
+        await reaper.close_stalled_connections()
+
+    return run_periodically(maintain_servers, _MAINTENANCE_INTERVAL_SECONDS)
 
 
-async def _listen(
-    node: Node, routes: Iterable[web.AbstractRouteDef], port: int, context: ssl.SSLContext
-) -> ConnectionReaper:
+def _create_application(node: Node, routes: Iterable[web.AbstractRouteDef]) -> web.Application:
     application = web.Application(
         middlewares=[report_problems], client_max_size=MAX_BODY_SIZE_BYTES + 1
     )
     application[NODE] = node
     application[AUTHENTICATED_CONNECTIONS] = set()
     application.add_routes(routes)
+    return application
+
+
+async def _listen(
+    application: web.Application, port: int, context: ssl.SSLContext
+) -> ConnectionReaper:
     runner = web.AppRunner(
         application,
         access_log=None,
@@ -65,7 +84,7 @@ async def _listen(
     )
     await runner.setup()
     assert runner.server is not None
-    host = node.config.listen_host
+    host = application[NODE].config.listen_host
     try:
         await asyncio.get_running_loop().create_server(
             runner.server,

@@ -1,0 +1,1 @@
+"""The read-only dashboard: its data, and its page under `static/`."""

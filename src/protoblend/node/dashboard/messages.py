@@ -1,0 +1,96 @@
+"""What the dashboard's routes return."""
+
+from typing import Literal
+
+import msgspec
+
+from protoblend.protocol.admin import NodeStatus, RoundSummary
+
+SiteCategory = Literal["suspect", "silent", "isolated", "fallback", "shadow", "excluded"]
+
+DEFAULT_PAGE_SIZE = 25
+MAX_PAGE_SIZE = 1000
+
+
+class RoundLatency(msgspec.Struct):
+    """Close-to-blend latency of the sites that were waiting, rounded up by at most 2%."""
+
+    round: int
+    site_count: int
+    p50_seconds: float
+    p99_seconds: float
+    max_seconds: float
+
+
+class NodeLoad(msgspec.Struct):
+    upload_count: int
+    computed_round: int
+    free_disk_bytes: int
+
+
+class Overview(msgspec.Struct, kw_only=True):
+    """The cluster now. Counts cover the last hour on the nodes in `loads`."""
+
+    status: NodeStatus
+    # None until the answering node has read the commit log.
+    seconds_until_close: float | None
+    duration_seconds: float | None
+    # The most recent rounds, ascending, with the open one last.
+    rounds: list[RoundSummary]
+    latencies: list[RoundLatency]
+    uploads: dict[str, int]
+    refusals: dict[str, int]
+    loads: dict[str, NodeLoad]
+
+
+class Cohort(msgspec.Struct):
+    """The sites with one pair of tags. A missing tag is the empty string."""
+
+    room_type: str
+    hardware: str
+    site_count: int
+    sampled_site_count: int
+    # The share of the sampled sites' blend weight that comes from each cohort of the heat map.
+    # The rest comes from smaller cohorts, or from peers too light for an explanation to list.
+    shares: list[float]
+
+
+class HeatMap(msgspec.Struct):
+    """Who learns from whom, among the largest cohorts."""
+
+    cohorts: list[Cohort]
+    omitted_cohort_count: int
+
+
+class FleetSummary(msgspec.Struct, kw_only=True):
+    """The fleet in one closed round."""
+
+    round: int
+    site_count: int
+    # Below `site_count` if a node did not report: `suspect` and `isolated` are then incomplete.
+    examined_site_count: int
+    category_counts: dict[SiteCategory, int]
+    heat_map: HeatMap
+
+
+class FleetStatus(msgspec.Struct):
+    """`summary` is the newest finished one, which may be of an earlier round."""
+
+    newest_closed_round: int | None
+    summary: FleetSummary | None
+
+
+class SiteRow(msgspec.Struct, gc=False):
+    site_id: str
+    room_type: str
+    hardware: str
+    # Why the site is in the category.
+    detail: str
+
+
+class SitePage(msgspec.Struct):
+    """`round` is None until a fleet summary is finished."""
+
+    round: int | None
+    total_count: int
+    sites: list[SiteRow]
