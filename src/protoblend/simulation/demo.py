@@ -16,8 +16,8 @@ from protoblend.simulation.load.options import NodeFault, SimulationOptions
 from protoblend.simulation.load.simulation import Simulation
 
 _MIN_INTERVAL_SECONDS = 6
-# The CPU time of a site's model and requests in one round, with a margin for the nodes.
-_CPU_SECONDS_PER_SITE = 0.03
+# The CPU time of a site's requests in one round, with a wide margin for a slow machine.
+_CPU_SECONDS_PER_SITE = 0.015
 
 
 def run_demo_fleet(site_count: int, round_count: int, report_progress: ProgressReporter) -> Report:

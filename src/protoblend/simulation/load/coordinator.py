@@ -86,7 +86,10 @@ class Coordinator:
                 await self._wait_for_sites(plan)
             finished_at = self.get_time()
 
-            self._report_progress("Looking up every receipt")
+            self._report_progress(
+                "Looking up every receipt"
+                + (" and counting the test samples" if self._options.uploads == "model" else "")
+            )
             while (summaries := self._pool.poll_summaries()) is None:
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
             with contextlib.suppress(UnavailableError):

@@ -20,6 +20,8 @@ _Answer = TypeVar("_Answer")
 # How long a node is left out after an attempt on it got no answer.
 _EXCLUSION_SECONDS = 5.0
 _MAX_RETRY_DELAY_SECONDS = 1.0
+# A node holds a request for up to 30 s while it computes the blend.
+_MAX_TIMEOUT_SECONDS = 35.0
 
 
 class HoppingSession:
@@ -31,11 +33,13 @@ class HoppingSession:
         ssl_context: ssl.SSLContext,
         observer: Observer,
         media_type: str = MSGPACK_MEDIA_TYPE,
+        initial_timeout_seconds: float = 10.0,
     ) -> None:
         self.media_type = media_type
         self._urls = random.sample(urls, len(urls))
         self._ssl_context = ssl_context
         self._observer = observer
+        self._initial_timeout_seconds = initial_timeout_seconds
         self._failure_times = dict.fromkeys(urls, -math.inf)
         self._session: aiohttp.ClientSession | None = None
 
@@ -47,14 +51,15 @@ class HoppingSession:
         body: bytes | None = None,
         *,
         final_codes: Collection[str] = (),
-        timeout_seconds: float = 10.0,
     ) -> Attempt:
         """GET `path`, or PUT `body`, until a node answers with success or one of `final_codes`."""
-        delay_seconds = 0.02
+        delay_seconds, timeout_seconds = 0.02, self._initial_timeout_seconds
         while True:
             attempt = await self.send_request(site_id, token, path, body, timeout_seconds)
             if attempt.status in (200, 201, 204) or read_problem_code(attempt) in final_codes:
                 return attempt
+            if attempt.error == "timeout":
+                timeout_seconds = min(2 * timeout_seconds, _MAX_TIMEOUT_SECONDS)
             await asyncio.sleep(random.uniform(0, delay_seconds))
             delay_seconds = min(2 * delay_seconds, _MAX_RETRY_DELAY_SECONDS)
 

@@ -25,7 +25,6 @@ _DUPLICATE_PROBABILITY = 0.2
 _CONFLICT_PROBABILITY = 0.1
 # With 48 offline rounds, 1,500 buses then send about 100,000 requests.
 _REPLAY_DUPLICATE_PROBABILITY = 0.55
-_BLEND_TIMEOUT_SECONDS = 35.0
 _FINAL_CODES = (ErrorCode.SEQUENCE_CONFLICT, ErrorCode.ROUND_CLOSED)
 
 
@@ -87,7 +86,6 @@ class PlainClient:
             self._token,
             f"/v1/sites/{self._site_id}/blend",
             final_codes=(ErrorCode.BLEND_EXPIRED,),
-            timeout_seconds=_BLEND_TIMEOUT_SECONDS,
         )
         if attempt.status != 200:
             return None

@@ -48,6 +48,9 @@ _MAX_QUIET_FRACTION = 0.6
 _FLUSH_ATTEMPT_COUNT = 50
 # For each process. More would only queue behind the nodes' TLS handshakes, and trigger hedges.
 _CONCURRENT_REQUEST_COUNT = 8
+# A site model that holds a blend is refitted for each upload. If a process has too many sites to
+# do that within a third of a round, they apply only their last blend, when the run ends.
+_FIT_SECONDS = 0.03
 _FULL_COLLECTION_INTERVAL_ROUNDS = 10
 _LOOKUP_CODES = (ErrorCode.RECEIPT_NOT_FOUND, ErrorCode.RECEIPT_EXPIRED)
 
@@ -151,7 +154,11 @@ class _SiteProcess:
                 or remaining_seconds < (1 - _MAX_QUIET_FRACTION) * duration_seconds
             ):
                 if plan.first_round < open_round <= plan.last_round:
-                    await self._prepare_round(open_round >= plan.first_scheduled_round)
+                    is_scheduled = open_round >= plan.first_scheduled_round
+                    if is_scheduled and len(self._sites) * _FIT_SECONDS < duration_seconds / 3:
+                        for site in self._sites:
+                            site.workload.apply_blend()
+                    await self._prepare_round(is_scheduled)
                     measured_count = open_round - plan.first_measured_round
                     _collect_garbage(measured_count % _FULL_COLLECTION_INTERVAL_ROUNDS == 0)
                 now = self._recorder.get_time()
@@ -171,15 +178,16 @@ class _SiteProcess:
         self._recorder.flush()
         tokens = {site_id: token for _, site_id, token in self._assignment.sites}
         session = self._create_session(MSGPACK_MEDIA_TYPE)
-        stall_timeout = asyncio.timeout(self._context.options.stall_timeout_seconds)
+        stall_seconds = self._context.options.stall_timeout_seconds
+        stall_timeout = asyncio.timeout(stall_seconds)
 
         async def look_up_receipt(key: tuple[str, int, int]) -> None:
             site_id, path = key[0], format_upload_path(*key)
             await session.send_until_answered(
-                site_id, tokens[site_id], path, final_codes=_LOOKUP_CODES, timeout_seconds=5
+                site_id, tokens[site_id], path, final_codes=_LOOKUP_CODES
             )
             if not stall_timeout.expired():
-                stall_timeout.reschedule(asyncio.get_running_loop().time() + 60)
+                stall_timeout.reschedule(asyncio.get_running_loop().time() + stall_seconds)
 
         # Sorting by round spreads each site's lookups, which keeps them under its rate limit.
         keys = sorted(self._recorder.sent_keys, key=lambda key: key[1:])
@@ -227,7 +235,13 @@ class _SiteProcess:
 
     def _create_session(self, media_type: str) -> HoppingSession:
         urls = self._assignment.cluster.urls
-        return HoppingSession(urls, self._ssl_context, self._recorder.observe_attempt, media_type)
+        return HoppingSession(
+            urls,
+            self._ssl_context,
+            self._recorder.observe_attempt,
+            media_type,
+            self._assignment.options.plain_timeout_seconds,
+        )
 
 
 async def _run_concurrently(

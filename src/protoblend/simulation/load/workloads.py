@@ -36,6 +36,9 @@ class Workload(Protocol):
     def accept_blend(self, blend: HeldBlend) -> None:
         """Keep `blend` for later, without any computation."""
 
+    def apply_blend(self) -> None:
+        """Start to count with the blend that was accepted last."""
+
     def measure_error(self) -> CountingError | None: ...
 
 
@@ -61,6 +64,9 @@ class SyntheticWorkload:
     def accept_blend(self, blend: HeldBlend) -> None:
         """Synthetic prototypes do not depend on blends."""
 
+    def apply_blend(self) -> None:
+        """No blend is kept."""
+
     def measure_error(self) -> None:
         """There are no samples to count."""
 
@@ -83,7 +89,6 @@ class ModelWorkload:
         self._fedapa_blend: HeldBlend | None = None
 
     def build_upload(self) -> Upload:
-        self._apply_pending_blend()
         self._upload_count += 1
         # Strategies are compared on equal samples, so then all of them are there from the start.
         late_fraction = 0.0 if self._options.compare_fedapa else _LATE_SAMPLE_FRACTION
@@ -102,7 +107,7 @@ class ModelWorkload:
             self._pending_blend = blend
 
     def measure_error(self) -> CountingError:
-        self._apply_pending_blend()
+        self.apply_blend()
         # Test samples are regenerated, because they would take most of the process's memory.
         site = self._generate_site()
 
@@ -130,7 +135,7 @@ class ModelWorkload:
             rows, samples = slice(start, stop), self._samples
             model.add_samples(samples.features[rows], samples.labels[rows], samples.times[rows])
 
-    def _apply_pending_blend(self) -> None:
+    def apply_blend(self) -> None:
         if self._pending_blend:
             self._model.apply_blend(self._pending_blend.decode())
             self._pending_blend = None
