@@ -35,7 +35,8 @@ def _create_problem_response(
     request: web.Request, error: ProblemError, headers: dict[str, str]
 ) -> web.Response:
     code = error.code
-    request.app[NODE].metrics.refusals.labels(code.value).inc()
+    if request.path.startswith("/v1/") or code is ErrorCode.INTERNAL_ERROR:
+        request.app[NODE].metrics.refusals.labels(code.value).inc()
     if code.status in (429, 503):
         headers[hdrs.RETRY_AFTER] = str(error.retry_after_seconds)
     if code is ErrorCode.UNAUTHORIZED:
