@@ -1,0 +1,47 @@
+"""Fault tests run real node processes under load, and check what the sites saw.
+
+A quick subset runs by default. `pytest tests/faults -m ""` runs the whole matrix. The variable
+FAULT_SEED selects other victims, damage and traffic.
+"""
+
+import contextlib
+import os
+import zlib
+
+import pytest
+
+from protoblend.admin.client import AdminClient
+from tests.support.cluster import create_test_cluster, print_node_logs
+from tests.support.faults.cluster import FaultCluster
+from tests.support.faults.network import LISTEN_HOST, Network
+
+
+@pytest.fixture
+def seed(request):
+    base_seed = os.environ.get("FAULT_SEED", "0")
+    value = zlib.crc32(f"{base_seed}:{request.node.name}".encode())
+    print(f"FAULT_SEED={base_seed} gives this test seed {value}")
+    return value
+
+
+@pytest.fixture
+async def create_cluster(tmp_path, seed):
+    """An async function that returns a `FaultCluster`, which stops after the test."""
+    async with contextlib.AsyncExitStack() as stack:
+
+        async def create_fault_cluster(
+            node_count=3, worker_count=0, *, has_proxies=False, start=True, **settings
+        ):
+            options = {"listen_host": LISTEN_HOST} if has_proxies else {}
+            local = create_test_cluster(tmp_path, node_count, worker_count, options, **settings)
+            network = stack.enter_context(Network(local.cluster, seed)) if has_proxies else None
+            stack.callback(print_node_logs, local)
+            stack.callback(lambda: [local.kill_node(name) for name in local.node_names])
+            admin = await stack.enter_async_context(AdminClient(local.cluster, retry_seconds=60))
+            cluster = FaultCluster(local, admin, network, seed)
+            if start:
+                cluster.start_nodes(*local.node_names)
+                await cluster.wait_until_ready()
+            return cluster
+
+        yield create_fault_cluster

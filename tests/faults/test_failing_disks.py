@@ -1,0 +1,112 @@
+"""Full, slow, stalled and failing disks."""
+
+import asyncio
+import resource
+
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.faults.load import run_load
+from tests.support.faults.scenarios import create_matrix, verify_recovery
+
+DISK_FAULTS = {
+    "nearly-full": {"free_disk_bytes": 1 << 20},
+    "full": {"fsync_error": "ENOSPC"},
+    "failed-fsync": {"fsync_error": "EIO"},
+    "stalled": {"fsync_stall": True},
+    "slow": {"fsync_delay_seconds": 2.0},
+}
+REFUSAL_CODES = {
+    "nearly-full": "disk_full",
+    "full": "disk_full",
+    "failed-fsync": "unavailable",
+    "stalled": "unavailable",
+}
+
+
+async def inject_faults(cluster, names, **faults):
+    await asyncio.gather(*(cluster.injectors[name].inject_faults(**faults) for name in names))
+
+
+def end_faults(cluster):
+    for injector in cluster.injectors.values():
+        injector.set_faults()
+
+
+@pytest.mark.parametrize(
+    ("node_count", "fault", "role"),
+    create_matrix([3], DISK_FAULTS, ("leader", "follower"))
+    + create_matrix([5], DISK_FAULTS, ["leader"]),
+)
+async def test_disks_of_a_minority_fail(create_cluster, node_count, fault, role):
+    cluster = await create_cluster(node_count)
+    async with run_load(cluster, site_count=100) as load:
+        victims = await cluster.choose_nodes(role, node_count // 2)
+        await inject_faults(cluster, victims, **DISK_FAULTS[fault])
+        for _ in range(2):
+            await load.wait_for_full_round()
+        end_faults(cluster)
+        for name in victims:
+            await cluster.wait_for_replica(name)
+        await verify_recovery(cluster, load, *victims)
+
+
+@pytest.mark.parametrize(("node_count", "fault"), create_matrix((3, 5), REFUSAL_CODES))
+async def test_disks_of_a_majority_fail(create_cluster, node_count, fault):
+    cluster = await create_cluster(node_count)
+    async with run_load(cluster, round_interval_seconds=10) as load:
+        victims = cluster.random.sample(cluster.names, node_count // 2 + 1)
+        healthy = cluster.list_others(*victims)
+        with load.declare_outage():
+            await inject_faults(cluster, victims, **DISK_FAULTS[fault])
+            round_number = await load.get_open_round()
+            await cluster.require_refusal(healthy[0], round_number, REFUSAL_CODES[fault])
+            end_faults(cluster)
+        # Whatever was acknowledged meanwhile must be on the failing disks too.
+        await cluster.kill_nodes(*healthy)
+        await load.wait_for_full_round()
+
+
+@pytest.mark.parametrize("node_count", create_matrix((3, 5)))
+async def test_every_disk_is_slow(create_cluster, node_count):
+    cluster = await create_cluster(node_count)
+    async with run_load(cluster) as load:
+        await inject_faults(cluster, cluster.names, fsync_delay_seconds=0.2)
+        for _ in range(2):
+            await load.wait_for_full_round()
+
+
+@pytest.mark.parametrize("role", create_matrix(("leader", "follower")))
+async def test_no_file_can_be_written(create_cluster, role):
+    """A file size limit of zero makes the kernel fail the writes of the node and of etcd."""
+    cluster = await create_cluster()
+    async with run_load(cluster) as load:
+        (victim,) = await cluster.choose_nodes(role)
+        node_pid, etcd_pid = cluster.local.get_pid(victim), cluster.get_etcd_pid(victim)
+        limits = resource.prlimit(node_pid, resource.RLIMIT_FSIZE)
+        for pid in (node_pid, etcd_pid):
+            resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+        await wait_until(lambda: cluster.get_etcd_pid(victim) != etcd_pid)
+        for _ in range(3):
+            await load.wait_for_full_round()
+        resource.prlimit(node_pid, resource.RLIMIT_FSIZE, limits)
+        await cluster.wait_for_replica(victim)
+        await verify_recovery(cluster, load, victim)
+
+
+@pytest.mark.fault_matrix
+async def test_node_that_must_rejoin_cannot_write(create_cluster):
+    """Its attempts to rejoin must not starve the commits of the others, whose disks are slow."""
+    cluster = await create_cluster()
+    async with run_load(cluster) as load:
+        (victim,) = await cluster.choose_nodes("follower")
+        await cluster.kill_nodes(victim)
+        await cluster.damage_disk(victim, "etcd-deleted")
+        await inject_faults(cluster, cluster.list_others(victim), fsync_delay_seconds=0.3)
+        cluster.injectors[victim].set_faults(fsync_error="ENOSPC")
+        cluster.start_nodes(victim)
+        await wait_until(lambda: cluster.injectors[victim].was_triggered("fsync_error"))
+        for _ in range(3):
+            await load.wait_for_full_round()
+        end_faults(cluster)
+        await verify_recovery(cluster, load, victim)

@@ -1,0 +1,62 @@
+"""The history checker must fail when a real node has one of four deliberate bugs."""
+
+from protoblend.simulation.history.violations import Rule
+from tests.support.cluster import wait_until
+from tests.support.faults.load import run_load
+from tests.support.faults.scenarios import isolate_recent_uploads
+
+
+async def start_defective_cluster(create_cluster, defect):
+    """Every node has the defect, which stays inactive until the test sets the fault `defect`."""
+    cluster = await create_cluster(start=False)
+    for injector in cluster.injectors.values():
+        injector.environment["FAULT_DEFECT"] = defect
+    cluster.start_nodes(*cluster.names)
+    await cluster.wait_until_ready()
+    return cluster
+
+
+def run_failing_load(cluster):
+    # A site whose upload is lost waits for its blend forever.
+    return run_load(cluster, expects_violations=True, stall_timeout_seconds=5, plain_fraction=0.8)
+
+
+async def test_acknowledgement_before_replication_is_caught(create_cluster):
+    cluster = await start_defective_cluster(create_cluster, "early-acknowledgement")
+    victim = cluster.random.choice(cluster.names)
+    async with run_failing_load(cluster) as load:
+        await cluster.injectors[victim].inject_faults(defect=True)
+        await load.wait_for_moment("before-close")
+        await cluster.kill_nodes(victim)
+    assert Rule.LOST_UPLOAD in load.report.violation_counts
+
+
+async def test_blend_from_a_partial_round_is_caught(create_cluster):
+    cluster = await start_defective_cluster(create_cluster, "partial-round")
+    async with run_failing_load(cluster) as load:
+        await cluster.injectors[cluster.random.choice(cluster.names)].inject_faults(defect=True)
+    assert {Rule.PARTIAL_ROUND, Rule.WRONG_BLEND} <= load.report.violation_counts.keys()
+
+
+async def test_stale_read_is_caught(create_cluster):
+    cluster = await start_defective_cluster(create_cluster, "stale-read")
+    injector = cluster.injectors[cluster.random.choice(cluster.names)]
+    async with run_failing_load(cluster) as load:
+        await load.wait_for_moment("before-close")
+        await injector.inject_faults(defect=True)
+        await load.wait_for_moment("at-close")
+        injector.set_faults()
+    assert Rule.STALE_BLEND in load.report.violation_counts
+
+
+async def test_vote_from_an_empty_disk_is_caught(create_cluster):
+    cluster = await start_defective_cluster(create_cluster, "empty-disk-vote")
+    async with run_failing_load(cluster) as load:
+        with load.declare_outage():
+            victim, _, _, laggards = await isolate_recent_uploads(cluster, load)
+            await cluster.damage_disk(victim, "empty")
+            cluster.injectors[victim].set_faults(defect=True)
+            cluster.start_nodes(victim, *laggards)
+            await wait_until(lambda: cluster.injectors[victim].was_triggered("defect"))
+            await cluster.wait_until_ready()
+    assert Rule.LOST_UPLOAD in load.report.violation_counts

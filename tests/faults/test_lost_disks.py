@@ -1,0 +1,170 @@
+"""Empty, old and corrupt data directories, and ones that only look changed."""
+
+import asyncio
+import time
+
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.faults import disks
+from tests.support.faults.load import MOMENTS, run_load
+from tests.support.faults.scenarios import create_matrix, isolate_recent_uploads, verify_recovery
+
+# Several election timeouts, so a node that votes wrongly has time to form a quorum.
+OBSERVATION_SECONDS = 5.0
+
+
+@pytest.mark.parametrize(
+    ("node_count", "damage", "role"),
+    create_matrix([3], disks.DAMAGES, ["leader"])
+    + create_matrix([3], ("empty", "old-copy"), ["follower"])
+    + create_matrix([5], ("empty", "old-copy", "wal-truncated", "segments-corrupt"), ["leader"]),
+)
+async def test_minority_restarts_with_damaged_disks(create_cluster, node_count, damage, role):
+    cluster = await create_cluster(node_count)
+    async with run_load(cluster) as load:
+        victims = await cluster.choose_nodes(role, node_count // 2)
+        copies = [await cluster.copy_data_directory(name) for name in victims]
+        await load.wait_for_full_round()
+        await load.wait_for_moment("before-close")
+        await cluster.kill_nodes(*victims)
+        for name, copy in zip(victims, copies, strict=True):
+            await cluster.damage_disk(name, damage, copy)
+        cluster.start_nodes(*victims)
+        await cluster.wait_until_ready()
+        for name in victims:
+            await cluster.wait_for_replica(name)
+        await verify_recovery(cluster, load, *victims)
+
+
+@pytest.mark.parametrize(
+    ("node_count", "damage"),
+    create_matrix([3], disks.DAMAGES, quick=["3-old-copy"])
+    + create_matrix([5], ("empty", "old-copy", "etcd-restored", "wal-zeroed")),
+)
+async def test_disk_is_damaged_while_the_other_holders_are_down(create_cluster, node_count, damage):
+    cluster = await create_cluster(node_count)
+    async with run_load(cluster) as load:
+        victim, copy, holders, laggards = await isolate_recent_uploads(cluster, load)
+        with load.declare_outage():
+            await cluster.damage_disk(victim, damage, copy)
+            cluster.start_nodes(victim, *laggards)
+            await wait_until(lambda: all(map(cluster.get_etcd_pid, laggards)))
+            deadline = time.monotonic() + OBSERVATION_SECONDS
+            while time.monotonic() < deadline:
+                if damage in disks.DAMAGES_TO_VOTES:
+                    status = await cluster.admin.get_status(laggards[0], timeout_seconds=30)
+                    assert not status.has_quorum, f"{victim} voted with a damaged disk"
+                await asyncio.sleep(0.2)
+            cluster.start_nodes(*holders)
+        await cluster.wait_until_ready()
+        await cluster.wait_for_replica(victim)
+        await verify_recovery(cluster, load, victim)
+
+
+@pytest.mark.parametrize(
+    ("damage", "role", "moment"),
+    create_matrix(["empty"], ("leader", "follower"), MOMENTS)
+    + create_matrix(
+        ("old-copy", "etcd-deleted", "etcd-restored", "segments-deleted", "segments-corrupt"),
+        ("leader", "follower"),
+        ["before-close"],
+    ),
+)
+async def test_disk_of_a_running_node_is_damaged(create_cluster, damage, role, moment):
+    cluster = await create_cluster()
+    async with run_load(cluster, scenario="burst") as load:
+        (victim,) = await cluster.choose_nodes(role)
+        copy = await cluster.copy_data_directory(victim)
+        await load.wait_for_full_round()
+        etcd_pid = cluster.get_etcd_pid(victim)
+        await load.wait_for_moment(moment)
+        await cluster.damage_disk(victim, damage, copy)
+        if damage in disks.DAMAGES_TO_VOTES:
+            await wait_until(lambda: cluster.get_etcd_pid(victim) not in (None, etcd_pid))
+        await load.wait_for_full_round()
+        await verify_recovery(cluster, load, victim)
+
+
+@pytest.mark.parametrize(("node_count", "is_killed"), create_matrix((3, 5), (False, True)))
+async def test_disk_is_wiped_during_a_commit(create_cluster, node_count, is_killed):
+    """The victim has stored uploads whose commits still wait for the other nodes' fsync."""
+    cluster = await create_cluster(node_count)
+    async with run_load(cluster) as load:
+        victim, *others = cluster.random.sample(cluster.names, node_count)
+        await load.wait_for_full_round()
+        for name in others:
+            cluster.injectors[name].set_faults(fsync_stall=True)
+        await asyncio.sleep(1)
+        if is_killed:
+            await cluster.kill_nodes(victim)
+        await cluster.damage_disk(victim, "empty")
+        if is_killed:
+            cluster.start_nodes(victim)
+        for name in others:
+            assert cluster.injectors[name].was_triggered("fsync_stall")
+            cluster.injectors[name].set_faults()
+        await wait_until((cluster.get_data_directory(victim) / "etcd").exists)
+        await cluster.wait_until_ready()
+        await cluster.wait_for_replica(victim)
+        await verify_recovery(cluster, load, victim)
+
+
+@pytest.mark.parametrize(
+    ("node_count", "step"),
+    create_matrix((3, 5), ("fetching the retained data", "disk status is new", "learner")),
+)
+async def test_node_is_killed_while_it_rejoins(create_cluster, node_count, step):
+    cluster = await create_cluster(node_count)
+    async with run_load(cluster) as load:
+        (victim,) = await cluster.choose_nodes("leader")
+        await load.wait_for_full_round()
+        await cluster.kill_nodes(victim)
+        await cluster.damage_disk(victim, "empty")
+        line_count = cluster.count_log_lines(victim, step)
+        cluster.start_nodes(victim)
+
+        def has_reached_step():
+            if step == "learner":
+                return (cluster.get_data_directory(victim) / "etcd/member/wal").exists()
+            return cluster.count_log_lines(victim, step) > line_count
+
+        await wait_until(has_reached_step, interval_seconds=0.005)
+        await cluster.kill_nodes(victim)
+        await load.wait_for_full_round()
+        cluster.start_nodes(victim)
+        await verify_recovery(cluster, load, victim)
+
+
+@pytest.mark.fault_matrix
+async def test_every_disk_is_replaced_in_turn(create_cluster):
+    cluster = await create_cluster()
+    async with run_load(cluster) as load:
+        await load.wait_for_full_round()
+        for name in cluster.random.sample(cluster.names, 3):
+            await cluster.kill_nodes(name)
+            await cluster.damage_disk(name, "empty")
+            cluster.start_nodes(name)
+            await cluster.wait_until_ready()
+        for name in cluster.names:
+            await cluster.wait_for_replica(name)
+
+
+@pytest.mark.parametrize(
+    ("node_count", "state"), create_matrix((3, 5), ("stopped", "running", "running-then-killed"))
+)
+async def test_file_modes_change_on_every_node(create_cluster, node_count, state):
+    cluster = await create_cluster(node_count)
+    async with run_load(cluster) as load:
+        await load.wait_for_moment("before-close")
+        with load.declare_outage():
+            if state == "stopped":
+                await cluster.stop_nodes(*cluster.names)
+            for name in cluster.names:
+                disks.change_modes(cluster.get_data_directory(name))
+            if state == "running-then-killed":
+                await cluster.kill_nodes(*cluster.names)
+            if state != "running":
+                cluster.start_nodes(*cluster.names)
+        await cluster.wait_until_ready()
+        await load.wait_for_full_round()

@@ -1,0 +1,39 @@
+"""Nodes that miss retention and the compaction of the commit log."""
+
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.faults.load import run_load
+from tests.support.faults.process_faults import PROCESS_FAULTS
+from tests.support.faults.scenarios import create_matrix, verify_recovery
+
+UPLOAD_RETENTION_ROUNDS = 4
+
+
+def list_segment_numbers(cluster, name, kind):
+    paths = (cluster.get_data_directory(name) / "segments").glob(f"*.{kind}")
+    return [int(path.stem) for path in paths]
+
+
+@pytest.mark.parametrize(
+    ("node_count", "fault", "is_wiped"),
+    create_matrix((3, 5), ("kill", "pause"), [False]) + create_matrix([3], ["kill"], [True]),
+)
+async def test_node_is_down_across_compaction(create_cluster, node_count, fault, is_wiped):
+    cluster = await create_cluster(node_count, upload_retention_rounds=UPLOAD_RETENTION_ROUNDS)
+    async with run_load(cluster) as load:
+        victim, witness = await cluster.choose_nodes("leader", 2)
+        await load.wait_for_full_round()
+        async with PROCESS_FAULTS[fault](cluster, victim):
+            missed_round = await load.get_open_round()
+            known_checkpoint = max(list_segment_numbers(cluster, victim, "checkpoint"))
+            if is_wiped:
+                await cluster.damage_disk(victim, "empty")
+            await wait_until(
+                lambda: min(list_segment_numbers(cluster, witness, "uploads")) > missed_round
+            )
+            assert min(list_segment_numbers(cluster, witness, "checkpoint")) > known_checkpoint
+        await verify_recovery(cluster, load, victim)
+        await wait_until(
+            lambda: min(list_segment_numbers(cluster, victim, "uploads")) > missed_round
+        )

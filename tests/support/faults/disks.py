@@ -1,0 +1,144 @@
+"""Ways to lose, roll back or corrupt a node's data directory.
+
+Each function in `DAMAGES` takes the directory, an earlier copy of it and a random generator, and
+asserts that it found something to damage.
+"""
+
+import os
+import re
+import subprocess
+
+_ETCD = "etcd"
+_WAL = "etcd/member/wal"
+_DATABASE = "etcd/member/snap/db"
+_SECTOR_SIZE_BYTES = 512
+# A key of the commit log in etcd's database, with its creation and modification revisions.
+_DATABASE_ENTRY = re.compile(rb"/(head)\x10[\x80-\xff]*[\x00-\x7f]\x18([\x80-\xff]*[\x00-\x7f])")
+
+
+def copy_path(source, destination):
+    """Copy as a backup tool does, with times and modes."""
+    subprocess.run(["cp", "--archive", "--sparse=always", source, destination], check=True)
+
+
+def delete_path(path):
+    """Delete `path` in one step, also while a node writes to it."""
+    deleted_path = path.with_name(f"{path.name}.deleted")
+    path.rename(deleted_path)
+    subprocess.run(["rm", "-rf", deleted_path], check=True)
+
+
+def change_modes(directory):
+    """Change every file's ctime, as `chown -R` and `chmod -R` do."""
+    previous_ctime = (directory / _WAL).stat().st_ctime_ns
+    # A running node deletes files meanwhile, which chmod reports as errors.
+    subprocess.run(["chmod", "--quiet", "--recursive", "u+rw,go-rwx", directory], check=False)
+    assert (directory / _WAL).stat().st_ctime_ns != previous_ctime
+
+
+def _create_restore(relative_path):
+    def restore_path(directory, copy, generator):
+        delete_path(directory / relative_path)
+        copy_path(copy / relative_path, directory / relative_path)
+
+    return restore_path
+
+
+def _create_deletion(relative_path):
+    return lambda directory, copy, generator: delete_path(directory / relative_path)
+
+
+def _overwrite_bytes(path, offset, content):
+    """Change a file as a failing medium does: its size and mtime stay."""
+    status = path.stat()
+    with path.open("r+b") as file:
+        assert os.pread(file.fileno(), len(content), offset) != content
+        os.pwrite(file.fileno(), content, offset)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def _find_wal(directory):
+    """Return the newest WAL file, and the size of its used part."""
+    path = max((directory / _WAL).glob("*.wal"))
+    return path, len(path.read_bytes().rstrip(b"\0"))
+
+
+def _draw_recent_wal_offset(directory, copy, generator):
+    """Return the start of a sector in the first half of what was written after `copy`."""
+    start, stop = _find_wal(copy)[1], _find_wal(directory)[1]
+    offset = generator.randrange(start + _SECTOR_SIZE_BYTES, (start + stop) // 2)
+    return offset - offset % _SECTOR_SIZE_BYTES
+
+
+def truncate_wal(directory, copy, generator):
+    os.truncate(_find_wal(directory)[0], _draw_recent_wal_offset(directory, copy, generator))
+
+
+def zero_wal_sectors(directory, copy, generator):
+    offset = _draw_recent_wal_offset(directory, copy, generator)
+    _overwrite_bytes(_find_wal(directory)[0], offset, bytes(2 * _SECTOR_SIZE_BYTES))
+
+
+def corrupt_wal(directory, copy, generator):
+    offset = _draw_recent_wal_offset(directory, copy, generator)
+    _overwrite_bytes(_find_wal(directory)[0], offset, generator.randbytes(64))
+
+
+def overwrite_database(directory, copy, generator):
+    path = directory / _DATABASE
+    _overwrite_bytes(path, 0, generator.randbytes(path.stat().st_size))
+
+
+def _corrupt_database_entries(directory, get_offset):
+    """Flip one bit in every second revision. The file may hold several copies of a revision."""
+    path = directory / _DATABASE
+    content = path.read_bytes()
+    matches = [match for match in _DATABASE_ENTRY.finditer(content) if match[2][0] % 2]
+    assert matches
+    for offset in map(get_offset, matches):
+        _overwrite_bytes(path, offset, bytes([content[offset] ^ 1]))
+
+
+def corrupt_database_keys(directory, copy, generator):
+    _corrupt_database_entries(directory, lambda match: match.start(1))
+
+
+def corrupt_database_values(directory, copy, generator):
+    _corrupt_database_entries(directory, lambda match: match.end() + 20)
+
+
+def corrupt_segments(directory, copy, generator):
+    paths = [path for path in sorted((directory / "segments").iterdir()) if path.stat().st_size]
+    assert any(path.suffix == ".uploads" for path in paths)
+    for path in 3 * paths:
+        offset = generator.randrange(path.stat().st_size - 16)
+        _overwrite_bytes(path, offset, generator.randbytes(16))
+
+
+def corrupt_progress(directory, copy, generator):
+    _overwrite_bytes(directory / "progress", 20, generator.randbytes(8))
+
+
+# After these, the node may have forgotten a vote or a commit, so it must not vote.
+DAMAGES_TO_VOTES = {
+    "empty": _create_deletion(""),
+    "old-copy": _create_restore(""),
+    "etcd-deleted": _create_deletion(_ETCD),
+    "etcd-restored": _create_restore(_ETCD),
+    "wal-restored": _create_restore(_WAL),
+    "wal-truncated": truncate_wal,
+    "wal-zeroed": zero_wal_sectors,
+    "wal-corrupt": corrupt_wal,
+    "progress-corrupt": corrupt_progress,
+}
+# etcd's WAL is intact after these, so the node may vote.
+DAMAGES_TO_DATA = {
+    "database-restored": _create_restore(_DATABASE),
+    "database-overwritten": overwrite_database,
+    "database-keys": corrupt_database_keys,
+    "database-values": corrupt_database_values,
+    "segments-deleted": _create_deletion("segments"),
+    "segments-restored": _create_restore("segments"),
+    "segments-corrupt": corrupt_segments,
+}
+DAMAGES = DAMAGES_TO_VOTES | DAMAGES_TO_DATA

@@ -1,0 +1,85 @@
+"""Deliberate bugs for a real node, which prove that the history checker can fail.
+
+Each installer patches the node's code. The bug is in effect while `is_active()` is true.
+"""
+
+import asyncio
+
+import msgspec
+
+from protoblend.aggregation import PreparedRound
+from protoblend.commit_log.etcd_log import EtcdLog
+from protoblend.commit_log.interface import LogPage
+from protoblend.membership import guard, supervisor
+from protoblend.node.ingest import Acknowledgement, Ingest
+from protoblend.protocol.messages import Receipt
+from protoblend.protocol.rounds import compute_input_digest
+from protoblend.protocol.uploads import compute_upload_digest, decode_upload
+from protoblend.replication.tasks import spawn_task
+
+
+def install_early_acknowledgement(is_active):
+    """Acknowledge at once, and replicate only when the defect ends."""
+    put_upload = Ingest.put_upload
+
+    async def put_upload_later(*arguments):
+        while is_active():
+            await asyncio.sleep(0.1)
+        await put_upload(*arguments)
+
+    async def acknowledge_early(self, key, body, media_type):
+        if not is_active():
+            return await put_upload(self, key, body, media_type)
+        spawn_task(put_upload_later(self, key, body, media_type))
+        digest = compute_upload_digest(decode_upload(body, media_type))
+        return Acknowledgement(Receipt(*key, digest), key.sequence, True)
+
+    Ingest.put_upload = acknowledge_early
+
+
+def install_partial_round(is_active):
+    """Blend from the uploads of only every second site."""
+    initialize = PreparedRound.__init__
+
+    def initialize_partially(self, record, uploads, input_digest, *arguments, **options):
+        if is_active():
+            site_ids = sorted(uploads)
+            record = msgspec.structs.replace(record, excluded_sites=tuple(site_ids[::2]))
+            input_digest = compute_input_digest(
+                (site_id, bytes.fromhex(compute_upload_digest(uploads[site_id])))
+                for site_id in site_ids[1::2]
+            )
+        initialize(self, record, uploads, input_digest, *arguments, **options)
+
+    PreparedRound.__init__ = initialize_partially
+
+
+def install_stale_read(is_active):
+    """Treat the local view as current, as a node that trusts a stalled watch would."""
+    read = EtcdLog.read
+
+    async def read_nothing(self, after_index):
+        if is_active():
+            return LogPage([], after_index, after_index)
+        return await read(self, after_index)
+
+    EtcdLog.read = read_nothing
+
+
+def install_empty_disk_vote(is_active):
+    """Start the etcd member whatever the disk holds."""
+
+    def decide_without_guard(*arguments):
+        if is_active():
+            return guard.Decision(guard.Action.START, "the guard is disabled")
+        return guard.decide_start(*arguments)
+
+    supervisor.decide_start = decide_without_guard
+
+
+INSTALLERS = {
+    "early-acknowledgement": install_early_acknowledgement,
+    "partial-round": install_partial_round,
+    "stale-read": install_stale_read,
+    "empty-disk-vote": install_empty_disk_vote,
+}

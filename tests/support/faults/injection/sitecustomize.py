@@ -1,0 +1,74 @@
+"""Injects faults into a process that has this directory on its PYTHONPATH.
+
+The test writes the active faults as JSON to the file FAULT_CONTROL_PATH. Whenever a fault takes
+effect, this module creates a file with the fault's name in the directory FAULT_EVENT_DIRECTORY.
+"""
+
+import errno
+import json
+import os
+import shutil
+import threading
+import time
+from pathlib import Path
+
+_POLL_INTERVAL_SECONDS = 0.02
+_control_path = Path(os.environ["FAULT_CONTROL_PATH"])
+_event_directory = Path(os.environ["FAULT_EVENT_DIRECTORY"])
+_faults = json.loads(_control_path.read_text())
+_synced_sizes = {}
+
+
+def trigger_fault(name):
+    """Return the fault's value, or None if it is inactive. Record that an active one was used."""
+    value = _faults.get(name)
+    if value is not None:
+        (_event_directory / name).touch()
+    return value
+
+
+def _poll_control_file():
+    global _faults
+    while True:
+        time.sleep(_POLL_INTERVAL_SECONDS)
+        _faults = json.loads(_control_path.read_text())
+
+
+def _wrap_sync(sync):
+    def sync_with_faults(descriptor):
+        time.sleep(trigger_fault("fsync_delay_seconds") or 0)
+        while trigger_fault("fsync_stall"):
+            time.sleep(_POLL_INTERVAL_SECONDS)
+        path = Path(f"/proc/self/fd/{descriptor}").readlink()
+        is_segment = path.suffix == ".uploads"
+        if error_name := trigger_fault("fsync_error"):
+            # Linux discards the dirty pages after a failed fsync.
+            if is_segment and path.exists():
+                os.truncate(path, _synced_sizes.get(path, path.stat().st_size))
+            error_number = getattr(errno, error_name)
+            raise OSError(error_number, os.strerror(error_number))
+        sync(descriptor)
+        if is_segment:
+            _synced_sizes[path] = os.fstat(descriptor).st_size
+
+    return sync_with_faults
+
+
+def _get_disk_usage(path, get_real_usage=shutil.disk_usage):
+    usage, free_bytes = get_real_usage(path), trigger_fault("free_disk_bytes")
+    return usage if free_bytes is None else usage._replace(free=free_bytes)
+
+
+def _get_time(get_real_time=time.time):
+    return get_real_time() + (trigger_fault("clock_offset_seconds") or 0)
+
+
+os.fsync, os.fdatasync = _wrap_sync(os.fsync), _wrap_sync(os.fdatasync)
+shutil.disk_usage = _get_disk_usage
+time.time = _get_time
+threading.Thread(target=_poll_control_file, daemon=True).start()
+
+if defect_name := os.environ.get("FAULT_DEFECT"):
+    import node_defects
+
+    node_defects.INSTALLERS[defect_name](lambda: trigger_fault("defect"))

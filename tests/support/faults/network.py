@@ -1,0 +1,126 @@
+"""Partitions, delay and connection resets between local nodes, without root.
+
+The nodes listen on `LISTEN_HOST`, and a proxy listens at each address that they advertise. For
+node and etcd traffic it terminates TLS with the cluster's own certificates, because only the
+client certificate tells which node opened a connection. Sites can always reach every node.
+"""
+
+import asyncio
+import contextlib
+import functools
+import itertools
+import random
+import ssl
+import threading
+
+from protoblend.config.node import load_node_bundle
+from protoblend.config.tls import NodeTls
+
+LISTEN_HOST = "127.0.0.2"
+_POLL_INTERVAL_SECONDS = 0.02
+_CHUNK_SIZE_BYTES = 1 << 18
+_RETRANSMISSION_SECONDS = 0.2
+_RESETS_PER_LOSS = 0.05
+
+
+class Network:
+    """Runs in its own thread. Blocked data arrives after `heal_links`, as TCP would resend it."""
+
+    def __init__(self, cluster, seed):
+        # The number of chunks that a fault has blocked, delayed or discarded.
+        self.affected_chunk_count = 0
+        self._cluster = cluster
+        self._random = random.Random(seed)
+        self._tls = {
+            node.name: NodeTls(load_node_bundle(cluster.get_bundle_directory(node.name)))
+            for node in cluster.nodes
+        }
+        self._is_listening = threading.Event()
+        self._is_stopping = False
+        self._thread = threading.Thread(target=lambda: asyncio.run(self._serve()), daemon=True)
+        self.heal_links()
+
+    def __enter__(self):
+        self._thread.start()
+        assert self._is_listening.wait(60), "the proxies did not start"
+        return self
+
+    def __exit__(self, *exception_info):
+        self._is_stopping = True
+        self._thread.join()
+
+    def block_data(self, senders, receivers):
+        """Block data in one direction, whichever side opened the connection."""
+        self._blocked_directions |= set(itertools.product(senders, receivers))
+
+    def block_connections(self, clients, servers):
+        """Block the connections that `clients` open to `servers`, as a stateful firewall does."""
+        self._blocked_connections |= set(itertools.product(clients, servers))
+
+    def partition_nodes(self, names, other_names):
+        self.block_data(names, other_names)
+        self.block_data(other_names, names)
+
+    def degrade_links(self, delay_seconds, loss_probability):
+        """Delay every chunk. A lost one waits for a retransmission, or resets its connection."""
+        self._delay_seconds, self._loss_probability = delay_seconds, loss_probability
+
+    def heal_links(self):
+        self._blocked_directions, self._blocked_connections = set(), set()
+        self.degrade_links(0.0, 0.0)
+
+    async def _serve(self):
+        servers = []
+        for node in self._cluster.nodes:
+            ports = (node.port, node.peer_port, node.etcd_client_port, node.etcd_peer_port)
+            for port in filter(None, ports):
+                context = None if port == node.port else self._tls[node.name].peer_server
+                relay = functools.partial(self._relay_connection, node, port)
+                servers.append(await asyncio.start_server(relay, node.host, port, ssl=context))
+        self._is_listening.set()
+        while not self._is_stopping:
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        for server in servers:
+            server.close()
+
+    async def _relay_connection(self, node, port, client_reader, client_writer):
+        client_name, options = node.name, {}
+        if certificate := client_writer.get_extra_info("peercert"):
+            client_name = dict(itertools.chain(*certificate["subject"]))["commonName"]
+            options = {"ssl": self._tls[client_name].peer_client, "server_hostname": node.host}
+        connection = (client_name, node.name)
+        with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.ExitStack() as stack:
+            stack.callback(client_writer.close)
+            reader, writer = await asyncio.open_connection(LISTEN_HOST, port, **options)
+            stack.callback(writer.close)
+            tasks = [
+                asyncio.create_task(self._copy_data(*streams, connection, direction))
+                for streams, direction in (
+                    ((client_reader, writer), connection),
+                    ((reader, client_writer), connection[::-1]),
+                )
+            ]
+            for task in tasks:
+                stack.callback(task.cancel)
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+
+    async def _copy_data(self, reader, writer, connection, direction):
+        def is_blocked():
+            return direction in self._blocked_directions or connection in self._blocked_connections
+
+        with contextlib.suppress(OSError, ssl.SSLError):
+            while chunk := await reader.read(_CHUNK_SIZE_BYTES):
+                self.affected_chunk_count += is_blocked()
+                while is_blocked():
+                    await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                if self._delay_seconds and direction[0] != direction[1]:
+                    self.affected_chunk_count += 1
+                    draw = self._random.random()
+                    if draw < self._loss_probability * _RESETS_PER_LOSS:
+                        return
+                    is_lost = draw < self._loss_probability
+                    await asyncio.sleep(self._delay_seconds + is_lost * _RETRANSMISSION_SECONDS)
+                if writer.is_closing():
+                    return
+                writer.write(chunk)
+                await writer.drain()
