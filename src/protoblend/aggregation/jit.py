@@ -29,7 +29,8 @@ def compile_kernel(function: Function) -> Function:
 
 def compile_subroutine(function: Function) -> Function:
     """Compile a function that only kernels call."""
-    return cast(Function, numba.njit(no_cpython_wrapper=True, **_OPTIONS)(function))
+    # Unlike `njit`, this does not compile another copy for each integer literal in a call.
+    return cast(Function, numba.extending.register_jitable(**_OPTIONS)(function))
 
 
 def define_intrinsic(function: Callable[..., Any]) -> Callable[..., Any]:
