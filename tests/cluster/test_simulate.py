@@ -43,7 +43,7 @@ def test_demo_without_etcd_runs_the_embedded_node(tmp_path):
     assert demo.returncode == 0, output + progress
     assert "etcd is not on PATH" in progress
     assert "NO SHARING  FEDAPA  PEER" in output
-    assert list(tmp_path.glob("protoblend-demo-*")) == []
+    assert not any(path.is_dir() for path in tmp_path.iterdir())
 
 
 def test_interrupted_demo_leaves_nothing_behind(tmp_path):
@@ -58,4 +58,4 @@ def test_interrupted_demo_leaves_nothing_behind(tmp_path):
     assert "Traceback" not in progress
     assert len(node_pids) == 3
     assert not any(os.path.exists(f"/proc/{pid}") for pid in node_pids)
-    assert list(tmp_path.glob("protoblend-demo-*")) == []
+    assert not any(path.is_dir() for path in tmp_path.iterdir())

@@ -23,7 +23,8 @@ _CPU_SECONDS_PER_SITE = 0.015
 def run_demo_fleet(site_count: int, round_count: int, report_progress: ProgressReporter) -> Report:
     """Run the demo. The first round uses FedAPA, and the others the default strategy.
 
-    Every process and file is gone on return, also after Ctrl-C or SIGTERM.
+    Every process and file is gone on return, also after Ctrl-C or SIGTERM. Only the history of
+    a failed check is kept.
     """
     has_etcd = shutil.which("etcd") is not None
     if has_etcd:
@@ -36,7 +37,6 @@ def run_demo_fleet(site_count: int, round_count: int, report_progress: ProgressR
     with tempfile.TemporaryDirectory(prefix="protoblend-demo-") as directory:
         options = SimulationOptions(
             cluster_directory=Path(directory, "cluster"),
-            history_directory=Path(directory, "history"),
             site_count=site_count,
             process_count=process_count,
             round_count=round_count,

@@ -88,6 +88,11 @@ class SimulationOptions:
                 self.warmup_round_count >= 0,
                 f"the warm-up round count is {self.warmup_round_count}; expected at least 0",
             ),
+            (
+                self.first_round is None or self.round_interval_seconds is None,
+                "setting the round interval opens the first round, so the first round cannot be "
+                "given too",
+            ),
             (self.seed >= 0, f"the seed is {self.seed}; expected at least 0"),
             (
                 self.offline_round_count >= 0,

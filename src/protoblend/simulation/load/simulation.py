@@ -41,7 +41,9 @@ class Simulation:
 
     async def run(self) -> Report:
         """Record a history and check it."""
-        directory = self.options.history_directory or Path(tempfile.mkdtemp(prefix="history-"))
+        directory = self.options.history_directory or Path(
+            tempfile.mkdtemp(prefix="protoblend-history-")
+        )
         is_kept = self.options.history_directory is not None
         try:
             await self.record_history(directory)

@@ -22,7 +22,8 @@ from protoblend.simulation.synthetic_uploads import (
 from protoblend.site.encoder import create_encoder
 from protoblend.site.model import SiteModel
 
-_GENERATOR_NAME = "multipath"
+# The default of `protoblend evaluate`, so that the two commands report on the same fleet.
+_GENERATOR_NAME = "latent"
 # The share of a site's samples that arrives during the run, so that its uploads change.
 _LATE_SAMPLE_FRACTION = 0.25
 

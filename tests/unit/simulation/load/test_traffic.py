@@ -1,0 +1,53 @@
+"""Synthetic uploads and traffic have the shape that the benchmarks state."""
+
+import random
+from pathlib import Path
+from statistics import fmean
+
+from protoblend.protocol.limits import MAX_UPLOADS_PER_SITE_AND_ROUND
+from protoblend.simulation.load import traffic
+from protoblend.simulation.load.options import SimulationOptions
+from protoblend.simulation.load.schedule import UploadWindow
+from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
+
+WINDOW = UploadWindow(round=1, starts_at=10.0, closes_at=600.0, duration_seconds=600.0)
+
+
+def create_profiles(**options):
+    options = SimulationOptions(cluster_directory=Path(), uploads="typical", **options)
+    return [traffic.create_profile(options, index) for index in range(4000)]
+
+
+def test_uploads_have_the_stated_size_and_change_with_each_revision():
+    uploads = [generate_upload(UploadRecipe(0, index, 1, "typical")) for index in range(300)]
+    revised = generate_upload(UploadRecipe(0, 0, 2, "typical"))
+
+    assert 8.5 < fmean(len(upload.classes) for upload in uploads) < 9.5
+    assert generate_upload(UploadRecipe(0, 0, 1, "full")).get_prototypes().shape == (21, 256)
+    assert revised.classes == uploads[0].classes
+    assert revised.prototypes != uploads[0].prototypes
+
+
+def test_few_sites_upload_far_more_often():
+    counts = sorted(profile.uploads_per_round for profile in create_profiles())
+
+    assert counts[len(counts) // 2] == 1
+    assert 16 <= counts[-1] <= MAX_UPLOADS_PER_SITE_AND_ROUND
+
+
+def test_only_the_buses_of_a_storm_replay():
+    profiles = create_profiles(scenario="storm", plain_fraction=1)
+
+    assert 1400 < sum(profile.is_plain for profile in profiles) < 1600
+    assert all(p.is_plain == (p.last_online_round_index is not None) for p in profiles)
+
+
+def test_burst_precedes_the_close_and_storm_spans_it():
+    generator = random.Random(0)
+    upload_times = [traffic.draw_upload_times("burst", WINDOW, 1, generator)[0] for _ in range(500)]
+    reconnect_times = [traffic.draw_reconnect_time(WINDOW, generator) for _ in range(500)]
+
+    assert max(upload_times) < 600
+    assert fmean(time > 569 for time in upload_times) > 0.85
+    assert 570 <= min(reconnect_times) < 580
+    assert 620 < max(reconnect_times) <= 630
