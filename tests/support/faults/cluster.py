@@ -95,7 +95,8 @@ class FaultCluster:
     def start_nodes(self, *names):
         log_step(f"starting {names}")
         for name in names:
-            assert self.local.start_node(name, self.injectors[name].environment)
+            with self.network.release_site_port(name) if self.network else contextlib.nullcontext():
+                assert self.local.start_node(name, self.injectors[name].environment)
 
     async def wait_until_ready(self, *names):
         """Wait for `names`, or by default for every running node."""

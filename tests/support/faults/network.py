@@ -35,6 +35,8 @@ class Network:
             node.name: NodeTls(load_node_bundle(cluster.get_bundle_directory(node.name)))
             for node in cluster.nodes
         }
+        self._loop = None
+        self._servers = {}
         self._is_listening = threading.Event()
         self._is_stopping = False
         self._thread = threading.Thread(target=lambda: asyncio.run(self._serve()), daemon=True)
@@ -69,19 +71,33 @@ class Network:
         self._blocked_directions, self._blocked_connections = set(), set()
         self.degrade_links(0.0, 0.0)
 
+    @contextlib.contextmanager
+    def release_site_port(self, name):
+        """Stop listening during the block, because the launcher refuses a port that is in use."""
+        node = self._cluster.get_node(name)
+        asyncio.run_coroutine_threadsafe(self._close_port(node.port), self._loop).result()
+        yield
+        asyncio.run_coroutine_threadsafe(self._open_port(node, node.port), self._loop).result()
+
     async def _serve(self):
-        servers = []
+        self._loop = asyncio.get_running_loop()
         for node in self._cluster.nodes:
             ports = (node.port, node.peer_port, node.etcd_client_port, node.etcd_peer_port)
             for port in filter(None, ports):
-                context = None if port == node.port else self._tls[node.name].peer_server
-                relay = functools.partial(self._relay_connection, node, port)
-                servers.append(await asyncio.start_server(relay, node.host, port, ssl=context))
+                await self._open_port(node, port)
         self._is_listening.set()
         while not self._is_stopping:
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-        for server in servers:
-            server.close()
+        for port in list(self._servers):
+            await self._close_port(port)
+
+    async def _open_port(self, node, port):
+        context = None if port == node.port else self._tls[node.name].peer_server
+        relay = functools.partial(self._relay_connection, node, port)
+        self._servers[port] = await asyncio.start_server(relay, node.host, port, ssl=context)
+
+    async def _close_port(self, port):
+        self._servers.pop(port).close()
 
     async def _relay_connection(self, node, port, client_reader, client_writer):
         client_name, options = node.name, {}
