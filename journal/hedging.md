@@ -55,6 +55,11 @@ real nodes, alternating runs:
 | One sleep | 6.4, 5.3, 4.9 s | 1,113, 1,102, 1,103 | 2.9 to 3.0 |
 | Ten steps | 3.1, 3.2, 2.6 s | 600, 600, 600 | 1.7 |
 
+Under load, 256 simultaneous handshakes kept first requests waiting for 2 to 3 s, and each hedge added
+a handshake. Not hedging during a handshake would fail on a paused node, whose kernel still accepts
+connections. So a request on a new connection gets 1 s more. Its cost is measured below; its gain
+was not measured separately.
+
 ## Result on real nodes
 
 Three nodes and 300 sites (9 classes, dimension 256) on one busy 32-core machine. The node and its
@@ -68,6 +73,9 @@ more reconnect, fetch their blend and upload. Each figure is the slowest client 
 | Follower paused | 2.12, 2.13, 2.29 s | 1.56, 1.07, 1.15 s | 1.44, 1.92, 1.15 s |
 | Leader killed | 0.93, 0.88, 0.87 s | 0.87, 0.57, 0.65 s | 0.97, 0.59, 0.64 s |
 | Follower killed | 0.30, 0.67, 0.34 s | 0.32, 0.61, 0.32 s | 0.38, 0.63, 0.33 s |
+
+That series ran without the extra second for a new connection. With it, six more pauses gave 2.20 to
+2.27 s to the blend, 1.22 to 2.34 s to an acknowledgement, and 2.31 to 2.64 s from reconnecting.
 
 An earlier series of eight faults, with the one-sleep timer, had worse extremes: 2.61 s to the blend
 and 2.40 s to an acknowledgement. A client used 2 ms of CPU in a round without a fault, about

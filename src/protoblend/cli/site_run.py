@@ -15,14 +15,19 @@ def run_site(
     site_id: Annotated[str, typer.Option(envvar="PROTOBLEND_SITE_ID", help="The enrolled site.")],
     urls: Annotated[
         list[str],
-        typer.Option("--url", envvar="PROTOBLEND_URLS", help="A node. Repeat it, or use commas."),
+        typer.Option(
+            "--url",
+            metavar="URL",
+            envvar="PROTOBLEND_URLS",
+            help="A node. Repeat it, or use commas.",
+        ),
     ],
     ca: Annotated[Path, typer.Option(envvar="PROTOBLEND_CA", help="The cluster's ca.pem.")],
     state_directory: Annotated[
         Path, typer.Option("--state", help="The directory for the model, outbox and last blend.")
     ],
     input_path: Annotated[
-        str, typer.Argument(metavar="[ROWS.csv]", help="Default: standard input.")
+        str, typer.Argument(metavar="ROWS.csv", help="Default: standard input.")
     ] = "-",
     token_file: Annotated[
         Path | None, typer.Option(help=f"The site's token. Default: ${TOKEN_VARIABLE}.")

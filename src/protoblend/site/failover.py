@@ -6,6 +6,7 @@ and new handshakes are the last thing that a slow cluster needs. See journal/hed
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Sequence
@@ -22,6 +23,8 @@ from protoblend.site.transport import Attempt, Transport
 HedgeTrigger = Callable[[Sequence[str]], Coroutine[Any, Any, None]]
 
 MIN_HEDGE_DELAY_SECONDS = 1.0
+# Added for a new connection: when handshakes queue at the nodes, a hedge only adds another.
+HANDSHAKE_ALLOWANCE_SECONDS = 1.0
 # Both the attempts in flight for one request, and the failures between two backoff delays.
 MAX_PARALLEL_ATTEMPTS = 3
 _HEDGE_DELAY_STEP_COUNT = 10
@@ -114,7 +117,7 @@ class Dispatcher:
                     timer = asyncio.create_task(
                         wait_for_hedge(list(running.values()))
                         if wait_for_hedge and url
-                        else _wait_in_steps(self._get_hedge_delay(request, len(running)))
+                        else _wait_in_steps(self._get_hedge_delay(request, [*running.values()]))
                     )
                 await asyncio.wait([timer, *running], return_when=asyncio.FIRST_COMPLETED)
                 for task in [task for task in running if task.done()]:
@@ -154,9 +157,11 @@ class Dispatcher:
         self.ranking.forget_connections()
         await self._transport.close_connections()
 
-    def _get_hedge_delay(self, request: Request[Any], attempt_count: int) -> float:
+    def _get_hedge_delay(self, request: Request[Any], urls: Sequence[str]) -> float:
         usual_seconds = 0 if request.is_long_poll else self._latencies[request.kind].get_seconds()
-        return max(MIN_HEDGE_DELAY_SECONDS, 2 * (usual_seconds or 0)) * max(attempt_count, 1)
+        delay_seconds = max(MIN_HEDGE_DELAY_SECONDS, 2 * (usual_seconds or 0)) * max(len(urls), 1)
+        is_connecting = bool(urls) and math.isinf(self.ranking.get_idle_seconds(urls[-1]))
+        return delay_seconds + HANDSHAKE_ALLOWANCE_SECONDS * is_connecting
 
     def _start_attempt(self, request: Request[Any], url: str) -> asyncio.Task[Attempt]:
         task = asyncio.create_task(self._run_attempt(request, url))

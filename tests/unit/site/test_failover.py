@@ -53,6 +53,7 @@ async def test_silent_connection_to_the_only_url_is_hedged(cluster, create_clien
 
 
 async def test_slow_link_is_hedged_once_and_keeps_connections(cluster, client, uploads, attempts):
+    await client.fetch_blend()
     cluster.set_fault(delay_responses(1.6))
     for upload in uploads[:2]:
         await client.send_upload(upload)
@@ -60,6 +61,12 @@ async def test_slow_link_is_hedged_once_and_keeps_connections(cluster, client, u
     assert [node.count_requests("PUT") for node in cluster.nodes] == [2, 1, 0]
     assert [len(node.client_ports) for node in cluster.nodes[:2]] == [1, 1]
     assert all(attempt.error is None for attempt in attempts)
+
+
+async def test_new_connection_gets_longer_before_a_hedge(cluster, create_client):
+    cluster.set_fault(delay_responses(1.3))
+    await create_client().get_current_round()
+    assert cluster.count_requests("GET") == 1
 
 
 async def test_stall_of_the_site_is_not_hedged(cluster, client, uploads):
