@@ -3,6 +3,7 @@
 import ssl
 
 from protoblend.config.cluster import load_cluster
+from protoblend.config.node import load_node_bundle
 from tests.support.cluster import create_own_certificate, run_cli, run_cli_json, wait_until
 from tests.support.operations import assert_receipts_exist, enroll_sites, get_nodes, run_round
 
@@ -30,8 +31,10 @@ def test_nodes_are_added_removed_and_replaced_without_loss(start_cluster):
     assert_round_is_served(cluster, 1, ["node2", "node3", "node4", "worker1"])
 
     # Only disks that were empty during round 1 remain.
-    run_cli("nodes", "remove", "worker1", *option)
     run_cli("nodes", "remove", "node3", *option)
+    worker_config = load_node_bundle(local.directory / "worker1").config
+    assert [node.name for node in worker_config.aggregators] == ["node2", "node4"]
+    run_cli("nodes", "remove", "worker1", *option)
     cluster = load_cluster(local.directory)
     assert list(get_nodes(cluster)) == ["node2", "node4"]
     assert local.get_pid("node3") is None

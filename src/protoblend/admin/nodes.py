@@ -4,6 +4,8 @@ import shutil
 import tempfile
 from pathlib import Path
 
+import msgspec
+
 from protoblend.admin.addresses import create_address, set_public_url
 from protoblend.admin.bundles import (
     AGGREGATOR_COUNTS,
@@ -14,11 +16,14 @@ from protoblend.admin.bundles import (
 )
 from protoblend.admin.client import AdminClient
 from protoblend.admin.errors import AdminError
+from protoblend.admin.files import write_toml
 from protoblend.admin.launcher import LocalCluster
 from protoblend.admin.status import ClusterStatus, collect_status, wait_for_status
+from protoblend.commit_log.state import MIN_VOTER_COUNT
 from protoblend.config.cluster import Cluster
-from protoblend.config.node import load_node_bundle
+from protoblend.config.node import NODE_CONFIG_FILE, load_node_bundle
 from protoblend.protocol.admin import NodeAddress, Role
+from protoblend.protocol.errors import ErrorCode, ProblemError
 
 # A change of aggregators first copies every retained upload.
 CHANGE_TIMEOUT_SECONDS = 3600.0
@@ -73,27 +78,52 @@ async def require_quorum_without(client: AdminClient, name: str | None = None) -
     return status
 
 
-async def remove_node(client: AdminClient, name: str) -> None:
-    """Take a node out of the cluster and of `cluster.toml`, and stop it if it is local."""
+async def remove_node(client: AdminClient, name: str) -> list[Path]:
+    """Take a node out of the cluster and of `cluster.toml`, and stop it if it is local.
+
+    Return the `node.toml` files that changed.
+    """
     cluster = client.cluster
     node = cluster.get_node(name)
     if node.role == "aggregator":
-        if len(cluster.aggregators) <= 2:
-            raise AdminError(f"at least 2 aggregators must remain; add one before removing {name}")
-        if _is_voter(await require_quorum_without(client), name):
-            await client.remove_node(name)
-            await wait_for_status(
-                client,
-                lambda status: status.has_quorum and not _is_voter(status, name),
-                f"{name} is removed",
-                CHANGE_TIMEOUT_SECONDS,
-            )
+        await _remove_voter(client, name)
     LocalCluster(cluster.directory).stop([name])
-    update_cluster(
+    cluster = update_cluster(
         cluster,
         nodes=[other for other in cluster.nodes if other != node],
         removed_node_names=[*cluster.config.removed_node_names, name],
     )
+    return _update_worker_configs(cluster) if node.role == "aggregator" else []
+
+
+async def _remove_voter(client: AdminClient, name: str) -> None:
+    if len(client.cluster.aggregators) <= MIN_VOTER_COUNT:
+        raise AdminError(f"at least {MIN_VOTER_COUNT} aggregators must remain, so {name} stays")
+    status = await require_quorum_without(client, name)
+    try:
+        await client.remove_node(name)
+    except ProblemError as error:
+        # The cluster does not know a node that has never started.
+        if error.code != ErrorCode.CHANGE_REFUSED or _is_voter(status, name):
+            raise
+    await wait_for_status(
+        client,
+        lambda status: status.has_quorum and not _is_voter(status, name),
+        f"{name} is removed",
+        CHANGE_TIMEOUT_SECONDS,
+    )
+
+
+def _update_worker_configs(cluster: Cluster) -> list[Path]:
+    """A worker finds the cluster only through the aggregators in its `node.toml`."""
+    paths = []
+    for node in cluster.nodes:
+        path = cluster.get_bundle_directory(node.name) / NODE_CONFIG_FILE
+        if node.role == "worker" and path.exists():
+            config = load_node_bundle(path.parent).config
+            write_toml(path, msgspec.structs.replace(config, aggregators=cluster.aggregators))
+            paths.append(path)
+    return paths
 
 
 async def replace_node(client: AdminClient, name: str) -> None:

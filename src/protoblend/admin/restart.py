@@ -1,5 +1,6 @@
 """Restarts a cluster one node at a time."""
 
+import asyncio
 import shlex
 import subprocess
 import sys
@@ -12,6 +13,10 @@ from protoblend.admin.status import ClusterStatus, wait_for_status
 from protoblend.protocol.admin import NodeAddress
 
 _HEALTH_TIMEOUT_SECONDS = 10.0
+# Sites avoid a node for a while after it has failed. See journal/operations.md.
+_SETTLE_SECONDS = 5.0
+# An upload that is retried so near to the close may miss its round.
+_CLOSE_MARGIN_SECONDS = 10.0
 
 
 async def restart_nodes(
@@ -32,7 +37,12 @@ async def restart_nodes(
     status = await wait_for_status(client, are_all_ready, goal, _HEALTH_TIMEOUT_SECONDS)
     leader_names = {node.name for node in status.nodes if node.is_etcd_leader}
     # With the leader last, the whole restart costs one election.
-    for node in sorted(cluster.nodes, key=lambda node: node.name in leader_names):
+    for index, node in enumerate(sorted(cluster.nodes, key=lambda n: n.name in leader_names)):
+        await asyncio.sleep(_SETTLE_SECONDS if index else 0)
+        seconds_until_close = (await client.get_current_round()).seconds_until_close
+        if seconds_until_close < _CLOSE_MARGIN_SECONDS:
+            await asyncio.sleep(seconds_until_close + 1)
+        await wait_for_status(client, are_all_ready, goal, _HEALTH_TIMEOUT_SECONDS)
         report(f"Restarting {node.name}...")
         if command is None:
             local = LocalCluster(cluster.directory)

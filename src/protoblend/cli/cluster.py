@@ -68,7 +68,8 @@ def start_cluster(
     names_to_stop = [name for name in local.node_names if local.get_pid(name) is None]
     try:
         local.start()
-        print_notice(f"Waiting for {format_count(len(local.node_names), 'node')}...")
+        node_count = format_count(len(local.node_names), "node")
+        print_notice(f"Waiting for {node_count}; the first start after an install is slower...")
         local.wait_until_ready()
         if is_restart and round_interval is not None:
             changes = {"round_interval_seconds": round_interval}

@@ -49,8 +49,11 @@ def add_node(
 def remove_node(name: NameArgument, cluster: ClusterOption) -> None:
     """Remove a node, running or not. Its name is never used again."""
     from protoblend.admin import nodes
+    from protoblend.config.cluster import load_cluster
 
-    call_cluster(cluster, lambda client: nodes.remove_node(client, name))
+    changed_paths = call_cluster(cluster, lambda client: nodes.remove_node(client, name))
+    for path in [] if load_cluster(cluster).config.is_local else changed_paths:
+        print_line(f"Copy the updated {path} to that worker before its next start.")
     print_line(f"{name} is removed. Delete its bundle, which holds the cluster's secrets.")
     _print_fault_tolerance(cluster)
 
