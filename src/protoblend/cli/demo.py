@@ -9,7 +9,7 @@ from protoblend.cli.output import print_line, print_notice
 
 
 def run_demo(
-    sites: Annotated[int, typer.Option(min=1, help="Sites in the fleet.")] = 300,
+    sites: Annotated[int, typer.Option(min=1, help="Sites in the fleet.")] = 200,
     rounds: Annotated[int, typer.Option(min=2, help="Rounds. The first one uses FedAPA.")] = 3,
 ) -> None:
     """Start a temporary cluster, run a fleet on it through a crash, and show what sharing gains."""

@@ -31,7 +31,7 @@ def run_demo_fleet(site_count: int, round_count: int, report_progress: ProgressR
         report_progress("Starting 3 nodes, one of which will be killed mid-round")
     else:
         report_progress("etcd is not on PATH, so the demo runs one embedded node and kills none")
-    process_count = min(math.ceil(site_count / 100), max(len(os.sched_getaffinity(0)) // 2, 1))
+    process_count = min(math.ceil(site_count / 50), max(len(os.sched_getaffinity(0)) // 2, 2))
     interval_seconds = _MIN_INTERVAL_SECONDS + site_count * _CPU_SECONDS_PER_SITE / process_count
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="protoblend-demo-") as directory:

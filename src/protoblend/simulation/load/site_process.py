@@ -47,7 +47,8 @@ _MAX_QUIET_FRACTION = 0.6
 # About 2 ms of decoding and hashing.
 _FLUSH_ATTEMPT_COUNT = 50
 # For each process. More would only queue behind the nodes' TLS handshakes, and trigger hedges.
-_CONCURRENT_REQUEST_COUNT = 8
+_CONCURRENT_CONNECT_COUNT = 8
+_CONCURRENT_LOOKUP_COUNT = 64
 # A site model that holds a blend is refitted for each upload. If a process has too many sites to
 # do that within a third of a round, they apply only their last blend, when the run ends.
 _FIT_SECONDS = 0.03
@@ -92,7 +93,9 @@ class _SiteProcess:
 
     async def run(self) -> ProcessSummary:
         await self._prepare_round(is_scheduled=not self._context.options.early_close_round_count)
-        await _run_concurrently(self._sites, lambda site: site.client.connect())
+        await _run_concurrently(
+            self._sites, lambda site: site.client.connect(), _CONCURRENT_CONNECT_COUNT
+        )
         _collect_garbage(is_full=True)
         self._progress.is_ready = True
         while not self._control.first_round:
@@ -112,7 +115,7 @@ class _SiteProcess:
         )
 
         gc.enable()
-        await _run_concurrently(self._sites, lambda site: site.client.disconnect())
+        await asyncio.gather(*(site.client.disconnect() for site in self._sites))
         await self._look_up_receipts()
         errors = [error for site in self._sites if (error := site.workload.measure_error())]
         return ProcessSummary(
@@ -194,7 +197,9 @@ class _SiteProcess:
         try:
             async with stall_timeout:
                 for start in range(0, len(keys), 2000):
-                    await _run_concurrently(keys[start : start + 2000], look_up_receipt)
+                    await _run_concurrently(
+                        keys[start : start + 2000], look_up_receipt, _CONCURRENT_LOOKUP_COUNT
+                    )
                     self._recorder.flush()
         except TimeoutError:
             # The checker reports the outcomes that stay unknown.
@@ -245,7 +250,7 @@ class _SiteProcess:
 
 
 async def _run_concurrently(
-    items: Iterable[_Item], call: Callable[[_Item], Awaitable[None]]
+    items: Iterable[_Item], call: Callable[[_Item], Awaitable[None]], task_count: int
 ) -> None:
     remaining_items = iter(items)
 
@@ -254,7 +259,7 @@ async def _run_concurrently(
             await call(item)
 
     async with asyncio.TaskGroup() as group:
-        for _ in range(_CONCURRENT_REQUEST_COUNT):
+        for _ in range(task_count):
             group.create_task(consume_items())
 
 
