@@ -24,6 +24,7 @@ from protoblend.protocol.uploads import create_upload
 
 DIMENSION = 256
 CHECKED_SITE_COUNT = 16
+CLOCKS = {"wall": time.perf_counter, "cpu": time.process_time}
 
 
 def generate_uploads(site_count, is_full, is_clustered, seed):
@@ -76,21 +77,21 @@ def blend_with_numpy(prototypes, is_present, temperature=0.5, tile_size=512):
 def time_kernel(uploads, arguments):
     """Return the seconds to prepare, in all, and for one more site. Checks a sample of blends."""
     site_ids = list(uploads)[:: arguments.nodes]
-    start_time = time.perf_counter()
+    start_time = CLOCKS[arguments.clock]()
     record = RoundRecord(round=1, strategy=arguments.strategy)
     prepared = PreparedRound(record, uploads, "", arguments.threads)
-    prepared_time = time.perf_counter()
+    prepared_time = CLOCKS[arguments.clock]()
     site_ids = prepared.sort_sites(site_ids)
     starts = range(0, len(site_ids), prepared.tile_size)
     with ThreadPoolExecutor(arguments.threads) as executor:
         tiles = [site_ids[start : start + prepared.tile_size] for start in starts]
         blends = list(itertools.chain.from_iterable(executor.map(prepared.compute_blends, tiles)))
-    end_time = time.perf_counter()
+    end_time = CLOCKS[arguments.clock]()
     checked = blends[:: max(len(blends) // CHECKED_SITE_COUNT, 1)]
     for blend in checked:
         if prepared.compute_blends([blend.site_id]) != [blend]:
             raise SystemExit(f"the blend of {blend.site_id} depends on its tile")
-    single_seconds = (time.perf_counter() - end_time) / len(checked)
+    single_seconds = (CLOCKS[arguments.clock]() - end_time) / len(checked)
     return prepared_time - start_time, end_time - start_time, single_seconds
 
 
@@ -107,9 +108,9 @@ def run_case(upload_kind, fleet_kind, arguments):
     for _ in range(arguments.repeats):
         kernel_times.append(time_kernel(uploads, arguments))
         if arrays:
-            start_time = time.perf_counter()
+            start_time = CLOCKS[arguments.clock]()
             blend_with_numpy(*arrays)
-            numpy_times.append(time.perf_counter() - start_time)
+            numpy_times.append(CLOCKS[arguments.clock]() - start_time)
     preparation, total, single = zip(*kernel_times, strict=True)
     class_count = np.mean([len(upload.classes) for upload in uploads.values()])
     line = (
@@ -132,6 +133,7 @@ def main():
     parser.add_argument("--nodes", type=int, default=1, help="compute 1/NODES of the blends")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--clock", choices=CLOCKS, default="wall", help="cpu: for a busy machine")
     parser.add_argument("--numpy", action=argparse.BooleanOptionalAction, default=True)
     for name, choices in ("uploads", ["typical", "full"]), ("fleets", ["clustered", "unclustered"]):
         parser.add_argument(f"--{name}", nargs="+", choices=choices, default=choices)

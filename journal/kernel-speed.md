@@ -1,0 +1,122 @@
+# Kernel speed
+
+## Problem
+
+`peer` runs between a round's close and its blends. The target is twice the speed of a well-written
+float32 NumPy FedAPA on one core, at 4,000 sites and dimension 256, preparation included. The design
+study's exact kernel took 5.4 s, against 0.95 s (9 classes) and 4.2 s (21) for NumPy (design-study
+figures).
+
+All figures below come from an AMD EPYC (Zen 5) machine with 32 virtual CPUs that other jobs kept
+busy, with a load average of 5 to 120. The same code varied by up to 2x in CPU time. So variants ran
+alternately in one process, and only figures within one row or table are comparable.
+
+## Roofline
+
+One core, 4,000 sites, at the best measured product rates
+([exact-arithmetic.md](exact-arithmetic.md)) and an assumed 64 bytes a cycle from L2 at 2.6 GHz.
+
+| Step | Work, 9 classes | Work, 21 classes | Limit, 9 / 21 classes |
+|---|---|---|---|
+| Products, int8 | 20 G multiply-adds | 86 G | 0.07 / 0.30 s |
+| The same with AVX2, int16 | | | 0.30 / 1.28 s |
+| Pooling the products in float64 | 80 M terms | 336 M | 0.01 / 0.05 s |
+| Averaging 32 rows and 32 summaries a class | 5 GB | 6 GB | 0.03 / 0.04 s |
+| Alignment and calibration | 0.7 G multiply-adds | 1.1 G | 0.02 / 0.03 s |
+| Reading uploads, writing blends, at 10 GB/s | 0.2 GB | 0.35 GB | 0.02 / 0.04 s |
+| Total, AVX-512 | | | 0.15 / 0.46 s |
+| NumPy FedAPA's two float32 products | 40 G multiply-adds | 172 G | 0.75 / 3.2 s |
+
+At 100,000 full sites the products are 54,000 G multiply-adds and the rest is small. On 120 cores
+that is 1.6 s with VNNI and 6.7 s with AVX2.
+
+## First version (commit b186155)
+
+It already had int16 products that skip absent classes, selection without a full sort, and uploads
+read in place. It took 0.96 s for 9 classes (NumPy 1.04 s) and 1.80 s for 21 (NumPy 4.11 s). A
+profile put the product at about 100 G multiply-adds/s, near its limit, so tuning that loop could
+not help.
+
+## Each change by itself
+
+Milliseconds of CPU in the step that changed, before and after. The rule then blended 64 holders.
+
+| Change | Step | 9 classes, clustered | 9, unclustered | 21, clustered | Kept |
+|---|---|---|---|---|---|
+| Select by vector comparisons instead of copying keys | blend | 295 to 311 | 393 to 363 | 316 to 323 | Yes, for unclustered fleets |
+| One record for each holder; multiply instead of divide | blend | 311 to 290 | 363 to 339 | 323 to 309 | Yes |
+| Sum the evidence outside the product loop | distances | 372 to 399 | 385 to 394 | 1,184 to 1,111 | Yes, for full uploads |
+| Sum eight rows at a time in float32 | blend | 276 to 250 | 321 to 295 | 291 to 263 | Yes |
+| Group peers by recursive splits on their classes | distances | 399 to 362 | 418 to 397 | no effect | Yes |
+| int8 products | distances | 362 to 259 | 397 to 280 | 1,252 to 808 | Yes |
+
+With the later rule (32 holders, alignment, calibration), on clustered fleets:
+
+| Change | Step | 9 classes | 21 classes | Kept |
+|---|---|---|---|---|
+| Order sites by their nearest surveyed site | blend | 402 to 321 | 433 to 369 | Yes |
+| Tiles of 96 or 384 sites instead of 192 | all | 614 to 648 or 627 | 1,011 to 1,149 or 1,122 | No |
+| Chunks of 128 or 512 peers instead of 256 | distances | 233 to 247 or 250 | 579 to 610 or 627 | No |
+
+Tile and chunk sizes made no difference beyond the noise.
+
+Peers are multiplied in groups of 16, and a group pays for every class that any of its sites holds.
+Products computed for each useful one, with 9 classes:
+
+| Order of peers | Clustered | Unclustered |
+|---|---|---|
+| By site id | 2.09 | 1.70 |
+| Sorted by class mask, rarest class first | 1.47 | 1.33 |
+| Greedy, from the next 256 in mask order | 1.34 | 1.29 |
+| Greedy, from all peers | 1.42 | 1.28 |
+| Recursive split on the most balanced class | 1.47 | 1.32 |
+| Recursive split on the rarest class (chosen) | 1.30 | 1.27 |
+
+Wrong guesses: I expected vector selection to halve that step and float32 sums to halve the
+averaging. Each gave 10% of the blend step or less. I also expected the separate evidence sum to
+help typical uploads most; it cost them 2% to 7%.
+
+## Result (commit 4128d80)
+
+`benchmarks/kernel.py --clock cpu`, seconds, median (range) of three alternating runs:
+
+| CPU features | Classes | Fleet | `peer` | NumPy FedAPA | Ratio |
+|---|---|---|---|---|---|
+| AVX-512 | 9 | clustered | 0.97 (0.88 to 1.03) | 1.12 (1.07 to 1.15) | 1.15 |
+| AVX-512 | 9 | unclustered | 1.04 (0.93 to 1.06) | 1.24 (1.20 to 1.40) | 1.19 |
+| AVX-512 | 21 | clustered | 1.42 (1.34 to 1.57) | 4.13 (4.08 to 4.19) | 2.90 |
+| AVX-512 | 21 | unclustered | 1.39 (1.36 to 1.45) | 4.23 (4.14 to 4.32) | 3.03 |
+| AVX2 | 9 | clustered | 1.63 (1.48 to 1.68) | 1.61 (1.43 to 1.66) | 0.98 |
+| AVX2 | 9 | unclustered | 1.71 (1.59 to 1.90) | 1.74 (1.73 to 1.79) | 1.02 |
+| AVX2 | 21 | clustered | 3.17 (3.09 to 3.36) | 6.74 (6.00 to 6.75) | 2.12 |
+| AVX2 | 21 | unclustered | 3.20 (3.11 to 3.53) | 6.52 (5.70 to 6.75) | 2.04 |
+
+**The target is met for 21 classes and missed for 9.** FedAPA's work shrinks with the square of the
+classes that a site holds, and it pads the others with one mean. `peer` still fills, aligns and
+calibrates about 21 classes for every site, which is over half of its time with 9 classes. That step
+is about five times its roofline on the busy machine.
+
+One node's part of a round, in wall time, clustered:
+
+| Case | Preparation | With its share of blends | One more site |
+|---|---|---|---|
+| 4,000 typical sites, 4 threads, 1/3 | 0.15 s | 0.33 s (0.25 to 0.56) | 2 ms |
+| 4,000 full sites, 4 threads, 1/3 | 0.19 s | 0.41 s (0.33 to 0.48) | 6 ms |
+| 100,000 full sites, 8 threads, 1/15 | 0.99 s | 5.3 s (4.5 to 7.8) | 54 ms |
+
+Peak memory was 0.34 GiB and 4.5 GiB, including one round of uploads.
+
+`fedapa` is a baseline and is not tuned. Its weighted sum over all holders runs in float64 in a fixed
+order, and takes 3.5 to 4 times as long as NumPy's.
+
+## Not built
+
+- **Symmetry** would halve the products, but only where one node computes both sites of a pair. A
+  node has 1/3 to 1/15 of the sites, so it would save 1/6 to 1/30, and it needs quadratic memory.
+- **Pruning by partial distances** needs peers grouped by cohort, which conflicts with grouping them
+  by class, and it gains nothing on unclustered fleets.
+- **Preparing while the round is open.** Centres and feature weights depend on the closed round.
+- **Next to try for 9 classes:** average the summaries for all classes in one register-blocked
+  product, since they share most peers; fuse the passes that clear, round and copy each row.
+- **Next to try for AVX2:** 7-bit levels would allow `vpmaddubsw`, at 3 instructions instead of 4
+  for each 32 multiply-adds. That changes the bytes.
