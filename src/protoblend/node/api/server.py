@@ -63,7 +63,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Loop:
 
 def _create_application(node: Node, routes: Iterable[web.AbstractRouteDef]) -> web.Application:
     application = web.Application(
-        middlewares=[report_problems], client_max_size=MAX_BODY_SIZE_BYTES + 1
+        middlewares=[report_problems], client_max_size=MAX_BODY_SIZE_BYTES
     )
     application[NODE] = node
     application[AUTHENTICATED_CONNECTIONS] = set()

@@ -80,7 +80,8 @@ def find_suspects(sites: Iterable[SiteMeasures], uploads: Mapping[str, Upload]) 
 def _judge_ratios(magnitude: float, spread: float, residual: float) -> tuple[float, str] | None:
     """Return a rank and a reason if a ratio to the median is past its limit."""
     if not 1 / _MAX_MAGNITUDE_RATIO <= magnitude <= _MAX_MAGNITUDE_RATIO:
-        return math.inf, f"Its prototypes are {magnitude:.2g} times the median magnitude"
+        ratio = f"{float(f'{magnitude:.2g}'):,.10g}"
+        return math.inf, f"Its prototypes are {ratio} times the median magnitude"
     if spread < _MIN_SPREAD_RATIO:
         return math.inf, "Its classes are almost identical, as with a stuck sensor"
     if residual > _MAX_RESIDUAL_RATIO:

@@ -25,7 +25,7 @@ export function renderHeatMap({ newest_closed_round, summary }) {
   };
   const head = [
     [
-      createElement("th", { colspan: 2, rowspan: 2 }, "Row learns from column"),
+      createElement("th", { class: "corner", colspan: 2, rowspan: 2 }, "Row learns from column"),
       ...cohorts.flatMap((cohort) => createRoomHeadings(cohort, "colspan")),
       ...(hasOther ? [createHeading("other", { rowspan: 2 })] : []),
     ],

@@ -50,7 +50,7 @@ function renderPage({ round, total_count, sites }) {
     createElement(
       "button",
       { "data-category": category, "aria-pressed": category === selection.category },
-      label,
+      `${label} `,
       createElement("b", {}, formatCount(summary.category_counts[category])),
     ),
   );
