@@ -10,6 +10,8 @@ from typing import IO
 import msgspec
 import tomli_w
 
+from protoblend.storage.files import sync_path
+
 SECRET_MODE = 0o600
 PUBLIC_MODE = 0o644
 
@@ -30,11 +32,7 @@ def open_atomically(path: Path, mode: int = SECRET_MODE) -> Iterator[IO[bytes]]:
         os.replace(temporary_name, path)
     finally:
         Path(temporary_name).unlink(missing_ok=True)
-    directory_descriptor = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(directory_descriptor)
-    finally:
-        os.close(directory_descriptor)
+    sync_path(path.parent)
 
 
 def write_file(path: Path, content: bytes, mode: int = SECRET_MODE) -> None:

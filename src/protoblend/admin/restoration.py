@@ -27,6 +27,7 @@ from protoblend.config.cluster import (
 )
 from protoblend.config.node import RESTORE_FILE
 from protoblend.protocol.rounds import Manifest
+from protoblend.storage.files import sync_path
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
 
 # Payloads by digest, and the segment that they belong to.
@@ -88,6 +89,7 @@ def create_restored_cluster(
         for path in data_directories:
             write_file(path / RESTORE_FILE, encode_state(state))
         staging_directory.rename(directory)
+    sync_path(directory.parent)
     return Restoration(load_cluster(directory), saved_at, state.round, incomplete_rounds)
 
 
