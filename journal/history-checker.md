@@ -86,3 +86,12 @@ Wrong guesses:
   that cannot do that in a third of a round applies only the last blend.
 - **A plain client with a fixed 35 s timeout** could spend 70 s on two paused nodes, and the checker
   would blame the cluster. Its timeout now starts at 3 s and doubles.
+
+## The first full storm
+
+1,510 plain buses replayed up to 48 rounds each while 2,490 SDK sites carried on: 133,000 requests,
+after which the check of all 51 rounds took 107 s. The load average was 70 to 100, so the times are
+upper bounds. No answer was wrong and no closed round changed. The run still failed: a stale upload
+took 0.74 s at the median, so the buses' sequential replays took 68 s, and 1,048 of them had no
+receipt for a current upload 60 s after reconnecting. The busiest driver process used 49% of a
+core, with event loop lag p99 0.28 s.
