@@ -1,8 +1,11 @@
 """A plain HTTP client for black-box tests. It shares no code with the SDK and never retries."""
 
+import http.client
 import itertools
 import json
+import socket
 import ssl
+import struct
 import urllib.error
 import urllib.request
 from email.message import Message
@@ -36,6 +39,15 @@ def create_upload_body(value=1.0, **fields):
     return body | fields
 
 
+def pack_floats(values):
+    return struct.pack(f"<{len(values)}f", *values)
+
+
+def encode_msgpack_upload(body, *, join_rows=True):
+    rows = [pack_floats(row) for row in body["prototypes"]]
+    return msgspec.msgpack.encode(body | {"prototypes": b"".join(rows) if join_rows else rows})
+
+
 class ApiClient:
     """Sends each request to the next node in turn, unless `url` is given."""
 
@@ -63,6 +75,20 @@ class ApiClient:
             reply = error
         with reply:
             return Response(reply.status, reply.headers, reply.read())
+
+    def open_connection(self):
+        """Return a TLS socket to the first node."""
+        node = self.cluster.nodes[0]
+        connection = socket.create_connection((node.host, node.port), 60)
+        return self.context.wrap_socket(connection, server_hostname=node.host)
+
+    def send_raw_request(self, data):
+        """Return the status and the body of the first node's answer to `data`."""
+        with self.open_connection() as stream:
+            stream.sendall(data)
+            response = http.client.HTTPResponse(stream)
+            response.begin()
+            return response.status, response.read()
 
     def call_admin(self, method, path, body=None, **options):
         """Return the message of a request that must succeed."""

@@ -6,10 +6,9 @@ it yields to the round's own work, and it is abandoned when the next round close
 """
 
 import asyncio
-import functools
 import time
 from collections.abc import Callable
-from typing import TypeVar
+from typing import TypeVar, TypeVarTuple
 
 from protoblend.aggregation import PreparedRound
 from protoblend.node.compute_pool import ComputePool
@@ -32,6 +31,7 @@ from protoblend.protocol.uploads import Upload
 from protoblend.replication.tasks import spawn_task
 
 _Result = TypeVar("_Result")
+_Arguments = TypeVarTuple("_Arguments")
 
 _NICENESS = 10
 _SITES_PER_STEP = 128
@@ -130,10 +130,10 @@ class Fleet:
         )
 
     async def _run_step(
-        self, round_number: int, function: Callable[..., _Result], *arguments: object
+        self, round_number: int, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments
     ) -> _Result:
         await self._wait_until_idle(round_number)
-        return await self._pool.run(functools.partial(function, *arguments))
+        return await self._pool.run(function, *arguments)
 
     async def _wait_until_idle(
         self, round_number: int
