@@ -12,6 +12,8 @@ from tests.support.faults.scenarios import create_matrix, isolate_recent_uploads
 
 # Several election timeouts, so a node that votes wrongly has time to form a quorum.
 OBSERVATION_SECONDS = 5.0
+# The log line that marks each step. The learner is marked by its WAL instead.
+REJOIN_STEPS = {"guard": "disk status is new", "backfill": "fetching the retained", "learner": ""}
 
 
 @pytest.mark.parametrize(
@@ -39,7 +41,7 @@ async def test_minority_restarts_with_damaged_disks(create_cluster, node_count, 
 
 @pytest.mark.parametrize(
     ("node_count", "damage"),
-    create_matrix([3], disks.DAMAGES, quick=["3-old-copy"])
+    create_matrix([3], disks.DETECTABLE_DAMAGES, quick=["3-old-copy"])
     + create_matrix([5], ("empty", "old-copy", "etcd-restored", "wal-zeroed")),
 )
 async def test_disk_is_damaged_while_the_other_holders_are_down(create_cluster, node_count, damage):
@@ -111,28 +113,35 @@ async def test_disk_is_wiped_during_a_commit(create_cluster, node_count, is_kill
 
 
 @pytest.mark.parametrize(
-    ("node_count", "step"),
-    create_matrix((3, 5), ("fetching the retained data", "disk status is new", "learner")),
+    ("node_count", "step", "scope"),
+    create_matrix([3], REJOIN_STEPS, ("joiner", "voter", "all"))
+    + create_matrix([5], REJOIN_STEPS, ["joiner"]),
 )
-async def test_node_is_killed_while_it_rejoins(create_cluster, node_count, step):
+async def test_nodes_are_killed_during_a_rejoin(create_cluster, node_count, step, scope):
     cluster = await create_cluster(node_count)
     async with run_load(cluster) as load:
         (victim,) = await cluster.choose_nodes("leader")
         await load.wait_for_full_round()
         await cluster.kill_nodes(victim)
         await cluster.damage_disk(victim, "empty")
-        line_count = cluster.count_log_lines(victim, step)
+        line_count = cluster.count_log_lines(victim, REJOIN_STEPS[step])
         cluster.start_nodes(victim)
 
         def has_reached_step():
             if step == "learner":
                 return (cluster.get_data_directory(victim) / "etcd/member/wal").exists()
-            return cluster.count_log_lines(victim, step) > line_count
+            return cluster.count_log_lines(victim, REJOIN_STEPS[step]) > line_count
 
         await wait_until(has_reached_step, interval_seconds=0.005)
-        await cluster.kill_nodes(victim)
-        await load.wait_for_full_round()
-        cluster.start_nodes(victim)
+        if scope == "joiner":
+            await cluster.kill_nodes(victim)
+            await load.wait_for_full_round()
+            cluster.start_nodes(victim)
+        else:
+            names = cluster.names if scope == "all" else cluster.list_others(victim)[:1]
+            with load.declare_outage():
+                await cluster.kill_nodes(*names)
+                cluster.start_nodes(*names)
         await verify_recovery(cluster, load, victim)
 
 

@@ -32,22 +32,21 @@ def log_step(message):
     print(f"{time.strftime('%H:%M:%S', time.gmtime(now))}.{int(now % 1 * 1000):03d} {message}")
 
 
-def read_process_status(pid):
-    """Return the state letter and the parent's pid, or ("X", 0) if the process is gone."""
+def read_process_state(pid):
+    """Return the state letter of proc(5), or "X" if the process is gone."""
     try:
-        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
     except OSError:
-        return "X", 0
-    return fields[0], int(fields[1])
+        return "X"
 
 
 def is_running(pid):
-    return read_process_status(pid)[0] not in "XZ"
+    return read_process_state(pid) not in "XZ"
 
 
 async def pause_process(pid):
     os.kill(pid, signal.SIGSTOP)
-    await wait_until(lambda: read_process_status(pid)[0] == "T", interval_seconds=0.005)
+    await wait_until(lambda: read_process_state(pid) == "T", interval_seconds=0.005)
 
 
 def resume_process(pid):
@@ -77,10 +76,9 @@ class FaultCluster:
 
     def get_etcd_pid(self, name):
         """Return the pid of the node's etcd member, or None if it has none."""
-        node_pid = self.local.get_pid(name)
-        pids = (int(entry) for entry in os.listdir("/proc") if entry.isdecimal())
-        children = (pid for pid in pids if read_process_status(pid)[1] == node_pid)
-        return next(filter(is_running, children), None)
+        pid = self.local.get_pid(name)
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        return next(filter(is_running, map(int, children)), None)
 
     def add_node(self, role):
         """Write the bundle of one more node, and return its name."""
@@ -108,8 +106,8 @@ class FaultCluster:
     async def kill_nodes(self, *names):
         """Send SIGKILL to all of `names` at once. Their etcd members must end with them."""
         etcd_pids = list(filter(None, map(self.get_etcd_pid, names)))
-        for name in names:
-            os.kill(self.local.get_pid(name), signal.SIGKILL)
+        for pid in list(map(self.local.get_pid, names)):
+            os.kill(pid, signal.SIGKILL)
         log_step(f"killed {names}")
         for name in names:
             await asyncio.to_thread(self.local.kill_node, name)

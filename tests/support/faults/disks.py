@@ -8,6 +8,9 @@ import os
 import re
 import subprocess
 
+from protoblend.config.node import load_node_bundle
+from protoblend.membership.disk import Disk
+
 _ETCD = "etcd"
 _WAL = "etcd/member/wal"
 _DATABASE = "etcd/member/snap/db"
@@ -46,6 +49,15 @@ def _create_restore(relative_path):
 
 def _create_deletion(relative_path):
     return lambda directory, copy, generator: delete_path(directory / relative_path)
+
+
+def roll_back_device(directory, copy, generator):
+    """Restore `copy` as a block-level snapshot does: the disk itself shows no sign of it."""
+    _create_restore("")(directory, copy, generator)
+    disk = Disk(directory, load_node_bundle(directory.parent).config.cluster_id)
+    disk.load()
+    disk.advance(disk.record, renew_marks=True)
+    assert disk.load()[0] == "intact"
 
 
 def _overwrite_bytes(path, offset, content):
@@ -141,4 +153,6 @@ DAMAGES_TO_DATA = {
     "segments-restored": _create_restore("segments"),
     "segments-corrupt": corrupt_segments,
 }
-DAMAGES = DAMAGES_TO_VOTES | DAMAGES_TO_DATA
+DETECTABLE_DAMAGES = DAMAGES_TO_VOTES | DAMAGES_TO_DATA
+# Only a node that saw the newer state can detect a rollback of the device.
+DAMAGES = DETECTABLE_DAMAGES | {"device-rollback": roll_back_device}
