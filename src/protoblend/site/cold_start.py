@@ -44,7 +44,7 @@ def _build_fit(means: Floats, noise: NoiseModel, own: ClassMeans, blend: ClassMe
 
 
 def _estimate_noise(blend: ClassMeans, own_contrasts: Floats) -> NoiseModel:
-    """Estimate the noise from the blend's second differences, which cancel a smooth signal."""
+    """Estimate each feature's noise from the blend's second differences over the classes."""
     gaps = np.diff(blend.labels)
     before = (gaps[1:] / (gaps[1:] + gaps[:-1]))[:, None]
     after = 1 - before
@@ -56,8 +56,5 @@ def _estimate_noise(blend: ClassMeans, own_contrasts: Floats) -> NoiseModel:
     if own_contrasts.any() and rows.any():
         rows *= np.sqrt(np.square(own_contrasts).mean() / np.square(rows).mean())
     noise = estimate_noise(np.concatenate([own_contrasts, rows]), compute_fallback_scale(means))
-    if not rows.any():
-        return noise
-    # The differences of a rough signal are signal, and whitening along them would remove it.
-    roughness = np.square(differences / noise.scales).mean() / (means / noise.scales).var(0).mean()
-    return NoiseModel(noise.scales, noise.axes, noise.contractions * max(0.0, 1 - roughness))
+    # The differences also hold signal, so whitening along their axes would remove it.
+    return noise.to_diagonal()

@@ -49,7 +49,9 @@ class DecisionRule(NamedTuple):
     spread_variance: float = 1.0
 
     def compute_probabilities(self, scores: Scores) -> Floats:
-        return _normalize(self.sharpness * scores.log_likelihoods + self.compute_offsets(scores))
+        return compute_softmax(
+            self.sharpness * scores.log_likelihoods + self.compute_offsets(scores)
+        )
 
     def compute_offsets(self, scores: Scores) -> Floats:
         """Return the log prior plus the log density of the spread (Student's t, 4 degrees)."""
@@ -124,14 +126,14 @@ def fit_decision_rule(log_prior: Floats, scores: Scores, labels: Integers) -> De
     rule = DecisionRule(log_prior, 1.0, spreads.mean() + slope * positions, float(variance))
 
     logits = _SHARPNESS_GRID[:, None, None] * scores.log_likelihoods + rule.compute_offsets(scores)
-    probabilities = _normalize(logits)[:, np.arange(len(labels)), labels]
+    probabilities = compute_softmax(logits)[:, np.arange(len(labels)), labels]
     median, deviation = _SHARPNESS_PRIOR
     log_posterior = np.log(probabilities + _WRONG_LABEL_PROBABILITY).sum(axis=1)
     log_posterior -= np.square(np.log(_SHARPNESS_GRID / median) / deviation) / 2
-    log_sharpness = _normalize(log_posterior) @ np.log(_SHARPNESS_GRID)
+    log_sharpness = compute_softmax(log_posterior) @ np.log(_SHARPNESS_GRID)
     return rule._replace(sharpness=float(np.exp(log_sharpness)))
 
 
-def _normalize(logits: Floats) -> Floats:
+def compute_softmax(logits: Floats) -> Floats:
     weights = np.exp(logits - logits.max(axis=-1, keepdims=True))
     return np.asarray(weights / weights.sum(axis=-1, keepdims=True))

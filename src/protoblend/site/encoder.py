@@ -22,11 +22,21 @@ class Encoder:
 
     `space` names the embedding space. The default is derived from the parameters, so two different
     encoders never share a space by accident.
+
+    With `trains_locally`, each site starts from these parameters and trains its own copy. That is
+    off by default, because it counts worse (journal/site-model-designs.md). Try it only where
+    features need a projection that a fleet cannot agree on in advance.
     """
 
     def __init__(
-        self, weights: ArrayLike, bias: ArrayLike | None = None, space: str | None = None
+        self,
+        weights: ArrayLike,
+        bias: ArrayLike | None = None,
+        space: str | None = None,
+        *,
+        trains_locally: bool = False,
     ) -> None:
+        self.trains_locally = trains_locally
         self.weights = np.array(weights, "<f4")
         shape = self.weights.shape
         if len(shape) != 2 or shape[0] < 1 or not 1 <= shape[1] <= MAX_DIMENSION:
@@ -42,7 +52,8 @@ class Encoder:
             raise ValueError("weights and bias must be finite float32 values")
         self.weights.flags.writeable = self.bias.flags.writeable = False
         digest = hashlib.sha256(self.weights.tobytes() + self.bias.tobytes()).hexdigest()
-        self.space = space or f"affine-{shape[0]}x{shape[1]}-{digest[:16]}"
+        kind = "trained" if trains_locally else "affine"
+        self.space = space or f"{kind}-{shape[0]}x{shape[1]}-{digest[:16]}"
         try:
             validate_identifier("space", self.space)
         except ProblemError as error:
@@ -55,8 +66,8 @@ class Encoder:
 
     @functools.cached_property
     def decoding_weights(self) -> NDArray[np.float64] | None:
-        """The matrix that maps `embeddings - bias` back to features; None if encoding is lossy."""
-        if self.dimension < self.feature_count:
+        """The matrix that maps a blend minus `bias` back to features, if there is one."""
+        if self.trains_locally or self.dimension < self.feature_count:
             return None
         weights = self.weights.astype(np.float64)
         # Features in different units give rows of different norms, which lose nothing.
@@ -72,11 +83,17 @@ class Encoder:
         return np.asarray((embeddings - self.bias) @ self.decoding_weights)
 
     def to_arrays(self) -> Arrays:
-        return {"space": np.array(self.space), "weights": self.weights, "bias": self.bias}
+        return {
+            "space": np.array(self.space),
+            "weights": self.weights,
+            "bias": self.bias,
+            "trains_locally": np.array(self.trains_locally),
+        }
 
     @classmethod
     def from_arrays(cls, arrays: Arrays) -> "Encoder":
-        return cls(arrays["weights"], arrays["bias"], str(arrays["space"]))
+        space, trains_locally = str(arrays["space"]), bool(arrays["trains_locally"])
+        return cls(arrays["weights"], arrays["bias"], space, trains_locally=trains_locally)
 
     def save(self, path: str | Path) -> None:
         """Write the encoder file atomically."""
@@ -88,7 +105,9 @@ class Encoder:
         return read_archive(path, _FORMAT_NAME, cls.from_arrays)
 
 
-def create_encoder(feature_count: int, dimension: int | None = None, seed: int = 0) -> Encoder:
+def create_encoder(
+    feature_count: int, dimension: int | None = None, seed: int = 0, *, trains_locally: bool = False
+) -> Encoder:
     """Return an encoder that needs no training data and is bit-identical on every machine.
 
     `dimension` defaults to `feature_count` (at most 1,024), which gives the identity. A larger one
@@ -109,7 +128,8 @@ def create_encoder(feature_count: int, dimension: int | None = None, seed: int =
     weights = np.zeros((feature_count, dimension), np.float32)
     weights[indices % feature_count, indices % dimension] = signs
     # Unit rows keep distances equal when a feature fills several coordinates.
-    return Encoder(weights / np.sqrt(np.square(weights).sum(axis=1, keepdims=True)))
+    weights /= np.sqrt(np.square(weights).sum(axis=1, keepdims=True))
+    return Encoder(weights, trains_locally=trains_locally)
 
 
 def convert_features(features: ArrayLike, feature_count: int) -> NDArray[np.float32]:

@@ -17,6 +17,7 @@ from protoblend.site.calibration import ClassMeans
 from protoblend.site.cold_start import fit_cold_start
 from protoblend.site.counter import BlendFit, Counter
 from protoblend.site.encoder import Encoder, convert_features
+from protoblend.site.encoder_training import train_encoder
 from protoblend.site.fitting import SampleStatistics
 from protoblend.site.memory import BlendMemory, decay_support
 from protoblend.site.noise import Floats
@@ -34,6 +35,8 @@ class _LocalState:
 
     encoder: Encoder
     window: SampleWindow
+    # For how many rounds this site has trained its encoder.
+    training_round_count: int = 0
 
     @functools.cached_property
     def statistics(self) -> SampleStatistics | None:
@@ -46,6 +49,12 @@ class _LocalState:
     def counts_features(self) -> bool:
         """Whether the counter works on the features, as it does if blends can be decoded."""
         return self.encoder.decoding_weights is not None
+
+    def train_encoder(self, blend: ClassMeans) -> "_LocalState":
+        """Return the state after one round of training against `blend`."""
+        round_count = self.training_round_count + 1
+        encoder = train_encoder(self.encoder, self.window.select_published(), blend, round_count)
+        return _LocalState(encoder, self.window, round_count)
 
     def convert_features(self, features: ArrayLike) -> Floats:
         """Return `features` in the counter's coordinates."""
@@ -118,13 +127,14 @@ class SiteModel:
         """Return the site's current prototypes, with `tags` and the model's own tags."""
         if tags and len(tags) > MAX_SITE_TAG_COUNT:
             raise ValueError(f"tags has {len(tags)} entries; the limit is {MAX_SITE_TAG_COUNT}")
-        counts, means = self._local.window.compute_published_means()
-        classes = np.flatnonzero(counts * (self.mode != "none"))
+        published = self._local.window.select_published().compute_class_means()
+        if self.mode == "none":
+            published = published.select(slice(0))
         return create_upload(
             self.encoder.space,
-            classes.tolist(),
-            counts[classes].tolist(),
-            self.encoder.encode(means[classes]),
+            published.labels.tolist(),
+            published.counts.astype(int).tolist(),
+            self.encoder.encode(published.means),
             {**(tags or {}), PEERS_ONLY_TAG: "true", **self._build_status_tags()},
         )
 
@@ -134,12 +144,15 @@ class SiteModel:
         space = (self.encoder.space, self.encoder.dimension)
         if self.mode == "none" or (blend.space, prototypes.shape[1]) != space:
             return
+        is_new_round = self._memory is None or self._memory.round != blend.round
         retained = self._memory and self._memory.retained
-        if self._memory is not None and self._memory.round != blend.round:
+        if self._memory is not None and is_new_round:
             retained = decay_support(self._fit_blends(self._memory).blend)
         means = self._local.convert_embeddings(prototypes)
         latest = ClassMeans(np.array(blend.classes), np.array(blend.support, np.float64), means)
-        self._set_state(self._local, BlendMemory(blend.round, latest, retained))
+        must_train = is_new_round and self.encoder.trains_locally
+        local = self._local.train_encoder(latest) if must_train else self._local
+        self._set_state(local, BlendMemory(blend.round, latest, retained))
 
     def predict(self, features: ArrayLike) -> NDArray[np.int64]:
         """Return the count for each row of `features`; zeros unless `can_predict`."""
@@ -152,7 +165,7 @@ class SiteModel:
         write_archive(
             path,
             _FORMAT_NAME,
-            {"mode": np.array(self.mode)}
+            {"mode": self.mode, "training_round_count": self._local.training_round_count}
             | add_prefix("encoder", self.encoder.to_arrays())
             | add_prefix("window", self._local.window.to_arrays())
             | add_prefix("memory", self._memory.to_arrays() if self._memory else {}),
@@ -170,7 +183,8 @@ class SiteModel:
         memory = select_prefix("memory", arrays)
         model = cls(encoder, mode=cast(Mode, str(arrays["mode"])))
         model._set_state(
-            _LocalState(encoder, window), BlendMemory.from_arrays(memory) if memory else None
+            _LocalState(encoder, window, int(arrays["training_round_count"])),
+            BlendMemory.from_arrays(memory) if memory else None,
         )
         return model
 

@@ -36,6 +36,11 @@ class NoiseModel:
         """Return the model of noise whose standard deviation is `factor` times as large."""
         return NoiseModel(factor * self.scales, self.axes, self.contractions)
 
+    def to_diagonal(self) -> "NoiseModel":
+        """Return the model without correlations, with the same mean variance."""
+        excess = ((1 - self.contractions) ** -2 - 1).sum() / len(self.scales)
+        return NoiseModel(self.scales * np.sqrt(1 + excess), self.axes[:, :0], np.empty(0))
+
 
 def compute_contrasts(rows: Floats, groups: Integers) -> Floats:
     """Return Helmert contrasts: uncorrelated rows with the covariance of the noise in a group.

@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT, MIN_SAMPLE_COUNT
 from protoblend.site.archive import Arrays
+from protoblend.site.calibration import ClassMeans
 from protoblend.site.encoder import convert_features
 
 BLOCK_SIZE = MIN_SAMPLE_COUNT
@@ -53,14 +54,20 @@ class SampleWindow:
             np.concatenate([self.times, new_times[order]])[is_kept],
         )
 
-    def compute_published_means(self) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
-        """Return each class's sample count and mean feature row, over complete blocks only."""
-        counts = np.bincount(self.labels, minlength=CLASS_COUNT) // BLOCK_SIZE * BLOCK_SIZE
-        means = np.zeros((CLASS_COUNT, self.features.shape[1]))
-        for label in np.flatnonzero(counts):
-            rows = self.features[self.labels == label][: counts[label]]
-            means[label] = rows.mean(axis=0, dtype=np.float64)
-        return counts, means
+    def select_published(self) -> "SampleWindow":
+        """Return the samples of complete blocks. Nothing that a site uploads depends on others."""
+        members = self.labels[:, None] == np.arange(CLASS_COUNT)
+        counts = members.sum(axis=0) // BLOCK_SIZE * BLOCK_SIZE
+        is_kept = members.cumsum(axis=0)[members] <= counts[self.labels]
+        return SampleWindow(self.features[is_kept], self.labels[is_kept], self.times[is_kept])
+
+    def compute_class_means(self) -> ClassMeans:
+        """Return the mean feature row of each class that has a sample."""
+        labels, counts = np.unique(self.labels, return_counts=True)
+        means = np.empty((len(labels), self.features.shape[1]))
+        for index, label in enumerate(labels):
+            means[index] = self.features[self.labels == label].mean(axis=0, dtype=np.float64)
+        return ClassMeans(labels, counts.astype(np.float64), means)
 
     def _find_repeats(
         self, rows: NDArray[np.float32], times: NDArray[np.float64]
