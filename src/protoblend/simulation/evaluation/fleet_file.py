@@ -8,15 +8,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.protocol.errors import ProblemError
-from protoblend.protocol.limits import MAX_DIMENSION, MAX_TAG_COUNT
+from protoblend.protocol.limits import MAX_DIMENSION
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, create_upload
 from protoblend.simulation.evaluation.fleet_arrays import FleetArrays
 from protoblend.simulation.evaluation.sources import SiteData, SiteInfo
+from protoblend.site.model import MAX_SITE_TAG_COUNT
 
 _TAG_SITE_ARRAY = "tag_site"
 _TAG_ARRAY_PREFIX = "tag_"
-# The site model adds two status tags.
-_MAX_TAG_ARRAY_COUNT = MAX_TAG_COUNT - 2
 _SCALE_SAMPLE_ROW_COUNT = 1024
 # Relative to the typical magnitude. Larger values saturate, so that embeddings stay finite.
 _MAX_SCALED_MAGNITUDE = 1e30
@@ -117,9 +116,9 @@ def _read_tags(arrays: FleetArrays) -> dict[str, dict[str, str]]:
     if not names:
         return {}
     site_ids, site_indices = arrays.read_categories(_TAG_SITE_ARRAY)
-    if len(names) - 1 > _MAX_TAG_ARRAY_COUNT:
+    if len(names) - 1 > MAX_SITE_TAG_COUNT:
         raise ValueError(
-            f"there are {len(names) - 1} tag_* arrays; the limit is {_MAX_TAG_ARRAY_COUNT}"
+            f"there are {len(names) - 1} tag_* arrays; the limit is {MAX_SITE_TAG_COUNT}"
         )
     _, first_rows = np.unique(site_indices, return_index=True)
     tags: dict[str, dict[str, str]] = {site_id: {} for site_id in site_ids}

@@ -28,13 +28,13 @@ def train_model(site: SiteData, encoder: Encoder) -> SiteModel:
 def predict_site(
     site: SiteData, encoder: Encoder, methods: Sequence[str], blends: Mapping[str, Blend]
 ) -> NDArray[np.int8]:
-    """Return `[len(methods), test_row_count]` predictions. `blends` is keyed by strategy."""
+    """Return `[len(methods), test_row_count]` predictions. `blends` is keyed by method."""
     predictions = np.zeros((len(methods), len(site.test_features)), np.int8)
     if not len(site.test_features):
         return predictions
     local_model = train_model(site, encoder)
     for method, output in zip(methods, predictions, strict=True):
-        blend = blends.get(method.removesuffix(UNCALIBRATED_SUFFIX))
+        blend = blends.get(method) or blends.get(method.removesuffix(UNCALIBRATED_SUFFIX))
         if method == "oracle":
             blend = _create_oracle_blend(site, encoder)
         counter: SiteModel | _NearestClassMean

@@ -5,11 +5,13 @@ import os
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from threadpoolctl import threadpool_limits
 
 from protoblend.aggregation import PreparedRound, validate_parameters
+from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import RoundRecord, compute_input_digest
 from protoblend.protocol.uploads import Upload, compute_digest, encode_canonical
@@ -123,7 +125,18 @@ def _prepare_rounds(
             rounds[strategy] = PreparedRound(record, uploads, input_digest, thread_count)
             # Compile the kernel once, before the workers are forked.
             rounds[strategy].compute_blends([max(uploads, key=lambda key: uploads[key].dimension)])
+    if "peer" + UNCALIBRATED_SUFFIX in methods:
+        plain_uploads = {site_id: _remove_model_tag(upload) for site_id, upload in uploads.items()}
+        rounds["peer" + UNCALIBRATED_SUFFIX] = PreparedRound(
+            record, plain_uploads, input_digest, thread_count
+        )
     return rounds
+
+
+def _remove_model_tag(upload: Upload) -> Upload:
+    """Return `upload` as a client without the site model sends it."""
+    tags = {key: value for key, value in upload.tags.items() if key != PEERS_ONLY_TAG}
+    return msgspec.structs.replace(upload, tags=tags)
 
 
 def _predict_sites(
