@@ -113,3 +113,5 @@ async def run_load(cluster, *, expects_violations=False, **options):
     if not expects_violations:
         details = "\n".join(f"{item.rule}: {item.detail}" for item in report.violations)
         assert report.passed, f"seed {cluster.seed}: {report.violation_counts}\n{details}"
+        for name in cluster.local.node_names:
+            assert not cluster.count_log_lines(name, "data is lost"), f"{name} reports lost data"
