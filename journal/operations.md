@@ -15,6 +15,13 @@ ports must still be free when it returns.
 | Pass bound sockets to the node | etcd cannot take them, and `node run` would differ from production |
 | **One cursor for each user, under a file lock, plus the bind test** | Chosen. A port comes up again only after 20,000 others |
 
+## Knowing that a node has stopped
+
+A node holds a lock on its pid file, so `cluster down` finds nodes that it did not start, and never
+signals a reused pid. **Wrong guess:** that a released lock means the process is gone. On a loaded
+machine, `recover` stopped a survivor and then found its port still open. Stopping now also waits
+for the process's last thread.
+
 ## Retrying admin requests
 
 A paused node accepts TCP connections and reads the request when it wakes. On a pooled connection

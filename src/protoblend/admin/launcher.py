@@ -14,7 +14,7 @@ from typing import Any, Self
 from protoblend.admin.bundles import create_cluster
 from protoblend.admin.errors import AdminError
 from protoblend.admin.ports import is_listening
-from protoblend.admin.processes import find_node_pid
+from protoblend.admin.processes import find_node_pid, is_process_alive
 from protoblend.admin.tls import create_client_context
 from protoblend.config.cluster import Cluster, load_cluster
 from protoblend.protocol.rounds import RoundSettings
@@ -156,26 +156,28 @@ class LocalCluster:
 
     def kill_node(self, name: str) -> None:
         """End the node with SIGKILL and wait until it is gone."""
+        pid = self.get_pid(name)
         self.signal_node(name, signal.SIGKILL)
-        if not self._wait_for_exit(name, time.monotonic() + STOP_TIMEOUT_SECONDS):
-            raise AdminError(f"{name} (pid {self.get_pid(name)}) did not exit after SIGKILL")
+        if not self._wait_for_exit(name, pid, time.monotonic() + STOP_TIMEOUT_SECONDS):
+            raise AdminError(f"{name} (pid {pid}) did not exit after SIGKILL")
         self._children.pop(name, None)
 
     def stop(self, names: Iterable[str] | None = None) -> list[str]:
         """Stop `names` (default: every node), also if paused. Return those that were running."""
-        names = list(dict.fromkeys([*self.node_names, *self._children]) if names is None else names)
-        running_names = [name for name in names if self.get_pid(name) is not None]
-        for name in running_names:
+        names = [*self.node_names, *self._children] if names is None else names
+        pids = {name: self.get_pid(name) for name in names}
+        for name in pids:
             self.signal_node(name, signal.SIGTERM)
             self.signal_node(name, signal.SIGCONT)
         deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
-        for name in names:
-            self._wait_for_exit(name, deadline)
+        for name, pid in pids.items():
+            self._wait_for_exit(name, pid, deadline)
             self.kill_node(name)
-        return running_names
+        return [name for name, pid in pids.items() if pid is not None]
 
-    def _wait_for_exit(self, name: str, deadline: float) -> bool:
-        while self.get_pid(name) is not None:
+    def _wait_for_exit(self, name: str, pid: int | None, deadline: float) -> bool:
+        """A node releases its lock before its ports, so wait for the process as well."""
+        while self.get_pid(name) is not None or (pid is not None and is_process_alive(pid)):
             if time.monotonic() > deadline:
                 return False
             time.sleep(_POLL_INTERVAL_SECONDS)

@@ -26,3 +26,12 @@ def find_node_pid(bundle_directory: Path) -> int | None:
     except (FileNotFoundError, ProcessLookupError, PermissionError, ValueError):
         return None
     return None
+
+
+def is_process_alive(pid: int) -> bool:
+    """Return whether a thread of `pid` still runs. A zombie, which awaits its parent, does not."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return False
+    return "State:\tZ" not in status or "Threads:\t1\n" not in status
