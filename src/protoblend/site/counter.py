@@ -16,6 +16,8 @@ _SHARPNESS_PRIOR = (0.6, 0.35)
 # A wrong label costs a candidate no more than the logarithm of this probability.
 _WRONG_LABEL_PROBABILITY = 0.002
 _PRIOR_ITERATION_COUNT = 10
+# Occupancy changes, so no count is ruled out however many samples lack it.
+_UNIFORM_PRIOR_SHARE = 0.05
 
 
 def _build_smoothers() -> Floats:
@@ -112,7 +114,8 @@ def estimate_log_prior(own: ClassMeans, blend: ClassMeans | None) -> Floats:
     for _ in range(_PRIOR_ITERATION_COUNT):
         weights = weights * (held_out @ (counts / (weights @ held_out))) + 0.5
         weights /= weights.sum()
-    return np.asarray(np.log(weights @ candidates))
+    prior = (1 - _UNIFORM_PRIOR_SHARE) * (weights @ candidates) + _UNIFORM_PRIOR_SHARE / CLASS_COUNT
+    return np.asarray(np.log(prior))
 
 
 def fit_decision_rule(log_prior: Floats, scores: Scores, labels: Integers) -> DecisionRule:

@@ -36,6 +36,9 @@ _MIN_CONTRAST_COUNT = 4
 # The samples are split into periods at these quantiles of their times.
 _PERIOD_QUANTILES = (0.5, 0.8)
 _OUTLIER_RATIO = 6.0
+# In nats for each dimension. The samples say nothing about unseen classes, so a near tie goes to
+# the first candidate, which is the newest and the most complete.
+_FIRST_BLEND_ADVANTAGE = 0.2
 # The blend's share of the class means is 0.75 + 0.2 z, where z is its held-out gain in standard
 # errors. Below _FALLBACK_Z_SCORE the site counts without it.
 _NEUTRAL_TRUST = 0.75
@@ -89,10 +92,10 @@ class SampleStatistics:
         """Calibrate the likeliest of `blends`, and use it as far as held-out samples support it."""
         if len(self._contrasts) < _MIN_CONTRAST_COUNT:
             return fit_few_samples(self._own, self._ages, self._contrasts, blends)
-        calibration = max(
-            (fit_calibration(self._own, self._ages, blend, self._noise) for blend in blends),
-            key=lambda candidate: candidate.compute_log_evidence(self._own, self._noise),
-        )
+        calibrations = [fit_calibration(self._own, self._ages, b, self._noise) for b in blends]
+        evidence = [option.compute_log_evidence(self._own, self._noise) for option in calibrations]
+        evidence[0] += _FIRST_BLEND_ADVANTAGE
+        calibration = calibrations[int(np.argmax(evidence))]
         blend = calibration.blend
         shared, local = self._fit_counter(calibration, blend), self._local
         if not self._folds:

@@ -22,10 +22,12 @@ class BlendMemory(NamedTuple):
     retained: ClassMeans | None = None
 
     def list_candidates(self) -> list[ClassMeans]:
-        """Return each blend, completed with the classes that only the other one has."""
+        """Return the latest blend with the classes that it left out, then each blend alone."""
         if self.retained is None:
             return [self.latest]
-        return [_complete(self.latest, self.retained), _complete(self.retained, self.latest)]
+        if np.isin(self.retained.labels, self.latest.labels).all():
+            return [self.latest, self.retained]
+        return [_complete(self.latest, self.retained), self.latest, self.retained]
 
     def map_means(self, convert: Callable[[Floats], Floats]) -> "BlendMemory":
         """Return the same blends in other coordinates."""

@@ -1,0 +1,1 @@
+"""Counting error with and without sharing. Run `python -m benchmarks.accuracy --help`."""

@@ -1,0 +1,28 @@
+"""One line of the report, and paired comparisons in which the site is the sampling unit."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from protoblend.simulation.evaluation.metrics import Comparison, compare_errors
+
+
+class Result(NamedTuple):
+    name: str
+    value: str
+    # None for a figure that has no target.
+    is_met: bool | None = None
+
+
+def compare_sites(site_maes: np.ndarray, baseline_maes: np.ndarray) -> Comparison:
+    """Compare the MAE of the same sites, each with the same weight."""
+    return compare_errors(site_maes, baseline_maes, np.ones(len(site_maes), np.int64))
+
+
+def format_ratio(comparison: Comparison) -> str:
+    """Return the change in MAE with its 95% interval. Negative is better."""
+    text = f"{-comparison.mae_reduction:+.1%}"
+    if comparison.mae_reduction_interval is None:
+        return text
+    low, high = comparison.mae_reduction_interval
+    return f"{text} [{-high:+.1%}, {-low:+.1%}]"
