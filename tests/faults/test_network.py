@@ -79,4 +79,5 @@ async def test_log_is_compacted_while_the_first_node_cannot_connect(create_clust
         round_number = await load.get_open_round() + 1
         segments = cluster.get_data_directory(others[0]) / "segments"
         await wait_until((segments / f"{round_number}.manifest").exists)
+        await load.wait_for_full_round()
         cluster.network.heal_links()

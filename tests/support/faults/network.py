@@ -10,14 +10,17 @@ import contextlib
 import functools
 import itertools
 import random
-import ssl
 import threading
+
+import uvloop
 
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
+from protoblend.replication.tasks import Signal
 
 LISTEN_HOST = "127.0.0.2"
 _POLL_INTERVAL_SECONDS = 0.02
+_MAX_WAIT_SECONDS = 60.0
 _CHUNK_SIZE_BYTES = 1 << 18
 _RETRANSMISSION_SECONDS = 0.2
 _RESETS_PER_LOSS = 0.05
@@ -37,9 +40,10 @@ class Network:
         }
         self._loop = None
         self._servers = {}
+        self._heal_signal = Signal()
         self._is_listening = threading.Event()
         self._is_stopping = False
-        self._thread = threading.Thread(target=lambda: asyncio.run(self._serve()), daemon=True)
+        self._thread = threading.Thread(target=lambda: uvloop.run(self._serve()), daemon=True)
         self.heal_links()
 
     def __enter__(self):
@@ -70,6 +74,8 @@ class Network:
     def heal_links(self):
         self._blocked_directions, self._blocked_connections = set(), set()
         self.degrade_links(0.0, 0.0)
+        if self._loop:
+            self._loop.call_soon_threadsafe(self._heal_signal.notify)
 
     @contextlib.contextmanager
     def release_site_port(self, name):
@@ -107,6 +113,9 @@ class Network:
         connection = (client_name, node.name)
         with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.ExitStack() as stack:
             stack.callback(client_writer.close)
+            await self._wait_for_link(connection, connection)
+            if client_writer.is_closing():
+                return
             reader, writer = await asyncio.open_connection(LISTEN_HOST, port, **options)
             stack.callback(writer.close)
             tasks = [
@@ -120,15 +129,19 @@ class Network:
                 stack.callback(task.cancel)
             await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
 
-    async def _copy_data(self, reader, writer, connection, direction):
+    async def _wait_for_link(self, connection, direction):
         def is_blocked():
             return direction in self._blocked_directions or connection in self._blocked_connections
 
-        with contextlib.suppress(OSError, ssl.SSLError):
+        self.affected_chunk_count += is_blocked()
+        while is_blocked():
+            await self._heal_signal.wait(_MAX_WAIT_SECONDS)
+
+    async def _copy_data(self, reader, writer, connection, direction):
+        # uvloop raises RuntimeError for a write to a closed connection.
+        with contextlib.suppress(OSError, RuntimeError):
             while chunk := await reader.read(_CHUNK_SIZE_BYTES):
-                self.affected_chunk_count += is_blocked()
-                while is_blocked():
-                    await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                await self._wait_for_link(connection, direction)
                 if self._delay_seconds and direction[0] != direction[1]:
                     self.affected_chunk_count += 1
                     draw = self._random.random()
