@@ -17,7 +17,7 @@ _SHARPNESS_PRIOR = (0.6, 0.35)
 _WRONG_LABEL_PROBABILITY = 0.002
 _PRIOR_ITERATION_COUNT = 10
 # Occupancy changes, so no count is ruled out however many samples lack it.
-_UNIFORM_PRIOR_SHARE = 0.05
+_UNIFORM_PRIOR_SHARE = 0.1
 
 
 def _build_smoothers() -> Floats:
