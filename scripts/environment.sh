@@ -32,8 +32,8 @@ install_python_packages() {
     python -m compileall -q src
 }
 
-# Unpacks Debian package $1, and those of its dependencies that the system lacks, under
-# .tools/debian. Then makes the file $2 in it available as the program $3.
+# Unpacks Debian package $1, the packages from $4 on, and the dependencies that the system lacks,
+# under .tools/debian. Then makes the file $2 in it available as the program $3.
 unpack_debian_package() {
     has_program apt-get || return 1
     local root="$tools_directory/debian" state="$tools_directory/apt" archive
@@ -43,7 +43,8 @@ unpack_debian_package() {
     mkdir -p "$root" "$state/lists/partial" "$state/cache/archives/partial"
     # One unreachable source does not matter if another has the package.
     "${apt[@]}" update || true
-    "${apt[@]}" install --download-only --reinstall --no-install-recommends --yes "$1" || return 1
+    "${apt[@]}" install --download-only --reinstall --no-install-recommends --yes "$1" "${@:4}" ||
+        return 1
     for archive in "$state"/cache/archives/*.deb; do
         dpkg-deb --extract "$archive" "$root" && rm "$archive" || return 1
     done
@@ -92,7 +93,7 @@ install_node() {
 
 install_chromium() {
     has_program chromium && return
-    unpack_debian_package chromium usr/lib/chromium/chromium chromium && return
+    unpack_debian_package chromium usr/lib/chromium/chromium chromium chromium-common && return
     echo "Could not get Chromium through apt-get. The dashboard tests fail until" \
         "a program named chromium is on PATH." >&2
     return 1
