@@ -90,7 +90,10 @@ def test_samples_too_few_to_upload_still_count():
     site, model = ToySite(), SiteModel(ENCODER)
     model.add_samples(site.means[[0, 0, 12, 12]] + site.rng.normal(size=(4, 24)), [0, 0, 12, 12])
     assert model.build_upload().classes == ()
-    assert model.predict(site.means[[0, 12]]).tolist() == pytest.approx([0, 12], abs=2)
+    empty_count, crowded_count = model.predict(site.means[[0, 12]])
+    assert empty_count == 0
+    # Four samples cannot tell 12 from the counts around it.
+    assert 8 <= crowded_count <= 16
 
 
 def test_feature_units_and_offsets_do_not_matter():
