@@ -65,6 +65,8 @@ class FaultCluster:
         self.injectors = {
             name: Injector(local.directory / "faults" / name) for name in local.node_names
         }
+        for name, host in network.source_hosts.items() if network else ():
+            self.injectors[name].environment["FAULT_SOURCE_HOST"] = host
         self._probe_token = None
         self._upload_count = 0
 

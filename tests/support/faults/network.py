@@ -1,8 +1,9 @@
 """Partitions, delay and connection resets between local nodes, without root.
 
-The nodes listen on `LISTEN_HOST`, and a proxy listens at each address that they advertise. For
-node and etcd traffic it terminates TLS with the cluster's own certificates, because only the
-client certificate tells which node opened a connection. Sites can always reach every node.
+The nodes listen on `LISTEN_HOST`, and a proxy listens at each address that they advertise. It tells
+which node opened a connection from the source address, which differs for each node process. etcd
+cannot bind one, so between members it terminates TLS and reads the client certificate. Sites can
+always reach every node.
 """
 
 import asyncio
@@ -32,6 +33,10 @@ class Network:
     def __init__(self, cluster, seed):
         # The number of chunks that a fault has blocked, delayed or discarded.
         self.affected_chunk_count = 0
+        self.source_hosts = {
+            node.name: f"127.0.1.{number}" for number, node in enumerate(cluster.nodes, 1)
+        }
+        self._names_by_host = {host: name for name, host in self.source_hosts.items()}
         self._cluster = cluster
         self._random = random.Random(seed)
         self._tls = {
@@ -98,7 +103,7 @@ class Network:
             await self._close_port(port)
 
     async def _open_port(self, node, port):
-        context = None if port == node.port else self._tls[node.name].peer_server
+        context = self._tls[node.name].peer_server if port == node.etcd_peer_port else None
         relay = functools.partial(self._relay_connection, node, port)
         self._servers[port] = await asyncio.start_server(relay, node.host, port, ssl=context)
 
@@ -106,7 +111,8 @@ class Network:
         self._servers.pop(port).close()
 
     async def _relay_connection(self, node, port, client_reader, client_writer):
-        client_name, options = node.name, {}
+        host, _ = client_writer.get_extra_info("peername") or ("", 0)
+        client_name, options = self._names_by_host.get(host, node.name), {}
         if certificate := client_writer.get_extra_info("peercert"):
             client_name = dict(itertools.chain(*certificate["subject"]))["commonName"]
             options = {"ssl": self._tls[client_name].peer_client, "server_hostname": node.host}

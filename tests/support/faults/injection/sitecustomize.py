@@ -5,6 +5,7 @@ effect, this module creates a file with the fault's name in the directory FAULT_
 """
 
 import errno
+import functools
 import json
 import os
 import shutil
@@ -67,6 +68,13 @@ os.fsync, os.fdatasync = _wrap_sync(os.fsync), _wrap_sync(os.fdatasync)
 shutil.disk_usage = _get_disk_usage
 time.time = _get_time
 threading.Thread(target=_poll_control_file, daemon=True).start()
+
+if source_host := os.environ.get("FAULT_SOURCE_HOST"):
+    from aiohttp import TCPConnector
+
+    TCPConnector.__init__ = functools.partialmethod(
+        TCPConnector.__init__, local_addr=(source_host, 0)
+    )
 
 if defect_name := os.environ.get("FAULT_DEFECT"):
     import node_defects
