@@ -25,6 +25,7 @@ _JITTER = 1e-8
 # The prior variance of a site's signal strength relative to its peers'.
 _GAIN_VARIANCE = 0.04
 _MIN_NOISE_SHARE = 0.5
+_OUTLIER_MISFIT = 3.0
 # With fewer groups the likelihood is flat, and the search starts at "the site is like its peers".
 _INFORMATIVE_GROUP_COUNT = 20
 
@@ -101,13 +102,18 @@ class Calibration:
             means + gain * (shape[-CLASS_COUNT:] - weights[:, :own_count] @ shape[groups])
         )
 
+    def find_blend_outliers(self, own: ClassMeans, noise: NoiseModel) -> NDArray[np.bool_]:
+        """Mark the blend's classes that all other rows predict far worse than the typical one."""
+        precision, scores = self._score_observations(own, noise)
+        misfits = (np.square(scores).mean(axis=1) / np.diagonal(precision))[len(own.labels) :]
+        # The second factor allows for chance when there are few dimensions.
+        limit = _OUTLIER_MISFIT * (1 + 4 / scores.shape[1]) * max(np.median(misfits), 1.0)
+        return np.asarray(misfits > limit)
+
     def compute_log_evidence(self, own: ClassMeans, noise: NoiseModel) -> float:
         """Return the log density of `own` given the blend, for each dimension."""
         own_count = len(own.labels)
-        indices = np.arange(own_count + len(self.blend.labels))
-        precision = self._invert(own, indices[:own_count], indices[own_count:])[:own_count]
-        values = np.concatenate([_center(own.means), _center(self.blend.means)])
-        scores = noise.whiten(precision @ values)
+        precision, scores = (rows[:own_count] for rows in self._score_observations(own, noise))
         misfit = np.vdot(scores, np.linalg.solve(precision[:, :own_count], scores))
         # The offset's variance is arbitrary, so its factor of the determinant is divided out.
         log_determinant = np.linalg.slogdet(precision[:, :own_count])[1] - np.log(
@@ -124,6 +130,14 @@ class Calibration:
         is_noise = shares > _MIN_NOISE_SHARE
         rows = _center(own.means[groups]) / deviations
         return np.asarray((vectors[:, is_noise] * np.sqrt(shares[is_noise])).T @ rows)
+
+    def _score_observations(self, own: ClassMeans, noise: NoiseModel) -> tuple[Floats, Floats]:
+        """Return the precision of all observations, and its product with their whitened values."""
+        own_count = len(own.labels)
+        indices = np.arange(own_count + len(self.blend.labels))
+        precision = self._invert(own, indices[:own_count], indices[own_count:])
+        values = np.concatenate([_center(own.means), _center(self.blend.means)])
+        return precision, noise.whiten(precision @ values)
 
     def _invert(self, own: ClassMeans, groups: Integers, blend_indices: Integers) -> Floats:
         indices = np.concatenate([groups, blend_indices])

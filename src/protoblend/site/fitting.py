@@ -26,6 +26,7 @@ from protoblend.site.noise import (
     compute_fallback_scale,
     estimate_noise,
 )
+from protoblend.site.screening import screen_blend
 
 _FOLD_COUNT = 4
 # Further folds are skipped once this many samples have been held out.
@@ -92,7 +93,7 @@ class SampleStatistics:
         """Calibrate the likeliest of `blends`, and use it as far as held-out samples support it."""
         if len(self._contrasts) < _MIN_CONTRAST_COUNT:
             return fit_few_samples(self._own, self._ages, self._contrasts, blends)
-        calibrations = [fit_calibration(self._own, self._ages, b, self._noise) for b in blends]
+        calibrations = [self._calibrate_blend(blend) for blend in blends]
         evidence = [option.compute_log_evidence(self._own, self._noise) for option in calibrations]
         evidence[0] += _FIRST_BLEND_ADVANTAGE
         calibration = calibrations[int(np.argmax(evidence))]
@@ -108,6 +109,14 @@ class SampleStatistics:
         trust = min(_NEUTRAL_TRUST + _TRUST_PER_Z_SCORE * z_score, 1.0)
         means = trust * shared.counter.means + (1 - trust) * local.counter.means
         return BlendFit(Counter(means, self._noise, shared.counter.rule), blend, gain)
+
+    def _calibrate_blend(self, blend: ClassMeans) -> Calibration:
+        blend = screen_blend(blend, self._labels, self._noise)
+        calibration = fit_calibration(self._own, self._ages, blend, self._noise)
+        is_outlier = calibration.find_blend_outliers(self._own, self._noise)
+        if not is_outlier.any():
+            return calibration
+        return fit_calibration(self._own, self._ages, blend.select(~is_outlier), self._noise)
 
     @functools.cached_property
     def _local(self) -> _ValidatedCounter:

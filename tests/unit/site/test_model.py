@@ -39,6 +39,17 @@ def test_blend_of_unlike_sites_does_no_harm(means):
     assert site.compute_mae(model) < local_mae + 0.03
 
 
+@pytest.mark.parametrize("wrong_row", [PEER_MEANS[3], PEER_MEANS[17] + 2, 1e6 * PEER_MEANS[17]])
+def test_one_wrong_class_does_not_spoil_the_blend(wrong_row):
+    site, means = ToySite(), PEER_MEANS.copy()
+    model = site.train(60, ALL_CLASSES[:14])
+    reference = copy.copy(model)
+    reference.apply_blend(create_blend(ENCODER, means))
+    means[17] = wrong_row
+    model.apply_blend(create_blend(ENCODER, means))
+    assert site.compute_mae(model) < site.compute_mae(reference) + 0.02
+
+
 def test_falls_back_when_held_out_samples_reject_the_blend():
     site = ToySite()
     features, labels = site.draw(150, ALL_CLASSES[:6])
