@@ -93,7 +93,8 @@ class Coordinator:
             while (summaries := self._pool.poll_summaries()) is None:
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
             with contextlib.suppress(UnavailableError):
-                for round_number in range(first_round, plan.last_round + 1):
+                # A site whose last upload was late may hold the blend of a later round.
+                for round_number in range(first_round, (await admin.get_current_round()).round):
                     await _save_manifest(admin, history, round_number)
         return Header(
             scenario=self._options.scenario,

@@ -12,6 +12,8 @@ from protoblend.site.tls import create_ssl_context
 
 POLL_INTERVAL_SECONDS = 0.05
 _MAX_REQUEST_INTERVAL_SECONDS = 0.2
+_MIN_TIMEOUT_SECONDS = 1.0
+_MAX_TIMEOUT_SECONDS = 8.0
 
 
 async def watch_rounds(
@@ -21,10 +23,17 @@ async def watch_rounds(
     session = HoppingSession(
         cluster.urls, create_ssl_context(cluster.ca_path), recorder.observe_attempt
     )
+    timeout_seconds = _MIN_TIMEOUT_SECONDS
     try:
         while True:
             attempt = await session.send_request(
-                "", cluster.admin_token, "/v1/rounds/current", None, timeout_seconds=1.0
+                "", cluster.admin_token, "/v1/rounds/current", None, timeout_seconds
+            )
+            # A short timeout gets past a paused node, but a slow cluster needs a longer one.
+            timeout_seconds = (
+                min(2 * timeout_seconds, _MAX_TIMEOUT_SECONDS)
+                if attempt.error == "timeout"
+                else _MIN_TIMEOUT_SECONDS
             )
             if attempt.status == 200:
                 current = session.decode_answer(attempt, CurrentRound)

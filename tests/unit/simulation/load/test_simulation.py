@@ -8,6 +8,7 @@ from protoblend.admin.errors import AdminError
 from protoblend.admin.launcher import LocalCluster
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.simulation.history.checker import check_histories
+from protoblend.simulation.history.files import History
 from protoblend.simulation.history.violations import Rule
 from protoblend.simulation.load.options import NodeFault, SimulationOptions
 from protoblend.simulation.load.simulation import Simulation
@@ -82,6 +83,20 @@ async def test_sites_carry_on_through_an_outage(cluster):
     assert 2 <= len(report.rounds) < 10
     assert report.violations == []
     assert report.refusal_counts["unavailable"] > 0
+
+
+async def test_manifests_after_the_last_round_are_saved(cluster):
+    """A site whose last upload was late may have received the blend of such a round."""
+
+    def close_extra_round(message):
+        if message == "Looking up every receipt":
+            server.open_next_round()
+
+    async with ReferenceCluster(cluster) as server:
+        await create_simulation(cluster, close_extra_round, round_count=1).run()
+
+    history = History(cluster.directory / "history")
+    assert history.read_header().last_round + 1 in dict(history.list_manifest_paths())
 
 
 async def test_histories_of_two_drivers_are_checked_together(cluster, tmp_path):
