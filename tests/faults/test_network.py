@@ -71,11 +71,12 @@ async def test_links_are_slow_and_lossy(
 
 
 @pytest.mark.fault_matrix
-async def test_log_is_compacted_while_the_first_node_cannot_connect(create_cluster):
+async def test_rounds_are_sealed_while_the_first_node_cannot_replicate(create_cluster):
+    """That node still follows the log and answers heartbeats, so the others see it as ready."""
     cluster = await create_cluster(has_proxies=True)
     first, *others = cluster.names
     async with run_load(cluster) as load:
-        cluster.network.block_connections([first], others)
+        cluster.network.block_connections([first], others, ["peer_port"])
         round_number = await load.get_open_round() + 1
         segments = cluster.get_data_directory(others[0]) / "segments"
         await wait_until((segments / f"{round_number}.manifest").exists)

@@ -21,6 +21,7 @@ from protoblend.replication.tasks import Signal
 
 LISTEN_HOST = "127.0.0.2"
 _POLL_INTERVAL_SECONDS = 0.02
+_PORT_FIELDS = ("port", "peer_port", "etcd_client_port", "etcd_peer_port")
 _MAX_WAIT_SECONDS = 60.0
 _CHUNK_SIZE_BYTES = 1 << 18
 _RETRANSMISSION_SECONDS = 0.2
@@ -64,9 +65,11 @@ class Network:
         """Block data in one direction, whichever side opened the connection."""
         self._blocked_directions |= set(itertools.product(senders, receivers))
 
-    def block_connections(self, clients, servers):
+    def block_connections(self, clients, servers, port_fields=_PORT_FIELDS):
         """Block the connections that `clients` open to `servers`, as a stateful firewall does."""
-        self._blocked_connections |= set(itertools.product(clients, servers))
+        nodes = map(self._cluster.get_node, servers)
+        ports = [getattr(node, field) for node in nodes for field in port_fields]
+        self._blocked_connections |= set(itertools.product(clients, ports))
 
     def partition_nodes(self, names, other_names):
         self.block_data(names, other_names)
@@ -93,8 +96,7 @@ class Network:
     async def _serve(self):
         self._loop = asyncio.get_running_loop()
         for node in self._cluster.nodes:
-            ports = (node.port, node.peer_port, node.etcd_client_port, node.etcd_peer_port)
-            for port in filter(None, ports):
+            for port in filter(None, (getattr(node, field) for field in _PORT_FIELDS)):
                 await self._open_port(node, port)
         self._is_listening.set()
         while not self._is_stopping:
@@ -116,19 +118,19 @@ class Network:
         if certificate := client_writer.get_extra_info("peercert"):
             client_name = dict(itertools.chain(*certificate["subject"]))["commonName"]
             options = {"ssl": self._tls[client_name].peer_client, "server_hostname": node.host}
-        connection = (client_name, node.name)
+        connection, direction = (client_name, port), (client_name, node.name)
         with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.ExitStack() as stack:
             stack.callback(client_writer.close)
-            await self._wait_for_link(connection, connection)
+            await self._wait_for_link(connection, direction)
             if client_writer.is_closing():
                 return
             reader, writer = await asyncio.open_connection(LISTEN_HOST, port, **options)
             stack.callback(writer.close)
             tasks = [
-                asyncio.create_task(self._copy_data(*streams, connection, direction))
-                for streams, direction in (
-                    ((client_reader, writer), connection),
-                    ((reader, client_writer), connection[::-1]),
+                asyncio.create_task(self._copy_data(source, sink, connection, names))
+                for source, sink, names in (
+                    (client_reader, writer, direction),
+                    (reader, client_writer, direction[::-1]),
                 )
             ]
             for task in tasks:
