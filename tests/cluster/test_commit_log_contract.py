@@ -1,7 +1,6 @@
 """One contract for both commit log backends."""
 
 import asyncio
-import secrets
 
 import aiohttp
 import pytest
@@ -30,7 +29,7 @@ async def etcd_client(start_cluster):
         urls = [node.url, node.format_url(node.etcd_client_port)]
         client = EtcdClient(session, lambda: urls)
         async with asyncio.timeout(60):
-            while isinstance(await catch_error(EtcdLog(client, "probe").read(0)), Exception):
+            while isinstance(await catch_error(EtcdLog(client, "c", "w").get_checkpoint()), Exception):
                 pass
         yield client
     await process.stop()
@@ -38,7 +37,7 @@ async def etcd_client(start_cluster):
 
 @pytest.fixture
 def etcd_log(etcd_client):
-    return EtcdLog(etcd_client, secrets.token_hex(4))
+    return EtcdLog(etcd_client, "c", "writer")
 
 
 @pytest.fixture
@@ -49,8 +48,14 @@ def sqlite_log(tmp_path):
 
 
 @pytest.fixture(params=["sqlite_log", "etcd_log"])
-def log(request):
+def empty_log(request):
     return request.getfixturevalue(request.param)
+
+
+@pytest.fixture
+async def log(empty_log):
+    await empty_log.set_checkpoint(Checkpoint(0, b"initial"))
+    return empty_log
 
 
 async def catch_error(awaitable):
@@ -64,32 +69,36 @@ async def read_entries(log, after_index=0):
     """Return the distinct entries in order, since an append may commit twice, and the head."""
     entries = []
     while (page := await log.read(after_index)).last_index > after_index:
-        entries += page.entries
+        entries += page.entries.values()
         after_index = page.last_index
     return list(dict.fromkeys(entries)), after_index
 
 
 async def test_entries_are_read_in_order_across_pages_and_checkpoints(log):
-    assert await read_entries(log) == ([], 0)
+    entries, index = await read_entries(log)
+    assert entries == []
     expected = [b"entry %d" % number for number in range(260)]
     for number, entry in enumerate(expected):
-        await log.append(entry)
+        page = await log.append(entry, index)
+        assert list(page.entries.values())[-1] == entry
+        index = page.last_index
         if number % 50 == 0:
             await log.set_checkpoint(Checkpoint(number, b"digest"))
-    entries, head_index = await read_entries(log)
-    assert entries == expected
-    await log.append(b"x" * 900_000)
-    assert (await read_entries(log, head_index))[0][-1] == b"x" * 900_000
+    assert (await read_entries(log))[0] == expected
+    assert b"x" * 900_000 in (await log.append(b"x" * 900_000, index)).entries.values()
 
 
-async def test_concurrent_appends_all_commit(log):
+async def test_concurrent_appends_see_prefixes_of_one_order(log):
     expected = {b"%d" % number for number in range(20)}
-    await asyncio.gather(*map(log.append, expected))
-    assert set((await read_entries(log))[0]) == expected
+    pages = await asyncio.gather(*(log.append(entry, 0) for entry in expected))
+    final = (await log.read(0)).entries
+    assert set(final.values()) == expected
+    for page in pages:
+        assert page.entries == {index: final[index] for index in final if index <= page.last_index}
 
 
-async def test_the_checkpoint_only_moves_forward(log):
-    assert await log.get_checkpoint() is None
+async def test_the_checkpoint_only_moves_forward(empty_log):
+    assert await empty_log.get_checkpoint() is None
     for checkpoint, expected in [
         ((0, b"first"), (0, b"first")),
         ((0, b"second"), (0, b"first")),
@@ -97,16 +106,15 @@ async def test_the_checkpoint_only_moves_forward(log):
         ((255, b"zz"), (256, b"z")),
         ((256, b"a"), (256, b"z")),
     ]:
-        await log.set_checkpoint(Checkpoint(*checkpoint))
-        assert await log.get_checkpoint() == expected
+        await empty_log.set_checkpoint(Checkpoint(*checkpoint))
+        assert await empty_log.get_checkpoint() == expected
 
 
 async def test_a_reader_behind_compaction_is_told(log):
-    for entry in (b"a", b"b", b"c"):
-        await log.append(entry)
-    _, index = await read_entries(log)
+    for number in range(20):
+        index = (await log.append(b"%d" % number, 0)).last_index
     for entry in (b"d", b"e"):
-        await log.append(entry)
+        await log.append(entry, index)
     await log.compact(index)
     await log.compact(index - 1)
     assert (await read_entries(log, index))[0][-2:] == [b"d", b"e"]
@@ -116,21 +124,19 @@ async def test_a_reader_behind_compaction_is_told(log):
 
 async def test_etcd_of_another_cluster_is_not_taken_for_an_idle_log(etcd_log):
     with pytest.raises(UnavailableError, match="another cluster"):
-        await etcd_log.read(7)
+        await etcd_log.read(1)
 
 
-async def test_a_damaged_etcd_value_is_never_returned(etcd_client):
-    request = {"key": b"protoblend/1/c/head", "value": b"no checksum"}
+async def test_a_damaged_etcd_value_is_never_returned(etcd_client, etcd_log):
+    await etcd_log.set_checkpoint(Checkpoint(0, b"initial"))
+    request = {"key": b"protoblend/1/c/entries/writer/0", "value": b"no checksum"}
     await etcd_client.call("kv/put", request, dict)
     with pytest.raises(UnavailableError, match="checksum"):
-        await EtcdLog(etcd_client, "c").read(0)
+        await etcd_log.read(0)
 
 
 async def test_a_revision_that_one_member_lacks_is_not_skipped(etcd_client, etcd_log):
-    await etcd_log.append(b"first")
-    await etcd_client.call("kv/put", {"key": b"a damaged key", "value": b"second"}, dict)
-    with pytest.raises(UnavailableError, match="lacks revision"):
-        await etcd_log.read(0)
-    await etcd_log.append(b"third")
+    await etcd_log.set_checkpoint(Checkpoint(0, b"initial"))
+    await etcd_client.call("kv/put", {"key": b"a damaged key", "value": b"entry"}, dict)
     with pytest.raises(UnavailableError, match="lacks revision"):
         await etcd_log.read(0)

@@ -37,15 +37,14 @@ class EtcdClient:
         """Send a request that is safe to repeat, until a member's answer passes `validate`."""
         failures: dict[str, str] = {}
 
-        async def attempt(url: str) -> _Response:
+        async def attempt(url: str) -> tuple[str, _Response]:
             try:
                 response = await self.call_member(url, path, request, response_type)
                 validate(response)
             except UnavailableError as error:
                 failures[url] = error.detail
                 raise
-            self._preferred_url = url
-            return response
+            return url, response
 
         try:
             async with asyncio.timeout(_TIMEOUT_SECONDS):
@@ -53,7 +52,10 @@ class EtcdClient:
                     urls = sorted(self._get_urls(), key=self._preferred_url.__ne__)
                     targets = itertools.islice(itertools.cycle(urls), _MAX_ATTEMPTS_IN_FLIGHT)
                     try:
-                        return await call_hedged(attempt, targets, _HEDGE_DELAY_SECONDS)
+                        self._preferred_url, response = await call_hedged(
+                            attempt, targets, _HEDGE_DELAY_SECONDS
+                        )
+                        return response
                     except UnavailableError:
                         await asyncio.sleep(_RETRY_DELAY_SECONDS)
         except TimeoutError:

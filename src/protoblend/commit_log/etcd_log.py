@@ -1,14 +1,16 @@
 """The commit log in etcd.
 
-The log is the revision history of one key, and an entry's index is its revision. So a read costs
-time in proportion to the new entries alone, and etcd's compaction is the only deletion.
+An entry's index is its etcd revision, and compaction is the only deletion. Each writer overwrites
+a few keys in turn, so one range over all keys usually returns every new entry, and an append and
+its read take one transaction. An entry that was overwritten meanwhile is read at its revision.
 See journal/commit-log.md.
 """
 
 import contextlib
+import itertools
 import struct
 import zlib
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 import msgspec
 
@@ -18,6 +20,7 @@ from protoblend.protocol.errors import UnavailableError
 
 # etcd allows 128 operations in a transaction.
 _PAGE_SIZE = 120
+_KEYS_PER_WRITER = 6
 # Big-endian, so that etcd's byte comparison orders checkpoints by index.
 _CHECKPOINT_INDEX = struct.Struct(">Q")
 _CHECKSUM_SIZE_BYTES = 4
@@ -36,12 +39,6 @@ class _Header(msgspec.Struct):
 
 class _Range(msgspec.Struct):
     kvs: list[_KeyValue] = []
-    # The number of keys before the `min_mod_revision` filter.
-    count: int = 0
-
-
-class _RangeResponse(_Range, kw_only=True):
-    header: _Header
 
 
 class _Operation(msgspec.Struct):
@@ -53,8 +50,9 @@ class _Transaction(msgspec.Struct):
     succeeded: bool = False
     responses: list[_Operation] = []
 
-    def list_items(self) -> list[_KeyValue]:
-        return [item for operation in self.responses for item in operation.response_range.kvs]
+    def get_items(self) -> dict[int, _KeyValue]:
+        ranges = (operation.response_range for operation in self.responses)
+        return {item.mod_revision: item for result in ranges for item in result.kvs}
 
 
 def _append_checksum(key: bytes, data: bytes) -> bytes:
@@ -62,37 +60,32 @@ def _append_checksum(key: bytes, data: bytes) -> bytes:
 
 
 class EtcdLog:
-    def __init__(self, client: EtcdClient, cluster_id: str) -> None:
+    def __init__(self, client: EtcdClient, cluster_id: str, writer_name: str) -> None:
         self._client = client
         prefix = f"protoblend/1/{cluster_id}/".encode()
-        self._head_key = prefix + b"head"
+        self._entry_keys = itertools.cycle(
+            prefix + f"entries/{writer_name}/{slot}".encode() for slot in range(_KEYS_PER_WRITER)
+        )
         self._checkpoint_key = prefix + b"checkpoint"
         self._key_range = {"key": prefix, "range_end": prefix + b"\xff"}
-        # The members that have reported a revision that wrote neither key.
+        # The members that have reported a revision that wrote none of these keys.
         self._gap_witnesses: dict[int, set[int]] = {}
 
-    async def append(self, entry: bytes) -> None:
-        request = {"key": self._head_key, "value": _append_checksum(self._head_key, entry)}
-        await self._client.call("kv/put", request, dict)
+    async def append(self, entry: bytes, after_index: int) -> LogPage:
+        key = next(self._entry_keys)
+        put = {"request_put": {"key": key, "value": _append_checksum(key, entry)}}
+        return await self._read_page(after_index, [put])
 
     async def read(self, after_index: int) -> LogPage:
-        head = await self._read_key(self._head_key, after_index)
-        if head is None:
-            return LogPage([], after_index, after_index)
-        last_index = min(head.mod_revision, after_index + _PAGE_SIZE)
-        revisions = range(after_index + 1, min(last_index + 1, head.mod_revision))
-        items = await self._read_revisions(revisions) if revisions else []
-        if last_index == head.mod_revision:
-            items.append(head)
-        entries = [item.value[:-_CHECKSUM_SIZE_BYTES] for item in items if item.key == head.key]
-        return LogPage(entries, last_index, head.mod_revision)
+        return await self._read_page(after_index, [])
 
     async def get_checkpoint(self) -> Checkpoint | None:
-        item = await self._read_key(self._checkpoint_key, 0)
-        if item is None:
-            return None
-        (index,) = _CHECKPOINT_INDEX.unpack_from(item.value)
-        return Checkpoint(index, item.value[_CHECKPOINT_INDEX.size : -_CHECKSUM_SIZE_BYTES])
+        request = {"success": [{"request_range": {"key": self._checkpoint_key}}]}
+        result = await self._client.call("kv/txn", request, _Transaction, self._verify_items)
+        for item in result.get_items().values():
+            (index,) = _CHECKPOINT_INDEX.unpack_from(item.value)
+            return Checkpoint(index, item.value[_CHECKPOINT_INDEX.size : -_CHECKSUM_SIZE_BYTES])
+        return None
 
     async def set_checkpoint(self, checkpoint: Checkpoint) -> None:
         index = _CHECKPOINT_INDEX.pack(checkpoint.log_index)
@@ -112,41 +105,60 @@ class EtcdLog:
             with contextlib.suppress(CompactedError):
                 await self._client.call("kv/compaction", {"revision": index}, dict)
 
-    async def _read_key(self, key: bytes, after_index: int) -> _KeyValue | None:
-        """Make a linearizable read. Return None unless `key` changed after `after_index`."""
+    async def _read_page(self, after_index: int, puts: Sequence[object]) -> LogPage:
+        """The transaction is linearizable, with or without a put."""
+        request = {
+            # An etcd of another cluster has no checkpoint under this prefix.
+            "compare": [
+                {
+                    "key": self._checkpoint_key,
+                    "target": "VERSION",
+                    "result": "GREATER",
+                    "version": 0,
+                }
+            ],
+            "success": [*puts, self._create_range(min_mod_revision=after_index + 1)],
+        }
 
-        def validate(result: _RangeResponse) -> None:
-            if after_index and not result.count:
-                raise UnavailableError("the etcd member belongs to another cluster")
-            newest = result.header.revision
-            is_known = newest == after_index or not result.count
-            self._verify_items(result.header, result.kvs, [] if is_known else [newest])
-
-        request = self._key_range | {"min_mod_revision": after_index + 1}
-        result = await self._client.call("kv/range", request, _RangeResponse, validate)
-        return next((item for item in result.kvs if item.key == key), None)
-
-    async def _read_revisions(self, revisions: range) -> list[_KeyValue]:
         def validate(result: _Transaction) -> None:
-            self._verify_items(result.header, result.list_items(), revisions)
+            if not result.succeeded or result.header.revision < after_index:
+                raise UnavailableError("the etcd member belongs to another cluster")
+            self._verify_items(result)
 
-        ranges = [self._key_range | {"revision": at, "min_mod_revision": at} for at in revisions]
-        request = {"success": [{"request_range": item} for item in ranges]}
-        return (await self._client.call("kv/txn", request, _Transaction, validate)).list_items()
-
-    def _verify_items(
-        self, header: _Header, items: list[_KeyValue], revisions: Iterable[int]
-    ) -> None:
-        """etcd's database has no checksums, so a member can serve a damaged item or omit one.
-
-        A revision without an item is accepted once two members agree: another program wrote it.
-        """
-        for item in items:
-            if _append_checksum(item.key, item.value[:-_CHECKSUM_SIZE_BYTES]) != item.value:
-                raise UnavailableError(f"etcd revision {item.mod_revision} fails its checksum")
+        result = await self._client.call("kv/txn", request, _Transaction, validate)
+        items, head_index = result.get_items(), result.header.revision
         # Revision 1 is the empty store.
-        gaps = set(revisions).difference([1], (item.mod_revision for item in items))
-        for revision in gaps:
-            self._gap_witnesses.setdefault(revision, set()).add(header.member_id)
-        if unconfirmed := [revision for revision in gaps if len(self._gap_witnesses[revision]) < 2]:
-            raise UnavailableError(f"an etcd member lacks revision {unconfirmed[0]}")
+        revisions = range(max(after_index, 1) + 1, min(head_index, after_index + _PAGE_SIZE) + 1)
+        if overwritten := [revision for revision in revisions if revision not in items]:
+            items |= await self._read_revisions(overwritten)
+        entries = {
+            revision: items[revision].value[:-_CHECKSUM_SIZE_BYTES]
+            for revision in revisions
+            if revision in items and items[revision].key != self._checkpoint_key
+        }
+        return LogPage(entries, revisions.stop - 1, head_index)
+
+    async def _read_revisions(self, revisions: list[int]) -> dict[int, _KeyValue]:
+        """A revision without an item is skipped once two members agree: it is another program's."""
+
+        def validate(result: _Transaction) -> None:
+            self._verify_items(result)
+            gaps = set(revisions).difference(result.get_items())
+            for revision in gaps:
+                self._gap_witnesses.setdefault(revision, set()).add(result.header.member_id)
+            if unconfirmed := [gap for gap in gaps if len(self._gap_witnesses[gap]) < 2]:
+                raise UnavailableError(f"an etcd member lacks revision {unconfirmed[0]}")
+
+        ranges = [self._create_range(revision=at, min_mod_revision=at) for at in revisions]
+        result = await self._client.call("kv/txn", {"success": ranges}, _Transaction, validate)
+        return result.get_items()
+
+    def _create_range(self, **options: int) -> dict[str, object]:
+        return {"request_range": {**self._key_range, **options}}
+
+    @staticmethod
+    def _verify_items(result: _Transaction) -> None:
+        """etcd's database has no checksums, so a member can serve a damaged item."""
+        for revision, item in result.get_items().items():
+            if _append_checksum(item.key, item.value[:-_CHECKSUM_SIZE_BYTES]) != item.value:
+                raise UnavailableError(f"etcd revision {revision} fails its checksum")

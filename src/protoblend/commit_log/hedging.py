@@ -8,6 +8,9 @@ from protoblend.protocol.errors import UnavailableError
 
 _Target = TypeVar("_Target")
 _Result = TypeVar("_Result")
+# Under overload every call is slow, and more attempts make it worse.
+_DELAY_GROWTH = 1.3
+_losers: set[asyncio.Task[Any]] = set()
 
 
 async def call_hedged(
@@ -17,8 +20,9 @@ async def call_hedged(
 ) -> _Result:
     """Try each target in turn, when the previous one fails or after `hedge_delay_seconds`.
 
-    Earlier calls keep running, so a slow target can still win. Only `UnavailableError` counts as
-    a failure of one target; it is raised when all have failed.
+    Earlier calls keep running, so a slow target can still win. Losers run to their own timeout,
+    because cancelling one would close its TLS connection. Only `UnavailableError` counts as a
+    failure of one target; it is raised when all have failed.
     """
     remaining = list(targets)[::-1]
     pending: set[asyncio.Task[_Result]] = set()
@@ -32,6 +36,8 @@ async def call_hedged(
                 timeout=hedge_delay_seconds if remaining else None,
                 return_when=asyncio.FIRST_COMPLETED,
             )
+            if not done:
+                hedge_delay_seconds *= _DELAY_GROWTH
             for task, error in [(task, task.exception()) for task in done]:
                 if not isinstance(error, UnavailableError):
                     return task.result()
@@ -39,5 +45,11 @@ async def call_hedged(
         raise failure
     finally:
         for task in pending:
-            if not task.cancel():
-                task.exception()
+            _losers.add(task)
+            task.add_done_callback(_discard_loser)
+
+
+def _discard_loser(task: asyncio.Task[Any]) -> None:
+    _losers.discard(task)
+    if not task.cancelled():
+        task.exception()

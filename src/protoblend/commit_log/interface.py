@@ -7,9 +7,9 @@ from typing import NamedTuple, Protocol
 
 
 class LogPage(NamedTuple):
-    """The entries up to `last_index`. More follow if `last_index` is below `head_index`."""
+    """The entries up to `last_index`, by ascending index. More follow if `last_index` is below `head_index`."""
 
-    entries: list[bytes]
+    entries: dict[int, bytes]
     last_index: int
     head_index: int
 
@@ -26,8 +26,11 @@ class CompactedError(Exception):
 
 
 class CommitLog(Protocol):
-    async def append(self, entry: bytes) -> None:
-        """Commit `entry` at least once. After an error it may still be committed, at any time."""
+    async def append(self, entry: bytes, after_index: int) -> LogPage:
+        """Commit `entry` at least once, then read as `read` does.
+
+        After an error the entry may still be committed, at any time.
+        """
 
     async def read(self, after_index: int) -> LogPage:
         """Return entries above `after_index`. `head_index` is linearizable."""

@@ -40,8 +40,12 @@ class SqliteLog:
         self._executor.shutdown()
         self._connection.close()
 
-    async def append(self, entry: bytes) -> None:
-        await self._execute("INSERT INTO entries (entry) VALUES (?)", entry)
+    async def append(self, entry: bytes, after_index: int) -> LogPage:
+        def insert_and_read() -> LogPage:
+            self._connection.execute("INSERT INTO entries (entry) VALUES (?)", (entry,))
+            return self._read_page(after_index)
+
+        return await self._run(insert_and_read)
 
     async def read(self, after_index: int) -> LogPage:
         return await self._run(lambda: self._read_page(after_index))
@@ -67,11 +71,11 @@ class SqliteLog:
             (after_index, _PAGE_SIZE),
         ).fetchall()
         if not rows:
-            return LogPage([], after_index, after_index)
+            return LogPage({}, after_index, after_index)
         # Indexes have no gaps in this backend.
         if rows[0][0] != after_index + 1:
             raise CompactedError
-        return LogPage([row[1] for row in rows], rows[-1][0], rows[-1][2])
+        return LogPage({row[0]: row[1] for row in rows}, rows[-1][0], rows[-1][2])
 
     async def _execute(self, statement: str, *values: object) -> list[tuple[int, bytes]]:
         return await self._run(lambda: self._connection.execute(statement, values).fetchall())

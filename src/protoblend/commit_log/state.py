@@ -143,8 +143,9 @@ class ClusterState(msgspec.Struct, kw_only=True):
             self.unsealed_rounds.pop(round_number, None)
 
     def _record_checkpoint(self, command: commands.RecordCheckpoint) -> None:
-        if command.log_index > max(self.checkpoint_digests, default=-1):
-            digests = self.checkpoint_digests | {command.log_index: command.digest}
+        # A node that loaded this very checkpoint already lists it, and must prune like the others.
+        if command.log_index >= max(self.checkpoint_digests, default=0):
+            digests = {command.log_index: command.digest} | self.checkpoint_digests
             self.checkpoint_digests = {
                 index: digest for index, digest in digests.items() if index >= command.oldest_index
             }

@@ -1,17 +1,21 @@
 """Runs this aggregator's etcd member as a child process that cannot outlive the node."""
 
 import asyncio
+import logging
 import os
 import platform
 import shutil
 import subprocess
 import sys
+import threading
 from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
 
 from protoblend.config.node import ConfigError, NodeBundle
+
+logger = logging.getLogger("protoblend.etcd")
 
 # Sets PR_SET_PDEATHSIG to SIGKILL, which survives exec, and checks that the parent still lives.
 _LAUNCHER = """
@@ -75,9 +79,20 @@ class EtcdProcess:
         self._process = subprocess.Popen(
             [*launcher, find_etcd_program(bundle), *flags],
             stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
             # Inherited ETCD_* and proxy variables would override or break the flags.
             env={"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {},
         )
+        threading.Thread(target=self._forward_output, name="etcd-output", daemon=True).start()
+
+    def _forward_output(self) -> None:
+        """etcd mixes JSON, gRPC's plain warnings about closed connections, and Go panics."""
+        assert self._process.stdout is not None
+        with self._process.stdout as output:
+            for line in output:
+                level = logging.DEBUG if line.startswith(b"WARNING: ") else logging.WARNING
+                logger.log(level, "%s", line.decode(errors="replace").rstrip())
 
     def get_exit_status(self) -> int | None:
         return self._process.poll()

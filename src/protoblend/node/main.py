@@ -16,7 +16,7 @@ import uvloop
 from protoblend.config.node import PID_FILE, NodeBundle, load_node_bundle
 from protoblend.config.tls import NodeTls
 from protoblend.node.api.server import start_servers
-from protoblend.node.logs import configure_logging
+from protoblend.node.logs import configure_logging, log_loop_error
 from protoblend.node.node import Node
 from protoblend.node.pid_file import PidFile
 from protoblend.replication.tasks import run_periodically
@@ -50,6 +50,7 @@ async def _serve(bundle: NodeBundle) -> None:
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
+    asyncio.get_running_loop().set_exception_handler(log_loop_error)
     tls = NodeTls(bundle)
     create_directory(bundle.data_directory)
     pid_file = PidFile(bundle.data_directory / PID_FILE)
@@ -84,3 +85,5 @@ async def _serve(bundle: NodeBundle) -> None:
             logger.info("stopping")
             for task in tasks:
                 task.cancel()
+        # Requests in flight now fail on the closed session, which is no news.
+        logging.disable()

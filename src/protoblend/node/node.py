@@ -62,7 +62,7 @@ class Node:
         self.replicator = Replicator(replica, self.peers, self.heartbeats.list_live_peers)
         etcd = EtcdClient(session, self._list_etcd_urls)
         self.follower = LogFollower(
-            EtcdLog(etcd, config.cluster_id)
+            EtcdLog(etcd, config.cluster_id, self.name)
             if config.commit_log == "etcd"
             else SqliteLog(data_directory / "commit-log.sqlite"),
             self.replicator,

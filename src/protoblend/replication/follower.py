@@ -1,6 +1,7 @@
 """Applies the commit log to this node's copy of the state.
 
-One loop reads the log. A caller of `synchronize` shares only a read that starts after its call,
+One loop polls the log, and every append returns the new entries too.
+A caller of `synchronize` shares only a read that starts after its call,
 so afterwards the state is at least as new as anything that any node had answered before.
 """
 
@@ -10,7 +11,7 @@ import logging
 from typing import NoReturn
 
 from protoblend.commit_log.commands import Command, decode_command, encode_command
-from protoblend.commit_log.interface import CommitLog, CompactedError
+from protoblend.commit_log.interface import CommitLog, CompactedError, LogPage
 from protoblend.commit_log.state import ClusterState, Outcome, Refusal, decode_state
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.replicator import Replicator
@@ -63,7 +64,8 @@ class LogFollower:
         self.require_quorum()
         outcomes = self._outcomes[command.request_id] = []
         try:
-            await self.log.append(encode_command(command))
+            with contextlib.suppress(CompactedError):
+                self._apply_page(await self.log.append(encode_command(command), self.applied_index))
             if not outcomes:
                 await self.synchronize()
         finally:
@@ -80,7 +82,6 @@ class LogFollower:
     async def run(self) -> NoReturn:
         while True:
             barriers, self._barriers = self._barriers, []
-            previous_round = self.current_state and self.current_state.round
             try:
                 await self._read_to_head()
                 if self.failure is not None:
@@ -91,11 +92,10 @@ class LogFollower:
                     logger.warning("lost the commit log: %s", error.detail)
                 self.failure = error.detail
                 barriers, self._barriers = barriers + self._barriers, []
+                self.round_signal.notify()
             for barrier in barriers:
                 if not barrier.done():
                     barrier.set_result(None)
-            if self.failure is not None or self.state.round != previous_round:
-                self.round_signal.notify()
             if not self._barriers:
                 await self._read_signal.wait(POLL_INTERVAL_SECONDS)
 
@@ -111,11 +111,21 @@ class LogFollower:
         while head_index is None or self.applied_index < head_index:
             page = await self.log.read(self.applied_index)
             head_index = head_index or page.head_index
-            for command in map(decode_command, page.entries):
+            self._apply_page(page)
+
+    def _apply_page(self, page: LogPage) -> None:
+        """Pages of concurrent calls overlap, but each starts at or below `applied_index`."""
+        previous_round = self.state.round
+        for index, entry in page.entries.items():
+            if index > self.applied_index:
+                command = decode_command(entry)
                 outcome = self.state.apply(command)
+                self.applied_index = index
                 if command.request_id in self._outcomes:
                     self._outcomes[command.request_id].append(outcome)
-            self.applied_index = page.last_index
+        self.applied_index = max(self.applied_index, page.last_index)
+        if self.state.round != previous_round:
+            self.round_signal.notify()
 
     async def _load_checkpoint(self) -> None:
         checkpoint = await self.log.get_checkpoint()
@@ -127,4 +137,6 @@ class LogFollower:
         state = decode_state(await self._replicator.read_payload(key, checkpoint.digest))
         # A checkpoint cannot contain its own digest.
         state.checkpoint_digests[checkpoint.log_index] = checkpoint.digest
-        self.current_state, self.applied_index = state, checkpoint.log_index
+        if self.current_state is None or checkpoint.log_index > self.applied_index:
+            self.current_state, self.applied_index = state, checkpoint.log_index
+            self.round_signal.notify()

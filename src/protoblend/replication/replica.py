@@ -2,20 +2,20 @@
 
 import asyncio
 import errno
-import math
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 import msgspec
 
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.replication.tasks import spawn_task
 from protoblend.storage.records import Records
 from protoblend.storage.segments import SegmentKey, SegmentStore
 
 _MAX_QUEUED_BYTES = 128 << 20
 _MAX_QUEUED_WRITE_COUNT = 256
-_WRITER_THREAD_COUNT = 4
 _STALL_SECONDS = 1.0
 
 
@@ -34,6 +34,11 @@ class ReadRequest(msgspec.Struct):
     digests: list[bytes]
 
 
+class _Write(NamedTuple):
+    request: StoreRequest
+    error: asyncio.Future[OSError | None]
+
+
 class Replica:
     def __init__(self, node_name: str, store: SegmentStore, min_free_bytes: int) -> None:
         self.node_name = node_name
@@ -45,42 +50,73 @@ class Replica:
         self._min_free_bytes = min_free_bytes
         # Why the last write failed, or None if it succeeded.
         self.failure: str | None = None
-        # (monotonic start time, size_bytes) of each unfinished write, oldest first.
-        self._writes: dict[asyncio.Future[None], tuple[float, int]] = {}
-        self._executor = ThreadPoolExecutor(_WRITER_THREAD_COUNT, "segment-writer")
+        self._queue: list[_Write] = []
+        self._queued_bytes = 0
+        self._write_start_time: float | None = None
+        self._is_draining = False
+        self._executor = ThreadPoolExecutor(1, "segment-writer")
 
     def is_stalled(self) -> bool:
-        start_time, _ = next(iter(self._writes.values()), (math.inf, 0))
-        return time.monotonic() - start_time > _STALL_SECONDS
+        start_time = self._write_start_time
+        return start_time is not None and time.monotonic() - start_time > _STALL_SECONDS
 
     async def store_records(self, request: StoreRequest) -> StoreResponse:
         """Return after fsync. Raises `ProblemError`."""
         self.on_records(request.key, request.records)
-        queued_bytes = sum(size_bytes for _, size_bytes in self._writes.values())
-        if queued_bytes > _MAX_QUEUED_BYTES or len(self._writes) >= _MAX_QUEUED_WRITE_COUNT:
+        if self._queued_bytes > _MAX_QUEUED_BYTES or len(self._queue) >= _MAX_QUEUED_WRITE_COUNT:
             self.failure = f"the disk of node {self.node_name} is too slow"
             raise UnavailableError(self.failure)
         disk_id = self.disk_id
-        write = asyncio.get_running_loop().run_in_executor(self._executor, self._append, request)
-        self._writes[write] = (time.monotonic(), sum(map(len, request.records.values())))
-        # The write stays queued, and counted, even if its caller is cancelled.
-        write.add_done_callback(self._writes.pop)
-        try:
-            await asyncio.shield(write)
-        except OSError as error:
-            self.failure = f"node {self.node_name} cannot write to its disk: {error.strerror}"
+        write = _Write(request, asyncio.get_running_loop().create_future())
+        self._queue.append(write)
+        self._queued_bytes += sum(map(len, request.records.values()))
+        if not self._is_draining:
+            self._is_draining = True
+            spawn_task(self._drain_queue())
+        if error := await write.error:
             is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
             code = ErrorCode.DISK_FULL if is_full else ErrorCode.UNAVAILABLE
-            raise ProblemError(code, self.failure) from None
-        if request.key.kind == "uploads":
-            self.failure = None
+            raise ProblemError(code, self._describe_error(error))
         return StoreResponse(disk_id if disk_id == self.disk_id else None)
 
     async def read_records(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         return await asyncio.to_thread(self.store.read, key, digests)
 
-    def _append(self, request: StoreRequest) -> None:
+    async def _drain_queue(self) -> None:
+        """Writes to one segment share an fsync, whichever nodes they come from."""
+        try:
+            while self._queue:
+                key = self._queue[0].request.key
+                writes = [write for write in self._queue if write.request.key == key]
+                self._queue = [write for write in self._queue if write.request.key != key]
+                error = await self._write_records(key, [write.request.records for write in writes])
+                for write in writes:
+                    self._queued_bytes -= sum(map(len, write.request.records.values()))
+                    if not write.error.done():
+                        write.error.set_result(error)
+        finally:
+            self._is_draining = False
+
+    async def _write_records(self, key: SegmentKey, groups: list[Records]) -> OSError | None:
+        records = {digest: payload for group in groups for digest, payload in group.items()}
+        self._write_start_time = time.monotonic()
+        try:
+            loop = asyncio.get_running_loop()
+            await loop.run_in_executor(self._executor, self._append, key, records)
+        except OSError as error:
+            self.failure = self._describe_error(error)
+            return error
+        finally:
+            self._write_start_time = None
+        if key.kind == "uploads":
+            self.failure = None
+        return None
+
+    def _append(self, key: SegmentKey, records: Records) -> None:
         # Manifests and checkpoints may use the reserve, so that retention can still free space.
-        if request.key.kind == "uploads" and self.store.get_free_bytes() < self._min_free_bytes:
+        if key.kind == "uploads" and self.store.get_free_bytes() < self._min_free_bytes:
             raise OSError(errno.ENOSPC, f"fewer than {self._min_free_bytes} bytes are free")
-        self.store.append(request.key, request.records)
+        self.store.append(key, records)
+
+    def _describe_error(self, error: OSError) -> str:
+        return f"node {self.node_name} cannot write to its disk: {error.strerror}"

@@ -62,12 +62,13 @@ class SegmentStore:
         A record that the file already holds is written again, because after a failed fsync the
         page cache shows data that the disk lacks.
         """
-        with self._get_lock(key), self._get_path(key).open("a+b") as file:
+        with self._get_lock(key), self._get_path(key).open("a+b", buffering=0) as file:
             index = self._load_index(key, file.fileno())
             content, locations = encode_records(records, index.version[1])
             try:
-                file.write(content)
-                file.flush()
+                unwritten = memoryview(content)
+                while unwritten:
+                    unwritten = unwritten[file.write(unwritten) :]
                 os.fdatasync(file.fileno())
                 if not index.locations:
                     sync_path(self.directory)

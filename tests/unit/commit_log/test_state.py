@@ -98,6 +98,15 @@ def test_seal_against_retention():
     assert state.oldest_upload_round == 4
 
 
+def test_a_node_that_loaded_a_checkpoint_prunes_like_the_others():
+    replayed, loaded = create_state(), create_state()
+    replayed.checkpoint_digests = {0: b"a", 5: b"b"}
+    loaded.checkpoint_digests = {0: b"a", 5: b"b", 9: b"c"}
+    for state in (replayed, loaded):
+        state.apply(commands.RecordCheckpoint(log_index=9, epoch=0, digest=b"c", oldest_index=5))
+        assert state.checkpoint_digests == {5: b"b", 9: b"c"}
+
+
 def test_longer_retention_does_not_revive_expired_uploads():
     state = create_state(upload_retention_rounds=2)
     for round_number in range(1, 5):

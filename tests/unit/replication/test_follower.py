@@ -28,7 +28,7 @@ async def follower():
     follower = LogFollower(SteppedLog(), replicator=None)
     follower.current_state = create_initial_state(RoundSettings(), Membership(voters={}), 0, None)
     task = asyncio.create_task(follower.run())
-    (await follower.log.reads.get()).set_result(LogPage([], 0, 0))
+    (await follower.log.reads.get()).set_result(LogPage({}, 0, 0))
     yield follower
     task.cancel()
 
@@ -37,11 +37,11 @@ async def test_a_request_does_not_share_a_read_that_began_before_it(follower):
     earlier_read = await follower.log.reads.get()
     barrier = asyncio.create_task(follower.synchronize())
     await asyncio.sleep(0)
-    earlier_read.set_result(LogPage([], 0, 0))
+    earlier_read.set_result(LogPage({}, 0, 0))
     later_read = await follower.log.reads.get()
     assert not barrier.done()
     close = CloseRound(round=1, closed_at=0, is_scheduled=False)
-    later_read.set_result(LogPage([encode_command(close)], 1, 1))
+    later_read.set_result(LogPage({1: encode_command(close)}, 1, 1))
     assert (await barrier).round == 2
 
 
