@@ -15,8 +15,11 @@ _ETCD = "etcd"
 _WAL = "etcd/member/wal"
 _DATABASE = "etcd/member/snap/db"
 _SECTOR_SIZE_BYTES = 512
-# A key of the commit log in etcd's database, with its creation and modification revisions.
-_DATABASE_ENTRY = re.compile(rb"/(head)\x10[\x80-\xff]*[\x00-\x7f]\x18([\x80-\xff]*[\x00-\x7f])")
+_VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
+# A key in etcd's database, then its creation and modification revisions, in Protocol Buffers.
+_DATABASE_ENTRY = re.compile(
+    rb"protoblend/1/\w+/(?P<key>[\w/]+)\x10%b\x18(?P<revision>%b)" % (_VARINT, _VARINT)
+)
 
 
 def copy_path(source, destination):
@@ -101,18 +104,28 @@ def overwrite_database(directory, copy, generator):
     _overwrite_bytes(path, 0, generator.randbytes(path.stat().st_size))
 
 
-def _corrupt_database_entries(directory, get_offset):
-    """Flip one bit in every second revision. The file may hold several copies of a revision."""
+def _has_odd_revision(match):
+    return match["revision"][0] % 2
+
+
+def _corrupt_database_entries(directory, get_offset, is_selected=_has_odd_revision):
+    """Flip one bit in each selected entry. The file may hold several copies of an entry."""
     path = directory / _DATABASE
     content = path.read_bytes()
-    matches = [match for match in _DATABASE_ENTRY.finditer(content) if match[2][0] % 2]
+    matches = list(filter(is_selected, _DATABASE_ENTRY.finditer(content)))
     assert matches
     for offset in map(get_offset, matches):
         _overwrite_bytes(path, offset, bytes([content[offset] ^ 1]))
 
 
 def corrupt_database_keys(directory, copy, generator):
-    _corrupt_database_entries(directory, lambda match: match.start(1))
+    _corrupt_database_entries(directory, lambda match: match.start("key"))
+
+
+def corrupt_database_checkpoint(directory, copy, generator):
+    _corrupt_database_entries(
+        directory, lambda match: match.start("key") - 2, lambda match: match["key"] == b"checkpoint"
+    )
 
 
 def corrupt_database_values(directory, copy, generator):
@@ -148,6 +161,7 @@ DAMAGES_TO_DATA = {
     "database-restored": _create_restore(_DATABASE),
     "database-overwritten": overwrite_database,
     "database-keys": corrupt_database_keys,
+    "database-checkpoint": corrupt_database_checkpoint,
     "database-values": corrupt_database_values,
     "segments-deleted": _create_deletion("segments"),
     "segments-restored": _create_restore("segments"),
