@@ -59,7 +59,15 @@ started its etcd member. With 500 sites and 15 s rounds, no promise broke. But i
 95 sites missed the round that closed as the restart ended (upload p99 2.6 s and 8.2 s; the second
 shared its cores with a test suite). The restart now waits 5 s between nodes, and never begins one
 in the last 10 s of a round.
-The gain of these two waits has not been measured.
+
+Three alternating runs of each version, with the same load on an overloaded machine (load average
+40 to 80), starting 2 s after a close. No promise broke in any. The two waits were not measured
+apart, and overload alone made up to 57 sites miss the round before a restart.
+
+| Version | Site-rounds missed, of 1,500 | Upload p99 (s) | Duration (s) |
+|---|---|---|---|
+| No waits | 73, 118, 39 | 3.8, 7.8, 2.7 | 12, 25, 12 |
+| Both waits (chosen) | 0, 21, 0 | 2.6, 2.9, 2.4 | 49, 48, 37 |
 
 ## Removing nodes
 
