@@ -46,7 +46,7 @@ Calibrated MAE.
 | 32 peers in place of 64 | 0.603 | 0.603 | yes: cheaper |
 | Reliability n/(n+5) in place of n/(n+10) | 0.645 | 0.642 | yes |
 | Overlap penalty 1 in place of 0.5 | 0.603 | 0.602 | yes |
-| Remove half of each site's offset from the distance | 0.603 | 0.598 | no: own-cohort weight falls from 82% to 49% |
+| Remove half of each site's offset from the distance | 0.603 | 0.598 | no: own-cohort weight falls from 82% to 49% (isotropic fleet) |
 | Subtract the expected sampling noise from the distance | 0.645 | 0.669 | no |
 | Full whitening in place of feature scales | 0.640 | 0.646 | no |
 | Power-law weights | 0.645 | 0.648 | no |
@@ -60,14 +60,14 @@ Calibrated MAE.
 - Debiasing the distance is the textbook step, and failed: the noise level cannot be told from a
   rough signal (unordered classes: 1.26 against 0.95).
 
-On clustered `latent` fleets the rule equals true cohort labels (0.537 against 0.536), and on
-continuous fleets it beats them (0.774 against 0.795). What separates it from the oracle is each
+On clustered `latent` fleets the rule equals true cohort labels (0.537 against 0.536), and on a
+throwaway continuous fleet it beats them (0.774 against 0.795). What separates it from the oracle is each
 site's own deviation from its cohort, which no peer holds.
 
 ## Left open
 
 A rare class with one faulty holder reaches plain clients unchecked. Under the harsh fault of
 [site-model.md](site-model.md), MAE as it comes rose from 0.81 to 1.26. The site model screens such
-classes; the kernel does not, because the test misfires on unordered classes in few dimensions. In a
+classes; the kernel does not, because a dropped class would be final for a plain client. In a
 fleet of six unlike sites, the fleet scale is itself a distance between unlike sites, so the kernel
 does not abstain and only the fit to the site limits the harm.

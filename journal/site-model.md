@@ -11,7 +11,7 @@ no constant may be tuned to a generator.
 
 NumPy prototypes, one change at a time, on `latent` seeds 1 and 2 (200 sites each). One generator
 was too narrow a check, so throwaway fleets were added: isotropic noise in 256 dimensions, ReLU
-embeddings, features whose units span six decades, unordered classes, large site offsets, and 8
+embeddings, features whose units span several decades, unordered classes, large site offsets, and 8
 features. "Mean" below is the geometric mean of MAE over 10 or 12 such fleets; the set and the
 blends differ between tables, so compare within a row only. `multipath` was not used for any choice.
 
@@ -62,7 +62,7 @@ classes that both lack, and reduces to the unshared model when the shared weight
 | Noise that grows with the count (mean) | 0.610 | 0.610 |
 
 The last one gained nothing on these fleets. It stays because it switches itself off, and motion
-raises the variance of real CSI. The periods cost 4% to 7% on the ReLU fleet, which does not drift.
+raises the variance of real CSI. The periods cost 3% to 7% on the ReLU fleet, which does not drift.
 
 Failed: separate weights for the leading signal directions (0.97 against 0.76 with isotropic noise:
 the directions are chosen on the same data); separate weights for loud and quiet noise directions

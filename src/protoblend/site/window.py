@@ -47,11 +47,12 @@ class SampleWindow:
         order = np.argsort(new_times, kind="stable")
         order = order[~self._find_repeats(rows, new_times)[order]]
         all_labels = np.concatenate([self.labels, new_labels[order]])
-        is_kept = _select_recent_blocks(all_labels)
+        all_times = np.concatenate([self.times, new_times[order]])
+        is_kept = _select_recent_blocks(all_labels, all_times)
         return SampleWindow(
             np.concatenate([self.features, rows[order]])[is_kept],
             all_labels[is_kept],
-            np.concatenate([self.times, new_times[order]])[is_kept],
+            all_times[is_kept],
         )
 
     def select_published(self) -> "SampleWindow":
@@ -87,14 +88,25 @@ class SampleWindow:
         return cls(arrays["features"], arrays["labels"], arrays["times"])
 
 
-def _select_recent_blocks(labels: NDArray[np.int64]) -> NDArray[np.bool_]:
+def _select_recent_blocks(
+    labels: NDArray[np.int64], times: NDArray[np.float64]
+) -> NDArray[np.bool_]:
     is_kept = np.ones(len(labels), bool)
-    if len(labels) > WINDOW_SIZE:
-        for label in range(CLASS_COUNT):
-            indices = np.flatnonzero(labels == label)
-            old_count = int(np.searchsorted(indices, len(labels) - WINDOW_SIZE))
-            evictable_count = max(min(old_count, len(indices) - RESERVED_SAMPLES_PER_CLASS), 0)
-            is_kept[indices[: evictable_count // BLOCK_SIZE * BLOCK_SIZE]] = False
+    excess_count = len(labels) - WINDOW_SIZE
+    if excess_count <= 0:
+        return is_kept
+    # Samples of one instant have no order (a file may be sorted by label), so where the window
+    # starts within an instant, every class loses the same share of it.
+    instants = np.concatenate([[0], np.cumsum(np.diff(times) != 0)])
+    start, stop = np.searchsorted(instants, instants[excess_count] + np.arange(2))
+    for label in range(CLASS_COUNT):
+        indices = np.flatnonzero(labels == label)
+        older_count, end_count = np.searchsorted(indices, [start, stop])
+        old_count = older_count + (end_count - older_count) * (excess_count - start) // (
+            stop - start
+        )
+        evictable_count = max(min(old_count, len(indices) - RESERVED_SAMPLES_PER_CLASS), 0)
+        is_kept[indices[: evictable_count // BLOCK_SIZE * BLOCK_SIZE]] = False
     return is_kept
 
 

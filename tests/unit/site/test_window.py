@@ -62,3 +62,9 @@ def test_window_is_bounded_and_keeps_a_rare_class():
     samples = samples.add_samples(np.arange(10_000)[:, None], np.zeros(10_000), None)
     assert np.bincount(samples.labels)[[0, 20]].tolist() == [2050, 5]
     assert samples.features[-1] == 9999
+
+
+def test_large_batch_sorted_by_label_keeps_its_class_frequencies():
+    labels = np.repeat([0, 1, 2], [6000, 3000, 1000])
+    samples = SampleWindow.create_empty(1).add_samples(np.zeros((10_000, 1)), labels, None)
+    assert np.bincount(samples.labels) / 2048 == pytest.approx([0.6, 0.3, 0.1], abs=0.005)
