@@ -17,7 +17,7 @@ _Response = TypeVar("_Response")
 # A call in flight when the leader stops hangs for 7 s, so a new one starts long before that.
 _HEDGE_DELAY_SECONDS = 0.25
 _MAX_ATTEMPTS_IN_FLIGHT = 10
-_RETRY_DELAY_SECONDS = 0.05
+_RETRY_DELAY_SECONDS = 0.2
 _TIMEOUT_SECONDS = 3.0
 
 

@@ -39,6 +39,7 @@ class _Header(msgspec.Struct):
 
 class _Range(msgspec.Struct):
     kvs: list[_KeyValue] = []
+    count: int = 0
 
 
 class _Operation(msgspec.Struct):
@@ -59,6 +60,10 @@ def _append_checksum(key: bytes, data: bytes) -> bytes:
     return data + zlib.crc32(data, zlib.crc32(key)).to_bytes(_CHECKSUM_SIZE_BYTES)
 
 
+def _create_put(key: bytes, data: bytes) -> dict[str, object]:
+    return {"request_put": {"key": key, "value": _append_checksum(key, data)}}
+
+
 class EtcdLog:
     def __init__(self, client: EtcdClient, cluster_id: str, writer_name: str) -> None:
         self._client = client
@@ -67,14 +72,14 @@ class EtcdLog:
             prefix + f"entries/{writer_name}/{slot}".encode() for slot in range(_KEYS_PER_WRITER)
         )
         self._checkpoint_key = prefix + b"checkpoint"
+        self._filler_key = prefix + b"filler"
+        self._entry_prefix = prefix + b"entries/"
         self._key_range = {"key": prefix, "range_end": prefix + b"\xff"}
         # The members that have reported a revision that wrote none of these keys.
         self._gap_witnesses: dict[int, set[int]] = {}
 
     async def append(self, entry: bytes, after_index: int) -> LogPage:
-        key = next(self._entry_keys)
-        put = {"request_put": {"key": key, "value": _append_checksum(key, entry)}}
-        return await self._read_page(after_index, [put])
+        return await self._read_page(after_index, [_create_put(next(self._entry_keys), entry)])
 
     async def read(self, after_index: int) -> LogPage:
         return await self._read_page(after_index, [])
@@ -90,13 +95,15 @@ class EtcdLog:
     async def set_checkpoint(self, checkpoint: Checkpoint) -> None:
         index = _CHECKPOINT_INDEX.pack(checkpoint.log_index)
         key = self._checkpoint_key
-        value = _append_checksum(key, index + checkpoint.digest)
-        put = {"request_put": {"key": key, "value": value}}
+        put = _create_put(key, index + checkpoint.digest)
+        # Each member compares on its own database. Both branches write, so that a damaged member
+        # cannot fall out of step with the others' revisions.
+        filler = _create_put(self._filler_key, b"")
         # A comparison of values fails if the key does not exist.
         is_older = {"key": key, "target": "VALUE", "result": "LESS", "value": index}
         is_absent = {"key": key, "target": "VERSION", "result": "EQUAL", "version": 0}
         for condition in (is_older, is_absent):
-            request = {"compare": [condition], "success": [put]}
+            request = {"compare": [condition], "success": [put], "failure": [filler]}
             if (await self._client.call("kv/txn", request, _Transaction)).succeeded:
                 return
 
@@ -107,22 +114,13 @@ class EtcdLog:
 
     async def _read_page(self, after_index: int, puts: Sequence[object]) -> LogPage:
         """The transaction is linearizable, with or without a put."""
-        request = {
-            # An etcd of another cluster has no checkpoint under this prefix.
-            "compare": [
-                {
-                    "key": self._checkpoint_key,
-                    "target": "VERSION",
-                    "result": "GREATER",
-                    "version": 0,
-                }
-            ],
-            "success": [*puts, self._create_range(min_mod_revision=after_index + 1)],
-        }
+        count = {"request_range": {"key": self._checkpoint_key, "count_only": True}}
+        request = {"success": [*puts, self._create_range(min_mod_revision=after_index + 1), count]}
 
         def validate(result: _Transaction) -> None:
-            if not result.succeeded or result.header.revision < after_index:
-                raise UnavailableError("the etcd member belongs to another cluster")
+            has_checkpoint = result.responses[-1].response_range.count
+            if not has_checkpoint or result.header.revision < after_index:
+                raise UnavailableError("the etcd member is damaged or belongs to another cluster")
             self._verify_items(result)
 
         result = await self._client.call("kv/txn", request, _Transaction, validate)
@@ -134,7 +132,7 @@ class EtcdLog:
         entries = {
             revision: items[revision].value[:-_CHECKSUM_SIZE_BYTES]
             for revision in revisions
-            if revision in items and items[revision].key != self._checkpoint_key
+            if revision in items and items[revision].key.startswith(self._entry_prefix)
         }
         return LogPage(entries, revisions.stop - 1, head_index)
 

@@ -7,7 +7,7 @@ from typing import NamedTuple, Protocol
 
 
 class LogPage(NamedTuple):
-    """The entries up to `last_index`, by ascending index. More follow if `last_index` is below `head_index`."""
+    """The entries up to `last_index`, by ascending index. More follow up to `head_index`."""
 
     entries: dict[int, bytes]
     last_index: int
