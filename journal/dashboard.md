@@ -31,6 +31,11 @@ whatever its priority is. So the work is cut into steps, and no step starts whil
 to compute or within 3 s of a scheduled close. A close abandons the build. The effect on
 close-to-blend latency itself was not measured: the machine was too noisy to resolve it.
 
+A low-priority thread that is preempted with the GIL could also stall the event loop. With 4,000 sites
+and the node on one core beside a busy loop (one run each), niceness 10 gave a view in 5.2 s and a
+slowest `/healthz` of 19 ms; niceness 0 gave 2.4 s and 12 ms. The stall is small, so the thread keeps
+its low priority, which leaves the CPU to etcd.
+
 The heat map samples each cohort equally, because a proportional sample would miss the small cohorts,
 which are the ones at risk. An explanation lists at most 256 peers, so under `fedapa` and `fedproto` the
 weights do not add up to 1. Normalizing them would show a purity that those strategies lack, so the

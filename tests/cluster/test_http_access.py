@@ -1,6 +1,7 @@
 """Who can reach what on a cluster with default security, and where secrets end up."""
 
 import http.client
+import json
 import ssl
 
 import pytest
@@ -146,6 +147,6 @@ def test_secrets_are_private_files_and_appear_in_no_log(local, api, site):
     api.get_blend(site)
     for name in local.node_names:
         log = local.get_log_path(name).read_text()
-        assert f'"node":"{name}"' in log
+        assert {json.loads(line)["node"] for line in log.splitlines()} == {name}
         assert [secret for secret in secrets if secret in log] == []
         assert "Traceback" not in log

@@ -21,8 +21,8 @@ UPLOAD = create_upload_body()
 
 
 @pytest.fixture(scope="module")
-def api(three_node_cluster):
-    return ApiClient(three_node_cluster.cluster)
+def api(embedded_cluster):
+    return ApiClient(embedded_cluster.cluster)
 
 
 @pytest.fixture

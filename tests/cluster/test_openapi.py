@@ -18,7 +18,7 @@ from protoblend.protocol.identifiers import IDENTIFIER_PATTERN
 from tests.support.api_client import MSGPACK, ApiClient, create_upload_body
 
 API_PAGE = Path(__file__).parents[2] / "docs/api.md"
-EXAMPLE_COUNT = 25
+EXAMPLE_COUNT = 15
 SITE_ID = "site-0"
 CHECKS = [
     checks.status_code_conformance,

@@ -7,8 +7,9 @@ const formatCohort = (cohort) => `${formatTag(cohort.room_type)} on ${formatTag(
 
 export function renderHeatMap({ newest_closed_round, summary }) {
   const cohorts = summary?.heat_map.cohorts ?? [];
+  const examining = `Examining round ${newest_closed_round}…`;
   if (!cohorts.length) {
-    let text = `Examining round ${newest_closed_round}…`;
+    let text = examining;
     if (newest_closed_round === null) text = "No round has closed yet.";
     else if (summary) text = `No site took part in round ${summary.round}.`;
     setContent("heat-map-note");
@@ -47,7 +48,8 @@ export function renderHeatMap({ newest_closed_round, summary }) {
     createElement("tbody", {}, ...createRows(body)),
   );
   setContent("heat-map", table);
-  setContent("heat-map-note", describeSample(summary, hasOther));
+  const progress = summary.round < newest_closed_round ? ` ${examining}` : "";
+  setContent("heat-map-note", describeSample(summary, hasOther), progress);
 }
 
 /** A cohort whose sampled blends are all empty has no weight at all. */
