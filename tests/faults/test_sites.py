@@ -89,9 +89,9 @@ async def finish_round(cluster, processes, receipts):
 @pytest.mark.parametrize("keeps_outbox", [False, True])
 async def test_site_dies_during_an_upload(cluster, start_site, keeps_outbox, is_round_closed):
     for node_injector in cluster.injectors.values():
-        await node_injector.inject_faults(fsync_stall=True)
+        node_injector.set_faults(upload_fsync_stall=True)
     process = await start_site(cluster.create_upload())
-    await wait_until((cluster.get_data_directory("node1") / "segments/1.uploads").exists)
+    await wait_until(lambda: cluster.injectors["node1"].was_triggered("upload_fsync_stall"))
     await kill_site(process)
     assert await process.stdout.read() == b""
     for node_injector in cluster.injectors.values():

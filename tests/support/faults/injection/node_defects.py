@@ -56,14 +56,15 @@ def install_partial_round(is_active):
 
 def install_stale_read(is_active):
     """Treat the local view as current, as a node that trusts a stalled watch would."""
-    read = EtcdLog.read
 
-    async def read_nothing(self, after_index):
-        if is_active():
-            return LogPage([], after_index, after_index)
-        return await read(self, after_index)
+    def hide_entries(method):
+        async def return_empty_page(*arguments):
+            page, after_index = await method(*arguments), arguments[-1]
+            return LogPage({}, after_index, after_index) if is_active() else page
 
-    EtcdLog.read = read_nothing
+        return return_empty_page
+
+    EtcdLog.read, EtcdLog.append = hide_entries(EtcdLog.read), hide_entries(EtcdLog.append)
 
 
 def install_empty_disk_vote(is_active):

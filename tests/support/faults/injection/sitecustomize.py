@@ -38,10 +38,10 @@ def _poll_control_file():
 def _wrap_sync(sync):
     def sync_with_faults(descriptor):
         time.sleep(trigger_fault("fsync_delay_seconds") or 0)
-        while trigger_fault("fsync_stall"):
-            time.sleep(_POLL_INTERVAL_SECONDS)
         path = Path(f"/proc/self/fd/{descriptor}").readlink()
         is_segment = path.suffix == ".uploads"
+        while trigger_fault("fsync_stall") or (is_segment and trigger_fault("upload_fsync_stall")):
+            time.sleep(_POLL_INTERVAL_SECONDS)
         if error_name := trigger_fault("fsync_error"):
             # Linux discards the dirty pages after a failed fsync.
             if is_segment and path.exists():
