@@ -50,7 +50,7 @@ class PeerBlender:
         masks = compute_class_masks(table).astype(np.int32)
         quantizer = survey.panels.quantizer
         self._fleet = Fleet(
-            parameters,
+            rule.widen_cutoff(parameters, survey.fleet_scale, survey.typical_distance),
             survey.fleet_scale,
             quantizer.feature_weights,
             ClassMasks(masks, masks[survey.panels.group_sites.ravel()]),
@@ -137,7 +137,7 @@ class PeerBlender:
         own_sites = np.array([site])
         keys = compute_keys(self._panels, addresses, shares, np.array([0]), own_sites, parameters)
         keys[0, ~np.isin(self._panels.group_sites.ravel(), peers)] = NO_PEER_KEY
-        scale = max(self._fleet.scale, rule.compute_fleet_scale(compute_bandwidths(keys)))
+        scale = max(self._fleet.scale, rule.compute_finite_median(compute_bandwidths(keys)))
         limits = rule.compute_distance_limits(scale, np.zeros(1), parameters)
         return blend_tile(self._fleet, own_sites, keys, limits)
 

@@ -17,6 +17,10 @@ BANDWIDTH_RANK = 3
 _MAGNITUDE_SAMPLE_SIZE = 5
 # Stands in for a distance of 0 as a divisor.
 _MIN_DISTANCE = 1e-100
+# The cutoff may grow to this share of the distance between two typical sites, and its exponent by
+# this factor.
+_WIDE_CUTOFF_SHARE = 0.25
+_MAX_WIDENING = 2.5
 
 
 class PeerParameters(NamedTuple):
@@ -28,7 +32,8 @@ class PeerParameters(NamedTuple):
     half_weight_samples: float = 5.0
     # A peer's weight decays as exp(-sharpness * (distance - reference) / bandwidth).
     sharpness: float = 4.0
-    # A site whose weight would decay by more than exp(-max_exponent) is not a peer.
+    # A site whose weight would decay by more than exp(-max_exponent) is not a peer. The limit is
+    # higher in a fleet of well-separated cohorts: see `widen_cutoff`.
     max_exponent: float = 3.5
     # Nor is a site farther than this multiple of the fleet scale, which is the median bandwidth.
     abstention_ratio: float = 4.0
@@ -78,9 +83,21 @@ def compute_reliabilities(sample_counts: Floats, parameters: PeerParameters) -> 
     return sample_counts / np.maximum(sample_counts + parameters.half_weight_samples, 1.0)
 
 
-def compute_fleet_scale(bandwidths: Floats) -> float:
-    """Return the typical bandwidth of sampled sites. It is infinite for a site with no peer."""
-    return float(compute_lower_median(bandwidths[np.isfinite(bandwidths)], default=0.0))
+def compute_finite_median(distances: Floats) -> float:
+    """Return the median of `distances`, without the infinite ones of sites that share no class."""
+    return float(compute_lower_median(distances[np.isfinite(distances)], default=0.0))
+
+
+def widen_cutoff(
+    parameters: PeerParameters, fleet_scale: float, typical_distance: float
+) -> PeerParameters:
+    """Return `parameters` with a higher `max_exponent` if most sites are far beyond the cutoff.
+
+    A wider cutoff then admits few unlike sites, and reaches the noisy holders of rare classes.
+    """
+    cutoff = _WIDE_CUTOFF_SHARE * typical_distance / max(fleet_scale, _MIN_DISTANCE)
+    exponent = min(parameters.sharpness * (cutoff - 1), _MAX_WIDENING * parameters.max_exponent)
+    return parameters._replace(max_exponent=max(exponent, parameters.max_exponent))
 
 
 def compute_distance_limits(

@@ -28,6 +28,8 @@ class Survey(NamedTuple):
     sample: Integers
     panels: Panels
     fleet_scale: float
+    # The median distance between sampled sites.
+    typical_distance: float
     # `[site]`: the nearest sampled site. Sites with equal keys have many peers in common.
     sort_keys: Integers
 
@@ -47,12 +49,13 @@ def survey_space(
     def build_survey(is_coarse: bool) -> tuple[Survey, Floats]:
         quantizer = create_quantizer(centers, feature_weights, is_coarse)
         panels = build_panels(table, quantizer, reliabilities, thread_count)
+        is_sampled = np.isin(panels.group_sites.ravel(), sample)
 
-        def measure_range(start: int, stop: int) -> tuple[Floats, Integers]:
+        def measure_range(start: int, stop: int) -> tuple[Floats, Integers, Integers]:
             sites = sample[start:stop]
             keys = compute_keys(panels, table.addresses, reliabilities, sites, sites, parameters)
             labelled_keys = keys & ~SITE_MASK | np.arange(start, stop)[:, None]
-            return compute_bandwidths(keys), labelled_keys.min(axis=0)
+            return compute_bandwidths(keys), labelled_keys.min(axis=0), keys[:, is_sampled].ravel()
 
         range_size = -(-sample_size // thread_count)
         results = map_ranges(measure_range, sample_size, range_size, thread_count)
@@ -61,7 +64,11 @@ def survey_space(
         if results:
             nearest = np.min([result[1] for result in results], axis=0)[: len(peers)]
             sort_keys[panels.group_sites.ravel()[: len(peers)]] = nearest & SITE_MASK
-        return Survey(sample, panels, rule.compute_fleet_scale(bandwidths), sort_keys), bandwidths
+        pair_keys = np.concatenate([np.empty(0, np.int64), *(result[2] for result in results)])
+        fleet_scale, typical_distance = map(
+            rule.compute_finite_median, (bandwidths, decode_distances(pair_keys))
+        )
+        return Survey(sample, panels, fleet_scale, typical_distance, sort_keys), bandwidths
 
     if len(peers) >= _MIN_COARSE_PEER_COUNT:
         survey, bandwidths = build_survey(is_coarse=True)

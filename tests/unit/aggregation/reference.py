@@ -130,6 +130,11 @@ def blend_peer(prototypes, sample_counts, is_offset_only=False, **overrides):
     magnitudes = ((scaled - medians) ** 2).sum(axis=2)
     distances = compute_pooled_distances(scaled, reliabilities, penalty)
     fleet_scale = compute_lower_median(np.sort(distances)[sample, 2])
+    pairs = distances[np.ix_(sample, sample)]
+    separation = compute_lower_median(pairs[np.isfinite(pairs)]) / fleet_scale
+    exponent = parameters.sharpness * (separation / 4 - 1)
+    exponent = np.clip(exponent, parameters.max_exponent, 2.5 * parameters.max_exponent)
+    parameters = parameters._replace(max_exponent=exponent)
     capped_counts = np.clip(sample_counts, 1, 1000)
     noise = np.average(1 / capped_counts, axis=1, weights=reliabilities)
     ratios = np.maximum(

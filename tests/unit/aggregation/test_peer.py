@@ -119,3 +119,15 @@ def test_tags_only_site_without_a_match_gets_no_class(tags):
     uploads["new"] = create_upload("encoder-1", [], [], [], tags)
     assert compute_blends(uploads)["new"].classes == ()
     assert "only tags" in prepare_round(uploads).explain_blend("new")[0].unfilled_reason
+
+
+def test_well_separated_cohort_fills_a_class_from_its_noisiest_site():
+    rng = np.random.default_rng(0)
+    prototypes = np.tile(10 * rng.normal(size=(4, 21, 64)), (10, 1, 1))
+    noise = rng.normal(size=prototypes.shape)
+    # Site 0 is about 2.5 times as far from its cohort as the others are from each other.
+    noise[0] *= 2
+    sample_counts = np.full((40, 21), 100)
+    sample_counts[1:, 20] = 0
+    _, support = aggregate(prototypes + noise, sample_counts)
+    assert np.flatnonzero(support[:, 20]).tolist() == list(range(4, 40, 4))
