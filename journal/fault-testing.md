@@ -1,0 +1,77 @@
+# Fault testing
+
+## Problem
+
+The promises are about what sites see while nodes fail, and the code that keeps them runs only
+during faults. The matrix had to run on one machine without root, add no hook to the product, and
+give a true verdict on a machine that is busy with other work. Its author did not write the node.
+
+All runs were on one 32-core machine at a load average of 40 to 115, at times with 40% of its CPU
+stolen by the host. So this entry has verdicts and no latencies.
+
+## How faults are injected
+
+| Need | Option | Verdict |
+|---|---|---|
+| Disks, clocks, deliberate bugs | Switches in the product | Rejected: code that can lose data would ship. |
+| | A `sitecustomize` that patches `os.fsync`, `time.time` and the node's classes | Chosen. A failed fsync also truncates the segment, as Linux drops the pages. It does not reach etcd, so one test sets a file size limit of zero on both processes. |
+| Partitions | Network namespaces | Rejected: they need root. |
+| | One proxy port for each pair of nodes | Impossible: etcd stores one peer URL for each member. |
+| | Proxies that terminate TLS and read the client's certificate | Built first. With 2 of 5 nodes isolated, their retries saturated the proxy thread (0.75 of a core), and the healthy majority lost its log. |
+| | The same for etcd's own links, and a source address for each node process | Chosen. |
+| Length of the load | A fixed number of rounds | Rejected: on a slow machine the load ends before the rejoin does. |
+| | The scenario ends the load | Chosen. Each step waits for a condition, and the only deadline is the promised 60 s. |
+
+Two steps give the matrix most of its power. After a recovery, other nodes are killed, so a node
+that only claims to be ready fails the test. And `isolate_recent_uploads` commits a round on a bare
+majority before it damages one holder, with the others down and the remaining nodes ignorant of the
+newer state. A damaged disk among healthy peers is repaired before it can do harm: the same
+database damage that lost an upload in this scenario passed there.
+
+## Bugs found
+
+Reading the node gave nine suspicions, and all were fixed before the matrix existed. Their tests
+were then run against the commit before the fix (`044651a^`). The column "Before" gives that
+result. The later bugs were found by running.
+
+| Bug | Fix | Regression test | Before |
+|---|---|---|---|
+| The guard checked only the last 512 bytes of etcd's WAL. etcd takes a zeroed sector earlier in the file for the end of the log. | A running CRC of the file | `test_disk_is_damaged_while_the_other_holders_are_down[3-wal-zeroed]` | The node voted |
+| A revision with a damaged key was skipped silently, so that node's state diverged. | Every revision must be accounted for | the same, `[3-database-keys]` | Blends never arrived |
+| A hung etcd member was never restarted, and its node reported ready. | A watchdog | `test_hung_etcd_member_is_replaced` | Failed |
+| After the segment directory of a running node was deleted, every write failed for good. | The directory is created again | `test_disk_of_a_running_node_is_damaged[segments-deleted-*]` | No quorum once a second node died |
+| Only the first ready node sealed rounds, even if it could not replicate. | The next node takes over | `test_rounds_are_sealed_while_the_first_node_cannot_replicate` | No manifest in 60 s |
+| A stalled fsync blocked reads, and the node held its sites' polls. | Reads give way to peers, and polls fail with 503 | `test_disks_of_a_minority_fail[3-stalled-*]` | Passed: clients went to another node in time |
+| A node an hour behind could open a round that was already overdue. | Deadlines move back only with a majority of clocks | `test_node_restarts_with_a_wrong_clock_while_another_is_down` | Passed: the race did not occur |
+| A node that had to rejoin but could not write raised the membership epoch five times a second, which restarts every commit in flight. | A test write, and a pause between attempts | `test_node_that_must_rejoin_cannot_write` | Not run |
+| Writes queued for a stalled disk stopped being counted when their caller timed out. | They stay counted | None: the tests assert no memory use | Not run |
+| Each batch had its own fsync, so an upload waited for 3 fsyncs for each node. With 0.2 s fsyncs it took 2.4 s. | Queued writes to a segment share one fsync | `test_every_disk_is_slow` | No upload fitted in a round |
+| That fix used one writer for all files, so uploads waited behind manifests and checkpoints. | One queue for each segment | `test_node_that_must_rejoin_cannot_write` | The same |
+| A node that loaded a checkpoint kept an older one in its state, and logged "data is lost" when the others deleted it. | The replayed record prunes too | Every fault test forbids that line | 4 of 278 runs logged it |
+| **Conditional writes in etcd.** Each member evaluates a condition on its own database. One with a damaged checkpoint key skipped two writes, and numbered all later entries differently, with valid checksums. | Every write advances the revision on both branches | `test_disk_is_damaged_while_the_other_holders_are_down[3-database-keys]` | A lost upload, a version regression and 61 wrong blends |
+| A member without the checkpoint key answered "not initialized", and every node believed it. | That answer is valid only if the cluster has no key at all | the same, `[3-database-checkpoint]` | No node was ready after 180 s |
+| The load driver saved no manifest after its last round, although a late site can receive that blend. | It saves every closed round | `test_manifests_after_the_last_round_are_saved` | 6 of 278 correct runs were inconclusive |
+
+The conditional write is the instructive one. Raft makes every member apply the same commands, but
+not reach the same result, and etcd's database has no checksums. It survived the first full run
+because the test then damaged only the key of log entries.
+
+## Wrong guesses and changes to tests
+
+- The saturated proxy was first blamed on the node: a cancelled hedge closes its TLS connection, so
+  hedges could feed on their own handshakes. Letting the losers finish did not cure those tests.
+  The change was kept on its merits, but no test shows a gain.
+- The plain client waited 35 s on a paused node, so two paused nodes would have broken the 60 s
+  deadline by the client's choice. It now starts with 3 s and doubles.
+- The sealing test first cut etcd's links too. The node then became unready, so the test could not
+  fail for its own reason. It now cuts only node traffic.
+- The injected stale read froze the log's reads. Once appends returned entries too, the defective
+  node caught up and the checker rightly found nothing. The defect now hides both.
+- The test of a site that dies mid-upload stalled every fsync, so the upload could queue behind a
+  checkpoint and never reach the disk. It now stalls only upload segments.
+
+## Not tested here
+
+Power loss, since a killed process keeps its page cache. Packet-level loss. A wrong clock inside
+etcd or TLS. Damage to only the last second of the WAL, which the guard cannot tell from a torn
+write; `docs/guarantees.md` states it as a limit.
