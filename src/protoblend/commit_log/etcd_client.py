@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import time
 from collections.abc import Callable, Mapping
 from typing import TypeVar
 
@@ -19,6 +20,8 @@ _HEDGE_DELAY_SECONDS = 0.25
 _MAX_ATTEMPTS_IN_FLIGHT = 10
 _RETRY_DELAY_SECONDS = 0.2
 _TIMEOUT_SECONDS = 3.0
+# The member that last won is asked first for this long. Then the nearest gets another chance.
+_PREFERENCE_SECONDS = 10.0
 
 
 class EtcdClient:
@@ -26,6 +29,7 @@ class EtcdClient:
         self._session = session
         self._get_urls = get_urls
         self._preferred_url = ""
+        self._preference_expiry_time = 0.0
 
     async def call(
         self,
@@ -36,6 +40,9 @@ class EtcdClient:
     ) -> _Response:
         """Send a request that is safe to repeat, until a member's answer passes `validate`."""
         failures: dict[str, str] = {}
+        if time.monotonic() > self._preference_expiry_time:
+            self._preferred_url = ""
+            self._preference_expiry_time = time.monotonic() + _PREFERENCE_SECONDS
 
         async def attempt(url: str) -> tuple[str, _Response]:
             try:

@@ -85,8 +85,15 @@ class EtcdLog:
         return await self._read_page(after_index, [])
 
     async def get_checkpoint(self) -> Checkpoint | None:
-        request = {"success": [{"request_range": {"key": self._checkpoint_key}}]}
-        result = await self._client.call("kv/txn", request, _Transaction, self._verify_items)
+        def validate(result: _Transaction) -> None:
+            # The checkpoint is the first key that a cluster writes.
+            if result.responses[-1].response_range.count and not result.get_items():
+                raise UnavailableError("an etcd member lacks the checkpoint")
+            self._verify_items(result)
+
+        checkpoint_range = {"request_range": {"key": self._checkpoint_key}}
+        request = {"success": [checkpoint_range, self._create_range(count_only=True)]}
+        result = await self._client.call("kv/txn", request, _Transaction, validate)
         for item in result.get_items().values():
             (index,) = _CHECKPOINT_INDEX.unpack_from(item.value)
             return Checkpoint(index, item.value[_CHECKPOINT_INDEX.size : -_CHECKSUM_SIZE_BYTES])
@@ -102,7 +109,7 @@ class EtcdLog:
         # A comparison of values fails if the key does not exist.
         is_older = {"key": key, "target": "VALUE", "result": "LESS", "value": index}
         is_absent = {"key": key, "target": "VERSION", "result": "EQUAL", "version": 0}
-        for condition in (is_older, is_absent):
+        for condition in (is_older, is_absent) if checkpoint.log_index else (is_absent,):
             request = {"compare": [condition], "success": [put], "failure": [filler]}
             if (await self._client.call("kv/txn", request, _Transaction)).succeeded:
                 return

@@ -16,6 +16,7 @@ from protoblend.storage.segments import SegmentKey, SegmentStore
 
 _MAX_QUEUED_BYTES = 128 << 20
 _MAX_QUEUED_WRITE_COUNT = 256
+_WRITER_THREAD_COUNT = 4
 _STALL_SECONDS = 1.0
 
 
@@ -50,29 +51,29 @@ class Replica:
         self._min_free_bytes = min_free_bytes
         # Why the last write failed, or None if it succeeded.
         self.failure: str | None = None
-        self._queue: list[_Write] = []
+        # A segment has a queue for as long as a task drains it.
+        self._queues: dict[SegmentKey, list[_Write]] = {}
         self._queued_bytes = 0
-        self._write_start_time: float | None = None
-        self._is_draining = False
-        self._executor = ThreadPoolExecutor(1, "segment-writer")
+        self._write_start_times: dict[SegmentKey, float] = {}
+        self._executor = ThreadPoolExecutor(_WRITER_THREAD_COUNT, "segment-writer")
 
     def is_stalled(self) -> bool:
-        start_time = self._write_start_time
-        return start_time is not None and time.monotonic() - start_time > _STALL_SECONDS
+        now = time.monotonic()
+        return now - min(self._write_start_times.values(), default=now) > _STALL_SECONDS
 
     async def store_records(self, request: StoreRequest) -> StoreResponse:
         """Return after fsync. Raises `ProblemError`."""
         self.on_records(request.key, request.records)
-        if self._queued_bytes > _MAX_QUEUED_BYTES or len(self._queue) >= _MAX_QUEUED_WRITE_COUNT:
+        queued_count = sum(map(len, self._queues.values()))
+        if self._queued_bytes > _MAX_QUEUED_BYTES or queued_count >= _MAX_QUEUED_WRITE_COUNT:
             self.failure = f"the disk of node {self.node_name} is too slow"
             raise UnavailableError(self.failure)
         disk_id = self.disk_id
         write = _Write(request, asyncio.get_running_loop().create_future())
-        self._queue.append(write)
+        if request.key not in self._queues:
+            spawn_task(self._drain_queue(request.key))
+        self._queues.setdefault(request.key, []).append(write)
         self._queued_bytes += sum(map(len, request.records.values()))
-        if not self._is_draining:
-            self._is_draining = True
-            spawn_task(self._drain_queue())
         if error := await write.error:
             is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
             code = ErrorCode.DISK_FULL if is_full else ErrorCode.UNAVAILABLE
@@ -82,24 +83,22 @@ class Replica:
     async def read_records(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         return await asyncio.to_thread(self.store.read, key, digests)
 
-    async def _drain_queue(self) -> None:
+    async def _drain_queue(self, key: SegmentKey) -> None:
         """Writes to one segment share an fsync, whichever nodes they come from."""
         try:
-            while self._queue:
-                key = self._queue[0].request.key
-                writes = [write for write in self._queue if write.request.key == key]
-                self._queue = [write for write in self._queue if write.request.key != key]
+            while writes := self._queues[key]:
+                self._queues[key] = []
                 error = await self._write_records(key, [write.request.records for write in writes])
                 for write in writes:
                     self._queued_bytes -= sum(map(len, write.request.records.values()))
                     if not write.error.done():
                         write.error.set_result(error)
         finally:
-            self._is_draining = False
+            del self._queues[key]
 
     async def _write_records(self, key: SegmentKey, groups: list[Records]) -> OSError | None:
         records = {digest: payload for group in groups for digest, payload in group.items()}
-        self._write_start_time = time.monotonic()
+        self._write_start_times[key] = time.monotonic()
         try:
             loop = asyncio.get_running_loop()
             await loop.run_in_executor(self._executor, self._append, key, records)
@@ -107,7 +106,7 @@ class Replica:
             self.failure = self._describe_error(error)
             return error
         finally:
-            self._write_start_time = None
+            del self._write_start_times[key]
         if key.kind == "uploads":
             self.failure = None
         return None
