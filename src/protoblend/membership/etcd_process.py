@@ -1,15 +1,18 @@
 """Runs this aggregator's etcd member as a child process that cannot outlive the node."""
 
 import asyncio
+import functools
 import logging
 import os
 import platform
+import re
 import shutil
 import subprocess
 import sys
 import threading
 from collections.abc import Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -26,16 +29,36 @@ sys.exit(1)
 """
 _STOP_TIMEOUT_SECONDS = 2.0
 _POLL_INTERVAL_SECONDS = 0.02
+_MIN_VERSION = (3, 4)
+# Inherited ETCD_* and proxy variables would override or break the flags.
+_ENVIRONMENT = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {}
 
 
-def find_etcd_program(bundle: NodeBundle) -> str:
-    program = shutil.which(bundle.config.etcd_program)
-    if program is None:
+class EtcdProgram(NamedTuple):
+    path: str
+    version: tuple[int, int]
+
+
+def find_etcd_program(bundle: NodeBundle) -> EtcdProgram:
+    """Raises `ConfigError` unless `etcd_program` is a supported etcd."""
+    path = shutil.which(bundle.config.etcd_program)
+    if path is None:
         raise ConfigError(
             f"etcd_program {bundle.config.etcd_program!r} was not found; install etcd 3.4 or "
             "newer (Debian: etcd-server) or set that key in node.toml"
         )
-    return program
+    return EtcdProgram(path, _read_version(path, os.stat(path).st_ctime_ns))
+
+
+@functools.cache
+def _read_version(path: str, ctime_ns: int) -> tuple[int, int]:
+    """`ctime_ns` is part of the cache key, so an upgraded program is asked again."""
+    output = subprocess.run([path, "--version"], capture_output=True, env=_ENVIRONMENT).stdout
+    match = re.search(rb"etcd Version: (\d+)\.(\d+)", output)
+    if match is None or (version := (int(match[1]), int(match[2]))) < _MIN_VERSION:
+        first_line = output.decode(errors="replace").partition("\n")[0]
+        raise ConfigError(f"etcd_program {path} reports {first_line!r}; expected etcd 3.4 or newer")
+    return version
 
 
 class EtcdProcess:
@@ -46,6 +69,9 @@ class EtcdProcess:
         config, node = bundle.config, bundle.config.node
         listener = msgspec.structs.replace(node, host=config.listen_host)
         election_timeout_ms = round(config.etcd_election_timeout_seconds * 1000)
+        program = find_etcd_program(bundle)
+        # etcd 3.6 renamed this flag, and 3.7 exits on the old name.
+        experimental = "experimental-" if program.version < (3, 6) else ""
         options: dict[str, object] = {
             "name": node.name,
             "data-dir": directory,
@@ -65,7 +91,7 @@ class EtcdProcess:
             "logger": "zap",
             "log-level": "debug" if config.log_level == "debug" else "error",
             # The source address of a connection differs from the host behind NAT.
-            "experimental-peer-skip-client-san-verification": "true",
+            f"{experimental}peer-skip-client-san-verification": "true",
         }
         for prefix in ("", "peer-"):
             options |= {
@@ -77,12 +103,11 @@ class EtcdProcess:
         launcher = [sys.executable, "-I", "-S", "-c", _LAUNCHER, str(os.getpid())]
         flags = [f"--{name}={value}" for name, value in options.items()]
         self._process = subprocess.Popen(
-            [*launcher, find_etcd_program(bundle), *flags],
+            [*launcher, program.path, *flags],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
-            # Inherited ETCD_* and proxy variables would override or break the flags.
-            env={"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {},
+            env=_ENVIRONMENT,
         )
         threading.Thread(target=self._forward_output, name="etcd-output", daemon=True).start()
 
