@@ -33,7 +33,7 @@ class SqliteLog:
             if version > _FORMAT_VERSION:
                 raise ConfigError(f"{path} has format version {version}; upgrade protoblend")
             self._connection.executescript(_SCHEMA)
-        except sqlite3.Error as error:
+        except (sqlite3.Error, UnicodeDecodeError) as error:
             raise ConfigError(f"cannot open the commit log {path}: {error}") from None
 
     def close(self) -> None:

@@ -111,5 +111,5 @@ class SiteState:
                         "INSERT INTO site VALUES (?, ?, 0, NULL)", [self._site_id, outbox]
                     )
                 yield database
-        except (OSError, sqlite3.Error, msgspec.DecodeError) as error:
+        except (OSError, sqlite3.Error, msgspec.DecodeError, UnicodeDecodeError) as error:
             raise StateError(f"cannot use state file {path}: {error}") from error

@@ -57,7 +57,8 @@ class BlendCache:
                     connection.executescript(_SCHEMA)
                     cursors = (connection.execute(statement, values) for values in parameter_rows)
                     return [row for cursor in cursors for row in cursor]
-            except sqlite3.Error as error:
+            # SQLite quotes a damaged schema in its message, which Python then fails to decode.
+            except (sqlite3.Error, UnicodeDecodeError) as error:
                 logger.warning("discarding the blend cache: %s", error)
                 with suppress(OSError):
                     self._path.unlink()

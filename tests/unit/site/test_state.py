@@ -55,6 +55,13 @@ def test_corrupt_file_is_refused_and_kept(tmp_path):
     assert path.read_text() == "not a database" * 100
 
 
+def test_file_whose_schema_is_not_utf_8_is_refused(path):
+    SiteState("bus-17", path)
+    path.write_bytes(path.read_bytes().replace(b"CREATE TABLE", b"CREATE \xffABLE"))
+    with pytest.raises(StateError, match="cannot use state file"):
+        SiteState("bus-17", path)
+
+
 async def test_nothing_is_sent_if_the_outbox_cannot_be_written(cluster, client, uploads, tmp_path):
     (tmp_path / "client.sqlite").unlink()
     (tmp_path / "client.sqlite").mkdir()

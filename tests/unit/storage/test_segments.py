@@ -90,3 +90,13 @@ def test_the_blend_cache_keeps_the_newest_round_and_survives_damage(tmp_path):
     assert cache.get_blend("s", 2) is None
     cache.put_blends([new])
     assert cache.get_blend("s", 2) == new
+
+
+def test_a_blend_cache_whose_schema_is_not_utf_8_is_discarded(tmp_path):
+    blend, path = Blend("s", 1, "x", "d", (1,), bytes(8), (3.0,)), tmp_path / "cache"
+    cache = BlendCache(path)
+    cache.put_blends([blend])
+    path.write_bytes(path.read_bytes().replace(b"CREATE TABLE", b"CREATE \xffABLE"))
+    assert cache.get_blend("s", 1) is None
+    cache.put_blends([blend])
+    assert cache.get_blend("s", 1) == blend
