@@ -32,6 +32,8 @@ GAIN_TAG = STATUS_TAG_PREFIX + "gain"
 _CANONICAL_MAGIC = b"PBU1"
 _CANONICAL_HEADER = struct.Struct("<4sHBB")
 _STRING_LENGTH = struct.Struct("<H")
+# Above any valid upload, commas in tags included. Counting costs far less than parsing.
+_MAX_JSON_COMMA_COUNT = 2 * limits.CLASS_COUNT * limits.MAX_DIMENSION
 
 
 class Upload(msgspec.Struct, frozen=True, gc=False):
@@ -186,6 +188,11 @@ def _reject(detail: str) -> NoReturn:
 
 
 def _decode_json(body: bytes) -> JsonUpload:
+    if (comma_count := body.count(b",")) > _MAX_JSON_COMMA_COUNT:
+        _reject(
+            f"the body has about {comma_count} values; prototypes may have {limits.CLASS_COUNT} "
+            f"rows of dimension {limits.MAX_DIMENSION}"
+        )
     try:
         return _JSON_DECODER.decode(body)
     except msgspec.DecodeError:
@@ -207,6 +214,8 @@ def _parse_rows(rows: bytes | list[bytes] | list[list[float]], class_count: int)
         return np.frombuffer(rows, "<f4").reshape(class_count, -1)
     if len(rows) != class_count:
         _reject(f"prototypes has {len(rows)} rows, but classes has {class_count} entries")
+    if class_count > limits.CLASS_COUNT:
+        _reject(f"classes has {class_count} entries; the limit is {limits.CLASS_COUNT}")
     for index, row in enumerate(rows):
         if len(row) != len(rows[0]):
             _reject(f"prototypes[{index}] has length {len(row)}, prototypes[0] has {len(rows[0])}")

@@ -51,6 +51,8 @@ def test_an_upload_survives_every_encoding(media_type, changes):
         ({"prototypes": [[1, 2], [3]]}, r"prototypes\[1\] has length 1"),
         ({"prototypes": [[1, 2]]}, "prototypes has 1 rows"),
         ({"prototypes": [[], []]}, "dimension 0"),
+        ({"prototypes": [[]] * 300_000}, "about 300006 values; .* 21 rows of dimension 1024"),
+        ({"classes": [0] * 22, "prototypes": [[1]] * 22}, "classes has 22 entries"),
         ({"prototypes": [[1, 2], [3, 1e39]]}, r"prototypes\[1\]\[1\] is 1e\+39"),
         ({"prototypes": [[1, 2], [float("nan"), 4]]}, r"prototypes\[1\]\[0\] is nan"),
         ({"prototypes": [[1, float("-inf")], [3, 4]]}, r"prototypes\[0\]\[1\] is -inf"),
@@ -63,6 +65,13 @@ def test_an_invalid_upload_names_the_field_and_value(changes, expected):
     with pytest.raises(ProblemError, match=expected) as error:
         decode_json(**changes)
     assert error.value.code.status == 422
+
+
+def test_commas_in_tags_do_not_make_the_largest_upload_invalid():
+    tags = {"abcdefghijklmnop"[index].ljust(128, ","): "," * 128 for index in range(16)}
+    upload = uploads.create_upload("a", range(21), [3] * 21, np.ones((21, 1024)), tags)
+    body = uploads.encode_upload(upload, JSON_MEDIA_TYPE)
+    assert uploads.decode_upload(body, JSON_MEDIA_TYPE) == upload
 
 
 @settings(derandomize=True, max_examples=600, deadline=None)
