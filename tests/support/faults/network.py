@@ -12,6 +12,7 @@ import functools
 import itertools
 import random
 import threading
+import time
 
 import uvloop
 
@@ -146,18 +147,31 @@ class Network:
             await self._heal_signal.wait(_MAX_WAIT_SECONDS)
 
     async def _copy_data(self, reader, writer, connection, direction):
+        """Deliver chunks in order. Their delays overlap, as those of packets in flight do."""
+        chunks = asyncio.Queue()
+        task = asyncio.create_task(self._read_chunks(reader, chunks, direction))
         # uvloop raises RuntimeError for a write to a closed connection.
-        with contextlib.suppress(OSError, RuntimeError):
-            while chunk := await reader.read(_CHUNK_SIZE_BYTES):
+        with contextlib.suppress(OSError, RuntimeError), contextlib.ExitStack() as stack:
+            stack.callback(task.cancel)
+            while item := await chunks.get():
+                delivery_time, chunk = item
+                if (remaining_seconds := delivery_time - time.monotonic()) > 0:
+                    await asyncio.sleep(remaining_seconds)
                 await self._wait_for_link(connection, direction)
+                writer.write(chunk)
+                await writer.drain()
+
+    async def _read_chunks(self, reader, chunks, direction):
+        """Queue (monotonic delivery time, chunk) pairs, and None when the connection ends."""
+        with contextlib.suppress(OSError):
+            while chunk := await reader.read(_CHUNK_SIZE_BYTES):
+                delivery_time = time.monotonic()
                 if self._delay_seconds and direction[0] != direction[1]:
                     self.affected_chunk_count += 1
                     draw = self._random.random()
                     if draw < self._loss_probability * _RESETS_PER_LOSS:
-                        return
+                        break
                     is_lost = draw < self._loss_probability
-                    await asyncio.sleep(self._delay_seconds + is_lost * _RETRANSMISSION_SECONDS)
-                if writer.is_closing():
-                    return
-                writer.write(chunk)
-                await writer.drain()
+                    delivery_time += self._delay_seconds + is_lost * _RETRANSMISSION_SECONDS
+                chunks.put_nowait((delivery_time, chunk))
+        chunks.put_nowait(None)
