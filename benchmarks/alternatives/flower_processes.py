@@ -90,6 +90,7 @@ def run_server(pipe, address, cluster, client_count, server_cores):
     pipe.send("listening")
     manager.wait_for(client_count)
     gc.freeze()
+    pipe.send("connected")
     try:
         while True:
             cores, worker_count = pipe.recv()

@@ -16,6 +16,8 @@ import gc
 import itertools
 import multiprocessing
 import os
+import signal
+import sys
 import time
 from collections import defaultdict
 
@@ -24,6 +26,7 @@ import uvloop
 from alternatives import flower_processes
 from kernel import blend_with_numpy, convert_to_arrays, format_seconds
 from node_usage import open_cluster
+from threadpoolctl import threadpool_limits
 
 from protoblend.admin.client import AdminClient
 from protoblend.admin.ports import allocate_ports
@@ -55,6 +58,8 @@ def run_sdk_clients(pipe, cluster, tokens):
             AsyncSiteClient(site_id, token, cluster.urls, ca=context, state_path=None)
             for site_id, token in tokens.items()
         ]
+        for client in clients:
+            await client.get_current_round()
         gc.freeze()
         while True:
             uploads = await asyncio.to_thread(pipe.recv)
@@ -75,7 +80,7 @@ class ProcessGroup:
 
     def __init__(self, stack, target, argument_lists):
         context = multiprocessing.get_context("spawn")
-        self.pipes = []
+        self.pipes, self._pids = [], []
         for arguments in argument_lists:
             pipe, child_pipe = context.Pipe()
             process = context.Process(target=target, args=(child_pipe, *arguments))
@@ -83,6 +88,17 @@ class ProcessGroup:
             child_pipe.close()
             stack.callback(process.kill)
             self.pipes.append(pipe)
+            self._pids.append(process.pid)
+
+    @contextlib.contextmanager
+    def suspend_processes(self):
+        for pid in self._pids:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for pid in self._pids:
+                os.kill(pid, signal.SIGCONT)
 
     def broadcast(self, message):
         for pipe in self.pipes:
@@ -168,6 +184,7 @@ async def compare_systems(stack, cluster, server_cores, arguments):
         flower_clients = ProcessGroup(
             stack, flower_processes.run_clients, [(address, cluster, share) for share in shares]
         )
+        server.receive_replies()
         configurations = list(itertools.product(arguments.flower_cores, arguments.flower_workers))
         for size in arguments.uploads:
             times = defaultdict(list)
@@ -178,12 +195,18 @@ async def compare_systems(stack, cluster, server_cores, arguments):
                     site_id: generate_upload(UploadRecipe(arguments.seed, index, revision, size))
                     for index, site_id in enumerate(tokens)
                 }
-                times["protoblend"].append(await time_protoblend_round(admin, sdk_clients, uploads))
+                # gRPC's threads poll even between rounds.
+                with server.suspend_processes(), flower_clients.suspend_processes():
+                    times["protoblend"].append(
+                        await time_protoblend_round(admin, sdk_clients, uploads)
+                    )
                 for core_count, worker_count in configurations:
                     cores = server_cores[:core_count]
                     times[f"Flower, {len(cores)} cores, {worker_count} workers"].append(
                         time_flower_round(server, flower_clients, uploads, cores, worker_count)
                     )
+                seconds = ", ".join(f"{values[-1][0]:.2f}" for values in times.values())
+                print(f"{size} round {revision}: {seconds} s", file=sys.stderr)
             print_comparison(size, times)
 
 
@@ -209,6 +232,7 @@ def main():
         server_cores = sorted(all_cores - os.sched_getaffinity(0))
         # Otherwise each client process starts a BLAS thread for every core.
         os.environ["OPENBLAS_NUM_THREADS"] = "1"
+        stack.enter_context(threadpool_limits(1))
         uvloop.run(compare_systems(stack, local.cluster, server_cores, arguments))
 
 
