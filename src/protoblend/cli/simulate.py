@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from protoblend.cli.options import ClusterOption, JsonOption
+from protoblend.cli.options import ClusterOption, JsonOption, call_cluster
 from protoblend.cli.output import print_json, print_notice
 from protoblend.cli.simulation_output import print_report
 
@@ -38,8 +38,8 @@ def simulate_sites(
         typer.Option(
             min=1,
             metavar="SECONDS",
-            help="Close the open round and use this interval until the run ends. Default: leave "
-            "the cluster's schedule as it is.",
+            help="Close the open round and use this interval until the run ends. Default: short "
+            "rounds on a local cluster with the default interval, and else the cluster's schedule.",
         ),
     ] = None,
     uploads: Annotated[
@@ -92,8 +92,10 @@ def simulate_sites(
     """Run simulated sites against a cluster, and check every answer. Exits 1 on a violation."""
     import uvloop
 
+    from protoblend.config.cluster import load_cluster
     from protoblend.simulation.load.options import NodeFault, SimulationOptions, parse_site_range
     from protoblend.simulation.load.simulation import Simulation
+    from protoblend.simulation.round_interval import shorten_default_interval
 
     if site_range is not None and history is None:
         raise typer.BadParameter("it needs --history DIR", param_hint="--site-range")
@@ -114,6 +116,8 @@ def simulate_sites(
         site_range=None if site_range is None else parse_site_range(site_range),
         first_round=first_round,
     )
+    settings = call_cluster(cluster, lambda client: client.get_settings())
+    options = shorten_default_interval(options, load_cluster(cluster), settings)
     simulation = Simulation(options, print_notice)
     if site_range is not None and history is not None:
         uvloop.run(simulation.record_history(history))
