@@ -40,9 +40,10 @@ def read_payload(descriptor: int, digest: bytes, location: tuple[int, int]) -> b
 def scan_records(descriptor: int, file_size_bytes: int) -> Locations:
     """Return the location of every intact record."""
     locations = {}
-    offset = 0
-    while len(header := os.pread(descriptor, _HEADER.size, offset)) == _HEADER.size:
-        magic, size_bytes, digest = _HEADER.unpack(header)
+    offset, search_offset = 0, 1
+    while offset < file_size_bytes:
+        header = os.pread(descriptor, _HEADER.size, offset)
+        magic, size_bytes, digest = _HEADER.unpack(header.ljust(_HEADER.size))
         location = (offset + _HEADER.size, size_bytes)
         if (
             magic == _MAGIC
@@ -50,9 +51,12 @@ def scan_records(descriptor: int, file_size_bytes: int) -> Locations:
             and read_payload(descriptor, digest, location) is not None
         ):
             locations[digest] = location
-            offset = sum(location)
+            # A torn record passes its check if the next one begins with its missing bytes.
+            offset, search_offset = sum(location), offset + 1
         else:
-            window = os.pread(descriptor, _SEARCH_SIZE_BYTES, offset + 1)
-            position = window.find(_MAGIC)
-            offset += 1 + (position if position >= 0 else _SEARCH_SIZE_BYTES - len(_MAGIC))
+            position = os.pread(descriptor, _SEARCH_SIZE_BYTES, search_offset).find(_MAGIC)
+            offset = search_offset + (
+                position if position >= 0 else _SEARCH_SIZE_BYTES - len(_MAGIC)
+            )
+            search_offset = offset + 1
     return locations

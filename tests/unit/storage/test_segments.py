@@ -100,3 +100,13 @@ def test_a_blend_cache_whose_schema_is_not_utf_8_is_discarded(tmp_path):
     assert cache.get_blend("s", 1) is None
     cache.put_blends([blend])
     assert cache.get_blend("s", 1) == blend
+
+
+def test_a_torn_record_that_the_next_one_completes_does_not_hide_it(tmp_path):
+    key, path = SegmentKey("uploads", 1), tmp_path / "1.uploads"
+    # Every record begins with the byte 0xf7.
+    torn, acknowledged = ({compute_digest(data): data} for data in (b"torn\xf7", b"acknowledged"))
+    SegmentStore(tmp_path).append(key, torn)
+    path.write_bytes(path.read_bytes()[:-1])
+    SegmentStore(tmp_path).append(key, acknowledged)
+    assert SegmentStore(tmp_path).read(key, acknowledged) == acknowledged
