@@ -103,6 +103,7 @@ def build_blend_request(site_id: str, after: int, wait_seconds: int) -> Request[
                 f"received the blend of site {blend.site_id!r} for round {blend.round}; "
                 f"expected site {site_id!r} and a round above {after}"
             )
+        _validate_blend_shape(blend)
         return blend
 
     # A node holds a request for up to 30 s more while it computes the blend.
@@ -116,6 +117,17 @@ def get_integer_header(attempt: Attempt, name: str) -> int:
     """Return the value of a header that holds a non-negative integer, or 0."""
     value = attempt.headers.get(name, "")
     return int(value) if value.isdecimal() else 0
+
+
+def _validate_blend_shape(blend: Blend) -> None:
+    """The blend is saved as the site's last one, so a malformed one would outlive a restart."""
+    class_count, size_bytes = len(blend.classes), len(blend.prototypes)
+    excess_bytes = size_bytes % (4 * class_count) if class_count else size_bytes
+    if excess_bytes or len(blend.support) != class_count:
+        raise AttemptFailedError(
+            f"received a blend with {class_count} classes, {len(blend.support)} support values "
+            f"and {size_bytes} bytes of prototypes"
+        )
 
 
 def _decode_problem(attempt: Attempt) -> Problem | None:

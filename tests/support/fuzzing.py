@@ -1,0 +1,179 @@
+"""Fuzz targets for every decoder: seed inputs, and a check that must hold for any bytes.
+
+`tests/unit/test_decoders.py` runs them briefly. For a coverage-guided run, install atheris and run
+`python -m tests.support.run_fuzzer TARGET -max_total_time=60 -rss_limit_mb=512`.
+"""
+
+import contextlib
+import os
+from collections.abc import Callable
+from types import SimpleNamespace
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from protoblend.commit_log import commands
+from protoblend.commit_log.initial_state import create_initial_state
+from protoblend.commit_log.state import decode_state, encode_state
+from protoblend.commit_log.voters import Membership, Voter
+from protoblend.protocol import limits, uploads
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.blends import Blend, decode_blend, encode_blend
+from protoblend.protocol.errors import ProblemError
+from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
+from protoblend.protocol.rounds import Manifest, RoundSettings
+from protoblend.site.requests import AttemptFailedError, build_blend_request
+from protoblend.storage.records import encode_records, scan_records
+
+MEDIA_TYPES = {"json": JSON_MEDIA_TYPE, "msgpack": MSGPACK_MEDIA_TYPE}
+# msgspec raises UnicodeDecodeError for a string that is not UTF-8.
+DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError)
+
+UPLOADS = [
+    uploads.create_upload("a-1", [4, 0], [5, 9], [[0.1, -2], [3, 4e30]], {"hardware": "äp"}),
+    uploads.create_upload("a-1", [], [], [], {"room_type": "bus"}),
+]
+BLEND = Blend("bus-1", 7, "a-1", "0" * 64, (0, 4), UPLOADS[0].prototypes, (3.0, 9.5))
+ADDRESS = NodeAddress(name="node1", host="127.0.0.1", port=1, peer_port=2)
+REFERENCES = [commands.UploadReference("bus-1", index, bytes(32), "a-1/2") for index in (1, 2)]
+COMMANDS = [
+    commands.CommitUploads(request_id=b"1", round=1, epoch=0, uploads=REFERENCES),
+    commands.ChangeSites(request_id=b"2", action="enroll", site_ids=["bus-1"]),
+    commands.ChangeSettings(request_id=b"3", changes={"strategy": "fedapa"}),
+    commands.AdmitDisk(request_id=b"4", epoch=0, address=ADDRESS, disk_id="other"),
+    commands.CloseRound(request_id=b"5", round=1, closed_at=600.0, is_scheduled=True),
+    commands.SealRound(request_id=b"6", round=1, epoch=0, manifest_digest=bytes(32)),
+]
+
+
+class Target(NamedTuple):
+    seeds: list[bytes]
+    # Returns whether the input was accepted.
+    check: Callable[[bytes], bool]
+
+
+def create_state(applied_commands=()):
+    membership = Membership(voters={"node1": Voter(ADDRESS, "disk")})
+    state = create_initial_state(RoundSettings(), membership, 0.0, None)
+    for command in applied_commands:
+        state.apply(command)
+    return state
+
+
+def check_refusal(error):
+    assert 400 <= error.code.status < 500
+    assert len(msgspec.json.encode(error.detail)) < 4000
+
+
+def create_upload_target(media_type):
+    def check_upload(body):
+        try:
+            upload = uploads.decode_upload(body, media_type)
+        except ProblemError as error:
+            check_refusal(error)
+            return False
+        assert np.isfinite(upload.get_prototypes()).all()
+        assert list(upload.classes) == sorted({*upload.classes} & {*range(limits.CLASS_COUNT)})
+        assert all(count >= limits.MIN_SAMPLE_COUNT for count in upload.sample_counts)
+        assert uploads.decode_canonical(uploads.encode_canonical(upload)) == upload
+        for other in MEDIA_TYPES.values():
+            assert uploads.decode_upload(uploads.encode_upload(upload, other), other) == upload
+        return True
+
+    return Target([uploads.encode_upload(upload, media_type) for upload in UPLOADS], check_upload)
+
+
+def check_blend_response(body):
+    """What the SDK accepts as a blend has one row and one support value for each class."""
+    request = build_blend_request(BLEND.site_id, after=0, wait_seconds=0)
+    try:
+        blend = request.parse_answer(SimpleNamespace(status=200, body=body))
+    except AttemptFailedError:
+        return False
+    assert len(blend.get_prototypes()) == len(blend.classes) == len(blend.support)
+    return True
+
+
+def check_json_blend(body):
+    """Only the simulator reads these. NumPy raises ValueError for rows of different lengths."""
+    try:
+        with np.errstate(over="ignore"):
+            decode_blend(body, JSON_MEDIA_TYPE)
+    except (msgspec.DecodeError, ValueError, RecursionError):
+        return False
+    return True
+
+
+def check_canonical_upload(payload):
+    try:
+        upload = uploads.decode_canonical(payload)
+    except ValueError:
+        return False
+    assert upload.get_prototypes().shape == (len(upload.sample_counts), upload.dimension)
+    return True
+
+
+PAYLOADS = {uploads.compute_digest(data): data for data in map(uploads.encode_canonical, UPLOADS)}
+SEGMENT = encode_records(PAYLOADS, 0)[0]
+
+
+def check_segment(content):
+    """Whatever precedes them, intact records are found, and every record matches its digest."""
+    with open(os.memfd_create("segment"), "wb", buffering=0) as file:
+        content += SEGMENT
+        locations = scan_records(file.fileno(), file.write(content))
+    records = {key: content[start : start + size] for key, (start, size) in locations.items()}
+    assert all(uploads.compute_digest(payload) == key for key, payload in records.items())
+    found_records = [encode_records({key: payload}, 0)[0] for key, payload in records.items()]
+    # A fuzzer that traces comparisons can wrap an intact record in another valid one.
+    for key, payload in PAYLOADS.items():
+        assert any(encode_records({key: payload}, 0)[0] in found for found in found_records)
+    return True
+
+
+def check_manifest(payload):
+    try:
+        manifest = msgspec.msgpack.decode(payload, type=Manifest)
+    except DECODE_ERRORS:
+        return False
+    assert {len(digest) for digest in manifest.get_effective_digests().values()} <= {32}
+    assert manifest.get_site_receipts("bus-1").keys() <= set(manifest.sequences)
+    return True
+
+
+def check_command(entry):
+    """The command is applied, and the state can still be checkpointed."""
+    try:
+        command = commands.decode_command(entry)
+    except (*DECODE_ERRORS, RecursionError):
+        return False
+    state = create_state()
+    # Only nodes write commands, and their clocks are finite.
+    if not isinstance(command, commands.CloseRound) or abs(command.closed_at) < 1e300:
+        state.apply(command)
+    assert decode_state(encode_state(state)).round == state.round
+    return True
+
+
+def check_checkpoint(payload):
+    with contextlib.suppress(*DECODE_ERRORS):
+        state = decode_state(payload)
+        assert decode_state(encode_state(state)).sites == state.sites
+        return True
+    return False
+
+
+TARGETS = {
+    **{f"upload-{name}": create_upload_target(media) for name, media in MEDIA_TYPES.items()},
+    "blend-json": Target([encode_blend(BLEND, JSON_MEDIA_TYPE)], check_json_blend),
+    "blend-msgpack": Target([encode_blend(BLEND)], check_blend_response),
+    "canonical-upload": Target(list(PAYLOADS.values()), check_canonical_upload),
+    "segment": Target([SEGMENT], check_segment),
+    "manifest": Target(
+        [msgspec.msgpack.encode(create_state(COMMANDS[:1]).open_round.build_manifest())],
+        check_manifest,
+    ),
+    "command": Target(list(map(commands.encode_command, COMMANDS)), check_command),
+    "checkpoint": Target([encode_state(create_state(COMMANDS))], check_checkpoint),
+}

@@ -1,0 +1,38 @@
+"""A quick, seeded run of every fuzz target."""
+
+import random
+
+import msgspec
+import pytest
+
+from tests.support.fuzzing import BLEND, TARGETS, check_blend_response
+
+INPUT_COUNT = 3000
+
+
+def mutate_bytes(generator, seed):
+    data = bytearray(seed)
+    for _ in range(generator.choice([1, 1, 2, 5])):
+        start, size = generator.randrange(len(data) + 1), generator.choice([1, 1, 1, 4, 16])
+        source = generator.randrange(len(seed))
+        replacements = [b"", b"\xff" * size, generator.randbytes(size), seed[source:][:size]]
+        data[start : start + generator.choice([0, size, size])] = generator.choice(replacements)
+    return bytes(data)
+
+
+@pytest.mark.parametrize("name", TARGETS)
+def test_a_damaged_input_is_refused_or_consistent(name):
+    seeds, check = TARGETS[name]
+    assert all(map(check, seeds))
+    generator = random.Random(name)
+    inputs = {mutate_bytes(generator, generator.choice(seeds)) for _ in range(INPUT_COUNT)}
+    accepted_count = sum(map(check, sorted(inputs.difference(seeds))))
+    assert accepted_count >= 10
+
+
+@pytest.mark.parametrize(
+    "changes", [{"prototypes": bytes(12)}, {"support": (3.0,)}, {"classes": (), "support": ()}]
+)
+def test_the_sdk_refuses_a_blend_whose_fields_differ_in_length(changes):
+    blend = msgspec.structs.replace(BLEND, **changes)
+    assert not check_blend_response(msgspec.msgpack.encode(blend))
