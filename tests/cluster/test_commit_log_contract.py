@@ -29,7 +29,9 @@ async def etcd_client(start_cluster):
         urls = [node.url, node.format_url(node.etcd_client_port)]
         client = EtcdClient(session, lambda: urls)
         async with asyncio.timeout(60):
-            while isinstance(await catch_error(EtcdLog(client, "c", "w").get_checkpoint()), Exception):
+            while isinstance(
+                await catch_error(EtcdLog(client, "c", "w").get_checkpoint()), Exception
+            ):
                 pass
         yield client
     await process.stop()

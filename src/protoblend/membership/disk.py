@@ -140,7 +140,7 @@ class Disk:
         self.record = record
 
     def advance(self, record: DiskRecord, *, renew_marks: bool = False) -> None:
-        """Save `record` as active, with the next counter, in both places."""
+        """Save `record` as active, with the next counter, in both directories."""
         progress = msgspec.structs.replace(record.progress, counter=record.progress.counter + 1)
         previous = self._member_file
         renew_marks |= progress.counter % _COUNTS_PER_MARK == 0 or not self._has_valid_marks()

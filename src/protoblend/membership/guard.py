@@ -28,7 +28,7 @@ class Action(enum.Enum):
     # Try to rejoin through a quorum of the others. The disk may still be cleared later.
     REJOIN = enum.auto()
     # Record durably that the disk is behind, then rejoin.
-    CONDEMN = enum.auto()
+    INVALIDATE = enum.auto()
 
 
 class Decision(NamedTuple):
@@ -43,7 +43,7 @@ def decide_start(
     if own.status == "lost":
         return Decision(Action.REJOIN, "the disk is empty, old or damaged")
     if witness := _find_witness(name, own, reports):
-        return Decision(Action.CONDEMN, f"{witness} knows a newer disk state of this node")
+        return Decision(Action.INVALIDATE, f"{witness} knows a newer disk state of this node")
     if name not in aggregator_names:
         return Decision(Action.REJOIN, "this node is not an aggregator yet")
     other_names = [other for other in aggregator_names if other != name]

@@ -41,7 +41,7 @@ class ProgressKeeper:
             self.loaded_time = time.monotonic()
             logger.info("disk status is %s: %s", self.status, reason)
 
-    async def condemn_disk(self, progress: Progress | None = None) -> None:
+    async def invalidate_disk(self, progress: Progress | None = None) -> None:
         """Record that the disk must rejoin, and optionally give it a new identity."""
         async with self._lock:
             record = self.disk.record
@@ -59,7 +59,9 @@ class ProgressKeeper:
     async def start_counting(self) -> None:
         """Record that the disk is trusted. etcd's WAL must exist."""
         async with self._lock:
-            await asyncio.to_thread(self.disk.advance, self._merge_news(), renew_marks=True)
+            await asyncio.to_thread(
+                self.disk.advance, self._merge_peer_progress(), renew_marks=True
+            )
             self.status, self.is_counting = "intact", True
 
     async def save_progress(self) -> None:
@@ -70,8 +72,8 @@ class ProgressKeeper:
                 logger.error("the data directory was deleted or replaced while in use")
                 self.status, self.is_counting = None, False
             elif self.is_counting:
-                await asyncio.to_thread(self.disk.advance, self._merge_news())
-            elif (record := self._merge_news()) != self.disk.record:
+                await asyncio.to_thread(self.disk.advance, self._merge_peer_progress())
+            elif (record := self._merge_peer_progress()) != self.disk.record:
                 await asyncio.to_thread(self.disk.save, record)
 
     def _verify_disk(self) -> bool:
@@ -79,7 +81,7 @@ class ProgressKeeper:
             not self.is_counting or self.disk.is_member_unchanged()
         )
 
-    def _merge_news(self) -> DiskRecord:
+    def _merge_peer_progress(self) -> DiskRecord:
         record = self.disk.record
         known = dict(record.peer_progress)
         for name, report in self._heartbeats.get_disk_reports(since_time=0.0).items():

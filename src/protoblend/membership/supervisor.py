@@ -67,9 +67,9 @@ class Supervisor:
         action, reason = self._decide()
         if action is Action.WAIT:
             self._set_waiting_reason(reason)
-        elif action is Action.CONDEMN:
+        elif action is Action.INVALIDATE:
             logger.warning("the disk is behind: %s", reason)
-            await self._keeper.condemn_disk()
+            await self._keeper.invalidate_disk()
         elif action is Action.REJOIN:
             await self._rejoin(reason)
         else:
@@ -93,7 +93,7 @@ class Supervisor:
         decision = decide_start(name, own, sorted(names), reports)
         is_crashing = self._crash_count >= _MAX_CRASH_COUNT
         if decision.action is Action.START and is_crashing and self._admission.has_quorum():
-            return Decision(Action.CONDEMN, "the etcd member crashes on these files")
+            return Decision(Action.INVALIDATE, "the etcd member crashes on these files")
         return decision
 
     async def _rejoin(self, reason: str) -> None:
@@ -108,7 +108,7 @@ class Supervisor:
             self._set_waiting_reason(f"{reason}; waiting to rejoin: {error}")
             return
         self._admission_time = time.monotonic()
-        await self._keeper.condemn_disk(Progress(disk_id, disk_epoch))
+        await self._keeper.invalidate_disk(Progress(disk_id, disk_epoch))
         self._replica.disk_id = disk_id
         self._crash_count = 0
         self._set_waiting_reason(f"{reason}; rejoining: fetching the retained data")

@@ -76,7 +76,7 @@ class ProblemError(Exception):
 
 
 class UnavailableError(ProblemError):
-    """This attempt failed for want of a quorum or of data. A write may still take effect."""
+    """This attempt lacked a quorum or some data. A write may still take effect."""
 
     def __init__(self, detail: str) -> None:
         super().__init__(ErrorCode.UNAVAILABLE, detail)

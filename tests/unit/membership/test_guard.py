@@ -27,7 +27,7 @@ def test_two_wiped_nodes_cannot_confirm_each_other():
     own = create_report("a", "new", wiped)
     accomplice = create_report("b", "new", records={"a": wiped})
     assert decide(own, b=accomplice) is Action.WAIT
-    assert decide(own, b=accomplice, c=create_report("c")) is Action.CONDEMN
+    assert decide(own, b=accomplice, c=create_report("c")) is Action.INVALIDATE
 
 
 def test_a_normal_restart_needs_only_a_majority():
@@ -38,12 +38,12 @@ def test_a_normal_restart_needs_only_a_majority():
 @pytest.mark.parametrize(
     "recorded", [Progress("disk-a", counter=11), Progress("other"), Progress("later", disk_epoch=1)]
 )
-def test_one_witness_condemns_an_old_disk(recorded):
+def test_one_witness_invalidates_an_old_disk(recorded):
     witness = create_report("c", records={"a": recorded})
-    assert decide(create_report("a"), b=create_report("b"), c=witness) is Action.CONDEMN
+    assert decide(create_report("a"), b=create_report("b"), c=witness) is Action.INVALIDATE
 
 
-def test_a_peer_that_missed_a_rejoin_does_not_condemn_the_new_disk():
+def test_a_peer_that_missed_a_rejoin_does_not_invalidate_the_new_disk():
     own = create_report("a", progress=Progress("later", disk_epoch=1, counter=1))
     assert decide(own, b=create_report("b")) is Action.START
 

@@ -94,7 +94,7 @@ class FileFleet:
 def load_fleet_file(path: str | Path) -> FileFleet:
     """Read and validate a fleet. Raises `ValueError` with the path and the array at fault."""
     try:
-        with np.lib.npyio.NpzFile(path, allow_pickle=False) as archive:
+        with open(path, "rb") as file, np.lib.npyio.NpzFile(file, allow_pickle=False) as archive:
             return FileFleet(FleetArrays(archive))
     except OSError as error:
         raise ValueError(f"cannot read {path}: {error.strerror or error}") from None

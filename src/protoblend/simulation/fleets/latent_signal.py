@@ -121,7 +121,7 @@ class SiteSignal:
         noise = _correlate_rows(
             rng.standard_normal((sample_count, LATENT_DIMENSION + 1)), correlation
         )
-        apparent_counts = labels * np.exp(_ACTIVITY_NOISE * noise[:, 0])
+        apparent_counts = labels.astype(np.float64) * np.exp(_ACTIVITY_NOISE * noise[:, 0])
         phases = _DRIFT_FREQUENCIES * time
         displacement = np.concatenate([np.sin(phases), np.cos(phases) - 1])
         curve = self._curve + np.tensordot(displacement, self._drift_terms, 1)
