@@ -45,6 +45,7 @@ class SimulatedSite:
         self._schedule = context.schedule
         self._recorder = context.recorder
         self._random = random.Random(f"{context.options.seed}:{site_id}")
+        self._first_round = 0
         self._prepared_uploads: deque[Upload] = deque()
 
     def prepare_uploads(self, is_scheduled: bool) -> None:
@@ -54,7 +55,7 @@ class SimulatedSite:
 
     async def run(self, plan: RoundPlan) -> None:
         departure_index = self._profile.last_online_round_index
-        round_number = plan.first_round
+        round_number = self._first_round = plan.first_round
         while round_number <= plan.last_round:
             self._schedule.set_step(self.site_id, round_number)
             window = await self._schedule.wait_for_window(round_number)
@@ -120,7 +121,7 @@ class SimulatedSite:
             blend = await call
         self._recorder.add_operation(kind, self.site_id, started_at, blend.round if blend else 0)
         if blend:
-            self.workload.accept_blend(blend)
+            self.workload.accept_blend(blend, blend.round == self._first_round)
             self._context.progress.blend_count += 1
 
     @contextlib.contextmanager

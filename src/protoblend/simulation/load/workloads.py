@@ -34,7 +34,7 @@ class Workload(Protocol):
     def build_upload(self) -> Upload:
         """Return the site's next upload, with its content added to the history."""
 
-    def accept_blend(self, blend: HeldBlend) -> None:
+    def accept_blend(self, blend: HeldBlend, is_first_round: bool) -> None:
         """Keep `blend` for later, without any computation."""
 
     def apply_blend(self) -> None:
@@ -62,7 +62,7 @@ class SyntheticWorkload:
         self._recorder.add_content(upload, recipe)
         return upload
 
-    def accept_blend(self, blend: HeldBlend) -> None:
+    def accept_blend(self, blend: HeldBlend, is_first_round: bool) -> None:
         """Synthetic prototypes do not depend on blends."""
 
     def apply_blend(self) -> None:
@@ -101,8 +101,8 @@ class ModelWorkload:
         self._recorder.add_content(upload)
         return upload
 
-    def accept_blend(self, blend: HeldBlend) -> None:
-        if self._options.compare_fedapa and self._upload_count == 1:
+    def accept_blend(self, blend: HeldBlend, is_first_round: bool) -> None:
+        if self._options.compare_fedapa and is_first_round:
             self._fedapa_blend = blend
         else:
             self._pending_blend = blend
