@@ -1,4 +1,4 @@
-"""The examples and the curl walk-through, run as their readers would run them."""
+"""The examples and the docs' commands, run as their readers would run them."""
 
 import json
 import os
@@ -32,9 +32,22 @@ def run_example(local, site_id, command, directory):
     return subprocess.check_output(command, env=environment, cwd=directory, text=True, timeout=120)
 
 
-def test_minimal_site_counts(local, tmp_path):
-    command = [sys.executable, ROOT / "examples/minimal_site.py"]
-    assert run_example(local, "minimal", command, tmp_path) == "[0 1 2 3]\n"
+def run_page_commands(page_name, directory):
+    """Run the page's `bash` blocks as one script, and return its output."""
+    script = "".join(re.findall(r"```bash\n(.*?)```", (ROOT / page_name).read_text(), re.DOTALL))
+    environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
+    try:
+        command = ["bash", "-eu", "-o", "pipefail", "-c", script]
+        return subprocess.check_output(command, env=environment, cwd=directory, text=True)
+    except BaseException:
+        for config_path in directory.glob("*/cluster.toml"):
+            run_cli("cluster", "down", config_path.parent)
+        raise
+
+
+def test_readme_commands_run_the_minimal_site(tmp_path):
+    (tmp_path / "examples").symlink_to(ROOT / "examples")
+    assert "\n[0 1 2 3]\n" in run_page_commands("README.md", tmp_path)
 
 
 def test_node_client_completes_a_round(local, tmp_path):
@@ -56,15 +69,7 @@ def test_site_agent_completes_a_round(local, tmp_path):
 
 
 def test_curl_walk_through(tmp_path):
-    page = (ROOT / "docs/site-integration.md").read_text()
-    script = "".join(re.findall(r"```bash\n(.*?)```", page, re.DOTALL))
-    environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
-    try:
-        command = ["bash", "-eu", "-o", "pipefail", "-c", script]
-        output = subprocess.check_output(command, env=environment, cwd=tmp_path, text=True)
-    except BaseException:
-        run_cli("cluster", "down", tmp_path / "cluster")
-        raise
+    output = run_page_commands("docs/site-integration.md", tmp_path)
     answers = re.findall(r"^(\{.*\}) (\d+)$", output, re.MULTILINE)
     assert [int(status) for _, status in answers] == [201, 201, 200, 409, 200, 410]
     receipt, _, found_receipt, conflict, blend, stale = (json.loads(body) for body, _ in answers)
