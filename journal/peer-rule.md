@@ -64,6 +64,22 @@ On clustered `latent` fleets the rule equals true cohort labels (0.537 against 0
 throwaway continuous fleet it beats them (0.774 against 0.795). What separates it from the oracle is each
 site's own deviation from its cohort, which no peer holds.
 
+## The cutoff left classes unfilled
+
+The first full benchmark (seeds 101 and 102) showed that `multipath` filled only 85% to 90% of the
+unseen classes that a site's cohort held. Simple, well-separated fleets showed the same: a rare
+class's only holder often has few samples, and its noise puts it past the cutoff.
+
+| Fill rate / weight from the own cohort | Separated, 200 sites | Separated, 2,000 | `latent` | Isotropic, weakly separated | `multipath` |
+|---|---|---|---|---|---|
+| Exponent 3.5 | 93% / 100% | 89% / 100% | 98% / 99% | 100% / 80% | 93% / 99% |
+| Exponent 8 | 98% / 100% | 96% / 100% | 100% / 97% | 100% / 70% | 99% / 98% |
+| Exponent 14 | 99% / 100% | 97% / 100% | 100% / 89% | 100% / 62% | 99% / 96% |
+| **3.5 to 8.75, by the fleet's separation** | 99% / 100% | 96% / 100% | 100% / 97% | 100% / 80% | 99% / 97% |
+
+The cutoff may now reach a quarter of the median distance between sites. This is the one change that
+`multipath` prompted, so its fill rate is not a held-out result. The published figures use new seeds.
+
 ## Left open
 
 A rare class with one faulty holder reaches plain clients unchecked. Under the harsh fault of

@@ -13,7 +13,7 @@ NumPy prototypes, one change at a time, on `latent` seeds 1 and 2 (200 sites eac
 was too narrow a check, so throwaway fleets were added: isotropic noise in 256 dimensions, ReLU
 embeddings, features whose units span several decades, unordered classes, large site offsets, and 8
 features. "Mean" below is the geometric mean of MAE over 10 or 12 such fleets; the set and the
-blends differ between tables, so compare within a row only. `multipath` was not used for any choice.
+blends differ between tables, so compare within a row only. `multipath` was not used for any choice here.
 
 ## The noise covariance is most of the gain
 
@@ -111,7 +111,7 @@ so it is often the only holder. MAE of healthy sites, isotropic fleet (0.532 wit
 |---|---|---|
 | Another count's | 0.596 | 0.583 |
 | Random | 0.574 | 0.554 |
-| 10,000 times too large | 0.623 | 0.550 to 0.569 |
+| 10,000 times too large | 0.623 | 0.561 |
 
 On `latent` the first row falls from 0.546 to 0.542 (0.536 without faults). A first rule dropped
 every class that lay nearer to a distant count than to its neighbour. It gained a little more (0.578)

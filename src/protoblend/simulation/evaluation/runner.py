@@ -183,7 +183,7 @@ def _assemble_evaluation(
         for strategy, classes in result.blend_classes.items():
             evaluation.blend_classes[strategy][result.site_index, list(classes)] = True
         evaluation.row_site_indices[result.row_indices] = result.site_index
-        if evaluation.labels is not None:
+        if evaluation.labels is not None and result.labels is not None:
             evaluation.labels[result.row_indices] = result.labels
         for method, predictions in zip(methods, result.predictions, strict=True):
             evaluation.predictions[method][result.row_indices] = predictions
