@@ -86,6 +86,7 @@ class ProcessGroup:
             process = context.Process(target=target, args=(child_pipe, *arguments))
             process.start()
             child_pipe.close()
+            stack.callback(pipe.close)
             stack.callback(process.kill)
             self.pipes.append(pipe)
             self._pids.append(process.pid)
@@ -223,7 +224,7 @@ def main():
     parser.add_argument("--strategy", default="peer", help="of protoblend")
     sizes = ["typical", "full"]
     parser.add_argument("--uploads", nargs="+", choices=sizes, default=sizes)
-    parser.add_argument("--flower-cores", type=int, nargs="+", default=[12], help="to try")
+    parser.add_argument("--flower-cores", type=int, nargs="+", default=[2, 12], help="to try")
     parser.add_argument("--flower-workers", type=int, nargs="+", default=[32], help="to try")
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
