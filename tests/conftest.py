@@ -1,6 +1,7 @@
 """Fixtures that run real local clusters. A missing etcd fails a test and never skips it."""
 
 import contextlib
+import shutil
 
 import pytest
 
@@ -8,11 +9,18 @@ from tests.support.cluster import create_test_cluster, print_node_logs
 
 
 @contextlib.contextmanager
-def _open_cluster_factory(tmp_path_factory):
+def _open_cluster_factory(request, tmp_path_factory):
+    earlier_failure_count = request.session.testsfailed
+
+    def remove_unless_failed(directory):
+        if request.session.testsfailed == earlier_failure_count:
+            shutil.rmtree(directory, ignore_errors=True)
+
     with contextlib.ExitStack() as stack:
 
         def start_cluster(node_count=3, worker_count=0, *, start=True, **options):
             directory = tmp_path_factory.mktemp("cluster")
+            stack.callback(remove_unless_failed, directory)
             local = create_test_cluster(directory, node_count, worker_count, **options)
             stack.callback(print_node_logs, local)
             stack.callback(local.stop)
@@ -26,20 +34,20 @@ def _open_cluster_factory(tmp_path_factory):
 
 
 @pytest.fixture
-def start_cluster(tmp_path_factory):
+def start_cluster(request, tmp_path_factory):
     """A function that returns a ready `LocalCluster`, which stops after the test.
 
     `start_cluster(node_count=3, worker_count=0, start=True, node_options=None, **settings)`.
     Rounds close only on request unless `round_interval_seconds` is given.
     """
-    with _open_cluster_factory(tmp_path_factory) as factory:
+    with _open_cluster_factory(request, tmp_path_factory) as factory:
         yield factory
 
 
 @pytest.fixture(scope="module")
-def start_module_cluster(tmp_path_factory):
+def start_module_cluster(request, tmp_path_factory):
     """Like `start_cluster`, for clusters that the tests of one module share."""
-    with _open_cluster_factory(tmp_path_factory) as factory:
+    with _open_cluster_factory(request, tmp_path_factory) as factory:
         yield factory
 
 
