@@ -6,6 +6,7 @@ FAULT_SEED selects other victims, damage and traffic.
 
 import contextlib
 import os
+import shutil
 import zlib
 
 import pytest
@@ -14,6 +15,12 @@ from protoblend.admin.client import AdminClient
 from tests.support.cluster import create_test_cluster, print_node_logs
 from tests.support.faults.cluster import FaultCluster
 from tests.support.faults.network import LISTEN_HOST, Network
+
+
+def delete_wal_files(directory):
+    """etcd preallocates 128 MB for each member, so a whole matrix would leave over 100 GB."""
+    for wal_directory in list(directory.rglob("wal")):
+        shutil.rmtree(wal_directory)
 
 
 @pytest.fixture
@@ -28,6 +35,7 @@ def seed(request):
 async def create_cluster(tmp_path, seed):
     """An async function that returns a `FaultCluster`, which stops after the test."""
     async with contextlib.AsyncExitStack() as stack:
+        stack.callback(delete_wal_files, tmp_path)
 
         async def create_fault_cluster(
             node_count=3, worker_count=0, *, has_proxies=False, start=True, **settings
