@@ -14,15 +14,16 @@ from numpy.typing import NDArray
 from protoblend.aggregation.arithmetic import (
     Floats,
     Integers,
-    average_rows,
     compute_lower_median,
     get_magnitude_bits,
 )
+from protoblend.aggregation.averaging import average_rows
 from protoblend.aggregation.jit import compile_kernel, compile_subroutine, map_ranges
 from protoblend.aggregation.matrices import (
     CLASS_COLUMN_COUNT,
-    add_product,
+    allocate_class_rows,
     invert_matrix,
+    multiply_matrices,
     pad_to_lanes,
 )
 from protoblend.aggregation.quantization import Quantizer
@@ -34,6 +35,8 @@ from protoblend.protocol.limits import CLASS_COUNT
 # both the site's smallest and the fleet's typical one.
 _MAX_MAGNITUDE_RATIO = 4.0
 _MIN_SITES_PER_THREAD = 256
+# A site's classes share most peers, and this many columns of their summaries stay in the L1 cache.
+_BLOCK_COLUMN_COUNT = 64
 
 
 class Alignment(NamedTuple):
@@ -41,19 +44,22 @@ class Alignment(NamedTuple):
 
     matrix: Floats
     targets: Floats
+    # `[class]` and `[class, rank]`: the holders' count, their summaries' addresses and weights.
+    counts: Integers
     addresses: Integers
-    total: Floats
-    mean_summary: NDArray[np.float32]
+    weights: Floats
+    mean_summaries: NDArray[np.float32]
 
 
 def allocate_alignment(dimension: int, peer_count: int) -> Alignment:
     width = pad_to_lanes(dimension)
     return Alignment(
         allocate_aligned((CLASS_COUNT, CLASS_COLUMN_COUNT), np.float64),
-        allocate_aligned((CLASS_COUNT, width), np.float64),
-        np.empty(peer_count, np.int64),
-        allocate_aligned((width + CLASS_COLUMN_COUNT,), np.float64),
-        np.empty(width + CLASS_COLUMN_COUNT, np.float32),
+        allocate_class_rows(dimension),
+        np.empty(CLASS_COUNT, np.int64),
+        np.empty((CLASS_COUNT, peer_count), np.int64),
+        np.empty((CLASS_COUNT, peer_count)),
+        allocate_aligned((CLASS_COUNT, width + CLASS_COLUMN_COUNT), np.float32),
     )
 
 
@@ -77,7 +83,6 @@ def summarize_sites(
             typical_magnitude,
             np.empty((2, CLASS_COUNT)),
             np.empty(CLASS_COUNT, np.int64),
-            np.empty(table.dimension),
             summaries[start:stop],
         )
 
@@ -95,7 +100,6 @@ def _summarize_sites(
     typical_magnitude: float,
     class_scratch: Floats,
     row_addresses: Integers,
-    total: Floats,
     summaries: NDArray[np.float32],
 ) -> None:
     magnitudes, shares = class_scratch[0], class_scratch[1]
@@ -124,35 +128,30 @@ def _summarize_sites(
                 summary[len(summary) - CLASS_COLUMN_COUNT + label] = shares[count]
                 row_addresses[count] = addresses[site, label]
                 count += 1
-        average_rows(row_addresses, shares, count, total, summary)
+        average_rows(row_addresses, shares, count, 0, summary[: len(center)])
 
 
 @compile_subroutine
-def set_equation(
-    system: Alignment,
-    label: int,
-    mean_row: NDArray[np.float32],
-    weights: Floats,
-    count: int,
-    alignment: float,
+def align_blend(
+    system: Alignment, mean_rows: NDArray[np.float32], alignment: float, blend: Floats
 ) -> None:
-    """Set the equation of one class from its `count` holders' summaries at `system.addresses`."""
-    coefficients, target = system.matrix[label], system.targets[label]
-    coefficients[:] = 0.0
-    target[:] = 0.0
-    if count > 0:
-        average_rows(system.addresses, weights, count, system.total, system.mean_summary)
-        for index in range(len(mean_row)):
-            target[index] = mean_row[index] - alignment * system.mean_summary[index]
-        shares = system.mean_summary[len(target) :]
-        for index in range(len(shares)):
-            coefficients[index] -= alignment * shares[index]
-    coefficients[label] += 1.0
-
-
-@compile_subroutine
-def solve_system(system: Alignment, blend: Floats) -> None:
-    invert_matrix(system.matrix, CLASS_COUNT)
+    """Write `blend`, given each class's weighted mean and its holders in `system`."""
+    for column in range(0, system.mean_summaries.shape[1], _BLOCK_COLUMN_COUNT):
+        for label in range(CLASS_COUNT):
+            block = system.mean_summaries[label, column : column + _BLOCK_COLUMN_COUNT]
+            count = system.counts[label]
+            average_rows(system.addresses[label], system.weights[label], count, column, block)
     for label in range(CLASS_COUNT):
-        blend[label][:] = 0.0
-    add_product(system.matrix, system.targets, CLASS_COUNT, blend)
+        mean_row, mean_summary = mean_rows[label], system.mean_summaries[label]
+        coefficients, target = system.matrix[label], system.targets[label]
+        if system.counts[label] == 0:
+            target[:] = 0.0
+        else:
+            for index in range(len(mean_row)):
+                target[index] = mean_row[index] - alignment * mean_summary[index]
+        shares = mean_summary[-CLASS_COLUMN_COUNT:]
+        for index in range(CLASS_COLUMN_COUNT):
+            coefficients[index] = 0.0 - alignment * shares[index]
+        coefficients[label] += 1.0
+    invert_matrix(system.matrix, CLASS_COUNT)
+    multiply_matrices(system.matrix, system.targets, CLASS_COUNT, blend, False)

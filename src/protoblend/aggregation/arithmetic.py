@@ -10,7 +10,7 @@ Floats = NDArray[np.float64]
 Integers = NDArray[np.int64]
 
 MAX_DECAY_EXPONENT = 400.0
-_MAX_FLOAT32 = float(np.finfo(np.float32).max)
+MAX_FLOAT32 = float(np.finfo(np.float32).max)
 
 
 def compute_lower_median(values: Floats, default: float) -> Floats:
@@ -64,37 +64,7 @@ def accumulate_rows(addresses: Integers, weights: Floats, count: int, total: Flo
 
 
 @compile_subroutine
-def average_rows(
-    addresses: Integers, weights: Floats, count: int, total: Floats, mean: NDArray[np.float32]
-) -> None:
-    """Write the mean of `count` rows to `mean`. `weights` sum to 1, and `total` is scratch space.
-
-    Eight rows at a time are summed in float32, which is faster than `accumulate_rows`.
-    """
-    dimension = len(total)
-    total[:] = 0.0
-    stop = count - count % 8
-    for k in range(0, stop, 8):
-        row_0, weight_0 = view_row(addresses[k], dimension), np.float32(weights[k])
-        row_1, weight_1 = view_row(addresses[k + 1], dimension), np.float32(weights[k + 1])
-        row_2, weight_2 = view_row(addresses[k + 2], dimension), np.float32(weights[k + 2])
-        row_3, weight_3 = view_row(addresses[k + 3], dimension), np.float32(weights[k + 3])
-        row_4, weight_4 = view_row(addresses[k + 4], dimension), np.float32(weights[k + 4])
-        row_5, weight_5 = view_row(addresses[k + 5], dimension), np.float32(weights[k + 5])
-        row_6, weight_6 = view_row(addresses[k + 6], dimension), np.float32(weights[k + 6])
-        row_7, weight_7 = view_row(addresses[k + 7], dimension), np.float32(weights[k + 7])
-        for index in range(dimension):
-            pair_0 = weight_0 * row_0[index] + weight_1 * row_1[index]
-            pair_1 = weight_2 * row_2[index] + weight_3 * row_3[index]
-            pair_2 = weight_4 * row_4[index] + weight_5 * row_5[index]
-            pair_3 = weight_6 * row_6[index] + weight_7 * row_7[index]
-            total[index] += (pair_0 + pair_1) + (pair_2 + pair_3)
-    accumulate_rows(addresses[stop:], weights[stop:], count - stop, total)
-    round_row(total, mean)
-
-
-@compile_subroutine
 def round_row(values: Floats, row: NDArray[np.float32]) -> None:
     """Write `values` to `row`, clamped to the finite float32 range."""
     for index in range(len(values)):
-        row[index] = max(min(values[index], _MAX_FLOAT32), -_MAX_FLOAT32)
+        row[index] = max(min(values[index], MAX_FLOAT32), -MAX_FLOAT32)

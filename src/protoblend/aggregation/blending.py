@@ -7,11 +7,11 @@ from numpy.typing import NDArray
 
 from protoblend.aggregation.alignment import (
     Alignment,
+    align_blend,
     allocate_alignment,
-    set_equation,
-    solve_system,
 )
-from protoblend.aggregation.arithmetic import Floats, Integers, average_rows, round_row
+from protoblend.aggregation.arithmetic import Floats, Integers, round_row
+from protoblend.aggregation.averaging import average_rows
 from protoblend.aggregation.calibration import (
     Calibration,
     OwnRows,
@@ -20,6 +20,7 @@ from protoblend.aggregation.calibration import (
 )
 from protoblend.aggregation.distances import SITE_MASK, decode_distance, encode_key
 from protoblend.aggregation.jit import compile_kernel, compile_subroutine
+from protoblend.aggregation.matrices import allocate_class_rows
 from protoblend.aggregation.rule import (
     BANDWIDTH_RANK,
     Holders,
@@ -35,7 +36,6 @@ from protoblend.aggregation.selection import (
     find_smallest_keys,
     select_holders,
 )
-from protoblend.aggregation.simd import allocate_aligned
 from protoblend.aggregation.sites import TileBlends, allocate_tile
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -73,7 +73,6 @@ class Tile(NamedTuple):
 class _Workspace(NamedTuple):
     holders: Holders
     addresses: Integers
-    total: Floats
     alignment: Alignment
     blend: Floats
     own: OwnRows
@@ -89,13 +88,11 @@ def blend_tile(fleet: Fleet, sites: Integers, keys: Integers, distance_limits: F
         np.empty((CLASS_COUNT, len(sites), list_size)),
         np.empty((len(sites), len(Neighborhood._fields))),
     )
-    alignment = allocate_alignment(dimension, list_size)
     workspace = _Workspace(
         Holders(*np.empty((len(Holders._fields), list_size))),
         np.empty(list_size, np.int64),
-        allocate_aligned((dimension,), np.float64),
-        alignment,
-        allocate_aligned(alignment.targets.shape, np.float64),
+        allocate_alignment(dimension, list_size),
+        allocate_class_rows(dimension),
         OwnRows(np.empty(CLASS_COUNT, np.int64), np.empty(CLASS_COUNT), np.empty(CLASS_COUNT)),
         allocate_calibration(dimension),
     )
@@ -136,7 +133,7 @@ def _blend_tile(
                 blends.support[query, label] = weigh_holders(
                     work.holders, count, neighborhood, fleet.parameters, weights
                 )
-                average_rows(work.addresses, weights, count, work.total, blends.rows[query, label])
+                average_rows(work.addresses, weights, count, 0, blends.rows[query, label])
 
     for query in range(len(sites)):
         _finish_blend(fleet, sites[query], query, tile, work)
@@ -159,20 +156,19 @@ def _load_holders(
 def _finish_blend(fleet: Fleet, site: int, query: int, tile: Tile, work: _Workspace) -> None:
     """Align and calibrate one site's weighted means, and move its filled classes to the front."""
     rows, support = tile.blends.rows[query], tile.blends.support[query]
+    system = work.alignment
     first_address, stride = np.int64(fleet.summaries.ctypes.data), fleet.summaries.strides[0]
     for label in range(CLASS_COUNT):
         count, holder_keys = tile.selection.counts[label, query], tile.selection.keys[label, query]
+        system.counts[label] = count
         for rank in range(count):
-            work.alignment.addresses[rank] = (
-                first_address + (holder_keys[rank] & SITE_MASK) * stride
-            )
-        weights = tile.weights[label, query]
-        set_equation(work.alignment, label, rows[label], weights, count, fleet.parameters.alignment)
+            system.addresses[label, rank] = first_address + (holder_keys[rank] & SITE_MASK) * stride
+            system.weights[label, rank] = tile.weights[label, query, rank]
         record = fleet.holders[label, site]
         work.own.addresses[label] = record["address"]
         work.own.reliabilities[label] = record["reliability"]
         work.own.inverse_counts[label] = record["inverse_count"]
-    solve_system(work.alignment, work.blend)
+    align_blend(system, rows, fleet.parameters.alignment, work.blend)
     is_offset_only = fleet.is_offset_only[site]
     calibrate_blend(
         work.blend, support, work.own, fleet.feature_weights, is_offset_only, work.calibration

@@ -13,10 +13,10 @@ from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.jit import compile_subroutine
 from protoblend.aggregation.matrices import (
     CLASS_COLUMN_COUNT,
-    add_product,
+    allocate_class_rows,
     invert_matrix,
+    multiply_matrices,
     multiply_rows,
-    pad_to_lanes,
 )
 from protoblend.aggregation.simd import allocate_aligned, view_row
 from protoblend.protocol.limits import CLASS_COUNT
@@ -52,12 +52,11 @@ class Calibration(NamedTuple):
 
 
 def allocate_calibration(dimension: int) -> Calibration:
-    width = pad_to_lanes(dimension)
-    residuals, scaled_residuals = allocate_aligned((2, CLASS_COUNT, width), np.float64)
+    residuals, scaled_residuals = allocate_class_rows(dimension), allocate_class_rows(dimension)
     gram, precision, covariance, gains = allocate_aligned(
         (4, CLASS_COUNT, CLASS_COLUMN_COUNT), np.float64
     )
-    labels, mean = np.empty(CLASS_COUNT, np.int64), np.empty(width)
+    labels, mean = np.empty(CLASS_COUNT, np.int64), allocate_aligned((dimension,), np.float64)
     return Calibration(
         labels, residuals, scaled_residuals, mean, gram, precision, covariance, gains
     )
@@ -97,13 +96,11 @@ def calibrate_blend(
         return
     for k in range(count):
         residual, scaled = work.residuals[k], work.scaled_residuals[k]
-        residual[dimension:] = 0.0
-        scaled[dimension:] = 0.0
         for index in range(dimension):
             residual[index] -= mean[index]
             scaled[index] = residual[index] * feature_weights[index]
     _fit_gains(support, own.inverse_counts, count, work)
-    add_product(work.gains, work.residuals, count, blend)
+    multiply_matrices(work.gains, work.residuals, count, blend, True)
 
 
 @compile_subroutine
@@ -129,12 +126,11 @@ def _fit_gains(support: Floats, inverse_counts: Floats, count: int, work: Calibr
             best_cost, best_variance = cost, trend_variance
     _invert_covariance(best_variance, support, inverse_counts, count, work)
     for label in range(CLASS_COUNT):
-        work.gains[label][:] = 0.0
         for k in range(count):
             work.covariance[label, k] = _get_covariance(
                 best_variance, support, label, work.labels[k]
             )
-    add_product(work.covariance, work.precision, count, work.gains)
+    multiply_matrices(work.covariance, work.precision, count, work.gains, False)
 
 
 @compile_subroutine

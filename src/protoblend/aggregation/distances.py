@@ -14,7 +14,13 @@ from protoblend.aggregation.panels import Panels
 from protoblend.aggregation.products import BLOCK_PANEL_COUNT, BLOCK_ROW_COUNT, multiply_block
 from protoblend.aggregation.quantization import Queries, allocate_queries, quantize_queries
 from protoblend.aggregation.rule import PeerParameters, pool_distance
-from protoblend.aggregation.simd import LANE_COUNT, allocate_aligned, load_lanes, store_lanes
+from protoblend.aggregation.simd import (
+    LANE_COUNT,
+    allocate_aligned,
+    fill_lanes,
+    load_lanes,
+    store_lanes,
+)
 from protoblend.protocol.limits import CLASS_COUNT
 
 SITE_MASK = (1 << 24) - 1
@@ -32,6 +38,8 @@ class _Workspace(NamedTuple):
     # The arguments of `pool_distance` for one chunk of peers: `[query, peer]` and `[peer]`.
     sums: Floats
     evidence: Floats
+    # The classes of one query.
+    labels: Integers
 
 
 def compute_keys(
@@ -53,6 +61,7 @@ def compute_keys(
         np.empty((len(rows), CLASS_COUNT)),
         allocate_aligned((len(rows), _CHUNK_SIZE), np.float64),
         allocate_aligned((_CHUNK_SIZE,), np.float64),
+        np.empty(CLASS_COUNT, np.int64),
     )
     _compute_keys(panels, addresses, reliabilities, rows, own_sites, parameters, workspace, keys)
     return keys
@@ -83,7 +92,7 @@ def _compute_keys(
     workspace: _Workspace,
     keys: Integers,
 ) -> None:
-    queries, reliabilities, sums, evidence = workspace
+    queries, reliabilities, sums, evidence, labels = workspace
     quantize_queries(queries, rows, addresses, panels.quantizer)
     for query in range(len(rows)):
         for label in range(CLASS_COUNT):
@@ -100,7 +109,7 @@ def _compute_keys(
         for query in range(len(sites)):
             own_site, weighted = sites[query], sums[query]
             own_evidence = _sum_evidence(
-                panels, reliabilities[query], first_group, stop_group, evidence
+                panels.weights[first_group:stop_group], reliabilities[query], labels, evidence
             )
             chunk_keys = keys[query, first_group * LANE_COUNT : stop_group * LANE_COUNT]
             for column in range(len(chunk_keys)):
@@ -115,22 +124,20 @@ def _compute_keys(
 
 @compile_subroutine
 def _sum_evidence(
-    panels: Panels, reliabilities: Floats, first_group: int, stop_group: int, evidence: Floats
+    weights: Floats, reliabilities: Floats, labels: Integers, evidence: Floats
 ) -> float:
-    """Write one query's `evidence` about each peer of a chunk, and return its own evidence."""
-    own_evidence = 0.0
-    for column in range(len(evidence)):
-        evidence[column] = 0.0
+    """Write one query's `evidence` about the groups in `weights`, and return its own evidence."""
+    own_evidence, label_count = 0.0, 0
     for label in range(CLASS_COUNT):
-        reliability = reliabilities[label]
-        if reliability > 0:
-            own_evidence += reliability
-            for panel in range(
-                panels.offsets[label, first_group], panels.offsets[label, stop_group]
-            ):
-                column = (panels.groups[np.uint64(panel)] - first_group) * LANE_COUNT
-                terms = load_lanes(panels.weights, panel * LANE_COUNT) * reliability
-                store_lanes(evidence, column, load_lanes(evidence, column) + terms)
+        own_evidence += reliabilities[label]
+        labels[np.uint64(label_count)] = label
+        label_count += reliabilities[label] > 0
+    for group in range(len(weights)):
+        total = fill_lanes(0.0)
+        for k in range(label_count):
+            lanes = load_lanes(weights, (group * CLASS_COUNT + labels[k]) * LANE_COUNT)
+            total = total + lanes * reliabilities[np.uint64(labels[k])]
+        store_lanes(evidence, group * LANE_COUNT, total)
     return own_evidence
 
 
@@ -149,20 +156,21 @@ def _add_class(
     stop_panel = panels.offsets[label, stop_group]
     for first_panel in range(panels.offsets[label, first_group], stop_panel, BLOCK_PANEL_COUNT):
         block = panels.values[first_panel : min(first_panel + BLOCK_PANEL_COUNT, stop_panel)]
+        groups = panels.groups[first_panel:]
         for first_row in range(0, row_count, BLOCK_ROW_COUNT):
             rows, biases = queries.values[label, first_row:], queries.biases[label, first_row:]
             multiply_block(rows, biases, block, queries.products, panels.quantizer.uses_bytes)
-            for panel in range(first_panel, first_panel + len(block)):
-                scales = load_lanes(panels.scales, panel * LANE_COUNT)
-                squared_norms = load_lanes(panels.squared_norms, panel * LANE_COUNT)
-                weights = load_lanes(panels.weights, panel * LANE_COUNT)
-                column = (panels.groups[panel] - first_group) * LANE_COUNT
-                for row in range(first_row, min(first_row + BLOCK_ROW_COUNT, row_count)):
-                    block_index = (row - first_row) * BLOCK_PANEL_COUNT + panel - first_panel
+            for row in range(first_row, min(first_row + BLOCK_ROW_COUNT, row_count)):
+                query, scale = queries.members[label, row], 2.0 * queries.scales[label, row]
+                squared_norm = queries.squared_norms[label, row]
+                reliability = reliabilities[query, label]
+                for offset in range(len(block)):
+                    panel_index, group = (first_panel + offset) * LANE_COUNT, groups[offset]
+                    block_index = (row - first_row) * BLOCK_PANEL_COUNT + offset
                     products = load_lanes(queries.products, block_index * LANE_COUNT)
-                    cross_terms = scales * (2.0 * queries.scales[label, row]) * products
-                    distances = squared_norms + queries.squared_norms[label, row] - cross_terms
-                    query = queries.members[label, row]
-                    evidence = weights * reliabilities[query, label]
-                    index = query * _CHUNK_SIZE + column
-                    store_lanes(sums, index, load_lanes(sums, index) + evidence * distances)
+                    cross_terms = load_lanes(panels.scales, panel_index) * scale * products
+                    norms = load_lanes(panels.squared_norms, panel_index) + squared_norm
+                    weights = load_lanes(panels.weights, (group * CLASS_COUNT + label) * LANE_COUNT)
+                    terms = weights * reliability * (norms - cross_terms)
+                    index = query * _CHUNK_SIZE + (group - first_group) * LANE_COUNT
+                    store_lanes(sums, index, load_lanes(sums, index) + terms)

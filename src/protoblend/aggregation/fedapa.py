@@ -167,12 +167,13 @@ def _list_holders(
     count = 0
     for column in range(panel_count * LANE_COUNT):
         panel, lane = first_panel + column // LANE_COUNT, column % LANE_COUNT
-        if panels.weights[panel, lane] > 0:
+        inverse_count = panels.weights[panels.groups[panel], label, lane]
+        if inverse_count > 0:
             site = panels.group_sites[panels.groups[panel], lane]
             work.columns[count] = column
             work.sites[count] = site
             work.addresses[count] = addresses[site, label]
-            work.inverse_counts[count] = panels.weights[panel, lane]
+            work.inverse_counts[count] = inverse_count
             work.inverse_norms[count] = _invert_norm(
                 panels.scales[panel, lane], panels.squared_norms[panel, lane]
             )

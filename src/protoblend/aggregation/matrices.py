@@ -3,9 +3,18 @@
 Every matrix is C-contiguous float64, with a column count that is a multiple of LANE_COUNT.
 """
 
+import numpy as np
+
 from protoblend.aggregation.arithmetic import Floats
 from protoblend.aggregation.jit import compile_subroutine
-from protoblend.aggregation.simd import LANE_COUNT, load_lanes, store_lanes, sum_lanes
+from protoblend.aggregation.simd import (
+    LANE_COUNT,
+    allocate_aligned,
+    fill_lanes,
+    load_lanes,
+    store_lanes,
+    sum_lanes,
+)
 from protoblend.protocol.limits import CLASS_COUNT
 
 
@@ -13,9 +22,20 @@ def pad_to_lanes(size: int) -> int:
     return -(-size // LANE_COUNT) * LANE_COUNT
 
 
+def allocate_class_rows(dimension: int) -> Floats:
+    """Return zeros with a row for each class and at least `dimension` columns.
+
+    The stride is an odd multiple of LANE_COUNT. With a power of two, all rows of a column would
+    compete for one cache set.
+    """
+    matrix = allocate_aligned((CLASS_COUNT, pad_to_lanes(dimension) | LANE_COUNT), np.float64)
+    matrix.fill(0.0)
+    return matrix
+
+
 # The column count of a matrix with a column for each class, and at least one to spare.
 CLASS_COLUMN_COUNT = pad_to_lanes(CLASS_COUNT + 1)
-# `add_product` computes this many rows at once. It divides CLASS_COUNT.
+# `multiply_matrices` computes this many rows at once. It divides CLASS_COUNT.
 _ROW_STEP = 3
 
 
@@ -46,15 +66,22 @@ def invert_matrix(matrix: Floats, size: int) -> float:
 
 
 @compile_subroutine
-def add_product(left: Floats, right: Floats, size: int, output: Floats) -> None:
-    """Add `left[:CLASS_COUNT, :size] @ right[:size]` to `output`, which is as wide as `right`."""
+def multiply_matrices(
+    left: Floats, right: Floats, size: int, output: Floats, accumulates: bool
+) -> None:
+    """Write `left[:CLASS_COUNT, :size] @ right[:size]` to `output`, or add it if `accumulates`.
+
+    `output` is as wide as `right`.
+    """
     stride = right.shape[1]
     for column in range(0, stride, LANE_COUNT):
         for row in range(0, CLASS_COUNT, _ROW_STEP):
             index = row * stride + column
-            first = load_lanes(output, index)
-            second = load_lanes(output, index + stride)
-            third = load_lanes(output, index + 2 * stride)
+            first = second = third = fill_lanes(0.0)
+            if accumulates:
+                first = load_lanes(output, index)
+                second = load_lanes(output, index + stride)
+                third = load_lanes(output, index + 2 * stride)
             for k in range(size):
                 lanes = load_lanes(right, k * stride + column)
                 first = first + lanes * left[row, k]

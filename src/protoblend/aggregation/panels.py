@@ -34,13 +34,14 @@ class Panels(NamedTuple):
     groups: Integers
     # `[panel, word, lane]`
     values: Words
-    # `[panel, lane]`, all 0 where the lane's site lacks the class.
+    # `[panel, lane]`, 0 where the lane's site lacks the class.
     scales: Floats
     squared_norms: Floats
-    weights: Floats
     # `[site, class]`: the same by site.
     site_scales: Floats
     site_squared_norms: Floats
+    # `[group, class, lane]`: 0 where the lane's site lacks the class.
+    weights: Floats
 
 
 def build_panels(
@@ -65,9 +66,9 @@ def build_panels(
         allocate_aligned((panel_count, quantizer.word_count, LANE_COUNT), np.int32),
         allocate_aligned((panel_count, LANE_COUNT), np.float64),
         allocate_aligned((panel_count, LANE_COUNT), np.float64),
-        allocate_aligned((panel_count, LANE_COUNT), np.float64),
         np.zeros(table.addresses.shape),
         np.zeros(table.addresses.shape),
+        allocate_aligned((group_count, CLASS_COUNT, LANE_COUNT), np.float64),
     )
 
     def pack_range(start: int, stop: int) -> None:
@@ -119,6 +120,8 @@ def _pack_groups(
         sites = panels.group_sites[group]
         quantize_queries(rows, sites, addresses, panels.quantizer)
         for label in range(CLASS_COUNT):
+            for lane in range(LANE_COUNT):
+                panels.weights[group, label, lane] = 0.0
             if rows.row_counts[label] == 0:
                 continue
             panel = panels.offsets[label, group]
@@ -126,12 +129,11 @@ def _pack_groups(
             for lane in range(LANE_COUNT):
                 panels.scales[panel, lane] = 0.0
                 panels.squared_norms[panel, lane] = 0.0
-                panels.weights[panel, lane] = 0.0
             for row in range(rows.row_counts[label]):
                 lane = rows.members[label, row]
                 panels.scales[panel, lane] = rows.scales[label, row]
                 panels.squared_norms[panel, lane] = rows.squared_norms[label, row]
-                panels.weights[panel, lane] = weights[sites[lane], label]
+                panels.weights[group, label, lane] = weights[sites[lane], label]
                 panels.site_scales[sites[lane], label] = rows.scales[label, row]
                 panels.site_squared_norms[sites[lane], label] = rows.squared_norms[label, row]
                 source, target = rows.values[label, row], panels.values[panel, :, lane]

@@ -17,9 +17,11 @@ from protoblend.aggregation.simd import (
     INT64,
     LANE_COUNT,
     emit_broadcast,
+    emit_call,
     emit_data_pointer,
     emit_element_pointer,
     emit_shuffle,
+    get_target_features,
 )
 
 # A block of 6 rows by 4 panels fills 24 of the 32 AVX-512 registers; 6 by 1 fills 12 of AVX2's 16.
@@ -30,25 +32,15 @@ BYTE_OFFSET = 128
 _BYTE_FEATURES = {"+avx512bw", "+avx512vnni"}
 
 
-def _get_features(context: Any) -> set[str]:
-    return set(context.codegen().magic_tuple()[2].split(","))
-
-
-def _emit_call(builder: Any, name: str, result_type: Any, operands: list[Any]) -> Any:
-    function_type = ir.FunctionType(result_type, [value.type for value in operands])
-    function = cgutils.get_or_insert_function(builder.module, function_type, name)
-    return builder.call(function, operands)
-
-
 def _emit_multiply_add(builder: Any, total: Any, panel: Any, row: Any, uses_bytes: bool) -> Any:
     """Add to each lane of `total` the dot product of the levels in `panel`'s and `row`'s words."""
     if uses_bytes:
-        return _emit_call(builder, "llvm.x86.avx512.vpdpbusd.512", total.type, [total, panel, row])
+        return emit_call(builder, "llvm.x86.avx512.vpdpbusd.512", total.type, [total, panel, row])
     width = total.type.count
     operands = [builder.bitcast(value, ir.VectorType(INT16, 2 * width)) for value in (panel, row)]
     name = {16: "llvm.x86.avx512.pmaddw.d.512", 8: "llvm.x86.avx2.pmadd.wd"}.get(width)
     if name is not None:
-        return builder.add(total, _emit_call(builder, name, total.type, operands))
+        return builder.add(total, emit_call(builder, name, total.type, operands))
     products = builder.mul(*(builder.sext(v, ir.VectorType(INT32, 2 * width)) for v in operands))
     halves = [emit_shuffle(builder, products, list(range(start, 2 * width, 2))) for start in (0, 1)]
     return builder.add(total, builder.add(*halves))
@@ -90,16 +82,15 @@ def _emit_product(
 
 
 def _emit_block(builder: Any, data: list[Any], shape: Any, width: int, uses_bytes: bool) -> None:
-    """Emit one product for a full block on AVX-512, and otherwise one for each panel."""
+    """Emit one product for the whole block on AVX-512, and otherwise one for each panel."""
     rows, biases, panels, output = data
     panel_count, word_count, _ = cgutils.unpack_tuple(builder, shape)
-    start = INT64(0)
     if width == LANE_COUNT:
-        is_full = builder.icmp_signed("==", panel_count, INT64(BLOCK_PANEL_COUNT))
-        with builder.if_then(is_full):
-            _emit_product(builder, data, word_count, width, BLOCK_PANEL_COUNT, uses_bytes)
-        start = builder.select(is_full, panel_count, start)
-    with cgutils.for_range(builder, panel_count, start=start) as loop:
+        for count in range(1, BLOCK_PANEL_COUNT + 1):
+            with builder.if_then(builder.icmp_signed("==", panel_count, INT64(count))):
+                _emit_product(builder, data, word_count, width, count, uses_bytes)
+        return
+    with cgutils.for_range(builder, panel_count) as loop:
         column = builder.mul(loop.index, INT64(LANE_COUNT))
         panel = builder.gep(panels, [builder.mul(column, word_count)])
         panel_data = [rows, biases, panel, builder.gep(output, [column])]
@@ -118,7 +109,7 @@ def multiply_block(
     """
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        features = _get_features(context)
+        features = get_target_features(context)
         width = 16 if "+avx512bw" in features else 8 if "+avx2" in features else 4
         data = [
             emit_data_pointer(context, builder, array_type, array)
@@ -138,7 +129,7 @@ def multiply_block(
 @define_intrinsic
 def _target_has_byte_features(typing_context: Any) -> Any:
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return context.get_constant(types.boolean, _get_features(context) >= _BYTE_FEATURES)
+        return context.get_constant(types.boolean, get_target_features(context) >= _BYTE_FEATURES)
 
     return types.boolean(), generate
 

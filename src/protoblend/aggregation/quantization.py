@@ -18,7 +18,7 @@ from protoblend.aggregation.products import (
     BYTE_OFFSET,
     has_byte_products,
 )
-from protoblend.aggregation.simd import LANE_COUNT, allocate_aligned, view_row
+from protoblend.aggregation.simd import LANE_COUNT, allocate_aligned, prefetch_row, view_row
 from protoblend.protocol.limits import CLASS_COUNT
 
 Words = NDArray[np.int32]
@@ -90,6 +90,8 @@ def quantize_queries(
     queries.row_counts[:] = 0
     for query in range(len(sites)):
         for label in range(CLASS_COUNT):
+            if query + 1 < len(sites) and sites[query + 1] >= 0:
+                prefetch_row(addresses[sites[query + 1], label], len(queries.centered_row))
             if sites[query] >= 0 and addresses[sites[query], label] != 0:
                 _quantize_row(queries, quantizer, addresses[sites[query], label], query, label)
 

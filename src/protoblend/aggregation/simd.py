@@ -12,10 +12,11 @@ from typing import Any
 import numpy as np
 from llvmlite import ir
 from numba import extending, types
+from numba.core import cgutils
 from numba.np.arrayobj import populate_array
 from numpy.typing import DTypeLike, NDArray
 
-from protoblend.aggregation.jit import define_intrinsic
+from protoblend.aggregation.jit import compile_subroutine, define_intrinsic
 
 LANE_COUNT = 16
 _CACHE_LINE_SIZE_BYTES = 64
@@ -42,12 +43,22 @@ def allocate_aligned(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
     return buffer[start : start + size_bytes].view(dtype).reshape(shape)
 
 
+def get_target_features(context: Any) -> set[str]:
+    return set(context.codegen().magic_tuple()[2].split(","))
+
+
 def emit_data_pointer(context: Any, builder: Any, array_type: Any, array: Any) -> Any:
     return context.make_array(array_type)(context, builder, array).data
 
 
 def emit_element_pointer(builder: Any, data: Any, index: Any, value_type: Any) -> Any:
     return builder.bitcast(builder.gep(data, [index]), value_type.as_pointer())
+
+
+def emit_call(builder: Any, name: str, result_type: Any, operands: list[Any]) -> Any:
+    function_type = ir.FunctionType(result_type, [value.type for value in operands])
+    function = cgutils.get_or_insert_function(builder.module, function_type, name)
+    return builder.call(function, operands)
 
 
 def emit_shuffle(builder: Any, vector: Any, indices: list[int]) -> Any:
@@ -71,6 +82,37 @@ def view_row(typing_context: Any, address: Any, length: Any) -> Any:
         return row._getvalue()
 
     return row_type(types.int64, types.int64), generate
+
+
+@define_intrinsic
+def prefetch_line(typing_context: Any, address: Any) -> Any:
+    """Start loading the cache line at `address` into the L2 cache. Any address is allowed."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        pointer = builder.inttoptr(arguments[0], ir.IntType(8).as_pointer())
+        # The operands mean: for reading, L2 locality, data cache.
+        operands = [pointer, INT32(0), INT32(2), INT32(1)]
+        emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), operands)
+
+    return types.void(types.int64), generate
+
+
+@compile_subroutine
+def prefetch_row(address: int, dimension: int) -> None:
+    """Start loading the `dimension` float32 values at `address`, unless it is 0."""
+    if address != 0:
+        for offset in range(0, 4 * dimension, _CACHE_LINE_SIZE_BYTES):
+            prefetch_line(address + offset)
+
+
+@define_intrinsic
+def fill_lanes(typing_context: Any, value: Any) -> Any:
+    """Return LANE_COUNT copies of the float64 `value`."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return emit_broadcast(builder, arguments[0], LANE_COUNT)
+
+    return _LANES(types.float64), generate
 
 
 @define_intrinsic

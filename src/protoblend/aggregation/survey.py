@@ -30,7 +30,7 @@ class Survey(NamedTuple):
     fleet_scale: float
     # The median distance between sampled sites.
     typical_distance: float
-    # `[site]`: the nearest sampled site. Sites with equal keys have many peers in common.
+    # `[site]`: the rank of the nearest sampled site. Sites with close keys have peers in common.
     sort_keys: Integers
 
 
@@ -42,7 +42,7 @@ def survey_space(
     sample_size = min(_SAMPLE_SIZE, len(peers))
     sample = peers[np.arange(sample_size) * len(peers) // max(sample_size, 1)]
     centers = compute_class_medians(table, peers).astype(np.float64)
-    feature_weights = _weigh_features(
+    feature_weights, sample_ranks = _compare_sample(
         table.select_sites(sample), reliabilities[sample], centers, parameters
     )
 
@@ -54,7 +54,7 @@ def survey_space(
         def measure_range(start: int, stop: int) -> tuple[Floats, Integers, Integers]:
             sites = sample[start:stop]
             keys = compute_keys(panels, table.addresses, reliabilities, sites, sites, parameters)
-            labelled_keys = keys & ~SITE_MASK | np.arange(start, stop)[:, None]
+            labelled_keys = keys & ~SITE_MASK | sample_ranks[start:stop, None]
             return compute_bandwidths(keys), labelled_keys.min(axis=0), keys[:, is_sampled].ravel()
 
         range_size = -(-sample_size // thread_count)
@@ -88,22 +88,42 @@ def compute_bandwidths(keys: Integers) -> Floats:
     return decode_distances(np.where(bandwidth_keys < 0, NO_PEER_KEY, bandwidth_keys))
 
 
-def _weigh_features(
+def _compare_sample(
     sample: SiteTable, reliabilities: Floats, centers: Floats, parameters: rule.PeerParameters
-) -> Floats:
+) -> tuple[Floats, Integers]:
+    """Return the feature weights and the sites' ranks, from the distances within `sample`."""
+    quantizer = create_quantizer(centers, np.ones(sample.dimension), False)
+    panels = build_panels(sample, quantizer, reliabilities, 1)
+    sites = np.arange(len(reliabilities))
+    keys = compute_keys(panels, sample.addresses, reliabilities, sites, sites, parameters)
+    return _weigh_features(sample, reliabilities, keys), _rank_sites(keys)
+
+
+def _rank_sites(keys: Integers) -> Integers:
+    """Return each site's rank in a traversal that always takes the site nearest to a visited one.
+
+    Such a traversal finishes a cohort before it starts the next.
+    """
+    ranks = np.zeros(len(keys), np.int64)
+    is_pending = np.ones(len(keys), np.bool_)
+    distances = np.full(len(keys), NO_PEER_KEY)
+    for rank in range(len(keys)):
+        site = np.flatnonzero(is_pending)[distances[is_pending].argmin()]
+        ranks[site], is_pending[site] = rank, False
+        np.minimum.at(distances, keys[site] & SITE_MASK, keys[site])
+    return ranks
+
+
+def _weigh_features(sample: SiteTable, reliabilities: Floats, keys: Integers) -> Floats:
     """Return 1 over each feature's spread between nearest neighbors in `sample`.
 
     Otherwise the features with the largest units would decide every distance.
     """
-    ones = np.ones(sample.dimension)
-    panels = build_panels(sample, create_quantizer(centers, ones, False), reliabilities, 1)
-    sites = np.arange(len(reliabilities))
-    keys = compute_keys(panels, sample.addresses, reliabilities, sites, sites, parameters)
     nearest_keys = keys.min(axis=1, initial=NO_PEER_KEY)
     sites = np.flatnonzero(nearest_keys < NO_PEER_KEY)
     squares = np.zeros((len(sites), sample.dimension))
     _pool_squares(sample.addresses, reliabilities, sites, nearest_keys[sites] & SITE_MASK, squares)
-    variances = ones * compute_lower_median(squares, default=0.0)
+    variances = np.zeros(sample.dimension) + compute_lower_median(squares, default=0.0)
     return 1 / np.sqrt(variances + compute_lower_median(variances[variances > 0], default=1.0))
 
 
