@@ -13,7 +13,7 @@ app = create_group("Check, renew and replace TLS certificates.")
 
 @app.command("list")
 def list_certificates(cluster: ClusterOption, as_json: JsonOption = False) -> None:
-    """Show when each certificate in DIR expires, and each one that a node presents now."""
+    """Show when the certificates in DIR and on the nodes expire."""
     from protoblend.admin.expiry import list_file_expiries, list_served_expiries
     from protoblend.config.cluster import load_cluster
 

@@ -50,7 +50,7 @@ def start_cluster(
         bool, typer.Option("--detach", help="Return once the cluster is ready.")
     ] = False,
 ) -> None:
-    """Start a cluster on this machine: a new one, or the one in DIR with its data."""
+    """Start a cluster on this machine. An existing DIR keeps its data."""
     from protoblend.admin.launcher import LocalCluster
     from protoblend.admin.settings import parse_settings
     from protoblend.config.cluster import CLUSTER_CONFIG_FILE
@@ -161,6 +161,8 @@ def _validate_restart(local: "LocalCluster", nodes: int | None, workers: int | N
 
 
 def _print_nodes(local: "LocalCluster") -> None:
+    from protoblend.config.cluster import DEFAULT_FILES
+
     print_table(
         ["NAME", "ROLE", "URL", "PID"],
         (
@@ -169,6 +171,8 @@ def _print_nodes(local: "LocalCluster") -> None:
         ),
     )
     print_line(f"The cluster is ready. CA certificate: {local.cluster.ca_path}")
+    token_path = local.directory / DEFAULT_FILES.admin_token
+    print_line(f"Dashboard: {local.cluster.urls[0]} (its token is in {token_path})")
 
 
 def _wait_in_foreground(local: "LocalCluster") -> None:

@@ -12,7 +12,10 @@ def run_demo(
     sites: Annotated[int, typer.Option(min=1, help="Sites in the fleet.")] = 200,
     rounds: Annotated[int, typer.Option(min=2, help="Rounds. The first one uses FedAPA.")] = 3,
 ) -> None:
-    """Start a temporary cluster, run a fleet on it through a crash, and show what sharing gains."""
+    """Run a fleet on a temporary cluster, through a crash.
+
+    It checks every blend, and prints counting errors with and without sharing, then latencies.
+    """
     from protoblend.simulation.demo import run_demo_fleet
 
     report = run_demo_fleet(sites, rounds, print_notice)

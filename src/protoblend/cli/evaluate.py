@@ -69,7 +69,7 @@ def evaluate_fleet(
         typer.Option("--processes", min=1, help="Worker processes. Default: one for each core."),
     ] = None,
 ) -> None:
-    """Measure counting error with and without sharing, without a cluster."""
+    """Measure counting error with and without sharing. Needs no cluster."""
     from protoblend.simulation.evaluation.command import EvaluateOptions, run_evaluate_command
 
     options = EvaluateOptions(

@@ -60,7 +60,7 @@ def remove_node(name: NameArgument, cluster: ClusterOption) -> None:
 
 @app.command("replace")
 def replace_node(name: NameArgument, cluster: ClusterOption) -> None:
-    """Restart a local node with an empty data directory, which it refills from the others."""
+    """Empty a local node's data directory. It refills from the others."""
     from protoblend.admin import nodes
 
     call_cluster(cluster, lambda client: nodes.replace_node(client, name))

@@ -98,9 +98,9 @@ def verify_round(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Recompute a round's blends here, and compare them with every node's or with an export's.
+    """Recompute a round's blends here, and compare them.
 
-    The exit status is 1 if any blend differs.
+    They are compared with every node's, or with an export's. The exit status is 1 if any differs.
     """
     from protoblend.admin import exports, verification
 

@@ -89,7 +89,7 @@ def simulate_sites(
     ] = None,
     json_output: JsonOption = False,
 ) -> None:
-    """Run simulated sites against a cluster, and check every answer. Exits 1 on a violation."""
+    """Run simulated sites and check every answer. Exits 1 on a violation."""
     import uvloop
 
     from protoblend.config.cluster import load_cluster

@@ -46,7 +46,7 @@ def run_site(
         bool, typer.Option("--wait", help="After the last row, wait for the round's blend.")
     ] = False,
 ) -> None:
-    """Learn from labelled rows, print a count for each other row, and take part in rounds.
+    """Learn from labelled rows, count the others, and join every round.
 
     The input is CSV with a header: `label` (0 to 20, or empty), optionally `time` (Unix seconds or
     ISO 8601), and one column for each feature. An invalid row is reported and skipped, and makes
