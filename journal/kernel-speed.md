@@ -109,6 +109,86 @@ Peak memory was 0.34 GiB and 4.5 GiB, including one round of uploads.
 `fedapa` is a baseline and is not tuned. Its weighted sum over all holders runs in float64 in a fixed
 order, and takes 3.5 to 4 times as long as NumPy's.
 
+## Second attempt at 9 classes (commit 49af295)
+
+It gained 7% and left the target missed. Every variant gave the same digest on 4,000 sites.
+
+**Method.** Whole runs in turn varied by 15%, which hid every change. So each variant ran in its own
+process, all pinned to one CPU, and they took turns after every tile. One source of noise was left:
+glibc returns a round's blends to the system or keeps them, depending on the heap's layout, so a
+process had about 0, 11,000 or 23,000 page faults a round. That made two variants look 6% and 13%
+faster than they were. The table below was measured with `MALLOC_TRIM_THRESHOLD_` and
+`MALLOC_MMAP_THRESHOLD_` set high, which removes the faults.
+
+**Profile before** (`perf`, 9 classes, clustered). No step is large enough to give 2x by itself:
+
+| Step | Share |
+|---|---|
+| Products and pooling | 21% |
+| Averaging rows and summaries | 14% |
+| Alignment and calibration | 17% |
+| Operating system, mostly page faults | 13% |
+| Selection and weights | 10% |
+| Python and NumPy | 9% |
+| Evidence and keys | 6% |
+| Clearing and copying | 5% |
+| Quantizing, packing and summarizing | 5% |
+
+**Each change by itself.** Median milliseconds of CPU in the step, 9 classes, clustered, five or
+seven runs. Equal code differed by up to about 5 ms.
+
+| Change | Step | Before, after | Kept |
+|---|---|---|---|
+| Average with the sums in registers | blend | 311, 296 | Yes |
+| Sum the evidence in registers, from dense weights | distances | 217, 218 | Yes; AVX2 gave 727, 696 |
+| Pad the row stride off a power of two; drop the clearing passes | blend | 290, 279 | Yes |
+| Order the surveyed sites so that cohorts are consecutive | blend | 279, 273 | Yes |
+| Average a site's summaries in blocks of 64 columns | blend | 274, 265 | Yes |
+| Prefetch the next site's rows while quantizing | preparation | 65, 57 | Yes; not seen in the total below |
+| Prefetch the site's own and the next site's rows while aligning | blend | 274, 273 | No |
+| Pool products row by row, not panel by panel | distances | 235, 223 | Yes |
+| One product for a block of 2 or 3 panels | distances | 235, 227 | Yes |
+| All kept changes | preparation | 64, 64 | |
+| | distances | 247, 242 | |
+| | blend | 357, 314 | |
+| | all | 725, 673 | |
+
+The changes to preparation and distances are near the noise and did not add up. With page faults,
+tiles of 96 or 384 sites took 781 and 806 ms, against 734 for 192.
+
+Wrong guesses: I expected registers to halve the averaging, and an L1-sized block to halve it again
+for summaries. Together they saved about a quarter of it. The rows come from L2 or memory, and the
+fixed order of additions allows no fused multiply-add.
+
+**Page faults.** The faults of a round are the 86 MB of `Blend.prototypes`, not scratch space: 21,000
+pages at about 4 microseconds, or 85 ms. A process that reuses its heap has under 50 faults a
+round, so a buffer pool would save nothing. NumPy's rival writes one array, for which NumPy requests
+huge pages. A tile above NumPy's 4 MiB threshold for that did not reduce the faults, and
+`glibc.malloc.hugetlb=1` did not improve the ratio (1.09). Raising the trim threshold removes them,
+but a node would then keep its peak memory for good. Scratch space is about 13 MB a thread, computed
+from the array shapes.
+
+**Compilation** took 26 s of CPU: 8.3 s in LLVM's passes, 5.4 s in code generation, 1.7 s in garbage
+collection and the rest in Numba's Python. Numba optimizes and emits each subroutine again in every
+caller. Avoiding that needs its private library classes, so it is unchanged. A process that compiles
+peaks at 260 MiB, and one that loads the cache at 160 MiB.
+
+**Result.** `benchmarks/kernel.py --clock cpu`, as above:
+
+| CPU features | Classes | Fleet | `peer` | NumPy FedAPA | Ratio |
+|---|---|---|---|---|---|
+| AVX-512 | 9 | clustered | 0.88 (0.72 to 0.90) | 1.15 (0.94 to 1.18) | 1.31 |
+| AVX-512 | 9 | unclustered | 0.91 (0.75 to 0.94) | 1.18 (1.05 to 1.19) | 1.30 |
+| AVX-512 | 21 | clustered | 1.22 (1.01 to 1.34) | 3.88 (3.80 to 3.97) | 3.18 |
+| AVX-512 | 21 | unclustered | 1.06 (1.05 to 1.15) | 3.38 (3.29 to 4.03) | 3.20 |
+| AVX2 | 9 | clustered | 1.51 (1.34 to 1.62) | 1.52 (1.33 to 1.92) | 1.01 |
+| AVX2 | 9 | unclustered | 1.44 (1.39 to 1.63) | 1.69 (1.69 to 1.84) | 1.18 |
+| AVX2 | 21 | clustered | 2.54 (2.48 to 2.91) | 5.50 (4.95 to 6.12) | 2.17 |
+| AVX2 | 21 | unclustered | 2.25 (2.21 to 3.03) | 5.30 (4.69 to 6.24) | 2.35 |
+
+Three more runs of the first row gave 1.19, 1.14 and 1.09, alternating with 1.16, 1.15 and 0.89 for
+the code before. So the ratio for 9 classes is 1.1 to 1.3.
+
 ## Not built
 
 - **Symmetry** would halve the products, but only where one node computes both sites of a pair. A
@@ -116,7 +196,7 @@ order, and takes 3.5 to 4 times as long as NumPy's.
 - **Pruning by partial distances** needs peers grouped by cohort, which conflicts with grouping them
   by class, and it gains nothing on unclustered fleets.
 - **Preparing while the round is open.** Centres and feature weights depend on the closed round.
-- **Next to try for 9 classes:** average the summaries for all classes in one register-blocked
-  product, since they share most peers; fuse the passes that clear, round and copy each row.
+- **Next to try for 9 classes:** exact changes to the blend step are nearly used up. Aligning and
+  calibrating in float32, or one mean summary for all classes, would cut it and change the bytes.
 - **Next to try for AVX2:** 7-bit levels would allow `vpmaddubsw`, at 3 instructions instead of 4
   for each 32 multiply-adds. That changes the bytes.
