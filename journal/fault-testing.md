@@ -56,6 +56,26 @@ The conditional write is the instructive one. Raft makes every member apply the 
 not reach the same result, and etcd's database has no checksums. It survived the first full run
 because the test then damaged only the key of log entries.
 
+## The last full run
+
+It ran after the fixes above, in two parts, because kept test directories filled the machine's disk
+and aborted the first. Each test now deletes etcd's preallocated WAL files.
+
+| Cases | Code | Result |
+|---|---|---|
+| 259 | `94d133e` with the two fixes of `df955b5` | Passed |
+| 26 | `f0d0ba5` | Passed. They include the two slow-link cases with 10 s rounds, and those that the full disk aborted. |
+| `test_random_faults[5-0]` | `f0d0ba5` | Failed with 6 late receipts and no other violation. Reads took 2 to 5 s from before the first fault, so uploads missed the 2 s rounds for a minute. They took under 0.1 s later in the same run. |
+| `test_random_faults[5-1]` | `f0d0ba5` | No verdict. It was cut short twice by a time limit on the run, with the cluster still serving. |
+
+The passing cases checked 517,429 requests, 120,268 receipts and 145,464 blends. The quick subset
+passed in 274 s on two cores that other work shared. One of its cases, the isolated leader, failed
+in a separate run at a load average above 120, with requests of 1 to 2 s before any fault.
+
+So 2 s rounds are the weak point of the matrix. When the machine or the single proxy thread is
+starved, no upload fits in a round, and the checker reports that as lateness. Which of the two
+starved was not established.
+
 ## Wrong guesses and changes to tests
 
 - The saturated proxy was first blamed on the node: a cancelled hedge closes its TLS connection, so
