@@ -89,7 +89,10 @@ def stop_cluster(directory: DirectoryArgument) -> None:
     """Stop every node that runs from DIR. The data stays."""
     from protoblend.admin.launcher import LocalCluster
 
-    print_line(f"Stopped {format_count(len(LocalCluster(directory).stop()), 'node')}.")
+    local = LocalCluster(directory)
+    print_line(f"Stopped {format_count(len(local.stop()), 'node')}.")
+    if not local.cluster.config.is_local:
+        print_notice("Nodes on other machines keep running; stop each one there.")
 
 
 @app.command("init")

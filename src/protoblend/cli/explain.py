@@ -41,7 +41,7 @@ def explain_site(
         )
     print_line()
     if site.latest_round is None:
-        print_line("It has no blend yet, because it has taken part in no closed round.")
+        print_line("It has no blend yet: it took part in no round that this cluster has closed.")
     elif not explanation.classes:
         print_line(f"Its latest round, {site.latest_round}, is past retention or has no classes.")
     else:

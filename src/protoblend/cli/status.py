@@ -31,6 +31,11 @@ def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
             for node in status.nodes
         ),
     )
+    if not status.has_quorum:
+        print_line(
+            "Start or reconnect the missing aggregators. Only if most of their disks are lost for "
+            "good, see `protoblend recover --help`."
+        )
     _warn_of_expiry(cluster)
 
 
