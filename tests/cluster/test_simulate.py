@@ -21,7 +21,8 @@ def test_every_promise_holds_with_a_node_killed(start_cluster, tmp_path):
     assert sum(local.get_pid(name) is None for name in local.node_names) == 1
     assert sum(row["checked_blend_count"] for row in report["rounds"]) >= 40
 
-    next(tmp_path.glob("manifest-*")).unlink()
+    # The first round has uploads. A slow run also saves the manifests of later, empty rounds.
+    min(tmp_path.glob("manifest-*")).unlink()
     result = run_cli("check-history", tmp_path, *cluster_option, expected_status=1)
     assert "no node returned the manifest" in result.stdout
 

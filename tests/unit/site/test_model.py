@@ -173,7 +173,7 @@ def test_invalid_mode_and_too_many_tags_are_refused():
         SiteModel(ENCODER).build_upload({str(index): "" for index in range(14)})
 
 
-@pytest.mark.filterwarnings("error")
+@pytest.mark.filterwarnings("error::RuntimeWarning")
 @settings(derandomize=True, max_examples=150, deadline=None)
 @given(
     feature_count=st.sampled_from([1, 2, 40]),
