@@ -41,25 +41,27 @@ def check_versions(
         expected = site_rounds[bisect.bisect_left(site_rounds, open_round) - 1]
         previous = highest_versions[bisect.bisect_left(received, (exchange.started_at, 0))]
         version = exchange.answer_round
-        finding: Finding | None = None
-        if exchange.is_success:
-            if exchange.answer_site_id != site.site_id:
-                finding = Rule.WRONG_BLEND, f"the blend is for site {exchange.answer_site_id}"
-            elif version < previous or version <= exchange.round:
-                seen = max(previous, exchange.round)
-                finding = Rule.VERSION_REGRESSION, f"version {version} follows version {seen}"
-            elif version < expected:
-                finding = Rule.STALE_BLEND, f"version is {version} and round {expected} was closed"
-            elif version not in site.effective_digests:
-                finding = Rule.WRONG_BLEND, f"the site has no receipt in round {version}"
+        findings: list[Finding] = []
+        if exchange.is_success and exchange.answer_site_id != site.site_id:
+            findings.append((Rule.WRONG_BLEND, f"the blend is for site {exchange.answer_site_id}"))
+        elif exchange.is_success:
+            # One answer can break both rules, and neither may hide the other.
+            if version < previous or version <= exchange.round:
+                detail = f"version {version} follows version {max(previous, exchange.round)}"
+                findings.append((Rule.VERSION_REGRESSION, detail))
+            if version < expected:
+                detail = f"version is {version} and round {expected} was closed"
+                findings.append((Rule.STALE_BLEND, detail))
+            if not findings and version not in site.effective_digests:
+                findings.append((Rule.WRONG_BLEND, f"the site has no receipt in round {version}"))
         elif exchange.status in (204, 404) and expected > exchange.round:
-            finding = Rule.STALE_BLEND, f"the site took part in closed round {expected}"
+            findings.append((Rule.STALE_BLEND, f"the site took part in closed round {expected}"))
         elif exchange.code == ErrorCode.BLEND_EXPIRED and not (
             expected and may_have_expired(expected, settings.upload_retention_rounds, timeline)
         ):
-            finding = Rule.FALSE_NEGATIVE, f"round {expected} is within retention"
-        if finding:
-            yield finding[0], f"{site.describe_exchange(exchange)}, but {finding[1]}"
+            findings.append((Rule.FALSE_NEGATIVE, f"round {expected} is within retention"))
+        for rule, detail in findings:
+            yield rule, f"{site.describe_exchange(exchange)}, but {detail}"
 
     for earlier, later in itertools.pairwise(site.blend_operations):
         if later.round < earlier.round:

@@ -265,6 +265,10 @@ DEFECTS = {
         lambda h: h.repeat("blend", 2, 400, input_digest=OTHER_DIGEST),
     ),
     "version goes backward": (Rule.VERSION_REGRESSION, lambda h: h.repeat("blend", 1, 400)),
+    "version that goes backward is stale too": (
+        Rule.STALE_BLEND,
+        lambda h: h.repeat("blend", 1, 400),
+    ),
     "version is not above after": (
         Rule.VERSION_REGRESSION,
         lambda h: h.repeat("blend", 2, 400, round=2),
