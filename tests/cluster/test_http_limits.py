@@ -16,6 +16,7 @@ from tests.support.api_client import (
     create_upload_body,
     encode_msgpack_upload,
 )
+from tests.support.cluster import run_cli
 
 UPLOAD = create_upload_body()
 
@@ -228,3 +229,38 @@ def test_an_invalid_enrollment_enrolls_no_site(api, site_ids, detail):
     assert response.outcome == (422, "invalid_parameter")
     assert detail in response.message["detail"]
     assert "valid" not in [site["site_id"] for site in api.call_admin("GET", "/v1/admin/sites")]
+
+
+@pytest.mark.parametrize(
+    ("encoding", "convert", "expected"),
+    [
+        ("gzip", gzip.compress, 201),
+        ("identity", bytes, 201),
+        ("gzip", bytes, (400, "malformed_body")),
+        ("gzip", lambda body: gzip.compress(body)[:-1], (400, "malformed_body")),
+        ("br", bytes, (415, "unsupported_media_type")),
+    ],
+)
+def test_only_complete_gzip_is_decompressed(api, site, open_round, encoding, convert, expected):
+    body, headers = convert(json.dumps(UPLOAD).encode()), {"Content-Encoding": encoding}
+    assert api.put_upload(site, open_round, 0, body, headers=headers).outcome == expected
+
+
+def test_the_body_of_a_refused_request_is_not_decompressed(api):
+    # A decompressor would fail on this body, and end the connection before the second request.
+    refused = b"GET /v1/admin/status HTTP/1.1\r\nHost: node\r\nContent-Encoding: gzip\r\n"
+    with api.open_connection() as stream:
+        stream.sendall(
+            refused + b"Content-Length: 8\r\n\r\nnot gzip"
+            b"GET /healthz HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n"
+        )
+        answers = stream.makefile("rb").read()
+    assert answers.startswith(b"HTTP/1.1 401")
+    assert b"HTTP/1.1 200" in answers
+
+
+def test_a_node_refuses_initial_parameters_that_no_round_could_use(start_cluster):
+    cluster = start_cluster(1, start=False, parameters={"unknown_name": 1.0}).cluster
+    result = run_cli("node", "run", cluster.get_bundle_directory("node1"), expected_status=1)
+    assert "initial_settings.parameters" in result.stderr
+    assert "unknown_name" in result.stderr

@@ -58,22 +58,25 @@ class Tokens:
 
 
 class RateLimiter:
-    """A token bucket for each authenticated site, stored as the time at which it is full."""
+    """A token bucket for each credential, stored as the time at which it is full.
+
+    A replaced token has its own bucket, so its holder cannot use up the site's requests.
+    """
 
     def __init__(self) -> None:
-        self._full_times: dict[str, float] = {}
+        self._full_times: dict[SiteCredential, float] = {}
 
-    def admit_request(self, site_id: str) -> None:
+    def admit_request(self, credential: SiteCredential) -> None:
         now = time.monotonic()
-        full_time = max(self._full_times.get(site_id, now), now) + 1 / SITE_REQUESTS_PER_SECOND
+        full_time = max(self._full_times.get(credential, now), now) + 1 / SITE_REQUESTS_PER_SECOND
         excess_seconds = full_time - now - SITE_REQUEST_BURST / SITE_REQUESTS_PER_SECOND
         if excess_seconds > 0:
             raise ProblemError(
                 ErrorCode.RATE_LIMITED,
-                f"site {site_id} exceeds {SITE_REQUESTS_PER_SECOND:g} requests a second",
+                f"site {credential.site_id} exceeds {SITE_REQUESTS_PER_SECOND:g} requests a second",
                 retry_after_seconds=math.ceil(excess_seconds),
             )
-        self._full_times[site_id] = full_time
+        self._full_times[credential] = full_time
 
 
 def _encode_base64(data: bytes) -> bytes:

@@ -12,7 +12,7 @@ from protoblend.replication.replicator import Replicator
 from protoblend.replication.tasks import spawn_task
 from protoblend.storage.segments import SegmentKey
 
-_MAX_BATCHES_IN_FLIGHT = 3
+_MAX_BATCHES_IN_FLIGHT = 2
 _MAX_BATCH_UPLOAD_COUNT = 256
 _MAX_QUEUED_UPLOAD_COUNT = 4096
 _COMMIT_TIMEOUT_SECONDS = 8.0

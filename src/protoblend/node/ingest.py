@@ -24,7 +24,7 @@ from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 
 # Few requests about closed rounds run at a time, so that they cannot crowd out live uploads.
-_MAX_ACTIVE_REPLAY_COUNT = 32
+_MAX_ACTIVE_REPLAY_COUNT = 96
 _MAX_QUEUED_REPLAY_COUNT = 2048
 
 _LIMIT_PROBLEMS = {

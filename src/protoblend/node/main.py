@@ -4,9 +4,7 @@ import asyncio
 import gc
 import logging
 import os
-import resource
 import signal
-import sys
 from pathlib import Path
 from typing import NoReturn
 
@@ -19,16 +17,13 @@ from protoblend.node.api.server import start_servers
 from protoblend.node.logs import configure_logging, log_loop_error
 from protoblend.node.node import Node
 from protoblend.node.pid_file import PidFile
+from protoblend.node.process import configure_process
 from protoblend.replication.tasks import run_periodically
 from protoblend.storage.files import create_directory
 
 logger = logging.getLogger(__name__)
 
 _FILE_CHECK_INTERVAL_SECONDS = 2.0
-# A thread that leaves the kernel or a system call waits this long for the GIL (default 5 ms).
-_GIL_SWITCH_INTERVAL_SECONDS = 0.0005
-# With the default of 700, a close triggers hundreds of collections over live requests.
-_GC_ALLOCATION_THRESHOLD = 200_000
 _READ_BUFFER_SIZE_BYTES = 1 << 22
 
 
@@ -36,11 +31,7 @@ def run_node(directory: Path) -> NoReturn:
     """Serve until SIGTERM or SIGINT, then end the process. Raises `ConfigError`."""
     bundle = load_node_bundle(directory)
     configure_logging(bundle.config.node.name, bundle.config.log_level)
-    os.umask(0o077)
-    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
-    sys.setswitchinterval(_GIL_SWITCH_INTERVAL_SECONDS)
-    gc.set_threshold(_GC_ALLOCATION_THRESHOLD)
+    configure_process()
     uvloop.new_event_loop().run_until_complete(_serve(bundle))
     # Whatever was acknowledged is on disk, so nothing is gained by waiting for compute threads.
     os._exit(0)
@@ -57,7 +48,8 @@ async def _serve(bundle: NodeBundle) -> None:
     await pid_file.acquire()
 
     async def reload_certificates() -> None:
-        await asyncio.to_thread(tls.reload_changed_files)
+        # Not in a thread: a handshake fails if its context changes meanwhile.
+        tls.reload_changed_files()
 
     async def verify_kernel() -> None:
         await node.verify_kernel()

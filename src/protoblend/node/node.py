@@ -7,11 +7,15 @@ import time
 
 import aiohttp
 
-from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS, verify_golden_digest
+from protoblend.aggregation import (
+    SUPPORTED_ALGORITHM_VERSIONS,
+    validate_parameters,
+    verify_golden_digest,
+)
 from protoblend.commit_log.etcd_client import EtcdClient
 from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.sqlite_log import SqliteLog
-from protoblend.config.node import NodeBundle
+from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Heartbeat, Heartbeats
 from protoblend.membership.roles import AggregatorRole, EmbeddedRole, Loop, WorkerRole
 from protoblend.node.authentication import RateLimiter, Tokens
@@ -102,6 +106,12 @@ class Node:
 
     async def start(self) -> list[Loop]:
         """Check the disk, and return the loops to run. Raises `ConfigError`."""
+        settings = self.config.initial_settings
+        try:
+            # The first round would pin these parameters, and never get its blends.
+            validate_parameters(settings.strategy, settings.parameters)
+        except ValueError as error:
+            raise ConfigError(f"initial_settings.parameters: {error}") from None
         loops = await self.role.start()
         loops += [
             self.follower.run(),

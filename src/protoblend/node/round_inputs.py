@@ -12,6 +12,9 @@ from protoblend.replication.replicator import Replicator, split_digests
 from protoblend.storage.records import Records
 from protoblend.storage.segments import SegmentKey
 
+# The newest closed round, the open one, and the next one if this node lags.
+_MAX_ROUND_COUNT = 3
+
 
 class RoundData(NamedTuple):
     """Everything that a closed round's blends depend on."""
@@ -77,6 +80,9 @@ class RoundInputs:
             return
         if key.number >= state.round or key.number in self._uploads:
             self._uploads.setdefault(key.number, {}).update(_decode_records(records))
+            # `prefetch_uploads` does not run on a node that has lost the log, but records arrive.
+            if len(self._uploads) > _MAX_ROUND_COUNT:
+                del self._uploads[min(self._uploads)]
 
 
 def _decode_records(records: Records) -> dict[bytes, Upload]:

@@ -80,6 +80,9 @@ class RoundJob:
     def retire(self) -> None:
         """Finish the sites that are waiting, then release the round's data."""
         self._is_retired = True
+        # A pool whose kernel failed its check never runs, and the job would hold its data for ever.
+        if self.prepared is None and not self._waiters:
+            self.task.cancel()
         self._assigned.clear()
         self._work_signal.notify()
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import zlib
 from collections.abc import Mapping
 from typing import TypeVar
 
@@ -21,6 +22,7 @@ NODE = web.AppKey("node", Node)
 AUTHENTICATED_CONNECTIONS = web.AppKey("authenticated_connections", set[web.RequestHandler])
 
 _BODY_TIMEOUT_SECONDS = 30.0
+_GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
 _INTEGER = re.compile(r"-?[0-9]{1,16}")
 
 
@@ -29,7 +31,7 @@ async def authenticate(request: web.Request) -> SiteCredential | None:
     node = request.app[NODE]
     credential = node.tokens.verify_token(request.headers.get(hdrs.AUTHORIZATION, ""))
     if credential is not None:
-        node.rate_limiter.admit_request(credential.site_id)
+        node.rate_limiter.admit_request(credential)
         if reason := node.role.get_waiting_reason():
             raise UnavailableError(reason)
         if not credential.is_current(node.follower.state):
@@ -74,20 +76,39 @@ async def read_body(request: web.Request) -> bytes:
     try:
         if (request.content_length or 0) <= MAX_BODY_SIZE_BYTES:
             async with asyncio.timeout(_BODY_TIMEOUT_SECONDS):
-                return await request.read()
+                body = await request.read()
+            if hdrs.CONTENT_ENCODING in request.headers:
+                body = _decompress_body(body, request.headers[hdrs.CONTENT_ENCODING].lower())
+            if len(body) <= MAX_BODY_SIZE_BYTES:
+                return body
     except web.HTTPRequestEntityTooLarge:
         pass
     except TimeoutError:
         raise ProblemError(
             ErrorCode.REQUEST_TIMEOUT, f"the body did not arrive in {_BODY_TIMEOUT_SECONDS:g} s"
         ) from None
-    except (web.RequestPayloadError, HttpProcessingError, ConnectionError):
+    except (web.RequestPayloadError, HttpProcessingError, ConnectionError, zlib.error):
         raise ProblemError(
             ErrorCode.MALFORMED_BODY, "the body is truncated, or its encoding is invalid"
         ) from None
     raise ProblemError(
         ErrorCode.BODY_TOO_LARGE, f"the body exceeds the limit of {MAX_BODY_SIZE_BYTES} bytes"
     )
+
+
+def _decompress_body(body: bytes, encoding: str) -> bytes:
+    """Return at most one byte more than the limit."""
+    if encoding == "identity":
+        return body
+    if encoding != "gzip":
+        raise ProblemError(
+            ErrorCode.UNSUPPORTED_MEDIA_TYPE, f"Content-Encoding {encoding[:40]!r} must be gzip"
+        )
+    decompressor = zlib.decompressobj(_GZIP_WINDOW_BITS)
+    body = decompressor.decompress(body, MAX_BODY_SIZE_BYTES + 1)
+    if len(body) <= MAX_BODY_SIZE_BYTES and (not decompressor.eof or decompressor.unused_data):
+        raise zlib.error("expected exactly one complete gzip member")
+    return body
 
 
 async def read_message(request: web.Request, message_type: type[_Message]) -> _Message:

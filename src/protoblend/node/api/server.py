@@ -81,6 +81,8 @@ async def _listen(
         handler_cancellation=True,
         keepalive_timeout=_IDLE_TIMEOUT_SECONDS,
         read_bufsize=MAX_BODY_SIZE_BYTES,
+        # aiohttp would also decompress, without yielding, the whole body of a refused request.
+        auto_decompress=False,
     )
     await runner.setup()
     assert runner.server is not None

@@ -1,0 +1,35 @@
+"""Settings of the node's process. journal/node-speed.md has the gain of each."""
+
+import ctypes
+import gc
+import os
+import resource
+import sys
+
+# A thread that leaves the kernel or a system call waits this long for the GIL (default 5 ms).
+_GIL_SWITCH_INTERVAL_SECONDS = 0.0005
+# With the default of 700, a close triggers hundreds of collections over live requests.
+_GC_ALLOCATION_THRESHOLD = 200_000
+# glibc returns large blocks to the kernel at once, and in a VM a page fault costs up to 20 us.
+_MALLOC_OPTIONS = {
+    -1: 128 << 20,  # M_TRIM_THRESHOLD
+    -3: 32 << 20,  # M_MMAP_THRESHOLD
+    -8: 1,  # M_ARENA_MAX: one thread reuses what another has freed.
+}
+
+
+def configure_process() -> None:
+    os.umask(0o077)
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    sys.setswitchinterval(_GIL_SWITCH_INTERVAL_SECONDS)
+    gc.set_threshold(_GC_ALLOCATION_THRESHOLD)
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        for option, value in _MALLOC_OPTIONS.items():
+            mallopt(option, value)
+
+
+def release_free_memory() -> None:
+    """Return freed heap pages to the kernel. Blocks for tens of milliseconds."""
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        malloc_trim(0)
