@@ -8,13 +8,14 @@ import signal
 from pathlib import Path
 from typing import NoReturn
 
+import aiofastnet
 import aiohttp
 import uvloop
 
 from protoblend.config.node import PID_FILE, NodeBundle, load_node_bundle
 from protoblend.config.tls import NodeTls
 from protoblend.node.api.server import start_servers
-from protoblend.node.logs import configure_logging, log_loop_error
+from protoblend.node.logs import configure_logging
 from protoblend.node.node import Node
 from protoblend.node.pid_file import PidFile
 from protoblend.node.process import configure_process
@@ -23,7 +24,7 @@ from protoblend.storage.files import create_directory
 
 logger = logging.getLogger(__name__)
 
-_FILE_CHECK_INTERVAL_SECONDS = 2.0
+_MAINTENANCE_INTERVAL_SECONDS = 2.0
 _READ_BUFFER_SIZE_BYTES = 1 << 22
 
 
@@ -32,7 +33,7 @@ def run_node(directory: Path) -> NoReturn:
     bundle = load_node_bundle(directory)
     configure_logging(bundle.config.node.name, bundle.config.log_level)
     configure_process()
-    uvloop.new_event_loop().run_until_complete(_serve(bundle))
+    aiofastnet.patch_loop(uvloop.new_event_loop()).run_until_complete(_serve(bundle))
     # Whatever was acknowledged is on disk, so nothing is gained by waiting for compute threads.
     os._exit(0)
 
@@ -41,7 +42,6 @@ async def _serve(bundle: NodeBundle) -> None:
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
-    asyncio.get_running_loop().set_exception_handler(log_loop_error)
     tls = NodeTls(bundle)
     create_directory(bundle.data_directory)
     pid_file = PidFile(bundle.data_directory / PID_FILE)
@@ -64,11 +64,12 @@ async def _serve(bundle: NodeBundle) -> None:
         read_bufsize=_READ_BUFFER_SIZE_BYTES,
     ) as session:
         node = Node(bundle, session)
+        maintain_servers = await start_servers(node, tls)
         loops = [
-            await start_servers(node, tls),
             *await node.start(),
-            run_periodically(pid_file.acquire, _FILE_CHECK_INTERVAL_SECONDS),
-            run_periodically(reload_certificates, _FILE_CHECK_INTERVAL_SECONDS),
+            run_periodically(maintain_servers, _MAINTENANCE_INTERVAL_SECONDS),
+            run_periodically(pid_file.acquire, _MAINTENANCE_INTERVAL_SECONDS),
+            run_periodically(reload_certificates, _MAINTENANCE_INTERVAL_SECONDS),
         ]
         logger.info("listening at %s", bundle.config.node.url)
         async with asyncio.TaskGroup() as group:

@@ -27,9 +27,3 @@ def configure_process() -> None:
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         for option, value in _MALLOC_OPTIONS.items():
             mallopt(option, value)
-
-
-def release_free_memory() -> None:
-    """Return freed heap pages to the kernel. Blocks for tens of milliseconds."""
-    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
-        malloc_trim(0)

@@ -1,20 +1,13 @@
 """Closes connections that hold a file descriptor without ever presenting a valid token."""
 
-import asyncio
 import resource
 import time
 
 from aiohttp import web
 
-from protoblend.node.process import release_free_memory
-from protoblend.replication.tasks import spawn_task
-
 _AUTHENTICATION_TIMEOUT_SECONDS = 30.0
 # Descriptors that stay free for segments, etcd and other nodes.
 _RESERVED_FILE_COUNT = 256
-# uvloop gives each TLS connection a 256 KiB buffer and uses a tenth of it. Carved from pages that
-# an earlier round has freed, all of it is resident, so those pages go while connections arrive.
-_NEW_CONNECTIONS_PER_TRIM = 32
 
 
 class ConnectionReaper:
@@ -22,15 +15,10 @@ class ConnectionReaper:
         self._server = server
         self._authenticated = authenticated
         self._first_seen_times: dict[web.RequestHandler, float] = {}
-        self._trimmed_count = 0
         self._max_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - _RESERVED_FILE_COUNT
 
     async def close_stalled_connections(self) -> None:
         connections = self._server.connections
-        self._trimmed_count = min(self._trimmed_count, len(connections))
-        if len(connections) >= self._trimmed_count + _NEW_CONNECTIONS_PER_TRIM:
-            self._trimmed_count = len(connections)
-            spawn_task(asyncio.to_thread(release_free_memory))
         self._authenticated.intersection_update(connections)
         now = time.monotonic()
         self._first_seen_times = {

@@ -1,14 +1,12 @@
 """The two HTTPS servers of a node: the public one and the one for other nodes."""
 
-import asyncio
 import ssl
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
 from aiohttp import web
 
 from protoblend.config.node import ConfigError
 from protoblend.config.tls import NodeTls
-from protoblend.membership.roles import Loop
 from protoblend.node.api import (
     admin_cluster_routes,
     admin_round_routes,
@@ -19,6 +17,7 @@ from protoblend.node.api import (
 )
 from protoblend.node.api.connections import ConnectionReaper
 from protoblend.node.api.context import AUTHENTICATED_CONNECTIONS, NODE
+from protoblend.node.api.listener import Listener
 from protoblend.node.api.peer_routes import create_peer_routes
 from protoblend.node.api.problems import report_problems
 from protoblend.node.dashboard.activity import Activity
@@ -26,7 +25,6 @@ from protoblend.node.dashboard.fleet import Fleet
 from protoblend.node.gauges import GaugeCollector
 from protoblend.node.node import Node
 from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES, MAX_WAIT_SECONDS
-from protoblend.replication.tasks import run_periodically
 
 API_ROUTES = [
     *site_routes.routes,
@@ -37,28 +35,29 @@ API_ROUTES = [
     *dashboard_routes.routes,
 ]
 
-_BACKLOG = 4096
-_HANDSHAKE_TIMEOUT_SECONDS = 20.0
+# Each connection has two. A site's hold a full upload or blend, and thousands of them are idle.
+_SITE_BUFFER_SIZE_BYTES = 24 << 10
+_PEER_BUFFER_SIZE_BYTES = 256 << 10
 _IDLE_TIMEOUT_SECONDS = 2 * MAX_WAIT_SECONDS
-_MAINTENANCE_INTERVAL_SECONDS = 2.0
 
 
-async def start_servers(node: Node, tls: NodeTls) -> Loop:
-    """Listen on both ports, and return the loop that does the servers' periodic work."""
+async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None]]:
+    """Listen on both ports, and return the function that does the servers' periodic work."""
     node.metrics.registry.register(GaugeCollector(node))
     activity, fleet = Activity(node), Fleet(node)
     peer_application = _create_application(node, create_peer_routes(node, activity, fleet))
     application = _create_application(node, [*API_ROUTES, *dashboard_routes.page_routes])
     application[dashboard_routes.ACTIVITY] = activity
     application[dashboard_routes.FLEET] = fleet
-    await _listen(peer_application, node.config.node.peer_port, tls.peer_server)
-    reaper = await _listen(application, node.config.node.port, tls.public_server)
+    address = node.config.node
+    await _listen(peer_application, address.peer_port, tls.peer_server, _PEER_BUFFER_SIZE_BYTES)
+    reaper = await _listen(application, address.port, tls.public_server, _SITE_BUFFER_SIZE_BYTES)
 
     async def maintain_servers() -> None:
         activity.sample_counters()
         await reaper.close_stalled_connections()
 
-    return run_periodically(maintain_servers, _MAINTENANCE_INTERVAL_SECONDS)
+    return maintain_servers
 
 
 def _create_application(node: Node, routes: Iterable[web.AbstractRouteDef]) -> web.Application:
@@ -72,7 +71,7 @@ def _create_application(node: Node, routes: Iterable[web.AbstractRouteDef]) -> w
 
 
 async def _listen(
-    application: web.Application, port: int, context: ssl.SSLContext
+    application: web.Application, port: int, context: ssl.SSLContext, buffer_size_bytes: int
 ) -> ConnectionReaper:
     runner = web.AppRunner(
         application,
@@ -88,14 +87,7 @@ async def _listen(
     assert runner.server is not None
     host = application[NODE].config.listen_host
     try:
-        await asyncio.get_running_loop().create_server(
-            runner.server,
-            host,
-            port,
-            ssl=context,
-            backlog=_BACKLOG,
-            ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS,
-        )
+        Listener(host, port, runner.server, context, buffer_size_bytes)
     except OSError as error:
         raise ConfigError(f"cannot listen on {host} port {port}: {error.strerror}") from None
     return ConnectionReaper(runner.server, application[AUTHENTICATED_CONNECTIONS])
