@@ -2,6 +2,8 @@
 
 import asyncio
 import collections
+import time
+from collections.abc import Callable
 from typing import NamedTuple
 
 from protoblend.commit_log.commands import CommitUploads, UploadReference
@@ -16,6 +18,9 @@ _MAX_BATCHES_IN_FLIGHT = 2
 _MAX_BATCH_UPLOAD_COUNT = 256
 _MAX_QUEUED_UPLOAD_COUNT = 4096
 _COMMIT_TIMEOUT_SECONDS = 8.0
+_TIMER_RESOLUTION_SECONDS = 0.001
+# Every aggregator handles every node's batches. Unpaced, they shrink until its loop is saturated.
+_BATCH_SPACING_SECONDS_PER_PEER = 0.003
 
 
 class _PendingUpload(NamedTuple):
@@ -26,7 +31,11 @@ class _PendingUpload(NamedTuple):
 
 
 class UploadBatcher:
-    def __init__(self, follower: LogFollower, replicator: Replicator) -> None:
+    def __init__(
+        self, follower: LogFollower, replicator: Replicator, count_peers: Callable[[], int]
+    ) -> None:
+        self._count_peers = count_peers
+        self._next_batch_time = 0.0
         self._follower = follower
         self._replicator = replicator
         self._queue: collections.deque[_PendingUpload] = collections.deque()
@@ -51,7 +60,7 @@ class UploadBatcher:
 
     async def _drain_queue(self) -> None:
         try:
-            while batch := self._take_batch():
+            while batch := await self._take_batch():
                 try:
                     outcomes = await self._commit_batch(batch)
                 except ProblemError as error:
@@ -65,8 +74,14 @@ class UploadBatcher:
         finally:
             self._drain_task_count -= 1
 
-    def _take_batch(self) -> list[_PendingUpload]:
+    async def _take_batch(self) -> list[_PendingUpload]:
         """Take uploads of one round whose clients still wait."""
+        while 0 < len(self._queue) < _MAX_BATCH_UPLOAD_COUNT:
+            now = time.monotonic()
+            if now >= self._next_batch_time:
+                self._next_batch_time = now + _BATCH_SPACING_SECONDS_PER_PEER * self._count_peers()
+                break
+            await asyncio.sleep(max(self._next_batch_time - now, _TIMER_RESOLUTION_SECONDS))
         batch: list[_PendingUpload] = []
         while self._queue and len(batch) < _MAX_BATCH_UPLOAD_COUNT:
             if batch and self._queue[0].round != batch[0].round:

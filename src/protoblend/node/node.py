@@ -84,7 +84,9 @@ class Node:
             )
 
         self.clock = RoundClock(self.follower, self.heartbeats)
-        batcher = UploadBatcher(self.follower, self.replicator)
+        batcher = UploadBatcher(
+            self.follower, self.replicator, lambda: len(self.owners.ready_nodes) - 1
+        )
         self.ingest = Ingest(self.follower, self.archive, batcher, self.clock, self.metrics)
 
         self.is_kernel_verified = asyncio.Event()

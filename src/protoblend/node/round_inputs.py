@@ -1,5 +1,6 @@
 """Holds the open round's effective uploads in memory, so that a close waits for no disk."""
 
+import asyncio
 from typing import NamedTuple
 
 from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS, PreparedRound
@@ -14,6 +15,8 @@ from protoblend.storage.segments import SegmentKey
 
 # The newest closed round, the open one, and the next one if this node lags.
 _MAX_ROUND_COUNT = 3
+# Keeps the comparison of the whole round at about 1% of the event loop's time.
+_PREFETCH_DELAY_SECONDS_PER_UPLOAD = 5e-5
 
 
 class RoundData(NamedTuple):
@@ -54,6 +57,7 @@ class RoundInputs:
         lasting, self._mismatched_digests = mismatched & self._mismatched_digests, mismatched
         missing = [digest for digest in lasting if uploads.pop(digest, None) is None]
         await self._read_uploads(round_number, missing, uploads)
+        await asyncio.sleep(len(uploads) * _PREFETCH_DELAY_SECONDS_PER_UPLOAD)
 
     async def load_round(self, round_number: int) -> RoundData:
         """Return a closed round whole, or raise `ProblemError`."""

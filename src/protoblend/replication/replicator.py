@@ -24,6 +24,9 @@ _LOCAL_READ_TIMEOUT_SECONDS = 5.0
 _READ_HEDGE_DELAY_SECONDS = 0.3
 # A node that falls further behind is skipped, and repairs itself later.
 _MAX_WRITES_IN_FLIGHT_PER_NODE = 32
+# No quorum waits for a worker, and a message for each write would grow with the square of the
+# cluster's size. At a close, a worker fetches what has not arrived.
+_WORKER_DELAY_SECONDS = 0.25
 
 
 class MissingRecordsError(UnavailableError):
@@ -44,14 +47,18 @@ class Replicator:
         self._peers = peers
         self._list_live_peers = list_live_peers
         self._write_counts: collections.Counter[str] = collections.Counter()
+        self._worker_records: dict[SegmentKey, dict[bytes, bytes]] = {}
 
     async def write(
         self, key: SegmentKey, records: dict[bytes, bytes], membership: Membership
     ) -> None:
         """Send `records` to every node, and return once a quorum of `membership` has fsynced."""
         request = StoreRequest(key, records)
-        addresses = {address.name: address for address in self._list_live_peers()}
-        addresses |= {name: voter.address for name, voter in membership.all_voters.items()}
+        addresses = {name: voter.address for name, voter in membership.all_voters.items()}
+        if any(address.name not in addresses for address in self._list_live_peers()):
+            if key not in self._worker_records:
+                spawn_task(self._send_to_workers(key, set(addresses)))
+            self._worker_records.setdefault(key, {}).update(records)
         addresses.pop(self.replica.node_name, None)
         encoded = msgspec.msgpack.encode(request)
         pending = {spawn_task(self.replica.store_records(request))}
@@ -129,6 +136,13 @@ class Replicator:
         if not self._list_live_peers():
             return None
         return 0 if self.replica.is_stalled() else _LOCAL_READ_TIMEOUT_SECONDS
+
+    async def _send_to_workers(self, key: SegmentKey, voter_names: set[str]) -> None:
+        await asyncio.sleep(_WORKER_DELAY_SECONDS)
+        encoded = msgspec.msgpack.encode(StoreRequest(key, self._worker_records.pop(key)))
+        for address in self._list_live_peers():
+            if address.name not in voter_names:
+                spawn_task(self._send(address, encoded))
 
     async def _send(self, address: NodeAddress, request: bytes) -> StoreResponse:
         if self._write_counts[address.name] >= _MAX_WRITES_IN_FLIGHT_PER_NODE:

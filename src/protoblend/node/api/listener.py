@@ -18,8 +18,8 @@ from protoblend.replication.tasks import spawn_task
 logger = logging.getLogger(__name__)
 
 _BACKLOG = 4096
-# About 20 ms of handshakes.
-_MAX_ACCEPTS_PER_ITERATION = 16
+# A handshake takes 0.5 ms with X25519, and 5 ms where the system's OpenSSL prefers P-384.
+_MAX_ACCEPTS_PER_ITERATION = 8
 _HANDSHAKE_TIMEOUT_SECONDS = 20.0
 _RETRY_SECONDS = 0.5
 # The first byte of Linux's `tcp_info` once the client has hung up.
