@@ -46,6 +46,7 @@ class Sender:
         self.latencies_seconds = []
         self.refusal_counts = Counter()
         self._round = round_number
+        self._node_count = len(cluster.urls)
         self._session = HoppingSession(
             cluster.urls, create_ssl_context(cluster.ca_path), self._count_refusal
         )
@@ -69,11 +70,11 @@ class Sender:
 
     async def run_phase(self, barrier, rate, concurrency):
         """Return the start and end of the phase, and this process's CPU seconds in it."""
-        token, _, receipt = self._requests[0]
+        # Every request in flight can end up on one node, so each node gets that many connections.
         await asyncio.gather(
             *(
                 self._session.send_until_answered(receipt.site_id, token, "/v1/rounds/current")
-                for _ in range(concurrency)
+                for token, _, receipt in self._requests[: concurrency * self._node_count]
             )
         )
         barrier.wait(timeout=300)
