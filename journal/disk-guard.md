@@ -1,0 +1,40 @@
+# The disk guard
+
+## Problem
+
+etcd will vote with an empty or old disk. In the design study that lost 100 acknowledged writes,
+with one other member down. The node must notice before its member starts, and without giving up
+availability for the common case: a normal restart while another node is down.
+
+## Options
+
+| Evidence that the disk is current | Why not |
+|---|---|
+| A "first start" flag in `node.toml` | It survives a wipe of the data directory |
+| Ask every other aggregator | A restart with one node down would wait, which breaks P4 |
+| Compare etcd's applied revision with the peers' | It can go back legitimately after a crash |
+| Always rejoin | It needs a quorum of the others, so a cluster could never restart after a power failure |
+| **A counter that the node fsyncs and its peers persist, and a mark that no file copy preserves** | Chosen |
+
+The counter catches a rollback if any reachable node saw the newer state. The mark (the inode and
+ctime of a file) catches a restored copy even if none did. The counter is stored twice, beside the
+segments and beside etcd's WAL, so restoring only one directory shows too.
+
+`chown -R` changes ctime, so on every node at once it looks like a restore of all. The rule for
+that case is the only one that needs everybody: if all answer and no counter is behind, all start.
+
+The decision is a pure function, `membership/guard.py`, of the reports that arrived after the disk
+was read.
+
+## Wrong guesses
+
+- A checksum of the WAL's last 512 bytes seemed enough. etcd takes a zeroed sector anywhere for the
+  end of the log, and voted. The guard now keeps a running CRC of the file.
+- Wiping the nodes of a test cluster one after another, while the others still ran, left a cluster
+  that waited for ever. That is correct: each new disk had a witness of its old one, and no quorum
+  was left to rejoin through. Stop all nodes before wiping a cluster.
+
+## What it cannot see
+
+A block-level snapshot preserves inodes. If every node that saw the newer state is unreachable too,
+the node votes. Detecting that needs an answer from all nodes at every start.
