@@ -9,25 +9,30 @@ needs only each peer's summary: its mean row sum_c s_jc p_jc and its shares.
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import (
     Floats,
     Integers,
+    Rows,
     compute_lower_median,
     get_magnitude_bits,
 )
-from protoblend.aggregation.averaging import average_rows
+from protoblend.aggregation.averaging import define_row_sums, sum_rows
 from protoblend.aggregation.jit import compile_kernel, compile_subroutine, map_ranges
 from protoblend.aggregation.matrices import (
     CLASS_COLUMN_COUNT,
-    allocate_class_rows,
+    CLASS_STEP,
     invert_matrix,
-    multiply_matrices,
     pad_to_lanes,
 )
 from protoblend.aggregation.quantization import Quantizer
-from protoblend.aggregation.simd import allocate_aligned, view_row
+from protoblend.aggregation.simd import (
+    LANE_COUNT,
+    allocate_aligned,
+    load_lanes,
+    store_lanes,
+    view_row,
+)
 from protoblend.aggregation.sites import SiteTable
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -35,38 +40,31 @@ from protoblend.protocol.limits import CLASS_COUNT
 # both the site's smallest and the fleet's typical one.
 _MAX_MAGNITUDE_RATIO = 4.0
 _MIN_SITES_PER_THREAD = 256
-# A site's classes share most peers, and this many columns of their summaries stay in the L1 cache.
-_BLOCK_COLUMN_COUNT = 64
+_sum_class_rows = define_row_sums(CLASS_STEP)
 
 
 class Alignment(NamedTuple):
-    """The linear system `matrix @ blend = targets` for one site, and its scratch space."""
+    """The scratch space for one site's linear system `matrix @ blend = targets`."""
 
     matrix: Floats
-    targets: Floats
-    # `[class]` and `[class, rank]`: the holders' count, their summaries' addresses and weights.
-    counts: Integers
-    addresses: Integers
-    weights: Floats
-    mean_summaries: NDArray[np.float32]
+    inverse: Rows
+    target_addresses: Integers
 
 
-def allocate_alignment(dimension: int, peer_count: int) -> Alignment:
-    width = pad_to_lanes(dimension)
-    return Alignment(
-        allocate_aligned((CLASS_COUNT, CLASS_COLUMN_COUNT), np.float64),
-        allocate_class_rows(dimension),
-        np.empty(CLASS_COUNT, np.int64),
-        np.empty((CLASS_COUNT, peer_count), np.int64),
-        np.empty((CLASS_COUNT, peer_count)),
-        allocate_aligned((CLASS_COUNT, width + CLASS_COLUMN_COUNT), np.float32),
-    )
+def allocate_alignment() -> Alignment:
+    shape = CLASS_COUNT, CLASS_COLUMN_COUNT
+    matrix, inverse = allocate_aligned(shape, np.float64), allocate_aligned(shape, np.float32)
+    return Alignment(matrix, inverse, np.empty(CLASS_COUNT, np.int64))
 
 
 def summarize_sites(
-    table: SiteTable, reliabilities: Floats, quantizer: Quantizer, thread_count: int
-) -> NDArray[np.float32]:
-    """Return each site's mean row and then its class shares, each padded with zeros."""
+    table: SiteTable,
+    reliabilities: Floats,
+    quantizer: Quantizer,
+    alignment: float,
+    thread_count: int,
+) -> Rows:
+    """Return `-alignment` times each site's mean row and class shares, each padded with zeros."""
     centers = quantizer.centers[table.is_shared.any(axis=0)]
     center = np.zeros(table.dimension) + compute_lower_median(centers, default=0.0)
     magnitudes = np.abs((centers - center) * quantizer.feature_weights).max(axis=1)
@@ -81,7 +79,9 @@ def summarize_sites(
             center,
             quantizer.feature_weights,
             typical_magnitude,
-            np.empty((2, CLASS_COUNT)),
+            alignment,
+            np.empty(CLASS_COUNT),
+            np.empty(CLASS_COUNT, np.float32),
             np.empty(CLASS_COUNT, np.int64),
             summaries[start:stop],
         )
@@ -98,11 +98,12 @@ def _summarize_sites(
     center: Floats,
     feature_weights: Floats,
     typical_magnitude: float,
-    class_scratch: Floats,
+    alignment: float,
+    magnitudes: Floats,
+    shares: Rows,
     row_addresses: Integers,
-    summaries: NDArray[np.float32],
+    summaries: Rows,
 ) -> None:
-    magnitudes, shares = class_scratch[0], class_scratch[1]
     for site in range(len(addresses)):
         smallest = np.inf
         for label in range(CLASS_COUNT):
@@ -124,34 +125,28 @@ def _summarize_sites(
             reliability_sum += reliabilities[site, label] if magnitudes[label] <= limit else 0.0
         for label in range(CLASS_COUNT):
             if magnitudes[label] <= limit:
-                shares[count] = reliabilities[site, label] / reliability_sum
+                shares[count] = -alignment * reliabilities[site, label] / reliability_sum
                 summary[len(summary) - CLASS_COLUMN_COUNT + label] = shares[count]
                 row_addresses[count] = addresses[site, label]
                 count += 1
-        average_rows(row_addresses, shares, count, 0, summary[: len(center)])
+        sum_rows(row_addresses[:count], shares, summary[: len(center)])
 
 
 @compile_subroutine
 def align_blend(
-    system: Alignment, mean_rows: NDArray[np.float32], alignment: float, blend: Floats
+    targets: Rows, couplings: Rows, support: Floats, work: Alignment, blend: Rows
 ) -> None:
-    """Write `blend`, given each class's weighted mean and its holders in `system`."""
-    for column in range(0, system.mean_summaries.shape[1], _BLOCK_COLUMN_COUNT):
-        for label in range(CLASS_COUNT):
-            block = system.mean_summaries[label, column : column + _BLOCK_COLUMN_COUNT]
-            count = system.counts[label]
-            average_rows(system.addresses[label], system.weights[label], count, column, block)
+    """Solve `(I + couplings) @ blend = targets` for the classes that have `support`."""
     for label in range(CLASS_COUNT):
-        mean_row, mean_summary = mean_rows[label], system.mean_summaries[label]
-        coefficients, target = system.matrix[label], system.targets[label]
-        if system.counts[label] == 0:
-            target[:] = 0.0
-        else:
-            for index in range(len(mean_row)):
-                target[index] = mean_row[index] - alignment * mean_summary[index]
-        shares = mean_summary[-CLASS_COLUMN_COUNT:]
+        is_filled = support[label] > 0
+        work.target_addresses[label] = np.int64(targets[label].ctypes.data) if is_filled else 0
         for index in range(CLASS_COLUMN_COUNT):
-            coefficients[index] = 0.0 - alignment * shares[index]
-        coefficients[label] += 1.0
-    invert_matrix(system.matrix, CLASS_COUNT)
-    multiply_matrices(system.matrix, system.targets, CLASS_COUNT, blend, False)
+            work.matrix[label, index] = couplings[label, index] if is_filled else 0.0
+        work.matrix[label, label] += 1.0
+    invert_matrix(work.matrix, CLASS_COUNT)
+    for index in range(0, work.matrix.size, LANE_COUNT):
+        store_lanes(work.inverse, index, load_lanes(work.matrix, index))
+    for label in range(0, CLASS_COUNT, CLASS_STEP):
+        _sum_class_rows(
+            work.target_addresses, work.inverse[label:], blend[label:, : targets.shape[1]]
+        )

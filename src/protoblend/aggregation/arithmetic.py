@@ -4,9 +4,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.jit import compile_subroutine
-from protoblend.aggregation.simd import view_row
 
 Floats = NDArray[np.float64]
+Rows = NDArray[np.float32]
 Integers = NDArray[np.int64]
 
 MAX_DECAY_EXPONENT = 400.0
@@ -39,32 +39,3 @@ def compute_decay(exponent: float) -> float:
     for _ in range(10):
         value *= value
     return value
-
-
-@compile_subroutine
-def accumulate_rows(addresses: Integers, weights: Floats, count: int, total: Floats) -> None:
-    """Add `weights[k]` times the float32 row at `addresses[k]` to `total`, for k below `count`."""
-    dimension = len(total)
-    for k in range(0, count - 3, 4):
-        row_0 = view_row(addresses[k], dimension)
-        row_1 = view_row(addresses[k + 1], dimension)
-        row_2 = view_row(addresses[k + 2], dimension)
-        row_3 = view_row(addresses[k + 3], dimension)
-        weight_0, weight_1 = weights[k], weights[k + 1]
-        weight_2, weight_3 = weights[k + 2], weights[k + 3]
-        for index in range(dimension):
-            total[index] += (weight_0 * row_0[index] + weight_1 * row_1[index]) + (
-                weight_2 * row_2[index] + weight_3 * row_3[index]
-            )
-    for k in range(count - count % 4, count):
-        row = view_row(addresses[k], dimension)
-        weight = weights[k]
-        for index in range(dimension):
-            total[index] += weight * row[index]
-
-
-@compile_subroutine
-def round_row(values: Floats, row: NDArray[np.float32]) -> None:
-    """Write `values` to `row`, clamped to the finite float32 range."""
-    for index in range(len(values)):
-        row[index] = max(min(values[index], MAX_FLOAT32), -MAX_FLOAT32)

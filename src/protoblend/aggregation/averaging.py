@@ -1,99 +1,108 @@
-"""The weighted mean of float32 rows, with the sums held in vector registers.
+"""Weighted sums of float32 rows, held in vector registers.
 
-Each column is summed by itself in a fixed order, so the vector width does not change the result.
+Each column is summed by itself in row order, so the vector width does not change the result.
 """
 
+from collections.abc import Callable
 from typing import Any
 
-import numpy as np
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
-from numpy.typing import NDArray
 
-from protoblend.aggregation.arithmetic import MAX_FLOAT32, Floats, Integers
-from protoblend.aggregation.jit import compile_subroutine, define_intrinsic
+from protoblend.aggregation.arithmetic import MAX_FLOAT32
+from protoblend.aggregation.jit import define_intrinsic
 from protoblend.aggregation.simd import (
+    FLOAT32,
     INT64,
     LANE_COUNT,
     emit_broadcast,
-    emit_data_pointer,
     emit_element_pointer,
     get_target_features,
 )
 
-_FLOAT32, _FLOAT64 = ir.FloatType(), ir.DoubleType()
-# Rows are summed pairwise in batches of these sizes and types. The batches add up in float64.
-_BATCHES = ((8, _FLOAT32), (4, _FLOAT64), (1, _FLOAT64))
 
+def define_row_sums(output_count: int, accumulates: bool = False) -> Callable[..., None]:
+    """Return the intrinsic `sum_rows(addresses, weights, outputs)` for `output_count` outputs.
 
-@compile_subroutine
-def average_rows(
-    addresses: Integers, weights: Floats, count: int, first_column: int, mean: NDArray[np.float32]
-) -> None:
-    """Fill `mean` with the mean of the `count` rows at `addresses`, from `first_column` on.
-
-    `weights` sum to 1. The result is clamped to the finite float32 range.
+    It sets `outputs[i]` to the sum of `weights[i, k]` times the row at `addresses[k]`, clamped to
+    the finite float32 range. It skips an address of 0. If `accumulates`, each sum starts from
+    `outputs[i]`. `weights` and `outputs` are float32, and one-dimensional for a single output.
     """
-    _average_rows(addresses, weights, count, first_column, mean)
+
+    @define_intrinsic
+    def sum_rows(typing_context: Any, addresses: Any, weights: Any, outputs: Any) -> Any:
+        def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+            arrays = [
+                context.make_array(array_type)(context, builder, array)
+                for array_type, array in zip(signature.args, arguments, strict=True)
+            ]
+            # The sums fill at most 24 of the 32 AVX-512 registers, or 12 of AVX2's 16.
+            capacity = 24 * 16 if "+avx512f" in get_target_features(context) else 12 * 8
+            max_width = 1 << (capacity // output_count).bit_length() - 1
+            widths = {max_width, min(4 * LANE_COUNT, max_width), LANE_COUNT, 1}
+            column_count = cgutils.unpack_tuple(builder, arrays[2].shape)[-1]
+            start = INT64(0)
+            for width in sorted(widths, reverse=True):
+                stop = builder.and_(column_count, INT64(-width))
+                with cgutils.for_range_slice(builder, start, stop, INT64(width)) as (column, _):
+                    vector_type = ir.VectorType(FLOAT32, width)
+                    _emit_columns(builder, arrays, output_count, accumulates, column, vector_type)
+                start = stop
+
+        return types.void(addresses, weights, outputs), generate
+
+    return sum_rows
 
 
-@define_intrinsic
-def _average_rows(
-    typing_context: Any, addresses: Any, weights: Any, count: Any, first_column: Any, mean: Any
-) -> Any:
-    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        data = [
-            emit_data_pointer(context, builder, signature.args[k], arguments[k]) for k in (0, 1)
-        ]
-        output = context.make_array(mean)(context, builder, arguments[4])
-        # 64 sums fill 8 of the 32 AVX-512 registers; 16 fill 4 of AVX2's 16.
-        has_avx512 = "+avx512f" in get_target_features(context)
-        widths = (4 * LANE_COUNT, LANE_COUNT, 1) if has_avx512 else (LANE_COUNT, 1)
-        start = INT64(0)
-        for width in widths:
-            stop = builder.and_(output.nitems, INT64(-width))
-            with cgutils.for_range_slice(builder, start, stop, INT64(width)) as (column, _):
-                row_column = builder.add(arguments[3], column)
-                total = _emit_total(builder, data, arguments[2], row_column, width)
-                _emit_rounded_store(builder, total, output.data, column)
-            start = stop
-
-    return types.void(addresses, weights, types.int64, types.int64, mean), generate
+sum_rows = define_row_sums(1)
 
 
-def _emit_total(builder: Any, data: list[Any], count: Any, column: Any, width: int) -> Any:
-    """Return the float64 weighted sums of `width` columns over `count` rows."""
-    total_type = ir.VectorType(_FLOAT64, width)
-    total = cgutils.alloca_once_value(builder, total_type(None))
-    start = INT64(0)
-    for batch_size, value_type in _BATCHES:
-        stop = builder.and_(count, INT64(-batch_size))
-        with cgutils.for_range_slice(builder, start, stop, INT64(batch_size)) as (first_row, _):
-            rows = [builder.add(first_row, INT64(offset)) for offset in range(batch_size)]
-            batch = _emit_batch(builder, data, rows, column, ir.VectorType(value_type, width))
-            builder.store(
-                builder.fadd(builder.load(total), builder.fpext(batch, total_type)), total
-            )
-        start = stop
-    return builder.load(total)
+def _emit_columns(
+    builder: Any,
+    arrays: list[Any],
+    output_count: int,
+    accumulates: bool,
+    column: Any,
+    vector_type: Any,
+) -> None:
+    """Emit the sums of one `vector_type` of columns, for every output."""
+    addresses, weights, outputs = arrays
+    pointers = [
+        emit_element_pointer(builder, row, column, vector_type)
+        for row in _emit_row_pointers(builder, outputs, output_count)
+    ]
+    totals = [
+        cgutils.alloca_once_value(
+            builder, builder.load(pointer, align=4) if accumulates else vector_type(None)
+        )
+        for pointer in pointers
+    ]
+    weight_rows = _emit_row_pointers(builder, weights, output_count)
+    with cgutils.for_range(builder, addresses.nitems) as loop:
+        address = builder.load(builder.gep(addresses.data, [loop.index]))
+        with builder.if_then(builder.icmp_signed("!=", address, INT64(0)), likely=True):
+            row = builder.inttoptr(address, FLOAT32.as_pointer())
+            values = builder.load(emit_element_pointer(builder, row, column, vector_type), align=4)
+            for total, weight_row in zip(totals, weight_rows, strict=True):
+                weight = builder.load(builder.gep(weight_row, [loop.index]))
+                terms = builder.fmul(emit_broadcast(builder, weight, vector_type.count), values)
+                builder.store(builder.fadd(builder.load(total), terms), total)
+    for total, pointer in zip(totals, pointers, strict=True):
+        builder.store(_emit_clamp(builder, builder.load(total)), pointer, align=4)
 
 
-def _emit_batch(builder: Any, data: list[Any], rows: list[Any], column: Any, sum_type: Any) -> Any:
-    """Return the pairwise weighted sum of `rows`, computed in `sum_type`."""
-    if half := len(rows) // 2:
-        parts = rows[:half], rows[half:]
-        return builder.fadd(*(_emit_batch(builder, data, part, column, sum_type) for part in parts))
-    address, weight = (builder.load(builder.gep(array, rows)) for array in data)
-    row = builder.inttoptr(address, _FLOAT32.as_pointer())
-    pointer = emit_element_pointer(builder, row, column, ir.VectorType(_FLOAT32, sum_type.count))
-    weights = emit_broadcast(builder, builder.fptrunc(weight, sum_type.element), sum_type.count)
-    return builder.fmul(weights, builder.fpext(builder.load(pointer, align=4), sum_type))
+def _emit_row_pointers(builder: Any, array: Any, row_count: int) -> list[Any]:
+    stride = cgutils.unpack_tuple(builder, array.strides)[0]
+    return [
+        cgutils.pointer_add(builder, array.data, builder.mul(stride, INT64(row)))
+        for row in range(row_count)
+    ]
 
 
-def _emit_rounded_store(builder: Any, values: Any, row: Any, column: Any) -> None:
-    for comparison, bound in (">", MAX_FLOAT32), ("<", -MAX_FLOAT32):
-        bounds = emit_broadcast(builder, _FLOAT64(bound), values.type.count)
-        values = builder.select(builder.fcmp_ordered(comparison, values, bounds), bounds, values)
-    rounded = builder.fptrunc(values, ir.VectorType(_FLOAT32, values.type.count))
-    builder.store(rounded, emit_element_pointer(builder, row, column, rounded.type), align=4)
+def _emit_clamp(builder: Any, values: Any) -> Any:
+    """Clamp to the finite range. A NaN, whose bits depend on the CPU, becomes MAX_FLOAT32."""
+    for comparison, bound in ("<", MAX_FLOAT32), (">", -MAX_FLOAT32):
+        bounds = emit_broadcast(builder, FLOAT32(bound), values.type.count)
+        values = builder.select(builder.fcmp_ordered(comparison, values, bounds), values, bounds)
+    return values

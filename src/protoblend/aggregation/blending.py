@@ -10,8 +10,7 @@ from protoblend.aggregation.alignment import (
     align_blend,
     allocate_alignment,
 )
-from protoblend.aggregation.arithmetic import Floats, Integers, round_row
-from protoblend.aggregation.averaging import average_rows
+from protoblend.aggregation.arithmetic import Floats, Integers, Rows
 from protoblend.aggregation.calibration import (
     Calibration,
     OwnRows,
@@ -20,7 +19,8 @@ from protoblend.aggregation.calibration import (
 )
 from protoblend.aggregation.distances import SITE_MASK, decode_distance, encode_key
 from protoblend.aggregation.jit import compile_kernel, compile_subroutine
-from protoblend.aggregation.matrices import allocate_class_rows
+from protoblend.aggregation.masking import MAX_UNMASKED_WEIGHT, mask_class
+from protoblend.aggregation.matrices import CLASS_COLUMN_COUNT, allocate_class_rows
 from protoblend.aggregation.rule import (
     BANDWIDTH_RANK,
     Holders,
@@ -36,7 +36,14 @@ from protoblend.aggregation.selection import (
     find_smallest_keys,
     select_holders,
 )
+from protoblend.aggregation.simd import allocate_aligned
 from protoblend.aggregation.sites import TileBlends, allocate_tile
+from protoblend.aggregation.targets import (
+    RowCache,
+    allocate_row_cache,
+    clear_row_cache,
+    sum_holders,
+)
 from protoblend.protocol.limits import CLASS_COUNT
 
 # What the rule reads about one holder of one class, together so that it costs one cache miss.
@@ -50,12 +57,12 @@ class Fleet(NamedTuple):
 
     parameters: PeerParameters
     scale: float
-    feature_weights: Floats
+    feature_weights: Rows
     masks: ClassMasks
     # `[class, site]` of HOLDER_DTYPE.
     holders: NDArray[np.void]
     # `[site, ...]`
-    summaries: NDArray[np.float32]
+    summaries: Rows
     is_offset_only: NDArray[np.bool_]
 
 
@@ -72,9 +79,11 @@ class Tile(NamedTuple):
 
 class _Workspace(NamedTuple):
     holders: Holders
-    addresses: Integers
+    cache: RowCache
+    # `[query, class, class]`
+    couplings: Rows
     alignment: Alignment
-    blend: Floats
+    blend: Rows
     own: OwnRows
     calibration: Calibration
 
@@ -90,8 +99,9 @@ def blend_tile(fleet: Fleet, sites: Integers, keys: Integers, distance_limits: F
     )
     workspace = _Workspace(
         Holders(*np.empty((len(Holders._fields), list_size))),
-        np.empty(list_size, np.int64),
-        allocate_alignment(dimension, list_size),
+        allocate_row_cache(len(fleet.summaries), dimension, list_size),
+        allocate_aligned((len(sites), CLASS_COUNT, CLASS_COLUMN_COUNT), np.float32),
+        allocate_alignment(),
         allocate_class_rows(dimension),
         OwnRows(np.empty(CLASS_COUNT, np.int64), np.empty(CLASS_COUNT), np.empty(CLASS_COUNT)),
         allocate_calibration(dimension),
@@ -120,55 +130,61 @@ def _blend_tile(
 
     # Class by class, so that consecutive sites find their common peers' rows in the cache.
     for label in range(CLASS_COUNT):
+        clear_row_cache(work.cache)
         for query in range(len(sites)):
             count = selection.counts[label, query]
             blends.support[query, label] = 0.0
             if count > 0:
                 holder_keys, weights = selection.keys[label, query], tile.weights[label, query]
-                _load_holders(
-                    fleet.holders[label], holder_keys[:count], work.holders, work.addresses
-                )
+                _load_holders(fleet.holders[label], holder_keys[:count], work.holders)
                 fields = tile.neighborhoods[query]
                 neighborhood = Neighborhood(fields[0], fields[1], fields[2])
                 blends.support[query, label] = weigh_holders(
                     work.holders, count, neighborhood, fleet.parameters, weights
                 )
-                average_rows(work.addresses, weights, count, 0, blends.rows[query, label])
+                sum_holders(
+                    work.cache,
+                    fleet.holders[label],
+                    fleet.summaries,
+                    holder_keys[:count],
+                    weights,
+                    blends.rows[query, label],
+                    work.couplings[query, label],
+                )
 
     for query in range(len(sites)):
         _finish_blend(fleet, sites[query], query, tile, work)
 
 
 @compile_subroutine
-def _load_holders(
-    records: NDArray[np.void], keys: Integers, holders: Holders, addresses: Integers
-) -> None:
+def _load_holders(records: NDArray[np.void], keys: Integers, holders: Holders) -> None:
     for rank in range(len(keys)):
         record = records[np.uint64(keys[rank] & SITE_MASK)]
         holders.distances[rank] = decode_distance(keys[rank])
         holders.reliabilities[rank] = record["reliability"]
         holders.inverse_counts[rank] = record["inverse_count"]
         holders.squared_norms[rank] = record["squared_norm"]
-        addresses[rank] = record["address"]
 
 
 @compile_subroutine
 def _finish_blend(fleet: Fleet, site: int, query: int, tile: Tile, work: _Workspace) -> None:
-    """Align and calibrate one site's weighted means, and move its filled classes to the front."""
+    """Align, mask and calibrate one site's blend, and move its filled classes to the front."""
     rows, support = tile.blends.rows[query], tile.blends.support[query]
-    system = work.alignment
-    first_address, stride = np.int64(fleet.summaries.ctypes.data), fleet.summaries.strides[0]
+    align_blend(rows, work.couplings[query], support, work.alignment, work.blend)
     for label in range(CLASS_COUNT):
-        count, holder_keys = tile.selection.counts[label, query], tile.selection.keys[label, query]
-        system.counts[label] = count
-        for rank in range(count):
-            system.addresses[label, rank] = first_address + (holder_keys[rank] & SITE_MASK) * stride
-            system.weights[label, rank] = tile.weights[label, query, rank]
+        for rank in range(tile.selection.counts[label, query]):
+            strength = fleet.parameters.masking * (
+                tile.weights[label, query, rank] - MAX_UNMASKED_WEIGHT
+            )
+            if strength > 0:
+                records = fleet.holders[:, tile.selection.keys[label, query, rank] & SITE_MASK]
+                mask_class(
+                    work.blend[label], records, label, strength, fleet.scale, fleet.feature_weights
+                )
         record = fleet.holders[label, site]
         work.own.addresses[label] = record["address"]
         work.own.reliabilities[label] = record["reliability"]
         work.own.inverse_counts[label] = record["inverse_count"]
-    align_blend(system, rows, fleet.parameters.alignment, work.blend)
     is_offset_only = fleet.is_offset_only[site]
     calibrate_blend(
         work.blend, support, work.own, fleet.feature_weights, is_offset_only, work.calibration
@@ -176,5 +192,7 @@ def _finish_blend(fleet: Fleet, site: int, query: int, tile: Tile, work: _Worksp
     row_count = 0
     for label in range(CLASS_COUNT):
         if support[label] > 0:
-            round_row(work.blend[label, : rows.shape[1]], rows[row_count])
+            source, target = work.blend[label], rows[row_count]
+            for index in range(len(target)):
+                target[index] = source[index]
             row_count += 1

@@ -9,10 +9,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.aggregation.arithmetic import Floats, Integers
+from protoblend.aggregation.arithmetic import Floats, Integers, Rows
+from protoblend.aggregation.averaging import define_row_sums, sum_rows
 from protoblend.aggregation.jit import compile_subroutine
 from protoblend.aggregation.matrices import (
     CLASS_COLUMN_COUNT,
+    CLASS_STEP,
     allocate_class_rows,
     invert_matrix,
     multiply_matrices,
@@ -27,6 +29,7 @@ _OFFSET_VARIANCE = 1e4
 _CLASS_INDICES = np.arange(CLASS_COUNT, dtype=np.float64)
 _TREND_COVARIANCE = np.outer(_CLASS_INDICES, _CLASS_INDICES) / (CLASS_COUNT - 1) ** 2
 _TREND_COVARIANCE += np.minimum.outer(_CLASS_INDICES, _CLASS_INDICES) / (CLASS_COUNT - 1)
+_add_class_rows = define_row_sums(CLASS_STEP, accumulates=True)
 
 
 class OwnRows(NamedTuple):
@@ -38,36 +41,43 @@ class OwnRows(NamedTuple):
 
 
 class Calibration(NamedTuple):
-    """Scratch space. Row k belongs to `labels[k]`, a class that is both own and filled."""
+    """Scratch space. Index k belongs to `labels[k]`, a class that is both own and filled."""
 
     labels: Integers
-    residuals: Floats
-    scaled_residuals: Floats
-    mean_residual: Floats
+    # The row after the last residual is their mean.
+    residuals: Rows
+    residual_addresses: Integers
+    shares: Rows
+    scaled_residuals: Rows
     gram: Floats
-    precision: Floats
+    # `[trend variance, k, k]`
+    precisions: Floats
     # `[class, k]`
     covariance: Floats
-    gains: Floats
+    gains: Rows
 
 
 def allocate_calibration(dimension: int) -> Calibration:
-    residuals, scaled_residuals = allocate_class_rows(dimension), allocate_class_rows(dimension)
-    gram, precision, covariance, gains = allocate_aligned(
-        (4, CLASS_COUNT, CLASS_COLUMN_COUNT), np.float64
-    )
-    labels, mean = np.empty(CLASS_COUNT, np.int64), allocate_aligned((dimension,), np.float64)
+    residuals, shape = allocate_class_rows(dimension, 1), (CLASS_COUNT, CLASS_COLUMN_COUNT)
     return Calibration(
-        labels, residuals, scaled_residuals, mean, gram, precision, covariance, gains
+        labels=np.empty(CLASS_COUNT, np.int64),
+        residuals=residuals,
+        residual_addresses=residuals.ctypes.data + np.arange(len(residuals)) * residuals.strides[0],
+        shares=np.empty(CLASS_COUNT, np.float32),
+        scaled_residuals=allocate_class_rows(dimension),
+        gram=allocate_aligned(shape, np.float64),
+        precisions=allocate_aligned((len(_TREND_VARIANCES), *shape), np.float64),
+        covariance=allocate_aligned(shape, np.float64),
+        gains=allocate_aligned(shape, np.float32),
     )
 
 
 @compile_subroutine
 def calibrate_blend(
-    blend: Floats,
+    blend: Rows,
     support: Floats,
     own: OwnRows,
-    feature_weights: Floats,
+    feature_weights: Rows,
     is_offset_only: bool,
     work: Calibration,
 ) -> None:
@@ -79,28 +89,27 @@ def calibrate_blend(
             work.labels[count] = label
             reliability_sum += own.reliabilities[label]
             count += 1
-    mean = work.mean_residual
-    mean[:] = 0.0
     for k in range(count):
         label = work.labels[k]
-        prototype, residual = view_row(own.addresses[label], dimension), work.residuals[k]
-        row, share = blend[label], own.reliabilities[label] / reliability_sum
+        prototype, row = view_row(own.addresses[label], dimension), blend[label]
+        residual, work.shares[k] = work.residuals[k], own.reliabilities[label] / reliability_sum
         for index in range(dimension):
             residual[index] = prototype[index] - row[index]
-            mean[index] += share * residual[index]
-    for label in range(CLASS_COUNT):
-        row = blend[label]
-        for index in range(dimension):
-            row[index] += mean[index]
-    if is_offset_only or count < 2:
-        return
-    for k in range(count):
-        residual, scaled = work.residuals[k], work.scaled_residuals[k]
-        for index in range(dimension):
-            residual[index] -= mean[index]
-            scaled[index] = residual[index] * feature_weights[index]
-    _fit_gains(support, own.inverse_counts, count, work)
-    multiply_matrices(work.gains, work.residuals, count, blend, True)
+    mean = work.residuals[count]
+    sum_rows(work.residual_addresses[:count], work.shares, mean)
+    first = count if is_offset_only or count < 2 else 0
+    if first < count:
+        for k in range(count):
+            residual, scaled = work.residuals[k], work.scaled_residuals[k]
+            for index in range(dimension):
+                residual[index] -= mean[index]
+                scaled[index] = residual[index] * feature_weights[index]
+        _fit_gains(support, own.inverse_counts, count, work)
+    # The mean is one more term of the sum, with a gain of 1.
+    work.gains[:, count] = 1.0
+    addresses = work.residual_addresses[first : count + 1]
+    for label in range(0, CLASS_COUNT, CLASS_STEP):
+        _add_class_rows(addresses, work.gains[label:, first:], blend[label:])
 
 
 @compile_subroutine
@@ -109,42 +118,37 @@ def _fit_gains(support: Floats, inverse_counts: Floats, count: int, work: Calibr
     trace = 0.0
     for k in range(count):
         for other in range(k + 1):
-            product = multiply_rows(work.scaled_residuals, k, other)
+            product = np.float64(
+                multiply_rows(work.scaled_residuals[k], work.scaled_residuals[other])
+            )
             work.gram[k, other] = product if other == k else 2.0 * product
         trace += work.gram[k, k]
-    best_cost, best_variance = np.inf, _TREND_VARIANCES[0]
-    for trend_variance in _TREND_VARIANCES:
+    best_cost, best = np.inf, 0
+    for candidate in range(len(_TREND_VARIANCES)):
+        precision = work.precisions[candidate]
+        for k in range(count):
+            label, row = work.labels[k], precision[k]
+            row[:] = 0.0
+            for other in range(count):
+                row[other] = _get_covariance(
+                    _TREND_VARIANCES[candidate], support, label, work.labels[other]
+                )
+            row[k] += inverse_counts[label]
         # The likelihood with the sample variance profiled out, as a product to avoid logarithms.
-        cost = _invert_covariance(trend_variance, support, inverse_counts, count, work)
-        misfit = 0.0
+        cost, misfit = invert_matrix(precision, count), 0.0
         for k in range(count):
             for other in range(k + 1):
-                misfit += work.precision[k, other] * work.gram[k, other]
+                misfit += precision[k, other] * work.gram[k, other]
         for _ in range(count - 1):
             cost *= misfit / trace if trace > 0 else 1.0
         if cost < best_cost:
-            best_cost, best_variance = cost, trend_variance
-    _invert_covariance(best_variance, support, inverse_counts, count, work)
+            best_cost, best = cost, candidate
     for label in range(CLASS_COUNT):
         for k in range(count):
             work.covariance[label, k] = _get_covariance(
-                best_variance, support, label, work.labels[k]
+                _TREND_VARIANCES[best], support, label, work.labels[k]
             )
-    multiply_matrices(work.covariance, work.precision, count, work.gains, False)
-
-
-@compile_subroutine
-def _invert_covariance(
-    trend_variance: float, support: Floats, inverse_counts: Floats, count: int, work: Calibration
-) -> float:
-    """Set `work.precision` to the inverse of the residuals' covariance. Return its determinant."""
-    for k in range(count):
-        label, row = work.labels[k], work.precision[k]
-        row[:] = 0.0
-        for other in range(count):
-            row[other] = _get_covariance(trend_variance, support, label, work.labels[other])
-        row[k] += inverse_counts[label]
-    return invert_matrix(work.precision, count)
+    multiply_matrices(work.covariance, work.precisions[best], count, work.gains)
 
 
 @compile_subroutine

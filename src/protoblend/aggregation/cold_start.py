@@ -12,13 +12,18 @@ from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, STATUS_TAG_
 Tag = tuple[str, str]
 
 
-def select_required_tags(tags: dict[str, str]) -> tuple[Tag, ...]:
-    """Return the tags that a peer must match: room type and hardware, or all if both are absent."""
-    keys = [key for key in (HARDWARE_TAG, ROOM_TYPE_TAG) if key in tags]
-    keys = keys or sorted(
-        key for key in tags if key != PEERS_ONLY_TAG and not key.startswith(STATUS_TAG_PREFIX)
+def list_required_tags(tags: dict[str, str]) -> list[tuple[Tag, ...]]:
+    """Return the sets of tags that a peer must match, in order of preference.
+
+    They are room type and hardware, then room type alone. If both are absent, all tags must match.
+    """
+    keys = [key for key in (ROOM_TYPE_TAG, HARDWARE_TAG) if key in tags]
+    required = tuple(
+        (key, tags[key])
+        for key in keys or sorted(tags)
+        if key != PEERS_ONLY_TAG and not key.startswith(STATUS_TAG_PREFIX)
     )
-    return tuple((key, tags[key]) for key in keys)
+    return [required, required[:1]] if len(keys) == 2 else [required]
 
 
 class TagIndex:

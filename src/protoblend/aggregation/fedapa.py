@@ -12,9 +12,10 @@ from protoblend.aggregation.arithmetic import (
     MAX_DECAY_EXPONENT,
     Floats,
     Integers,
-    accumulate_rows,
+    Rows,
     compute_decay,
 )
+from protoblend.aggregation.averaging import define_row_sums
 from protoblend.aggregation.fedproto import FedProtoBlender, FedProtoParameters
 from protoblend.aggregation.jit import compile_kernel, compile_subroutine
 from protoblend.aggregation.panels import Panels, build_panels
@@ -25,13 +26,21 @@ from protoblend.aggregation.quantization import (
     create_quantizer,
     quantize_queries,
 )
-from protoblend.aggregation.simd import LANE_COUNT
+from protoblend.aggregation.simd import (
+    LANE_COUNT,
+    allocate_aligned,
+    fill_lanes,
+    load_lanes,
+    store_lanes,
+    sum_lanes,
+)
 from protoblend.aggregation.sites import ClassPeers, SiteTable, TileBlends, invert_counts
 from protoblend.protocol.limits import CLASS_COUNT
 
 _BLOCK_SIZE = BLOCK_PANEL_COUNT * LANE_COUNT
 # This common factor keeps the square of the smallest weight, exp(-400), a normal number.
 _WEIGHT_FACTOR = float(1 << 300)
+_sum_block_rows = define_row_sums(BLOCK_ROW_COUNT)
 
 
 class FedApaParameters(NamedTuple):
@@ -44,15 +53,17 @@ PARAMETER_RANGES = {"temperature": (2 / MAX_DECAY_EXPONENT, 1e6)}
 
 
 class _Workspace(NamedTuple):
-    # One block's holders: their column in the block, site index, row address and norm.
-    columns: Integers
-    sites: Integers
+    # `[column]`: one block's holders. All three are 0 for a lane that lacks the class.
     addresses: Integers
     inverse_norms: Floats
     inverse_counts: Floats
     # One query's cosine distance to each of them, and its weights before normalization.
     distances: Floats
     weights: Floats
+    # For each query of the block: its weights' sum, their shares of it, and the weighted mean.
+    block_totals: Floats
+    block_shares: Rows
+    block_means: Rows
     # Running sums for each query that holds the class.
     row_sums: Floats
     weight_sums: Floats
@@ -91,14 +102,15 @@ class FedApaBlender:
     def _blend_sites(self, sites: Integers, explained_distances: Floats) -> TileBlends:
         table = self._table
         workspace = _Workspace(
-            columns=np.empty(_BLOCK_SIZE, np.int64),
-            sites=np.empty(_BLOCK_SIZE, np.int64),
             addresses=np.empty(_BLOCK_SIZE, np.int64),
             inverse_norms=np.empty(_BLOCK_SIZE),
             inverse_counts=np.empty(_BLOCK_SIZE),
             distances=np.empty(_BLOCK_SIZE),
             weights=np.empty(_BLOCK_SIZE),
-            row_sums=np.empty((len(sites), table.dimension)),
+            block_totals=np.empty(BLOCK_ROW_COUNT),
+            block_shares=np.zeros((BLOCK_ROW_COUNT, _BLOCK_SIZE), np.float32),
+            block_means=allocate_aligned((BLOCK_ROW_COUNT, table.dimension), np.float32),
+            row_sums=allocate_aligned((len(sites), table.dimension), np.float64),
             weight_sums=np.empty(len(sites)),
             variances=np.empty(len(sites)),
             explained_distances=explained_distances,
@@ -133,12 +145,17 @@ def _blend_softmax(
         work.variances[:] = 0.0
         for first_panel in range(start_panel, stop_panel, BLOCK_PANEL_COUNT):
             block = panels.values[first_panel : min(first_panel + BLOCK_PANEL_COUNT, stop_panel)]
-            holder_count = _list_holders(panels, addresses, label, first_panel, len(block), work)
-            for row in range(row_count):
-                if row % BLOCK_ROW_COUNT == 0:
-                    rows, biases = queries.values[label, row:], queries.biases[label, row:]
-                    multiply_block(rows, biases, block, queries.products, False)
-                _add_holders(queries, label, row, holder_count, temperature, work)
+            _list_holders(panels, addresses, label, first_panel, len(block), work)
+            for first_row in range(0, row_count, BLOCK_ROW_COUNT):
+                rows, biases = queries.values[label, first_row:], queries.biases[label, first_row:]
+                multiply_block(rows, biases, block, queries.products, False)
+                _add_block(queries, label, first_row, temperature, work)
+            if work.explained_distances.shape[1] and row_count:
+                for column in range(_BLOCK_SIZE):
+                    if work.addresses[column] != 0:
+                        group = panels.groups[first_panel + column // LANE_COUNT]
+                        site = panels.group_sites[group, column % LANE_COUNT]
+                        work.explained_distances[label, site] = work.distances[column]
         for row in range(row_count):
             query = queries.members[label, row]
             for index in range(work.row_sums.shape[1]):
@@ -163,42 +180,53 @@ def _list_holders(
     first_panel: int,
     panel_count: int,
     work: _Workspace,
-) -> int:
-    count = 0
+) -> None:
+    work.addresses[:], work.inverse_counts[:], work.inverse_norms[:] = 0, 0.0, 0.0
     for column in range(panel_count * LANE_COUNT):
         panel, lane = first_panel + column // LANE_COUNT, column % LANE_COUNT
         inverse_count = panels.weights[panels.groups[panel], label, lane]
         if inverse_count > 0:
-            site = panels.group_sites[panels.groups[panel], lane]
-            work.columns[count] = column
-            work.sites[count] = site
-            work.addresses[count] = addresses[site, label]
-            work.inverse_counts[count] = inverse_count
-            work.inverse_norms[count] = _invert_norm(
+            work.addresses[column] = addresses[
+                panels.group_sites[panels.groups[panel], lane], label
+            ]
+            work.inverse_counts[column] = inverse_count
+            work.inverse_norms[column] = _invert_norm(
                 panels.scales[panel, lane], panels.squared_norms[panel, lane]
             )
-            count += 1
-    return count
 
 
 @compile_subroutine
-def _add_holders(
-    queries: Queries, label: int, row: int, holder_count: int, temperature: float, work: _Workspace
+def _add_block(
+    queries: Queries, label: int, first_row: int, temperature: float, work: _Workspace
 ) -> None:
-    products = queries.products[row % BLOCK_ROW_COUNT]
-    inverse_norm = _invert_norm(queries.scales[label, row], queries.squared_norms[label, row])
-    for k in range(holder_count):
-        cosine = products[work.columns[k]] * inverse_norm * work.inverse_norms[k]
-        work.distances[k] = max(1.0 - cosine, 0.0)
-    for k in range(holder_count):
-        work.weights[k] = compute_decay(work.distances[k] / temperature) * _WEIGHT_FACTOR
-    weight_sum = variance = 0.0
-    for k in range(holder_count):
-        weight_sum += work.weights[k]
-        variance += work.weights[k] * work.weights[k] * work.inverse_counts[k]
-    work.weight_sums[row] += weight_sum
-    work.variances[row] += variance
-    accumulate_rows(work.addresses, work.weights, holder_count, work.row_sums[row])
-    if work.explained_distances.shape[1]:
-        for k in range(holder_count):
-            work.explained_distances[label, work.sites[k]] = work.distances[k]
+    """Add one block of holders to the running sums of the queries from `first_row` on.
+
+    A block's mean is summed in float32 and the blocks in float64, so the error does not grow with
+    the fleet.
+    """
+    row_count = min(queries.row_counts[label] - first_row, BLOCK_ROW_COUNT)
+    for offset in range(row_count):
+        row, products = first_row + offset, queries.products[offset]
+        inverse_norm = _invert_norm(queries.scales[label, row], queries.squared_norms[label, row])
+        for column in range(len(products)):
+            cosine = products[column] * inverse_norm * work.inverse_norms[column]
+            work.distances[column] = distance = max(1.0 - cosine, 0.0)
+            weight = compute_decay(distance * (1.0 / temperature)) * _WEIGHT_FACTOR
+            work.weights[column] = weight if work.inverse_counts[column] > 0 else 0.0
+        totals = variances = fill_lanes(0.0)
+        for column in range(0, _BLOCK_SIZE, LANE_COUNT):
+            weights = load_lanes(work.weights, column)
+            totals = totals + weights
+            variances = variances + weights * weights * load_lanes(work.inverse_counts, column)
+        work.block_totals[offset] = total = sum_lanes(totals)
+        work.weight_sums[row] += total
+        work.variances[row] += sum_lanes(variances)
+        for column in range(0, _BLOCK_SIZE, LANE_COUNT):
+            shares = load_lanes(work.weights, column) * (1.0 / total)
+            store_lanes(work.block_shares, offset * _BLOCK_SIZE + column, shares)
+    _sum_block_rows(work.addresses, work.block_shares, work.block_means)
+    for offset in range(row_count):
+        sums, mean = work.row_sums[first_row + offset], work.block_means[offset]
+        total = work.block_totals[offset]
+        for index in range(len(sums)):
+            sums[index] += total * mean[index]

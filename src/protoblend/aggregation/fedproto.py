@@ -4,8 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.aggregation.arithmetic import Floats, Integers, accumulate_rows
-from protoblend.aggregation.jit import compile_kernel, map_ranges
+from protoblend.aggregation.arithmetic import Floats, Integers
+from protoblend.aggregation.jit import compile_kernel, compile_subroutine, map_ranges
+from protoblend.aggregation.simd import view_row
 from protoblend.aggregation.sites import (
     NO_HOLDER_REASON,
     ClassPeers,
@@ -66,8 +67,30 @@ def _average_rows(
     addresses: Integers, inverse_counts: Floats, weights: Floats, mean: Floats
 ) -> float:
     """Add the weighted rows to `mean` and return the support."""
-    accumulate_rows(addresses, weights, len(addresses), mean)
+    _accumulate_rows(addresses, weights, len(addresses), mean)
     variance = 0.0
     for index in range(len(weights)):
         variance += weights[index] * weights[index] * inverse_counts[index]
     return 1.0 / variance
+
+
+@compile_subroutine
+def _accumulate_rows(addresses: Integers, weights: Floats, count: int, total: Floats) -> None:
+    """Add `weights[k]` times the float32 row at `addresses[k]` to `total`, for k below `count`."""
+    dimension = len(total)
+    for k in range(0, count - 3, 4):
+        row_0 = view_row(addresses[k], dimension)
+        row_1 = view_row(addresses[k + 1], dimension)
+        row_2 = view_row(addresses[k + 2], dimension)
+        row_3 = view_row(addresses[k + 3], dimension)
+        weight_0, weight_1 = weights[k], weights[k + 1]
+        weight_2, weight_3 = weights[k + 2], weights[k + 3]
+        for index in range(dimension):
+            total[index] += (weight_0 * row_0[index] + weight_1 * row_1[index]) + (
+                weight_2 * row_2[index] + weight_3 * row_3[index]
+            )
+    for k in range(count - count % 4, count):
+        row = view_row(addresses[k], dimension)
+        weight = weights[k]
+        for index in range(dimension):
+            total[index] += weight * row[index]

@@ -5,13 +5,15 @@ from typing import get_args
 
 import numpy as np
 
+from protoblend.aggregation.arithmetic import MAX_FLOAT32
 from protoblend.aggregation.rounds import PreparedRound
-from protoblend.protocol.blends import encode_blend
+from protoblend.protocol.blends import PEERS_ONLY_TAG, encode_blend
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import RoundRecord, Strategy
-from protoblend.protocol.uploads import ROOM_TYPE_TAG, Upload, create_upload
+from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, create_upload
 
-GOLDEN_DIGEST = "9a359938b91eaf70dc7a1c27d9844068dc3e088110007f4f8a95ac7937b6eee8"
+GOLDEN_DIGEST = "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2"
+_COHORT_COUNT = 5
 
 
 def verify_golden_digest() -> None:
@@ -26,10 +28,16 @@ def verify_golden_digest() -> None:
 
 def compute_golden_digest() -> str:
     """Return the digest of every strategy's blends for the golden round."""
-    # This space is large enough for 8-bit levels.
-    uploads = _build_uploads("regular", 560, 13, 2.0**-10)
+    # Large enough for 8-bit levels. The cohorts overlap, so the cutoff keeps its default.
+    uploads = _build_uploads("regular", 560, 13, 2.0**-10, separation=1)
+    # Too far apart for 8-bit levels. The cutoff widens to its maximum.
+    uploads |= _build_uploads("distant", 570, 5, 1.0, separation=300)
+    # The cutoff widens in part, and rows are wide enough for every vector width.
+    uploads |= _build_uploads("wide", 40, 337, 1.0, separation=3)
     # This space detects a process in which a library has switched on flush-to-zero.
-    uploads |= _build_uploads("subnormal", 12, 4, 2.0**-145)
+    uploads |= _build_uploads("subnormal", 12, 4, 2.0**-145, separation=3)
+    # Sums overflow and are clamped.
+    uploads |= _build_uploads("huge", 12, 4, 2.0**112, separation=3)
     digest = hashlib.sha256()
     for strategy in get_args(Strategy):
         record = RoundRecord(round=1, strategy=strategy, excluded_sites=("regular-7",))
@@ -38,18 +46,34 @@ def compute_golden_digest() -> str:
     return digest.hexdigest()
 
 
-def _build_uploads(space: str, site_count: int, dimension: int, scale: float) -> dict[str, Upload]:
-    """Return two cohorts of uneven size. SHAKE, unlike NumPy's generators, is fixed forever."""
-    shape = (site_count + 2, CLASS_COUNT, dimension + 1)
+def _build_uploads(
+    space: str, site_count: int, dimension: int, scale: float, separation: int
+) -> dict[str, Upload]:
+    """Return cohorts of uneven size. SHAKE, unlike NumPy's generators, is fixed forever."""
+    shape = (site_count + _COHORT_COUNT, CLASS_COUNT, dimension + 1)
     stream = hashlib.shake_128(space.encode()).digest(2 * int(np.prod(shape)))
     noise = np.frombuffer(stream, "<i2").reshape(shape).astype(np.int64)
     uploads = {}
     for site in range(site_count):
-        cohort = int(site % 5 == 0)
+        # Site 2 is one of a kind.
+        cohort = _COHORT_COUNT - 1 if site == 2 else site % 5 % (_COHORT_COUNT - 1)
         counts = noise[site, :, 0] % 97 - 30
-        classes = np.flatnonzero(counts >= 3) if site % 50 != 1 else np.arange(0)
-        rows = (noise[site, classes, 1:] + 3 * noise[site_count + cohort, classes, 1:]) * scale
+        rows = noise[site, :, 1:] + separation * noise[site_count + cohort, :, 1:]
+        # Few samples, samples past the cap, a trend over the classes and an outlier class.
+        if site % 11 == 3:
+            counts, rows = np.minimum(counts, 3), rows + 3 * noise[site, ::-1, 1:]
+        if site % 11 == 4:
+            counts = counts * 40
+        if site % 11 == 5:
+            rows += np.arange(CLASS_COUNT)[:, None] * noise[site, 0, 1:] // (1 + site % 7)
+        if site % 11 == 6:
+            counts[-1], rows[-1] = 3, rows[-1] * 6
+        # Tags-only sites match both tags, or the room type alone.
+        classes = np.flatnonzero(counts >= 3) if site % 13 != 1 else np.arange(0)
+        tags = {ROOM_TYPE_TAG: str(cohort), HARDWARE_TAG: str(site % 7 if site % 2 else 0)}
+        tags |= {PEERS_ONLY_TAG: ""} if site % 4 == 0 else {}
+        values = np.clip(rows[classes] * scale, -MAX_FLOAT32, MAX_FLOAT32)
         uploads[f"{space}-{site}"] = create_upload(
-            space, classes.tolist(), counts[classes].tolist(), rows, {ROOM_TYPE_TAG: str(cohort)}
+            space, classes.tolist(), counts[classes].tolist(), values, tags
         )
     return uploads

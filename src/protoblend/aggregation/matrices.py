@@ -1,19 +1,27 @@
 """Small dense linear algebra in a fixed order of operations, since LAPACK's depends on the CPU.
 
-Every matrix is C-contiguous float64, with a column count that is a multiple of LANE_COUNT.
+Every matrix is C-contiguous, with a column count that is a multiple of LANE_COUNT.
 """
 
-import numpy as np
+from typing import Any
 
-from protoblend.aggregation.arithmetic import Floats
-from protoblend.aggregation.jit import compile_subroutine
+import numpy as np
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+
+from protoblend.aggregation.arithmetic import Floats, Rows
+from protoblend.aggregation.jit import compile_subroutine, define_intrinsic
 from protoblend.aggregation.simd import (
+    FLOAT32,
+    INT64,
     LANE_COUNT,
     allocate_aligned,
+    emit_element_pointer,
+    emit_sum,
     fill_lanes,
     load_lanes,
     store_lanes,
-    sum_lanes,
 )
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -22,21 +30,17 @@ def pad_to_lanes(size: int) -> int:
     return -(-size // LANE_COUNT) * LANE_COUNT
 
 
-def allocate_class_rows(dimension: int) -> Floats:
-    """Return zeros with a row for each class and at least `dimension` columns.
-
-    The stride is an odd multiple of LANE_COUNT. With a power of two, all rows of a column would
-    compete for one cache set.
-    """
-    matrix = allocate_aligned((CLASS_COUNT, pad_to_lanes(dimension) | LANE_COUNT), np.float64)
-    matrix.fill(0.0)
-    return matrix
+def allocate_class_rows(dimension: int, extra_count: int = 0) -> Rows:
+    """Return zeros with a row for each class, `extra_count` more, and padded columns."""
+    rows = allocate_aligned((CLASS_COUNT + extra_count, pad_to_lanes(dimension)), np.float32)
+    rows.fill(0.0)
+    return rows
 
 
 # The column count of a matrix with a column for each class, and at least one to spare.
 CLASS_COLUMN_COUNT = pad_to_lanes(CLASS_COUNT + 1)
-# `multiply_matrices` computes this many rows at once. It divides CLASS_COUNT.
-_ROW_STEP = 3
+# A product with a row for each class computes this many rows at once. It divides CLASS_COUNT.
+CLASS_STEP = 3
 
 
 @compile_subroutine
@@ -66,38 +70,31 @@ def invert_matrix(matrix: Floats, size: int) -> float:
 
 
 @compile_subroutine
-def multiply_matrices(
-    left: Floats, right: Floats, size: int, output: Floats, accumulates: bool
-) -> None:
-    """Write `left[:CLASS_COUNT, :size] @ right[:size]` to `output`, or add it if `accumulates`.
-
-    `output` is as wide as `right`.
-    """
-    stride = right.shape[1]
-    for column in range(0, stride, LANE_COUNT):
-        for row in range(0, CLASS_COUNT, _ROW_STEP):
-            index = row * stride + column
-            first = second = third = fill_lanes(0.0)
-            if accumulates:
-                first = load_lanes(output, index)
-                second = load_lanes(output, index + stride)
-                third = load_lanes(output, index + 2 * stride)
+def multiply_matrices(left: Floats, right: Floats, size: int, output: Rows) -> None:
+    """Write `left[:CLASS_COUNT, :size] @ right[:size, :size]` to `output`."""
+    for row in range(CLASS_COUNT):
+        for column in range(0, size, LANE_COUNT):
+            total = fill_lanes(0.0)
             for k in range(size):
-                lanes = load_lanes(right, k * stride + column)
-                first = first + lanes * left[row, k]
-                second = second + lanes * left[row + 1, k]
-                third = third + lanes * left[row + 2, k]
-            store_lanes(output, index, first)
-            store_lanes(output, index + stride, second)
-            store_lanes(output, index + 2 * stride, third)
+                total = total + load_lanes(right, k * CLASS_COLUMN_COUNT + column) * left[row, k]
+            store_lanes(output, row * CLASS_COLUMN_COUNT + column, total)
 
 
-@compile_subroutine
-def multiply_rows(matrix: Floats, first_row: int, second_row: int) -> float:
-    """Return the dot product of two rows of `matrix`."""
-    stride = matrix.shape[1]
-    first, second = first_row * stride, second_row * stride
-    total = load_lanes(matrix, first) * load_lanes(matrix, second)
-    for column in range(LANE_COUNT, stride, LANE_COUNT):
-        total = total + load_lanes(matrix, first + column) * load_lanes(matrix, second + column)
-    return float(sum_lanes(total))
+@define_intrinsic
+def multiply_rows(typing_context: Any, first: Any, second: Any) -> Any:
+    """Return the dot product of two float32 rows, whose length is a multiple of LANE_COUNT."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        rows = [context.make_array(first)(context, builder, row) for row in arguments]
+        vector_type = ir.VectorType(FLOAT32, LANE_COUNT)
+        total = cgutils.alloca_once_value(builder, vector_type(None))
+        bounds = INT64(0), rows[0].nitems, INT64(LANE_COUNT)
+        with cgutils.for_range_slice(builder, *bounds) as (column, _):
+            pointers = [
+                emit_element_pointer(builder, row.data, column, vector_type) for row in rows
+            ]
+            terms = builder.fmul(*(builder.load(pointer, align=4) for pointer in pointers))
+            builder.store(builder.fadd(builder.load(total), terms), total)
+        return emit_sum(builder, builder.load(total))
+
+    return types.float32(first, first), generate

@@ -6,9 +6,9 @@ import numpy as np
 
 from protoblend.aggregation import rule
 from protoblend.aggregation.alignment import summarize_sites
-from protoblend.aggregation.arithmetic import Integers, compute_lower_median
+from protoblend.aggregation.arithmetic import MAX_FLOAT32, Integers, compute_lower_median
 from protoblend.aggregation.blending import HOLDER_DTYPE, Fleet, Tile, blend_tile
-from protoblend.aggregation.cold_start import Tag, TagIndex, select_required_tags
+from protoblend.aggregation.cold_start import Tag, TagIndex, list_required_tags
 from protoblend.aggregation.distances import (
     NO_PEER_KEY,
     SITE_MASK,
@@ -29,6 +29,9 @@ from protoblend.aggregation.sites import (
 from protoblend.aggregation.survey import compute_bandwidths, survey_space
 from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT
+
+# A site is behind a cold start if it has this share of the largest weight in some class.
+_MIN_CONTRIBUTION = 0.1
 
 
 class PeerBlender:
@@ -52,10 +55,12 @@ class PeerBlender:
         self._fleet = Fleet(
             rule.widen_cutoff(parameters, survey.fleet_scale, survey.typical_distance),
             survey.fleet_scale,
-            quantizer.feature_weights,
+            np.minimum(quantizer.feature_weights, MAX_FLOAT32).astype(np.float32),
             ClassMasks(masks, masks[survey.panels.group_sites.ravel()]),
             holders,
-            summarize_sites(table, self._reliabilities, quantizer, thread_count),
+            summarize_sites(
+                table, self._reliabilities, quantizer, parameters.alignment, thread_count
+            ),
             np.array([PEERS_ONLY_TAG in tags for tags in table.tags], np.bool_),
         )
         # Unlike `sum`, `cumsum` has a defined order of additions.
@@ -65,7 +70,7 @@ class PeerBlender:
         noise /= compute_lower_median(noise[survey.sample], default=1.0)
         self._distance_limits = rule.compute_distance_limits(survey.fleet_scale, noise, parameters)
         self._is_tags_only: list[bool] = np.equal(evidence, 0).tolist()
-        self._cold_starts: dict[tuple[Tag, ...], Tile] = {}
+        self._cold_starts: dict[tuple[Tag, ...], Tile | None] = {}
 
     def compute_tile(self, sites: Integers) -> TileBlends:
         site_list = sites.tolist()
@@ -89,7 +94,10 @@ class PeerBlender:
             cutoff = rule.Neighborhood(*tile.neighborhoods[0]).cutoff
             reason = f"no holder is similar enough: none is within distance {cutoff:.4g}"
         elif is_tags_only:
-            reason = "the site uploaded only tags, and no peer in this space has the same tags"
+            reason = (
+                "the site uploaded only tags, and fewer than "
+                f"{self._fleet.parameters.min_cold_start_peers:.0f} similar peers match them"
+            )
         else:
             limit = self._distance_limits[site]
             reason = f"no site is similar enough: none is within distance {limit:.4g}"
@@ -118,17 +126,21 @@ class PeerBlender:
 
     def _blend_tags(self, site: int) -> Tile:
         """Return the blend of a tags-only `site`, which all sites with the same tags share."""
-        tags = select_required_tags(self._table.tags[site])
-        if tags not in self._cold_starts:
-            peers = self._tag_index.find_peers(tags)
-            if len(peers) == 0:
-                return self._empty_tile
-            self._cold_starts[tags] = self._blend_median(site, peers)
-        return self._cold_starts[tags]
+        for tags in list_required_tags(self._table.tags[site]):
+            if tags not in self._cold_starts:
+                self._cold_starts[tags] = self._blend_median(site, self._tag_index.find_peers(tags))
+            if (tile := self._cold_starts[tags]) is not None:
+                return tile
+        return self._empty_tile
 
-    def _blend_median(self, site: int, peers: Integers) -> Tile:
-        """Blend the `peers` nearest to their median, which a minority of wrong tags cannot move."""
+    def _blend_median(self, site: int, peers: Integers) -> Tile | None:
+        """Blend the `peers` nearest to their median, which a minority of wrong tags cannot move.
+
+        Returns None if fewer than `min_cold_start_peers` sites would be behind the blend.
+        """
         parameters = self._fleet.parameters
+        if len(peers) < parameters.min_cold_start_peers:
+            return None
         medians = compute_class_medians(self._table, peers)
         shares = self._table.is_shared[peers].sum(axis=0, keepdims=True) / len(peers)
         addresses = (medians.ctypes.data + np.arange(CLASS_COUNT) * medians.strides[0]) * (
@@ -139,7 +151,12 @@ class PeerBlender:
         keys[0, ~np.isin(self._panels.group_sites.ravel(), peers)] = NO_PEER_KEY
         scale = max(self._fleet.scale, rule.compute_finite_median(compute_bandwidths(keys)))
         limits = rule.compute_distance_limits(scale, np.zeros(1), parameters)
-        return blend_tile(self._fleet, own_sites, keys, limits)
+        tile = blend_tile(self._fleet, own_sites, keys, limits)
+        is_selected = np.arange(tile.weights.shape[2]) < tile.selection.counts[:, :, None]
+        weights = np.where(is_selected, tile.weights, 0.0)
+        contributes = weights > _MIN_CONTRIBUTION * weights.max(axis=2, keepdims=True)
+        contributor_count = len(np.unique(tile.selection.keys[contributes]))
+        return tile if contributor_count >= parameters.min_cold_start_peers else None
 
 
 def _copy_blend(source: TileBlends, source_index: int, target: TileBlends, index: int) -> None:

@@ -43,6 +43,10 @@ class PeerParameters(NamedTuple):
     outlier_ratio: float = 4.0
     # The share of each peer's own offset that is removed before blending. See `alignment`.
     alignment: float = 0.8
+    # Multiplies the noise in a class where one holder has over half of the weight. See `masking`.
+    masking: float = 1.0
+    # A site that uploads only tags gets no blend from fewer sites than this.
+    min_cold_start_peers: float = 2.0
 
 
 PARAMETER_RANGES = {
@@ -54,6 +58,8 @@ PARAMETER_RANGES = {
     "overlap_penalty": (0.0, 1e3),
     "outlier_ratio": (1.0, 1e12),
     "alignment": (0.0, 0.99),
+    "masking": (0.0, 1e3),
+    "min_cold_start_peers": (1, 256),
 }
 
 

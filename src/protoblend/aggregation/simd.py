@@ -22,6 +22,7 @@ LANE_COUNT = 16
 _CACHE_LINE_SIZE_BYTES = 64
 
 INT16, INT32, INT64 = ir.IntType(16), ir.IntType(32), ir.IntType(64)
+FLOAT32 = ir.FloatType()
 _LANES_IR = ir.VectorType(ir.DoubleType(), LANE_COUNT)
 
 
@@ -70,6 +71,14 @@ def emit_broadcast(builder: Any, scalar: Any, width: int) -> Any:
     return emit_shuffle(builder, builder.insert_element(vector, scalar, INT32(0)), [0] * width)
 
 
+def emit_sum(builder: Any, vector: Any) -> Any:
+    """Add the upper half of `vector` to the lower half until one element is left."""
+    while (half := vector.type.count // 2) > 0:
+        parts = [list(range(start, start + half)) for start in (0, half)]
+        vector = builder.fadd(*(emit_shuffle(builder, vector, part) for part in parts))
+    return builder.extract_element(vector, INT32(0))
+
+
 @define_intrinsic
 def view_row(typing_context: Any, address: Any, length: Any) -> Any:
     """Return the `length` float32 values at `address` as an array."""
@@ -77,7 +86,7 @@ def view_row(typing_context: Any, address: Any, length: Any) -> Any:
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         row = context.make_array(row_type)(context, builder)
-        data = builder.inttoptr(arguments[0], ir.FloatType().as_pointer())
+        data = builder.inttoptr(arguments[0], FLOAT32.as_pointer())
         populate_array(row, data, [arguments[1]], [INT64(4)], INT64(4), meminfo=None)
         return row._getvalue()
 
@@ -128,27 +137,23 @@ def load_lanes(typing_context: Any, array: Any, index: Any) -> Any:
 
 @define_intrinsic
 def store_lanes(typing_context: Any, array: Any, index: Any, lanes: Any) -> Any:
-    """Write `lanes` to a float64 `array`, starting at `index`."""
+    """Write `lanes` to a float64 or float32 `array`, starting at `index`."""
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         data = emit_data_pointer(context, builder, array, arguments[0])
-        builder.store(
-            arguments[2], emit_element_pointer(builder, data, arguments[1], _LANES_IR), align=8
-        )
+        vector_type = ir.VectorType(context.get_value_type(array.dtype), LANE_COUNT)
+        pointer = emit_element_pointer(builder, data, arguments[1], vector_type)
+        builder.store(builder.fptrunc(arguments[2], vector_type), pointer, align=4)
 
     return types.void(array, types.int64, _LANES), generate
 
 
 @define_intrinsic
 def sum_lanes(typing_context: Any, lanes: Any) -> Any:
-    """Return the sum of `lanes`, adding the upper half to the lower half until one is left."""
+    """Return the sum of `lanes`."""
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        vector = arguments[0]
-        while (half := vector.type.count // 2) > 0:
-            parts = [list(range(start, start + half)) for start in (0, half)]
-            vector = builder.fadd(*(emit_shuffle(builder, vector, part) for part in parts))
-        return builder.extract_element(vector, INT32(0))
+        return emit_sum(builder, arguments[0])
 
     return types.float64(_LANES), generate
 

@@ -115,8 +115,22 @@ def calibrate_blend(blend, support, rows, counts, reliabilities, feature_scales,
     return blend + mean + min(fits, key=lambda fit: fit[0])[1]
 
 
+def compute_mask_norms(weights, scaled, sample_counts, fleet_scale):
+    """Return each class's expected squared norm of noise, given one site's `weights`."""
+    norms = np.zeros(weights.shape[1])
+    for holder, label in np.argwhere(weights > 0.5):
+        held = np.flatnonzero(sample_counts[holder])
+        adjacent = [*held[held < label][-1:], *held[held > label][:1]]
+        steps = ((scaled[holder, adjacent] - scaled[holder, label]) ** 2).sum(axis=1)
+        norms[label] = (weights[holder, label] - 0.5) ** 2 * steps.min(initial=fleet_scale)
+    return norms
+
+
 def blend_peer(prototypes, sample_counts, is_offset_only=False, **overrides):
-    """Requires that every site shares a class with at least three others."""
+    """Return blends without the masking noise, support, and each coordinate's noise variance.
+
+    Requires that every site shares a class with at least three others.
+    """
     parameters = PeerParameters(**overrides)
     prototypes = prototypes.astype(np.float64)
     site_count, class_count = sample_counts.shape
@@ -143,6 +157,7 @@ def blend_peer(prototypes, sample_counts, is_offset_only=False, **overrides):
     shares = compute_offset_shares(scaled, medians[sample_counts.any(axis=0)], reliabilities)
     site_means = np.einsum("jc,jcd->jd", shares, prototypes)
     blends, support = np.zeros(prototypes.shape), np.zeros(sample_counts.shape)
+    mask_variances = np.zeros(prototypes.shape)
     for site in range(site_count):
         limit = ratios[site] * fleet_scale
         weights = weigh_peers(
@@ -158,4 +173,6 @@ def blend_peer(prototypes, sample_counts, is_offset_only=False, **overrides):
         own = prototypes[site], sample_counts[site], reliabilities[site]
         blend = calibrate_blend(blend, support[site], *own, feature_scales, is_offset_only)
         blends[site, is_filled] = blend[is_filled]
-    return blends, support
+        norms = compute_mask_norms(weights, scaled, sample_counts, fleet_scale)
+        mask_variances[site] = np.outer(norms, feature_scales**2) / len(feature_scales)
+    return blends, support, mask_variances

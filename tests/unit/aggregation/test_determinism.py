@@ -12,7 +12,6 @@ import msgspec
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__, __cpu_features__
 
-from protoblend.aggregation import golden, verify_golden_digest
 from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG
 from tests.unit.aggregation.fleets import (
@@ -118,6 +117,7 @@ def list_environments():
 def test_cpu_features(variables):
     expected = digest_all_strategies()
     script = (
+        "from protoblend.aggregation import verify_golden_digest;"
         "from tests.unit.aggregation.test_determinism import *;"
         "verify_golden_digest(); print(digest_all_strategies())"
     )
@@ -129,10 +129,3 @@ def test_cpu_features(variables):
         text=True,
     )
     assert process.stdout.strip() == expected, process.stderr
-
-
-def test_golden_digest_rejects_other_bytes(monkeypatch):
-    verify_golden_digest()
-    monkeypatch.setattr(golden, "encode_blend", lambda blend: blend.prototypes)
-    with pytest.raises(RuntimeError, match=f"expected {golden.GOLDEN_DIGEST}"):
-        verify_golden_digest()

@@ -111,7 +111,7 @@ def test_tags_only_site_learns_from_typical_sites_with_its_tags(key):
 
 @pytest.mark.parametrize(
     "tags",
-    [{}, {MODE_TAG: "shadow"}, {"room_type": "hotel"}, {"room_type": "bus", "hardware": "b"}],
+    [{}, {MODE_TAG: "shadow"}, {"room_type": "hotel"}, {"room_type": "hotel", "hardware": "a"}],
 )
 def test_tags_only_site_without_a_match_gets_no_class(tags):
     fleet_tags = [{"room_type": "bus", "hardware": "a", MODE_TAG: "shadow"}] * 20

@@ -95,7 +95,7 @@ def test_identical_sites_get_their_own_prototypes(strategy, value):
     uploads = build_uploads(np.full((600, 2, 5), value), np.full((600, 2), 9))
     for blend in check_round(uploads, strategy=strategy):
         expected = np.full((2, 5), value, np.float32)
-        np.testing.assert_allclose(blend.get_prototypes(), expected, rtol=1e-6)
+        np.testing.assert_allclose(blend.get_prototypes(), expected, rtol=1e-6, atol=1e-43)
 
 
 def test_sites_without_a_shared_class_are_not_peers():

@@ -1,0 +1,49 @@
+"""The golden round reaches every part of the rule, so its digest depends on each of them."""
+
+import numpy as np
+import pytest
+
+from protoblend.aggregation import golden, peer, rule, survey, verify_golden_digest
+from protoblend.protocol.rounds import RoundRecord
+
+
+def test_other_bytes_are_rejected(monkeypatch):
+    verify_golden_digest()
+    monkeypatch.setattr(golden, "encode_blend", lambda blend: blend.prototypes)
+    with pytest.raises(RuntimeError, match=f"expected {golden.GOLDEN_DIGEST}"):
+        verify_golden_digest()
+
+
+@pytest.mark.parametrize("name", rule.PeerParameters._fields)
+def test_digest_depends_on_parameter(monkeypatch, name):
+    value = rule.PeerParameters._field_defaults[name]
+    parameters = {
+        name: value + 1 if isinstance(rule.PARAMETER_RANGES[name][0], int) else 1.2 * value
+    }
+
+    def create_record(strategy, **fields):
+        changes = parameters if strategy == "peer" else {}
+        return RoundRecord(strategy=strategy, parameters=changes, **fields)
+
+    monkeypatch.setattr(golden, "RoundRecord", create_record)
+    assert golden.compute_golden_digest() != golden.GOLDEN_DIGEST
+
+
+@pytest.mark.parametrize(
+    ("module", "name", "replacement"),
+    [
+        (rule, "_WIDE_CUTOFF_SHARE", 0.3),
+        (rule, "_MAX_WIDENING", 3.0),
+        (rule, "compute_distance_limits", lambda scale, noise, _: np.full(len(noise), 4 * scale)),
+        (survey, "_MIN_COARSE_PEER_COUNT", 10_000),
+        (survey, "_COARSE_SITE_SHARE", 0.0),
+        (peer, "PEERS_ONLY_TAG", "unused"),
+        (peer, "list_required_tags", lambda tags, f=peer.list_required_tags: f(tags)[:1]),
+        (peer, "invert_counts", lambda counts: 1 / np.maximum(counts, 1)),
+        (golden, "RoundRecord", lambda excluded_sites, **fields: RoundRecord(**fields)),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_digest_depends_on_branch(monkeypatch, module, name, replacement):
+    monkeypatch.setattr(module, name, replacement)
+    assert golden.compute_golden_digest() != golden.GOLDEN_DIGEST

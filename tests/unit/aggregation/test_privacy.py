@@ -1,0 +1,104 @@
+"""No `peer` blend returns another site's prototypes, or their differences, almost exactly."""
+
+import numpy as np
+import pytest
+
+from protoblend.protocol.blends import PEERS_ONLY_TAG
+from protoblend.protocol.uploads import create_upload
+from tests.unit.aggregation.fleets import (
+    build_uploads,
+    compute_blends,
+    format_site_id,
+    generate_fleet,
+    prepare_round,
+)
+
+# `generate_fleet` has a deviation of 0.2 between sites. Masking adds about 0.7 of that.
+MIN_ERROR = 0.1
+
+
+def compute_rms(values):
+    return np.sqrt(np.mean(np.square(values, dtype=np.float64), axis=-1))
+
+
+def build_tagged_fleet(first_tags):
+    prototypes, sample_counts = generate_fleet(60, 128)
+    tags = [{"room_type": f"room-{site % 3}", "hardware": "a"} for site in range(60)]
+    tags[: len(first_tags)] = first_tags
+    return prototypes, sample_counts, tags
+
+
+def add_tags_only_site(prototypes, sample_counts, tags, new_tags):
+    uploads = build_uploads(prototypes, sample_counts, tags=tags)
+    return uploads | {"new": create_upload("encoder-1", [], [], [], new_tags)}
+
+
+@pytest.mark.parametrize(
+    "tags", [{"room_type": "lab", "hardware": "z"}, {"hardware": "z"}, {"serial": "1234"}]
+)
+def test_tags_of_one_site_give_no_blend(tags):
+    uploads = add_tags_only_site(*build_tagged_fleet([tags]), tags)
+    assert compute_blends(uploads)["new"].classes == ()
+    assert "fewer than 2" in prepare_round(uploads).explain_blend("new")[0].unfilled_reason
+    assert compute_blends(uploads, parameters={"min_cold_start_peers": 1})["new"].classes
+
+
+def test_second_site_with_the_tags_must_contribute():
+    tags = {"room_type": "lab"}
+    prototypes, sample_counts, fleet_tags = build_tagged_fleet([tags, tags])
+    sample_counts[0], sample_counts[1] = 50, 50 * np.eye(21)[0]
+    prototypes[1] += 100
+    uploads = add_tags_only_site(prototypes, sample_counts, fleet_tags, tags)
+    assert compute_blends(uploads)["new"].classes == ()
+
+
+@pytest.mark.parametrize("hardware", ["z", "unknown"])
+def test_rare_hardware_falls_back_to_the_room_type(hardware):
+    fleet = build_tagged_fleet([{"room_type": "room-0", "hardware": "z"}])
+    blends = [
+        compute_blends(add_tags_only_site(*fleet, {"room_type": "room-0"} | tags))["new"]
+        for tags in ({"hardware": hardware}, {})
+    ]
+    assert blends[0] == blends[1]
+    assert len(blends[0].classes) >= 19
+
+
+@pytest.mark.parametrize("other_count", [0, 3], ids=["sole-holder", "dominant-holder"])
+def test_cold_start_class_of_one_holder_is_masked(other_count):
+    prototypes, sample_counts, tags = build_tagged_fleet([])
+    sample_counts[:, 20] = 0
+    sample_counts[0], sample_counts[3, 20] = 500, other_count
+    uploads = add_tags_only_site(prototypes, sample_counts, tags, tags[0])
+    rows = [
+        compute_blends(uploads, parameters={"masking": masking})["new"].get_prototypes()[-1]
+        for masking in (0, 1)
+    ]
+    assert compute_rms(rows[0] - prototypes[0, 20]) < MIN_ERROR
+    assert MIN_ERROR < compute_rms(rows[1] - prototypes[0, 20]) < 2 * MIN_ERROR
+
+
+@pytest.mark.parametrize("tags", [{}, {PEERS_ONLY_TAG: ""}])
+@pytest.mark.parametrize("site_count", [2, 30])
+def test_differences_between_classes_of_one_holder_are_masked(site_count, tags):
+    prototypes, _ = generate_fleet(site_count, 128, cohort_count=1)
+    sample_counts = np.full((site_count, 21), 50)
+    sample_counts[1:, 1:] = 0
+    uploads = build_uploads(prototypes, sample_counts, tags=[tags] * site_count)
+    for masking in (0, 1):
+        blend = compute_blends(uploads, parameters={"masking": masking})[format_site_id(1)]
+        assert len(blend.classes) == 21
+        errors = compute_rms(np.diff(blend.get_prototypes()[1:] - prototypes[0, 1:], axis=0))
+        assert errors.min() > MIN_ERROR if masking else errors.max() < 1e-5
+
+
+def test_noise_is_the_same_for_every_site_and_independent_for_another_amplitude():
+    prototypes, sample_counts = generate_fleet(30, 512, cohort_count=1)
+    sample_counts[:, :20], sample_counts[:, 20] = 50, 50 * np.eye(30)[0]
+    uploads = build_uploads(prototypes, sample_counts, tags=[{PEERS_ONLY_TAG: ""}] * 30)
+    unmasked, masked, doubled = (
+        np.array([blend.get_prototypes()[-1] for blend in blends.values()][1:])
+        for blends in (compute_blends(uploads, parameters={"masking": m}) for m in (0, 1, 2))
+    )
+    noise = masked - unmasked
+    assert np.abs(noise - noise[0]).max() < 1e-5
+    assert abs(np.corrcoef(noise[0], (doubled - unmasked)[0])[0, 1]) < 0.2
