@@ -37,7 +37,7 @@ whatever order they reach it. The files of two nodes differ, and nothing depends
 - Retention is one `unlink` a round.
 
 The cost is that a reader must find records after a torn write. Each has magic bytes, a size and
-its SHA-256. A property test found the one subtle case: a torn record passes its check if the next
+its SHA-256. Fuzzing found the one subtle case: a torn record passes its check if the next
 record begins with its missing bytes, so a scan must resume inside the last good record.
 
 A resent record is appended again even if the file holds it. After a failed fsync, Linux shows

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import socket
 import ssl
 
 import pytest
@@ -143,6 +144,12 @@ def test_secrets_are_private_files_and_appear_in_no_log(local, api, site):
     # A malformed header makes the HTTP parser's error quote the request.
     malformed = f"GET / HTTP/1.1\r\nAuthorization: Bearer {api.tokens[site]}\0\r\n\r\n"
     assert api.send_raw_request(malformed.encode())[0] == 400
+    # A client that hangs up during its handshake is no error of the node.
+    address = api.cluster.nodes[0]
+    with socket.create_connection((address.host, address.port), 60) as connection:
+        connection.sendall(b"\x16\x03\x01")
+        api.get_open_round()
+        api.open_connection().close()
     api.send_request("GET", f"/v1/rounds/current?token={api.cluster.admin_token}")
     api.get_blend(site)
     for name in local.node_names:

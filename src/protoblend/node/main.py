@@ -15,7 +15,7 @@ import uvloop
 from protoblend.config.node import PID_FILE, NodeBundle, load_node_bundle
 from protoblend.config.tls import NodeTls
 from protoblend.node.api.server import start_servers
-from protoblend.node.logs import configure_logging
+from protoblend.node.logs import configure_logging, log_loop_error
 from protoblend.node.node import Node
 from protoblend.node.pid_file import PidFile
 from protoblend.node.process import configure_process
@@ -42,6 +42,7 @@ async def _serve(bundle: NodeBundle) -> None:
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
+    asyncio.get_running_loop().set_exception_handler(log_loop_error)
     tls = NodeTls(bundle)
     create_directory(bundle.data_directory)
     pid_file = PidFile(bundle.data_directory / PID_FILE)

@@ -40,7 +40,7 @@ class ReceiptArchive:
         self._manifests[round_number] = task
         if len(self._manifests) > _CACHED_MANIFEST_COUNT:
             del self._manifests[next(iter(self._manifests))]
-        return await asyncio.shield(task)
+        return task.result() if task.done() else await asyncio.shield(task)
 
     async def load_manifest(self, round_number: int, digest: bytes) -> Manifest:
         """Read a manifest without caching it."""

@@ -10,12 +10,17 @@ _AUTHENTICATION_TIMEOUT_SECONDS = 30.0
 _RESERVED_FILE_COUNT = 256
 
 
+def get_max_site_descriptor() -> int:
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[0] - _RESERVED_FILE_COUNT
+
+
 class ConnectionReaper:
     def __init__(self, server: web.Server, authenticated: set[web.RequestHandler]) -> None:
         self._server = server
         self._authenticated = authenticated
         self._first_seen_times: dict[web.RequestHandler, float] = {}
-        self._max_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - _RESERVED_FILE_COUNT
+        # Below the limit for new connections, so that sites can still get in.
+        self._max_count = get_max_site_descriptor() - _RESERVED_FILE_COUNT
 
     async def close_stalled_connections(self) -> None:
         connections = self._server.connections

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from typing import TypeVar
 
 import msgspec
-from aiohttp import hdrs, web
+from aiohttp import StreamReader, hdrs, web
 from aiohttp.http import HttpProcessingError
 
 from protoblend.node.authentication import SiteCredential
@@ -75,14 +75,11 @@ def parse_integer(name: str, text: str, minimum: int = 0) -> int:
 async def read_body(request: web.Request) -> bytes:
     try:
         if (request.content_length or 0) <= MAX_BODY_SIZE_BYTES:
-            async with asyncio.timeout(_BODY_TIMEOUT_SECONDS):
-                body = await request.read()
-            if hdrs.CONTENT_ENCODING in request.headers:
+            body = await _read_content(request.content)
+            if hdrs.CONTENT_ENCODING in request.headers and len(body) <= MAX_BODY_SIZE_BYTES:
                 body = _decompress_body(body, request.headers[hdrs.CONTENT_ENCODING].lower())
             if len(body) <= MAX_BODY_SIZE_BYTES:
                 return body
-    except web.HTTPRequestEntityTooLarge:
-        pass
     except TimeoutError:
         raise ProblemError(
             ErrorCode.REQUEST_TIMEOUT, f"the body did not arrive in {_BODY_TIMEOUT_SECONDS:g} s"
@@ -94,6 +91,17 @@ async def read_body(request: web.Request) -> bytes:
     raise ProblemError(
         ErrorCode.BODY_TOO_LARGE, f"the body exceeds the limit of {MAX_BODY_SIZE_BYTES} bytes"
     )
+
+
+async def _read_content(content: StreamReader) -> bytes:
+    """Stop once past the limit. `request.read` would keep the body until the next request."""
+    if content.is_eof():
+        return content.read_nowait()
+    try:
+        async with asyncio.timeout(_BODY_TIMEOUT_SECONDS):
+            return await content.readexactly(MAX_BODY_SIZE_BYTES + 1)
+    except asyncio.IncompleteReadError as end_of_body:
+        return end_of_body.partial
 
 
 def _decompress_body(body: bytes, encoding: str) -> bytes:

@@ -7,9 +7,11 @@ none, and accepting all at once stalls the loop for seconds. See journal/node-sp
 import asyncio
 import contextlib
 import logging
+import math
 import socket
 import ssl
 from collections.abc import Callable
+from typing import NamedTuple
 
 import aiofastnet
 
@@ -26,6 +28,13 @@ _RETRY_SECONDS = 0.5
 _TCP_CLOSE_WAIT = b"\x08"
 
 
+class ConnectionLimits(NamedTuple):
+    # Each connection has two buffers.
+    buffer_size_bytes: int
+    # A connection that gets a higher file descriptor is closed at once.
+    max_descriptor: float = math.inf
+
+
 class Listener:
     """Raises `OSError` if the port cannot be bound."""
 
@@ -35,7 +44,7 @@ class Listener:
         port: int,
         create_protocol: Callable[[], asyncio.Protocol],
         context: ssl.SSLContext,
-        buffer_size_bytes: int,
+        limits: ConnectionLimits,
     ) -> None:
         family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
         self._socket = socket.create_server(
@@ -44,7 +53,7 @@ class Listener:
         self._socket.setblocking(False)
         self._create_protocol = create_protocol
         self._context = context
-        self._buffer_size_bytes = buffer_size_bytes
+        self._limits = limits
         self._loop = asyncio.get_running_loop()
         self._start_accepting()
 
@@ -52,10 +61,9 @@ class Listener:
         self._loop.add_reader(self._socket.fileno(), self._accept_connections)
 
     def _accept_connections(self) -> None:
-        accepted_count = 0
-        while accepted_count < _MAX_ACCEPTS_PER_ITERATION:
+        for _ in range(_MAX_ACCEPTS_PER_ITERATION):
             try:
-                connection, _ = self._socket.accept()
+                connection = self._socket.accept()[0]
             except (BlockingIOError, ConnectionAbortedError):
                 return
             except OSError as error:
@@ -64,14 +72,13 @@ class Listener:
                 self._loop.call_later(_RETRY_SECONDS, self._start_accepting)
                 return
             # Handshakes with clients that gave up in the backlog would keep the backlog full.
-            if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _TCP_CLOSE_WAIT:
+            state = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
+            if state == _TCP_CLOSE_WAIT or connection.fileno() > self._limits.max_descriptor:
                 connection.close()
             else:
-                accepted_count += 1
                 spawn_task(self._start_connection(connection))
 
     async def _start_connection(self, connection: socket.socket) -> None:
-        connection.setblocking(False)
         with contextlib.suppress(OSError):
             await aiofastnet.connect_accepted_socket(
                 self._loop,
@@ -79,6 +86,6 @@ class Listener:
                 connection,
                 ssl=self._context,
                 ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS,
-                ssl_incoming_bio_size=self._buffer_size_bytes,
-                ssl_outgoing_bio_size=self._buffer_size_bytes,
+                ssl_incoming_bio_size=self._limits.buffer_size_bytes,
+                ssl_outgoing_bio_size=self._limits.buffer_size_bytes,
             )

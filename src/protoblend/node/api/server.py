@@ -15,9 +15,9 @@ from protoblend.node.api import (
     health_routes,
     site_routes,
 )
-from protoblend.node.api.connections import ConnectionReaper
+from protoblend.node.api.connections import ConnectionReaper, get_max_site_descriptor
 from protoblend.node.api.context import AUTHENTICATED_CONNECTIONS, NODE
-from protoblend.node.api.listener import Listener
+from protoblend.node.api.listener import ConnectionLimits, Listener
 from protoblend.node.api.peer_routes import create_peer_routes
 from protoblend.node.api.problems import report_problems
 from protoblend.node.dashboard.activity import Activity
@@ -35,9 +35,9 @@ API_ROUTES = [
     *dashboard_routes.routes,
 ]
 
-# Each connection has two. A site's hold a full upload or blend, and thousands of them are idle.
+# Enough for a full upload or blend. Thousands of these connections are idle.
 _SITE_BUFFER_SIZE_BYTES = 24 << 10
-_PEER_BUFFER_SIZE_BYTES = 256 << 10
+_PEER_LIMITS = ConnectionLimits(buffer_size_bytes=256 << 10)
 _IDLE_TIMEOUT_SECONDS = 2 * MAX_WAIT_SECONDS
 
 
@@ -50,8 +50,9 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     application[dashboard_routes.ACTIVITY] = activity
     application[dashboard_routes.FLEET] = fleet
     address = node.config.node
-    await _listen(peer_application, address.peer_port, tls.peer_server, _PEER_BUFFER_SIZE_BYTES)
-    reaper = await _listen(application, address.port, tls.public_server, _SITE_BUFFER_SIZE_BYTES)
+    await _listen(peer_application, address.peer_port, tls.peer_server, _PEER_LIMITS)
+    site_limits = ConnectionLimits(_SITE_BUFFER_SIZE_BYTES, get_max_site_descriptor())
+    reaper = await _listen(application, address.port, tls.public_server, site_limits)
 
     async def maintain_servers() -> None:
         activity.sample_counters()
@@ -61,9 +62,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
 
 
 def _create_application(node: Node, routes: Iterable[web.AbstractRouteDef]) -> web.Application:
-    application = web.Application(
-        middlewares=[report_problems], client_max_size=MAX_BODY_SIZE_BYTES
-    )
+    application = web.Application(middlewares=[report_problems])
     application[NODE] = node
     application[AUTHENTICATED_CONNECTIONS] = set()
     application.add_routes(routes)
@@ -71,7 +70,7 @@ def _create_application(node: Node, routes: Iterable[web.AbstractRouteDef]) -> w
 
 
 async def _listen(
-    application: web.Application, port: int, context: ssl.SSLContext, buffer_size_bytes: int
+    application: web.Application, port: int, context: ssl.SSLContext, limits: ConnectionLimits
 ) -> ConnectionReaper:
     runner = web.AppRunner(
         application,
@@ -87,7 +86,7 @@ async def _listen(
     assert runner.server is not None
     host = application[NODE].config.listen_host
     try:
-        Listener(host, port, runner.server, context, buffer_size_bytes)
+        Listener(host, port, runner.server, context, limits)
     except OSError as error:
         raise ConfigError(f"cannot listen on {host} port {port}: {error.strerror}") from None
     return ConnectionReaper(runner.server, application[AUTHENTICATED_CONNECTIONS])

@@ -17,6 +17,14 @@ _UPLOAD_PATH = "/v1/sites/{site_id}/rounds/{round}/uploads/{sequence}"
 routes = web.RouteTableDef()
 
 
+class _BlendResponse(web.Response):
+    """Frees its body once sent, because an idle connection keeps its last response."""
+
+    async def write_eof(self, data: bytes = b"") -> None:
+        await super().write_eof(data)
+        self.body = None
+
+
 @routes.get("/v1/rounds/current")
 async def get_current_round(request: web.Request) -> web.Response:
     node = request.app[context.NODE]
@@ -59,7 +67,7 @@ async def get_blend(request: web.Request) -> web.Response:
         return web.Response(status=204, headers=headers)
     media_type = context.get_response_media_type(request)
     body = encode_blend(blend, media_type)
-    return web.Response(body=body, content_type=media_type, headers=headers)
+    return _BlendResponse(body=body, content_type=media_type, headers=headers)
 
 
 async def _parse_upload_key(request: web.Request) -> UploadKey:
