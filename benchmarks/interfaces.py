@@ -9,73 +9,41 @@ idle nodes. A command's time includes the start of its process.
 
 import argparse
 import asyncio
-import contextlib
 import json
 import os
-import shutil
 import subprocess
 import sys
-import time
-from collections import defaultdict
 
-import msgspec
 import numpy as np
 import uvloop
+from interface_recovery import RECOVERY_TIMEOUT_SECONDS, measure_recovery
+from interface_support import (
+    create_session,
+    generate_fleet,
+    generate_shaped_upload,
+    print_times,
+    record_time,
+    require_equal,
+    use_cores,
+)
 from kernel import convert_to_arrays
 from node_usage import open_cluster
 
 import protoblend
 from protoblend.admin.client import AdminClient
-from protoblend.commit_log.state import ClosedRound, decode_state, encode_state
-from protoblend.config.node import RESTORE_FILE, load_node_bundle
 from protoblend.protocol.blends import decode_blend
 from protoblend.protocol.limits import CLASS_COUNT, MAX_DIMENSION
 from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE, Receipt
-from protoblend.protocol.rounds import Manifest, RoundRecord
 from protoblend.protocol.uploads import (
-    compute_digest,
     compute_upload_digest,
-    create_upload,
-    encode_canonical,
     encode_upload,
 )
-from protoblend.simulation.load.http_session import HoppingSession, format_upload_path
-from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
-from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
+from protoblend.simulation.load.http_session import format_upload_path
 
 # (class count, dimension): the smallest useful upload, a typical one and the largest allowed.
 UPLOAD_SHAPES = [(1, 16), (9, 256), (CLASS_COUNT, MAX_DIMENSION)]
 CALL_COUNT = 30
 EVALUATE_CORE_COUNT = 8
-RECOVERY_TIMEOUT_SECONDS = 3600
-
-seconds_by_label = defaultdict(list)
-
-
-@contextlib.contextmanager
-def record_time(label):
-    start_time = time.perf_counter()
-    yield
-    seconds_by_label[label].append(time.perf_counter() - start_time)
-
-
-def print_times():
-    for label, seconds in seconds_by_label.items():
-        scale, unit = (1000, "ms") if np.median(seconds) < 0.1 else (1, "s")
-        low, median, high = scale * np.percentile(seconds, [0, 50, 100])
-        print(f"{label}: {median:.3g} {unit} ({low:.3g} to {high:.3g})", flush=True)
-    seconds_by_label.clear()
-
-
-@contextlib.contextmanager
-def use_cores(cores):
-    """Child processes started in the block inherit `cores`."""
-    previous_cores = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, cores)
-    try:
-        yield
-    finally:
-        os.sched_setaffinity(0, previous_cores)
 
 
 def time_command(label, *words):
@@ -85,21 +53,6 @@ def time_command(label, *words):
     if result.returncode:
         raise SystemExit(f"{label} exited with {result.returncode}: {result.stderr}")
     return result.stdout
-
-
-def require_equal(actual, expected, subject):
-    if actual != expected:
-        raise SystemExit(f"{subject} is {actual!r:.200}; expected {expected!r:.200}")
-
-
-def generate_fleet(site_count):
-    recipes = (UploadRecipe(0, index, 0, "typical") for index in range(site_count))
-    return {f"site-{recipe.site_index:06d}": generate_upload(recipe) for recipe in recipes}
-
-
-def generate_shaped_upload(shape):
-    rows = np.random.default_rng().standard_normal(shape, np.float32)
-    return create_upload("interfaces", range(shape[0]), [10] * shape[0], rows)
 
 
 def measure_startup(arguments):
@@ -131,11 +84,6 @@ def measure_evaluate(arguments):
     with use_cores(sorted(os.sched_getaffinity(0))[:EVALUATE_CORE_COUNT]):
         for site_count in [6, arguments.sites] * arguments.repeats:
             time_command(f"evaluate, {site_count} sites", "evaluate", "--sites", site_count)
-
-
-def create_session(local, media_type=MSGPACK_MEDIA_TYPE):
-    context = protoblend.create_ssl_context(local.cluster.ca_path)
-    return HoppingSession(local.cluster.urls, context, lambda attempt: None, media_type)
 
 
 async def measure_http(local, admin, arguments):
@@ -227,80 +175,6 @@ async def measure_enroll(local, admin, arguments):
             require_equal(list(json.loads(output)), site_ids, label)
         time_command("sites list", "sites", "list", *options)
         time_command("status", "status", *options)
-
-
-def write_history(data_directories, state, uploads, round_count):
-    """Write a restorable state of `round_count` equal rounds, and return its size in bytes.
-
-    The upload segments are hard links to one file, so nodes read them from the page cache.
-    """
-    payloads = {compute_digest(body): body for body in map(encode_canonical, uploads.values())}
-    columns = {"site_ids": list(uploads), "sequences": [1] * len(uploads)}
-    stores = [SegmentStore(path / SEGMENT_DIRECTORY) for path in data_directories]
-    for store in stores:
-        store.append(SegmentKey("uploads", 1), payloads)
-    state.closed_rounds, state.unsealed_rounds, state.oldest_upload_round = {}, {}, 1
-    for number in range(1, round_count + 1):
-        manifest = Manifest(record=RoundRecord(round=number), digests=b"".join(payloads), **columns)
-        payload = msgspec.msgpack.encode(manifest)
-        state.closed_rounds[number] = ClosedRound(
-            strategy="peer",
-            closes_at=0,
-            closed_at=0,
-            site_count=len(uploads),
-            upload_count=len(uploads),
-            manifest_digest=compute_digest(payload),
-        )
-        for store in stores:
-            store.append(SegmentKey("manifest", number), {compute_digest(payload): payload})
-            if number > 1:
-                os.link(store.directory / "1.uploads", store.directory / f"{number}.uploads")
-    for path in data_directories:
-        (path / RESTORE_FILE).write_bytes(encode_state(state))
-    return sum(path.stat().st_size for path in stores[0].directory.iterdir())
-
-
-async def measure_recovery(local, admin, arguments):
-    """Time a node from its start until it is ready. This replaces the cluster's data."""
-    cores = {name: os.sched_getaffinity(local.get_pid(name)) for name in local.node_names}
-    data_directories = {
-        name: load_node_bundle(local.cluster.get_bundle_directory(name)).data_directory
-        for name in local.node_names
-    }
-
-    def start_nodes(names):
-        for name in names:
-            with use_cores(cores[name]):
-                local.start_node(name)
-        local.wait_until_ready(names, RECOVERY_TIMEOUT_SECONDS)
-
-    uploads = generate_fleet(arguments.sites)
-    await admin.change_sites(uploads)
-    state = decode_state(await admin.get_snapshot())
-    for round_count in arguments.retained_rounds:
-        local.stop()
-        for path in data_directories.values():
-            shutil.rmtree(path)
-        size_bytes = write_history(data_directories.values(), state, uploads, round_count)
-        history = f"{round_count} rounds, {size_bytes / 1e9:.2f} GB"
-        with record_time(f"start after a restore, {history}"):
-            start_nodes(local.node_names)
-        name = local.node_names[-1]
-        for _ in range(arguments.repeats):
-            local.kill_node(name)
-            with record_time(f"restart after a kill, {history}"):
-                start_nodes([name])
-            local.stop([name])
-            shutil.rmtree(data_directories[name])
-            with record_time(f"rejoin from an empty disk, {history}"):
-                start_nodes([name])
-            segments = (data_directories[name] / SEGMENT_DIRECTORY).glob("*.uploads")
-            size_bytes = (
-                (data_directories["node1"] / SEGMENT_DIRECTORY / "1.uploads").stat().st_size
-            )
-            complete_count = sum(path.stat().st_size >= size_bytes for path in segments)
-            require_equal(complete_count, round_count, "the count of segments after the rejoin")
-        print_times()
 
 
 LOCAL_SECTIONS = {
