@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from protoblend.admin.launcher import LocalCluster
 from tests.support.cluster import create_test_cluster, print_node_logs
 
 
@@ -23,8 +24,9 @@ def _open_cluster_factory(request, tmp_path_factory):
             stack.callback(remove_unless_failed, directory)
             local = create_test_cluster(directory, node_count, worker_count, **options)
             stack.callback(print_node_logs, local)
+            # A new launcher also knows the nodes that the test added.
+            stack.callback(lambda: LocalCluster(directory).stop())
             stack.callback(local.stop)
-            stack.callback(local.reload_config)
             if start:
                 local.start()
                 local.wait_until_ready()

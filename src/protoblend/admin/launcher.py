@@ -70,10 +70,6 @@ class LocalCluster:
     def node_names(self) -> list[str]:
         return [node.name for node in self.cluster.nodes]
 
-    def reload_config(self) -> None:
-        """Read `cluster.toml` again, after nodes were added or removed."""
-        self.cluster = load_cluster(self.directory)
-
     def get_log_path(self, name: str) -> Path:
         return self.directory / "logs" / f"{name}.log"
 

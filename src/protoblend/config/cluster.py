@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from protoblend.config.node import ConfigError, NodeFiles, load_toml
+from protoblend.config.node import ConfigError, NodeFiles, load_toml, validate_addresses
 from protoblend.protocol.admin import NodeAddress
 
 CLUSTER_CONFIG_FILE = "cluster.toml"
@@ -30,6 +30,9 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
     # A removed node's name is never used again.
     removed_node_names: list[str] = []
     nodes: Annotated[list[NodeAddress], msgspec.Meta(min_length=1)]
+
+    def __post_init__(self) -> None:
+        validate_addresses("nodes", self.nodes)
 
 
 @dataclass(frozen=True)

@@ -7,6 +7,8 @@ from typing import Annotated, Literal, TypeVar
 import msgspec
 
 from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.errors import ProblemError
+from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.rounds import RoundSettings
 
 NODE_CONFIG_FILE = "node.toml"
@@ -20,6 +22,20 @@ _Config = TypeVar("_Config", bound=msgspec.Struct)
 
 class ConfigError(Exception):
     """A configuration file is missing or invalid."""
+
+
+def validate_addresses(key: str, addresses: list[NodeAddress]) -> None:
+    """Raise `ValueError`, which msgspec reports as a decoding error, for the TOML table `key`."""
+    names = [address.name for address in addresses]
+    for address in addresses:
+        try:
+            validate_identifier(f"{key}.name", address.name)
+        except ProblemError as error:
+            raise ValueError(error.detail) from None
+        if names.count(address.name) > 1:
+            raise ValueError(f"{key}.name {address.name!r} occurs more than once")
+        if not address.host:
+            raise ValueError(f"{key}.host of {address.name} is empty")
 
 
 class NodeFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -62,6 +78,10 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     # Read once, when the cluster first starts. Later changes go through the commit log.
     initial_settings: RoundSettings = RoundSettings()
     files: NodeFiles = NodeFiles()
+
+    def __post_init__(self) -> None:
+        validate_addresses("node", [self.node])
+        validate_addresses("aggregators", self.aggregators)
 
 
 @dataclass(frozen=True)

@@ -98,8 +98,10 @@ class Disk:
                 f"{self._cluster_id}; move that directory away to join this cluster"
             )
         self.record = record
-        if record.phase != "active":
-            return record.phase, "the disk is empty, old or damaged"
+        if record.phase == "new":
+            return "new", "the data directory is empty"
+        if record.phase == "lost":
+            return "lost", "the disk is empty, old or damaged"
         member = self._member_file = _read_file(self._member_directory, _MemberFile)
         if member is None or not verify_wal_position(self._wal_directory, member.wal_position):
             return "lost", "etcd's files are missing or damaged"

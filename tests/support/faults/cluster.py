@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 from protoblend.admin.nodes import add_node
+from protoblend.config.cluster import load_cluster
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.uploads import encode_upload
 from protoblend.simulation.load.http_session import (
@@ -69,6 +70,7 @@ class FaultCluster:
             self.injectors[name].environment["FAULT_SOURCE_HOST"] = host
         self._probe_token = None
         self._upload_count = 0
+        self._digests_by_round = {}
 
     def list_others(self, *names):
         return [name for name in self.names if name not in names]
@@ -85,7 +87,7 @@ class FaultCluster:
     def add_node(self, role):
         """Write the bundle of one more node, and return its name."""
         name = add_node(self.local.cluster, role).name
-        self.local.reload_config()
+        self.local.cluster = load_cluster(self.local.directory)
         self.injectors[name] = Injector(self.local.directory / "faults" / name)
         return name
 
@@ -197,7 +199,12 @@ class FaultCluster:
         await wait_until(directory.is_dir)
         store = SegmentStore(directory)
         for round_number in closed:
-            expected = set((await self.admin.get_manifest(round_number)).get_all_digests())
+            # Rounds keep closing meanwhile, so fetching every manifest again for each node would
+            # take exponential time in the node count.
+            if round_number not in self._digests_by_round:
+                manifest = await self.admin.get_manifest(round_number)
+                self._digests_by_round[round_number] = set(manifest.get_all_digests())
+            expected = self._digests_by_round[round_number]
             key = SegmentKey("uploads", round_number)
 
             def holds_round(expected=expected, key=key):

@@ -8,7 +8,7 @@ from protoblend.admin.bundles import create_cluster
 from protoblend.admin.errors import AdminError
 from protoblend.admin.nodes import add_node
 from protoblend.config.cluster import load_cluster
-from protoblend.config.node import load_node_bundle
+from protoblend.config.node import ConfigError, load_node_bundle
 from protoblend.protocol.rounds import RoundSettings
 
 HOSTS = ["a.example", "10.0.0.2:9000", "2001:db8::3"]
@@ -55,6 +55,24 @@ def test_invalid_host_writes_nothing(tmp_path, host):
     with pytest.raises(AdminError, match="must be a DNS name"):
         create_cluster(tmp_path / "cluster", [host])
     assert not (tmp_path / "cluster").exists()
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ('"node1"', '""', "name '' must be 1 to 64"),
+        ('"node2"', '"../node2"', "name '../node2' must be 1 to 64"),
+        ('"node2"', '"node3"', "name 'node3' occurs more than once"),
+        ('"a.example"', '""', "host of node1 is empty"),
+    ],
+)
+def test_invalid_address_in_a_file_is_refused(tmp_path, old, new, message):
+    create_cluster(tmp_path, HOSTS)
+    for path, load in {"cluster.toml": load_cluster, "node1/node.toml": load_node_bundle}.items():
+        file = tmp_path / path
+        file.write_text(file.read_text().replace(old, new))
+        with pytest.raises(ConfigError, match=f"{path}: .*{message}"):
+            load(file.parent)
 
 
 def test_overlapping_ports_and_even_counts_are_refused(tmp_path):
