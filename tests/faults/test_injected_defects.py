@@ -44,9 +44,7 @@ async def test_stale_read_is_caught(create_cluster):
     async with run_failing_load(cluster) as load:
         await load.wait_for_moment("before-close")
         await injector.inject_faults(defect=True)
-        # The other nodes serve two closes that this node does not see.
         await load.wait_for_moment("at-close")
-        await load.wait_for_moment("after-close")
         injector.set_faults()
     assert Rule.STALE_BLEND in load.report.violation_counts
 

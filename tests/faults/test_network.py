@@ -63,7 +63,7 @@ async def test_links_are_slow_and_lossy(
 ):
     cluster = await create_cluster(node_count, has_proxies=True)
     # A site makes two requests within a round, and each can take 12 round trips between nodes.
-    interval_seconds = max(ROUND_INTERVAL_SECONDS, 100 * delay_seconds)
+    interval_seconds = max(ROUND_INTERVAL_SECONDS, 50 * delay_seconds)
     async with run_load(cluster, round_interval_seconds=interval_seconds) as load:
         cluster.network.degrade_links(delay_seconds, loss_probability)
         await load.wait_for_full_round()

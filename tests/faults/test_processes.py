@@ -17,7 +17,7 @@ from tests.support.faults.scenarios import create_matrix, verify_recovery
         PROCESS_FAULTS,
         ("leader", "follower"),
         MOMENTS,
-        quick=["3-pause-leader-before-close"],
+        quick=["3-kill-leader-at-close", "3-pause-leader-before-close"],
     )
     + create_matrix([5], ("kill", "pause"), ("leader", "follower"), MOMENTS)
     + create_matrix([5], ("restart", "kill-etcd", "pause-etcd"), ["leader"], ["at-close"]),

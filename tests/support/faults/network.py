@@ -7,24 +7,26 @@ always reach every node.
 """
 
 import asyncio
+import collections
 import contextlib
 import functools
 import itertools
 import random
+import ssl
 import threading
 import time
 
 import uvloop
 
+from protoblend.admin.ports import is_listening
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
-from protoblend.replication.tasks import Signal
+from protoblend.replication.tasks import Signal, spawn_task
 
 LISTEN_HOST = "127.0.0.2"
 _POLL_INTERVAL_SECONDS = 0.02
 _PORT_FIELDS = ("port", "peer_port", "etcd_client_port", "etcd_peer_port")
 _MAX_WAIT_SECONDS = 60.0
-_CHUNK_SIZE_BYTES = 1 << 18
 _RETRANSMISSION_SECONDS = 0.2
 _RESETS_PER_LOSS = 0.05
 
@@ -35,6 +37,7 @@ class Network:
     def __init__(self, cluster, seed):
         # The number of chunks that a fault has blocked, delayed or discarded.
         self.affected_chunk_count = 0
+        self.transports = set()
         self.source_hosts = {
             node.name: f"127.0.1.{number}" for number, node in enumerate(cluster.nodes, 1)
         }
@@ -104,74 +107,125 @@ class Network:
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         for port in list(self._servers):
             await self._close_port(port)
+        for transport in list(self.transports):
+            transport.abort()
 
     async def _open_port(self, node, port):
-        context = self._tls[node.name].peer_server if port == node.etcd_peer_port else None
-        relay = functools.partial(self._relay_connection, node, port)
-        self._servers[port] = await asyncio.start_server(relay, node.host, port, ssl=context)
+        context = None
+        if port == node.etcd_peer_port:
+            context = self._tls[node.name].peer_server
+            context.sni_callback = lambda *arguments: self._reject_if_member_is_down(port)
+        on_accept = functools.partial(self._connect_to_server, node, port)
+        self._servers[port] = await self._loop.create_server(
+            lambda: _Relay(self, on_accept), node.host, port, ssl=context
+        )
 
     async def _close_port(self, port):
         self._servers.pop(port).close()
 
-    async def _relay_connection(self, node, port, client_reader, client_writer):
-        host, _ = client_writer.get_extra_info("peername") or ("", 0)
+    def _reject_if_member_is_down(self, port):
+        """etcd redials a dead member 20 times a second, which must not cost a handshake each."""
+        if self._blocked_directions or self._blocked_connections or is_listening(LISTEN_HOST, port):
+            return None
+        return ssl.ALERT_DESCRIPTION_HANDSHAKE_FAILURE
+
+    async def _connect_to_server(self, node, port, client):
+        host, _ = client.transport.get_extra_info("peername") or ("", 0)
         client_name, options = self._names_by_host.get(host, node.name), {}
-        if certificate := client_writer.get_extra_info("peercert"):
+        if certificate := client.transport.get_extra_info("peercert"):
             client_name = dict(itertools.chain(*certificate["subject"]))["commonName"]
             options = {"ssl": self._tls[client_name].peer_client, "server_hostname": node.host}
         connection, direction = (client_name, port), (client_name, node.name)
-        with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.ExitStack() as stack:
-            stack.callback(client_writer.close)
-            await self._wait_for_link(connection, direction)
-            if client_writer.is_closing():
-                return
-            reader, writer = await asyncio.open_connection(LISTEN_HOST, port, **options)
-            stack.callback(writer.close)
-            tasks = [
-                asyncio.create_task(self._copy_data(source, sink, connection, names))
-                for source, sink, names in (
-                    (client_reader, writer, direction),
-                    (reader, client_writer, direction[::-1]),
-                )
-            ]
-            for task in tasks:
-                stack.callback(task.cancel)
-            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        await self.wait_for_link(connection, direction)
+        if client.transport.is_closing():
+            return
+        try:
+            _, server = await self._loop.create_connection(
+                lambda: _Relay(self), LISTEN_HOST, port, **options
+            )
+        except OSError:
+            client.transport.close()
+        else:
+            client.start_forwarding(server.transport, connection, direction)
+            server.start_forwarding(client.transport, connection, direction[::-1])
 
-    async def _wait_for_link(self, connection, direction):
-        def is_blocked():
-            return direction in self._blocked_directions or connection in self._blocked_connections
+    def is_blocked(self, connection, direction):
+        return direction in self._blocked_directions or connection in self._blocked_connections
 
-        self.affected_chunk_count += is_blocked()
-        while is_blocked():
+    async def wait_for_link(self, connection, direction):
+        self.affected_chunk_count += self.is_blocked(connection, direction)
+        while self.is_blocked(connection, direction):
             await self._heal_signal.wait(_MAX_WAIT_SECONDS)
 
-    async def _copy_data(self, reader, writer, connection, direction):
-        """Deliver chunks in order. Their delays overlap, as those of packets in flight do."""
-        chunks = asyncio.Queue()
-        task = asyncio.create_task(self._read_chunks(reader, chunks, direction))
-        # uvloop raises RuntimeError for a write to a closed connection.
-        with contextlib.suppress(OSError, RuntimeError), contextlib.ExitStack() as stack:
-            stack.callback(task.cancel)
-            while item := await chunks.get():
-                delivery_time, chunk = item
-                if (remaining_seconds := delivery_time - time.monotonic()) > 0:
-                    await asyncio.sleep(remaining_seconds)
-                await self._wait_for_link(connection, direction)
-                writer.write(chunk)
-                await writer.drain()
+    def draw_delay_seconds(self, direction):
+        """Return the delay of one chunk, or None if it resets its connection."""
+        if not self._delay_seconds or direction[0] == direction[1]:
+            return 0.0
+        self.affected_chunk_count += 1
+        draw = self._random.random()
+        if draw < self._loss_probability * _RESETS_PER_LOSS:
+            return None
+        return self._delay_seconds + (draw < self._loss_probability) * _RETRANSMISSION_SECONDS
 
-    async def _read_chunks(self, reader, chunks, direction):
-        """Queue (monotonic delivery time, chunk) pairs, and None when the connection ends."""
-        with contextlib.suppress(OSError):
-            while chunk := await reader.read(_CHUNK_SIZE_BYTES):
-                delivery_time = time.monotonic()
-                if self._delay_seconds and direction[0] != direction[1]:
-                    self.affected_chunk_count += 1
-                    draw = self._random.random()
-                    if draw < self._loss_probability * _RESETS_PER_LOSS:
-                        break
-                    is_lost = draw < self._loss_probability
-                    delivery_time += self._delay_seconds + is_lost * _RETRANSMISSION_SECONDS
-                chunks.put_nowait((delivery_time, chunk))
-        chunks.put_nowait(None)
+
+class _Relay(asyncio.Protocol):
+    """Forwards what one socket receives, in order. Delays overlap, as those of packets do.
+
+    Without a fault, a chunk is forwarded in the callback that receives it. A linearizable read
+    crosses the proxy six times, so each extra iteration of the event loop would count sixfold.
+    """
+
+    def __init__(self, network, on_accept=None):
+        self.transport = None
+        self._network = network
+        self._on_accept = on_accept
+        self._sink = None
+        self._early_chunks = []
+        # (monotonic delivery time, chunk) pairs. An empty chunk ends the connection.
+        self._queue = collections.deque()
+
+    def connection_made(self, transport):
+        self.transport = transport
+        self._network.transports.add(transport)
+        if self._on_accept:
+            spawn_task(self._on_accept(self))
+
+    def start_forwarding(self, sink, connection, direction):
+        self._sink, self._connection, self._direction = sink, connection, direction
+        for chunk in self._early_chunks:
+            self.data_received(chunk)
+
+    def connection_lost(self, error):
+        self._network.transports.discard(self.transport)
+        self.data_received(b"")
+
+    def data_received(self, chunk):
+        if self._sink is None:
+            self._early_chunks.append(chunk)
+            return
+        delay_seconds = self._network.draw_delay_seconds(self._direction) if chunk else 0.0
+        if delay_seconds is None:
+            chunk, delay_seconds = b"", 0.0
+        is_blocked = chunk and self._network.is_blocked(self._connection, self._direction)
+        if not (self._queue or delay_seconds or is_blocked):
+            self._deliver_chunk(chunk)
+            return
+        if not self._queue:
+            spawn_task(self._drain_queue())
+        self._queue.append((time.monotonic() + delay_seconds, chunk))
+
+    async def _drain_queue(self):
+        while self._queue:
+            delivery_time, chunk = self._queue[0]
+            if (remaining_seconds := delivery_time - time.monotonic()) > 0:
+                await asyncio.sleep(remaining_seconds)
+            if chunk:
+                await self._network.wait_for_link(self._connection, self._direction)
+            self._deliver_chunk(self._queue.popleft()[1])
+
+    def _deliver_chunk(self, chunk):
+        if not chunk:
+            self._sink.close()
+            self.transport.close()
+        elif not self._sink.is_closing():
+            self._sink.write(chunk)
