@@ -67,8 +67,11 @@ class Admission:
 
     async def reconcile(self, disk_id: str) -> None:
         """Take the next step, if any, while the member runs on the trusted disk `disk_id`."""
-        self.is_etcd_leader = False
-        status = await self._members.get_own_status()
+        try:
+            status = await self._members.get_own_status()
+        except ProblemError:
+            self.is_etcd_leader = False
+            raise
         self.is_etcd_leader = status.is_leader
         if self._follower.failure is not None or self.is_removed():
             return
