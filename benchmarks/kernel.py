@@ -115,7 +115,7 @@ def run_case(upload_kind, fleet_kind, arguments):
     class_count = np.mean([len(upload.classes) for upload in uploads.values()])
     line = (
         f"{fleet_kind}, {class_count:.1f} classes: {arguments.strategy} {format_seconds(total)}, "
-        f"preparation {np.median(preparation):.3f} s, one site {1000 * np.median(single):.1f} ms"
+        f"preparation {format_seconds(preparation)}, one site {1000 * np.median(single):.1f} ms"
     )
     if arrays:
         ratio = np.median(numpy_times) / np.median(total)

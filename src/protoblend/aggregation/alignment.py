@@ -29,11 +29,12 @@ from protoblend.aggregation.quantization import Quantizer
 from protoblend.aggregation.simd import (
     LANE_COUNT,
     allocate_aligned,
+    fill_lanes,
     load_lanes,
     store_lanes,
     view_row,
 )
-from protoblend.aggregation.sites import SiteTable
+from protoblend.aggregation.sites import CLASS_BITS, SiteTable
 from protoblend.protocol.limits import CLASS_COUNT
 
 # An offset reaches every class, so it leaves out a row whose magnitude exceeds this multiple of
@@ -65,7 +66,7 @@ def summarize_sites(
     thread_count: int,
 ) -> Rows:
     """Return `-alignment` times each site's mean row and class shares, each padded with zeros."""
-    centers = quantizer.centers[table.is_shared.any(axis=0)]
+    centers = quantizer.centers[np.bitwise_or.reduce(table.class_masks) & CLASS_BITS != 0]
     center = np.zeros(table.dimension) + compute_lower_median(centers, default=0.0)
     magnitudes = np.abs((centers - center) * quantizer.feature_weights).max(axis=1)
     typical_magnitude = float(compute_lower_median(magnitudes, default=0.0))
@@ -140,8 +141,12 @@ def align_blend(
     for label in range(CLASS_COUNT):
         is_filled = support[label] > 0
         work.target_addresses[label] = np.int64(targets[label].ctypes.data) if is_filled else 0
-        for index in range(CLASS_COLUMN_COUNT):
-            work.matrix[label, index] = couplings[label, index] if is_filled else 0.0
+        for index in range(
+            label * CLASS_COLUMN_COUNT, (label + 1) * CLASS_COLUMN_COUNT, LANE_COUNT
+        ):
+            store_lanes(
+                work.matrix, index, load_lanes(couplings, index) if is_filled else fill_lanes(0.0)
+            )
         work.matrix[label, label] += 1.0
     invert_matrix(work.matrix, CLASS_COUNT)
     for index in range(0, work.matrix.size, LANE_COUNT):

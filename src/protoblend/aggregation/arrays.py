@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from protoblend.aggregation.jit import map_ranges
-from protoblend.aggregation.sites import TILE_SIZE, SiteTable
+from protoblend.aggregation.sites import CLASS_BITS, TILE_SIZE, SiteTable
 from protoblend.aggregation.strategies import create_blender, validate_parameters
 from protoblend.protocol.limits import CLASS_COUNT, MAX_DIMENSION, MAX_SAMPLE_COUNT
 from protoblend.protocol.rounds import Strategy
@@ -105,4 +105,6 @@ def _build_table(values: NDArray[np.float64], counts: NDArray[np.float64]) -> Si
     row_indices = np.arange(site_count)[:, None] * class_count + np.arange(CLASS_COUNT)
     is_present = sample_counts > 0
     addresses = (rows.ctypes.data + row_indices * (4 * dimension)) * is_present
-    return SiteTable(dimension, addresses, sample_counts, is_present, [{}] * site_count, rows)
+    return SiteTable(
+        dimension, addresses, sample_counts, is_present @ CLASS_BITS, [{}] * site_count, rows
+    )

@@ -40,7 +40,7 @@ def define_row_sums(output_count: int, accumulates: bool = False) -> Callable[..
             # The sums fill at most 24 of the 32 AVX-512 registers, or 12 of AVX2's 16.
             capacity = 24 * 16 if "+avx512f" in get_target_features(context) else 12 * 8
             max_width = 1 << (capacity // output_count).bit_length() - 1
-            widths = {max_width, min(4 * LANE_COUNT, max_width), LANE_COUNT, 1}
+            widths = {max_width, *(min(width, max_width) for width in (64, 32, LANE_COUNT, 1))}
             column_count = cgutils.unpack_tuple(builder, arrays[2].shape)[-1]
             start = INT64(0)
             for width in sorted(widths, reverse=True):

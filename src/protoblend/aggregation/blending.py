@@ -1,4 +1,4 @@
-"""From one tile's distance keys to its `peer` blends: select, weigh, average, align, calibrate."""
+"""From a tile's distance keys to its blends: select, weigh, sum, align, mask, calibrate."""
 
 from typing import NamedTuple
 
@@ -39,17 +39,13 @@ from protoblend.aggregation.selection import (
 from protoblend.aggregation.simd import allocate_aligned
 from protoblend.aggregation.sites import TileBlends, allocate_tile
 from protoblend.aggregation.targets import (
-    RowCache,
-    allocate_row_cache,
-    clear_row_cache,
+    HolderBuffer,
+    allocate_holder_buffer,
+    fill_buffer,
+    load_holders,
     sum_holders,
 )
 from protoblend.protocol.limits import CLASS_COUNT
-
-# What the rule reads about one holder of one class, together so that it costs one cache miss.
-HOLDER_DTYPE = np.dtype(
-    [("address", "i8"), ("reliability", "f8"), ("inverse_count", "f8"), ("squared_norm", "f8")]
-)
 
 
 class Fleet(NamedTuple):
@@ -79,7 +75,9 @@ class Tile(NamedTuple):
 
 class _Workspace(NamedTuple):
     holders: Holders
-    cache: RowCache
+    buffer: HolderBuffer
+    # `[query, class]`: the rank of the holder with over MAX_UNMASKED_WEIGHT, or -1.
+    dominant_ranks: Integers
     # `[query, class, class]`
     couplings: Rows
     alignment: Alignment
@@ -99,7 +97,8 @@ def blend_tile(fleet: Fleet, sites: Integers, keys: Integers, distance_limits: F
     )
     workspace = _Workspace(
         Holders(*np.empty((len(Holders._fields), list_size))),
-        allocate_row_cache(len(fleet.summaries), dimension, list_size),
+        allocate_holder_buffer(len(fleet.summaries), dimension, list_size),
+        np.empty((len(sites), CLASS_COUNT), np.int64),
         allocate_aligned((len(sites), CLASS_COUNT, CLASS_COLUMN_COUNT), np.float32),
         allocate_alignment(),
         allocate_class_rows(dimension),
@@ -114,7 +113,7 @@ def blend_tile(fleet: Fleet, sites: Integers, keys: Integers, distance_limits: F
 def _blend_tile(
     fleet: Fleet, sites: Integers, keys: Integers, limits: Floats, tile: Tile, work: _Workspace
 ) -> None:
-    blends, selection = tile.blends, tile.selection
+    selection = tile.selection
     nearest_keys = selection.sorted_batch[:BANDWIDTH_RANK]
     for query in range(len(sites)):
         count = find_smallest_keys(keys[query], encode_key(limits[query], SITE_MASK), nearest_keys)
@@ -130,40 +129,44 @@ def _blend_tile(
 
     # Class by class, so that consecutive sites find their common peers' rows in the cache.
     for label in range(CLASS_COUNT):
-        clear_row_cache(work.cache)
-        for query in range(len(sites)):
-            count = selection.counts[label, query]
-            blends.support[query, label] = 0.0
-            if count > 0:
-                holder_keys, weights = selection.keys[label, query], tile.weights[label, query]
-                _load_holders(fleet.holders[label], holder_keys[:count], work.holders)
-                fields = tile.neighborhoods[query]
-                neighborhood = Neighborhood(fields[0], fields[1], fields[2])
-                blends.support[query, label] = weigh_holders(
-                    work.holders, count, neighborhood, fleet.parameters, weights
-                )
-                sum_holders(
-                    work.cache,
-                    fleet.holders[label],
-                    fleet.summaries,
-                    holder_keys[:count],
-                    weights,
-                    blends.rows[query, label],
-                    work.couplings[query, label],
-                )
+        start = 0
+        while start < len(sites):
+            start = _sum_class(fleet, label, start, tile, work)
 
     for query in range(len(sites)):
         _finish_blend(fleet, sites[query], query, tile, work)
 
 
 @compile_subroutine
-def _load_holders(records: NDArray[np.void], keys: Integers, holders: Holders) -> None:
-    for rank in range(len(keys)):
-        record = records[np.uint64(keys[rank] & SITE_MASK)]
-        holders.distances[rank] = decode_distance(keys[rank])
-        holders.reliabilities[rank] = record["reliability"]
-        holders.inverse_counts[rank] = record["inverse_count"]
-        holders.squared_norms[rank] = record["squared_norm"]
+def _sum_class(fleet: Fleet, label: int, start: int, tile: Tile, work: _Workspace) -> int:
+    """Weigh and sum one class's holders for some queries from `start` on. Return the next query."""
+    keys, counts = tile.selection.keys[label], tile.selection.counts[label]
+    rows, support = tile.blends.rows, tile.blends.support
+    stop = start + fill_buffer(
+        work.buffer,
+        fleet.holders[label],
+        fleet.summaries,
+        rows.shape[2],
+        keys[start:],
+        counts[start:],
+    )
+    for query in range(start, stop):
+        count, dominant_rank = counts[query], -1
+        support[query, label] = 0.0
+        if count > 0:
+            weights, fields = tile.weights[label, query, :count], tile.neighborhoods[query]
+            neighborhood = Neighborhood(fields[0], fields[1], fields[2])
+            load_holders(work.buffer, keys[query, :count], work.holders)
+            support[query, label] = weigh_holders(
+                work.holders, count, neighborhood, fleet.parameters, weights
+            )
+            sum_holders(work.buffer, weights, rows[query, label], work.couplings[query, label])
+            for rank in range(count):
+                dominant_rank = max(
+                    dominant_rank, rank if weights[rank] > MAX_UNMASKED_WEIGHT else -1
+                )
+        work.dominant_ranks[query, label] = dominant_rank
+    return stop
 
 
 @compile_subroutine
@@ -172,15 +175,15 @@ def _finish_blend(fleet: Fleet, site: int, query: int, tile: Tile, work: _Worksp
     rows, support = tile.blends.rows[query], tile.blends.support[query]
     align_blend(rows, work.couplings[query], support, work.alignment, work.blend)
     for label in range(CLASS_COUNT):
-        for rank in range(tile.selection.counts[label, query]):
+        rank = work.dominant_ranks[query, label]
+        if rank >= 0:
             strength = fleet.parameters.masking * (
                 tile.weights[label, query, rank] - MAX_UNMASKED_WEIGHT
             )
-            if strength > 0:
-                records = fleet.holders[:, tile.selection.keys[label, query, rank] & SITE_MASK]
-                mask_class(
-                    work.blend[label], records, label, strength, fleet.scale, fleet.feature_weights
-                )
+            records = fleet.holders[:, tile.selection.keys[label, query, rank] & SITE_MASK]
+            mask_class(
+                work.blend[label], records, label, strength, fleet.scale, fleet.feature_weights
+            )
         record = fleet.holders[label, site]
         work.own.addresses[label] = record["address"]
         work.own.reliabilities[label] = record["reliability"]

@@ -31,7 +31,7 @@ class TagIndex:
 
     def __init__(self, table: SiteTable) -> None:
         self._sites_by_tag: dict[Tag, set[int]] = defaultdict(set)
-        for site in np.flatnonzero(table.is_shared.any(axis=1)).tolist():
+        for site in np.flatnonzero(table.class_masks).tolist():
             for tag in table.tags[site].items():
                 self._sites_by_tag[tag].add(site)
 

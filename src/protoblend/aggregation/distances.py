@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Integers
-from protoblend.aggregation.jit import compile_kernel, compile_subroutine
+from protoblend.aggregation.jit import compile_inline, compile_kernel, compile_subroutine
 from protoblend.aggregation.panels import Panels
 from protoblend.aggregation.products import BLOCK_PANEL_COUNT, BLOCK_ROW_COUNT, multiply_block
 from protoblend.aggregation.quantization import Queries, allocate_queries, quantize_queries
@@ -33,13 +33,15 @@ _CHUNK_SIZE = _CHUNK_GROUP_COUNT * LANE_COUNT
 
 class _Workspace(NamedTuple):
     queries: Queries
-    # `[query, class]`
+    # `[query, class]`, and their sum.
     reliabilities: Floats
+    own_evidence: Floats
+    # `[query]` and `[query, k]`: the classes that each query holds.
+    label_counts: Integers
+    labels: Integers
     # The arguments of `pool_distance` for one chunk of peers: `[query, peer]` and `[peer]`.
     sums: Floats
     evidence: Floats
-    # The classes of one query.
-    labels: Integers
 
 
 def compute_keys(
@@ -59,9 +61,11 @@ def compute_keys(
     workspace = _Workspace(
         allocate_queries(len(rows), panels.quantizer),
         np.empty((len(rows), CLASS_COUNT)),
+        np.empty(len(rows)),
+        np.empty(len(rows), np.int64),
+        np.empty((len(rows), CLASS_COUNT), np.int64),
         allocate_aligned((len(rows), _CHUNK_SIZE), np.float64),
         allocate_aligned((_CHUNK_SIZE,), np.float64),
-        np.empty(CLASS_COUNT, np.int64),
     )
     _compute_keys(panels, addresses, reliabilities, rows, own_sites, parameters, workspace, keys)
     return keys
@@ -92,53 +96,58 @@ def _compute_keys(
     workspace: _Workspace,
     keys: Integers,
 ) -> None:
-    queries, reliabilities, sums, evidence, labels = workspace
+    queries, reliabilities, own_evidence, label_counts, labels, sums, evidence = workspace
     quantize_queries(queries, rows, addresses, panels.quantizer)
     for query in range(len(rows)):
+        own_evidence[query], label_counts[query] = 0.0, 0
         for label in range(CLASS_COUNT):
-            reliabilities[query, label] = all_reliabilities[rows[query], label]
+            reliabilities[query, label] = reliability = all_reliabilities[rows[query], label]
+            own_evidence[query] += reliability
+            labels[query, label_counts[query]] = label
+            label_counts[query] += reliability > 0
+        for column in range(_CHUNK_SIZE):
+            sums[query, column] = 0.0
     group_count = len(panels.group_sites)
     for first_group in range(0, group_count, _CHUNK_GROUP_COUNT):
         stop_group = min(first_group + _CHUNK_GROUP_COUNT, group_count)
-        for query in range(len(sites)):
-            for column in range(_CHUNK_SIZE):
-                sums[query, column] = 0.0
         for label in range(CLASS_COUNT):
             _add_class(panels, queries, reliabilities, label, first_group, stop_group, sums)
         peers = panels.group_sites[first_group:stop_group].flat
+        weights = panels.weights[first_group:stop_group]
         for query in range(len(sites)):
-            own_site, weighted = sites[query], sums[query]
-            own_evidence = _sum_evidence(
-                panels.weights[first_group:stop_group], reliabilities[query], labels, evidence
-            )
             chunk_keys = keys[query, first_group * LANE_COUNT : stop_group * LANE_COUNT]
+            query_labels = labels[query, : label_counts[query]]
+            _sum_evidence(weights, reliabilities[query], query_labels, evidence)
+            own_site, weighted, own_total = sites[query], sums[query], own_evidence[query]
             for column in range(len(chunk_keys)):
-                distance = pool_distance(
-                    weighted[column], evidence[column], own_evidence, parameters
-                )
+                distance = pool_distance(weighted[column], evidence[column], own_total, parameters)
+                weighted[column] = 0.0
                 # Rounding can leave the distance between near-identical sites below zero.
                 key = encode_key(distance if distance > 0 else 0.0, int(peers[column]))
                 is_peer = (evidence[column] > 0) & (peers[column] != own_site)
                 chunk_keys[column] = key if is_peer else NO_PEER_KEY
 
 
-@compile_subroutine
+@compile_inline
 def _sum_evidence(
     weights: Floats, reliabilities: Floats, labels: Integers, evidence: Floats
-) -> float:
-    """Write one query's `evidence` about the groups in `weights`, and return its own evidence."""
-    own_evidence, label_count = 0.0, 0
-    for label in range(CLASS_COUNT):
-        own_evidence += reliabilities[label]
-        labels[np.uint64(label_count)] = label
-        label_count += reliabilities[label] > 0
-    for group in range(len(weights)):
-        total = fill_lanes(0.0)
-        for k in range(label_count):
-            lanes = load_lanes(weights, (group * CLASS_COUNT + labels[k]) * LANE_COUNT)
-            total = total + lanes * reliabilities[np.uint64(labels[k])]
-        store_lanes(evidence, group * LANE_COUNT, total)
-    return own_evidence
+) -> None:
+    """Write one query's `evidence` about the groups in `weights`."""
+    # Four groups at a time hide the latency of the additions. The last group may be repeated.
+    for group in range(0, len(weights), 4):
+        last = len(weights) - 1
+        groups = group, min(group + 1, last), min(group + 2, last), min(group + 3, last)
+        first = second = third = fourth = fill_lanes(0.0)
+        for label in labels:
+            index, reliability = label * LANE_COUNT, reliabilities[np.uint64(label)]
+            first = first + load_lanes(weights[groups[0]], index) * reliability
+            second = second + load_lanes(weights[groups[1]], index) * reliability
+            third = third + load_lanes(weights[groups[2]], index) * reliability
+            fourth = fourth + load_lanes(weights[groups[3]], index) * reliability
+        store_lanes(evidence, groups[0] * LANE_COUNT, first)
+        store_lanes(evidence, groups[1] * LANE_COUNT, second)
+        store_lanes(evidence, groups[2] * LANE_COUNT, third)
+        store_lanes(evidence, groups[3] * LANE_COUNT, fourth)
 
 
 @compile_subroutine
@@ -152,7 +161,8 @@ def _add_class(
     sums: Floats,
 ) -> None:
     """Add one class's terms to `sums`, for the queries and groups that hold the class."""
-    row_count = queries.row_counts[label]
+    row_count, members = queries.row_counts[label], queries.members[label]
+    row_scales, row_norms = queries.scales[label], queries.squared_norms[label]
     stop_panel = panels.offsets[label, stop_group]
     for first_panel in range(panels.offsets[label, first_group], stop_panel, BLOCK_PANEL_COUNT):
         block = panels.values[first_panel : min(first_panel + BLOCK_PANEL_COUNT, stop_panel)]
@@ -160,17 +170,17 @@ def _add_class(
         for first_row in range(0, row_count, BLOCK_ROW_COUNT):
             rows, biases = queries.values[label, first_row:], queries.biases[label, first_row:]
             multiply_block(rows, biases, block, queries.products, panels.quantizer.uses_bytes)
-            for row in range(first_row, min(first_row + BLOCK_ROW_COUNT, row_count)):
-                query, scale = queries.members[label, row], 2.0 * queries.scales[label, row]
-                squared_norm = queries.squared_norms[label, row]
-                reliability = reliabilities[query, label]
-                for offset in range(len(block)):
-                    panel_index, group = (first_panel + offset) * LANE_COUNT, groups[offset]
+            for offset in range(len(block)):
+                panel_index, group = (first_panel + offset) * LANE_COUNT, groups[offset]
+                scales = load_lanes(panels.scales, panel_index)
+                squared_norms = load_lanes(panels.squared_norms, panel_index)
+                weights = load_lanes(panels.weights, (group * CLASS_COUNT + label) * LANE_COUNT)
+                for row in range(first_row, min(first_row + BLOCK_ROW_COUNT, row_count)):
+                    query = members[np.uint64(row)]
                     block_index = (row - first_row) * BLOCK_PANEL_COUNT + offset
                     products = load_lanes(queries.products, block_index * LANE_COUNT)
-                    cross_terms = load_lanes(panels.scales, panel_index) * scale * products
-                    norms = load_lanes(panels.squared_norms, panel_index) + squared_norm
-                    weights = load_lanes(panels.weights, (group * CLASS_COUNT + label) * LANE_COUNT)
-                    terms = weights * reliability * (norms - cross_terms)
+                    cross_terms = scales * (2.0 * row_scales[np.uint64(row)]) * products
+                    norms = squared_norms + row_norms[np.uint64(row)]
+                    terms = weights * reliabilities[np.uint64(query), label] * (norms - cross_terms)
                     index = query * _CHUNK_SIZE + (group - first_group) * LANE_COUNT
                     store_lanes(sums, index, load_lanes(sums, index) + terms)

@@ -18,6 +18,7 @@ from protoblend.aggregation.arithmetic import (
 from protoblend.aggregation.averaging import define_row_sums
 from protoblend.aggregation.fedproto import FedProtoBlender, FedProtoParameters
 from protoblend.aggregation.jit import compile_kernel, compile_subroutine
+from protoblend.aggregation.matrices import pad_to_lanes
 from protoblend.aggregation.panels import Panels, build_panels
 from protoblend.aggregation.products import BLOCK_PANEL_COUNT, BLOCK_ROW_COUNT, multiply_block
 from protoblend.aggregation.quantization import (
@@ -33,6 +34,7 @@ from protoblend.aggregation.simd import (
     load_lanes,
     store_lanes,
     sum_lanes,
+    view_row,
 )
 from protoblend.aggregation.sites import ClassPeers, SiteTable, TileBlends, invert_counts
 from protoblend.protocol.limits import CLASS_COUNT
@@ -57,6 +59,8 @@ class _Workspace(NamedTuple):
     addresses: Integers
     inverse_norms: Floats
     inverse_counts: Floats
+    # Their rows, which are read once for each block of queries. Uploads are not cache-aligned.
+    rows: Rows
     # One query's cosine distance to each of them, and its weights before normalization.
     distances: Floats
     weights: Floats
@@ -105,6 +109,9 @@ class FedApaBlender:
             addresses=np.empty(_BLOCK_SIZE, np.int64),
             inverse_norms=np.empty(_BLOCK_SIZE),
             inverse_counts=np.empty(_BLOCK_SIZE),
+            rows=allocate_aligned(
+                (_BLOCK_SIZE, pad_to_lanes(table.dimension) | LANE_COUNT), np.float32
+            ),
             distances=np.empty(_BLOCK_SIZE),
             weights=np.empty(_BLOCK_SIZE),
             block_totals=np.empty(BLOCK_ROW_COUNT),
@@ -140,17 +147,17 @@ def _blend_softmax(
         if start_panel == stop_panel:
             continue
         row_count = queries.row_counts[label]
-        work.row_sums[:] = 0.0
+        work.row_sums[:row_count] = 0.0
         work.weight_sums[:] = 0.0
         work.variances[:] = 0.0
-        for first_panel in range(start_panel, stop_panel, BLOCK_PANEL_COUNT):
+        for first_panel in range(start_panel, stop_panel if row_count else 0, BLOCK_PANEL_COUNT):
             block = panels.values[first_panel : min(first_panel + BLOCK_PANEL_COUNT, stop_panel)]
             _list_holders(panels, addresses, label, first_panel, len(block), work)
             for first_row in range(0, row_count, BLOCK_ROW_COUNT):
                 rows, biases = queries.values[label, first_row:], queries.biases[label, first_row:]
                 multiply_block(rows, biases, block, queries.products, False)
                 _add_block(queries, label, first_row, temperature, work)
-            if work.explained_distances.shape[1] and row_count:
+            if work.explained_distances.shape[1]:
                 for column in range(_BLOCK_SIZE):
                     if work.addresses[column] != 0:
                         group = panels.groups[first_panel + column // LANE_COUNT]
@@ -186,9 +193,11 @@ def _list_holders(
         panel, lane = first_panel + column // LANE_COUNT, column % LANE_COUNT
         inverse_count = panels.weights[panels.groups[panel], label, lane]
         if inverse_count > 0:
-            work.addresses[column] = addresses[
-                panels.group_sites[panels.groups[panel], lane], label
-            ]
+            site, row = panels.group_sites[panels.groups[panel], lane], work.rows[column]
+            prototype = view_row(addresses[site, label], work.row_sums.shape[1])
+            for index in range(len(prototype)):
+                row[index] = prototype[index]
+            work.addresses[column] = np.int64(row.ctypes.data)
             work.inverse_counts[column] = inverse_count
             work.inverse_norms[column] = _invert_norm(
                 panels.scales[panel, lane], panels.squared_norms[panel, lane]

@@ -33,6 +33,11 @@ def compile_subroutine(function: Function) -> Function:
     return cast(Function, numba.extending.register_jitable(**_OPTIONS)(function))
 
 
+def compile_inline(function: Function) -> Function:
+    """Like `compile_subroutine`, for a hot call: passing an array costs seven or more stores."""
+    return cast(Function, numba.extending.register_jitable(forceinline=True, **_OPTIONS)(function))
+
+
 def define_intrinsic(function: Callable[..., Any]) -> Callable[..., Any]:
     """Register a function that returns a Numba signature and an LLVM IR generator."""
     return cast(Callable[..., Any], numba.extending.intrinsic(function))

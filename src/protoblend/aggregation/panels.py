@@ -14,7 +14,7 @@ from protoblend.aggregation.quantization import (
     quantize_queries,
 )
 from protoblend.aggregation.simd import LANE_COUNT, allocate_aligned
-from protoblend.aggregation.sites import SiteTable, compute_class_masks
+from protoblend.aggregation.sites import CLASS_BITS, SiteTable
 from protoblend.protocol.limits import CLASS_COUNT
 
 # XOR with this adds BYTE_OFFSET to each of the four int8 levels in a word.
@@ -48,14 +48,14 @@ def build_panels(
     table: SiteTable, quantizer: Quantizer, weights: Floats, thread_count: int
 ) -> Panels:
     """Quantize and pack the shared rows of `table`. `weights` is `[site, class]`."""
-    masks = compute_class_masks(table)
-    peers = np.flatnonzero(masks)
-    _order_peers(masks[peers], peers, np.empty(CLASS_COUNT + 1, np.int64))
+    peers = np.flatnonzero(table.class_masks)
+    masks = table.class_masks[peers]
+    _order_peers(masks, peers, np.empty(CLASS_COUNT + 1, np.int64))
     group_count = -(-len(peers) // LANE_COUNT)
     group_sites = np.full((group_count, LANE_COUNT), -1)
     group_sites.ravel()[: len(peers)] = peers
-    is_held = table.is_shared[group_sites] & (group_sites >= 0)[:, :, None]
-    has_panel = np.any(is_held, axis=1).T
+    group_masks = np.bitwise_or.reduceat(masks, np.arange(0, len(peers), LANE_COUNT))
+    has_panel = CLASS_BITS[:, None] & group_masks != 0
     starts = np.concatenate([[0], has_panel.cumsum()])
     panel_count = int(starts[-1])
     panels = Panels(

@@ -3,11 +3,12 @@
 import functools
 
 import numpy as np
+from numpy.typing import NDArray
 
 from protoblend.aggregation import rule
 from protoblend.aggregation.alignment import summarize_sites
-from protoblend.aggregation.arithmetic import MAX_FLOAT32, Integers, compute_lower_median
-from protoblend.aggregation.blending import HOLDER_DTYPE, Fleet, Tile, blend_tile
+from protoblend.aggregation.arithmetic import MAX_FLOAT32, Floats, Integers, compute_lower_median
+from protoblend.aggregation.blending import Fleet, Tile, blend_tile
 from protoblend.aggregation.cold_start import Tag, TagIndex, list_required_tags
 from protoblend.aggregation.distances import (
     NO_PEER_KEY,
@@ -15,6 +16,7 @@ from protoblend.aggregation.distances import (
     compute_keys,
     decode_distances,
 )
+from protoblend.aggregation.jit import compile_kernel, map_ranges
 from protoblend.aggregation.selection import ClassMasks
 from protoblend.aggregation.sites import (
     NO_HOLDER_REASON,
@@ -22,16 +24,17 @@ from protoblend.aggregation.sites import (
     SiteTable,
     TileBlends,
     allocate_tile,
-    compute_class_masks,
     compute_class_medians,
     invert_counts,
 )
 from protoblend.aggregation.survey import compute_bandwidths, survey_space
+from protoblend.aggregation.targets import HOLDER_DTYPE
 from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT
 
 # A site is behind a cold start if it has this share of the largest weight in some class.
 _MIN_CONTRIBUTION = 0.1
+_SITES_PER_RANGE = 8192
 
 
 class PeerBlender:
@@ -44,13 +47,15 @@ class PeerBlender:
         self._reliabilities = rule.compute_reliabilities(table.sample_counts, parameters)
         survey = survey_space(table, self._reliabilities, parameters, thread_count)
         self._panels, self.sort_keys = survey.panels, survey.sort_keys
-        inverse_counts = invert_counts(table.sample_counts)
-        holders = np.empty(table.addresses.T.shape, HOLDER_DTYPE)
-        holders["address"] = table.addresses.T
-        holders["reliability"] = self._reliabilities.T
-        holders["inverse_count"] = inverse_counts.T
-        holders["squared_norm"] = survey.panels.site_squared_norms.T
-        masks = compute_class_masks(table).astype(np.int32)
+        site_count = len(table.addresses)
+        holders, noise = np.empty((CLASS_COUNT, site_count), HOLDER_DTYPE), np.empty(site_count)
+        arrays = table.addresses, self._reliabilities, invert_counts(table.sample_counts)
+
+        def describe_range(start: int, stop: int) -> None:
+            _describe_sites(*arrays, self._panels.site_squared_norms, start, stop, holders, noise)
+
+        map_ranges(describe_range, site_count, _SITES_PER_RANGE, thread_count)
+        masks = table.class_masks.astype(np.int32)
         quantizer = survey.panels.quantizer
         self._fleet = Fleet(
             rule.widen_cutoff(parameters, survey.fleet_scale, survey.typical_distance),
@@ -63,13 +68,9 @@ class PeerBlender:
             ),
             np.array([PEERS_ONLY_TAG in tags for tags in table.tags], np.bool_),
         )
-        # Unlike `sum`, `cumsum` has a defined order of additions.
-        evidence = self._reliabilities.cumsum(axis=1)[:, -1]
-        noise = (self._reliabilities * inverse_counts).cumsum(axis=1)[:, -1]
-        noise /= np.where(evidence > 0, evidence, 1)
+        self._is_tags_only: list[bool] = np.equal(noise, 0).tolist()
         noise /= compute_lower_median(noise[survey.sample], default=1.0)
         self._distance_limits = rule.compute_distance_limits(survey.fleet_scale, noise, parameters)
-        self._is_tags_only: list[bool] = np.equal(evidence, 0).tolist()
         self._cold_starts: dict[tuple[Tag, ...], Tile | None] = {}
 
     def compute_tile(self, sites: Integers) -> TileBlends:
@@ -157,6 +158,31 @@ class PeerBlender:
         contributes = weights > _MIN_CONTRIBUTION * weights.max(axis=2, keepdims=True)
         contributor_count = len(np.unique(tile.selection.keys[contributes]))
         return tile if contributor_count >= parameters.min_cold_start_peers else None
+
+
+@compile_kernel
+def _describe_sites(
+    addresses: Integers,
+    reliabilities: Floats,
+    inverse_counts: Floats,
+    squared_norms: Floats,
+    start: int,
+    stop: int,
+    holders: NDArray[np.void],
+    noise: Floats,
+) -> None:
+    """Fill `holders`, and `noise` with each site's mean inverse count, or 0 if it has no class."""
+    for site in range(start, stop):
+        evidence = total = 0.0
+        for label in range(CLASS_COUNT):
+            record = holders[label, site]
+            record["address"] = addresses[site, label]
+            record["reliability"] = reliabilities[site, label]
+            record["inverse_count"] = inverse_counts[site, label]
+            record["squared_norm"] = squared_norms[site, label]
+            evidence += reliabilities[site, label]
+            total += reliabilities[site, label] * inverse_counts[site, label]
+        noise[site] = total / evidence if evidence > 0 else 0.0
 
 
 def _copy_blend(source: TileBlends, source_index: int, target: TileBlends, index: int) -> None:

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, get_magnitude_bits
-from protoblend.aggregation.jit import compile_subroutine
+from protoblend.aggregation.jit import compile_inline, compile_subroutine
 from protoblend.aggregation.products import (
     BLOCK_PANEL_COUNT,
     BLOCK_ROW_COUNT,
@@ -96,7 +96,7 @@ def quantize_queries(
                 _quantize_row(queries, quantizer, addresses[sites[query], label], query, label)
 
 
-@compile_subroutine
+@compile_inline
 def _quantize_row(
     queries: Queries, quantizer: Quantizer, address: int, query: int, label: int
 ) -> None:

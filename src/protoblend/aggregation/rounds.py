@@ -60,7 +60,7 @@ class PreparedRound:
             table = build_site_table(
                 [uploads[site_id] for site_id in site_ids],
                 dimension,
-                [site_id in excluded_sites for site_id in site_ids],
+                [site for site, site_id in enumerate(site_ids) if site_id in excluded_sites],
             )
             blender = create_blender(record.strategy, record.parameters, table, thread_count)
             locations = zip(

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, compute_decay, compute_lower_median
-from protoblend.aggregation.jit import compile_subroutine
+from protoblend.aggregation.jit import compile_inline, compile_subroutine
 
 # A site's bandwidth is its distance to the peer of this rank, or to the farthest of fewer peers.
 BANDWIDTH_RANK = 3
@@ -144,7 +144,7 @@ def define_neighborhood(
     return Neighborhood(max(bandwidth, _MIN_DISTANCE), reference, min(cutoff, limit))
 
 
-@compile_subroutine
+@compile_inline
 def weigh_holders(
     holders: Holders,
     count: int,
@@ -172,7 +172,7 @@ def weigh_holders(
     return 1.0 / variance
 
 
-@compile_subroutine
+@compile_inline
 def _cap_influence(
     holders: Holders, count: int, bandwidth: float, parameters: PeerParameters, weights: Floats
 ) -> None:

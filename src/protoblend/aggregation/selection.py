@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from protoblend.aggregation.arithmetic import Integers
 from protoblend.aggregation.distances import NO_PEER_KEY, SITE_MASK
 from protoblend.aggregation.jit import compile_subroutine
-from protoblend.aggregation.simd import LANE_COUNT, match_bits, match_range
+from protoblend.aggregation.simd import LANE_COUNT, match_bits, match_range, prefetch_line
 from protoblend.protocol.limits import CLASS_COUNT
 
 # The pivot is the key of this rank among one key of each group, so a batch has about 96 keys.
@@ -125,9 +125,12 @@ def _collect_keys(
     """
     # A match is a group's first column, shifted above a bit for each matching lane.
     matches, batch = selection.matches, selection.batch
-    match_count = 0
+    # The next query's keys follow these, and a tile's keys exceed the L2 cache.
+    match_count, next_address = 0, np.int64(keys.ctypes.data) + keys.nbytes
     for column in range(0, len(keys), LANE_COUNT):
         lanes = match_range(keys, column, lower, upper) & match_bits(masks, column, bits)
+        prefetch_line(next_address + column * keys.itemsize)
+        prefetch_line(next_address + (column + LANE_COUNT // 2) * keys.itemsize)
         matches[np.uint64(match_count)] = column << LANE_COUNT | lanes
         match_count += lanes != 0
     index = 0

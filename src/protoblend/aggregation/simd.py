@@ -126,11 +126,12 @@ def fill_lanes(typing_context: Any, value: Any) -> Any:
 
 @define_intrinsic
 def load_lanes(typing_context: Any, array: Any, index: Any) -> Any:
-    """Return LANE_COUNT elements of a float64 or int32 `array`, starting at `index`."""
+    """Return LANE_COUNT elements of a float or int32 `array`, starting at `index`."""
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         vector = _load_vector(context, builder, array, arguments[0], arguments[1])
-        return vector if array.dtype == types.float64 else builder.sitofp(vector, _LANES_IR)
+        convert = builder.sitofp if array.dtype == types.int32 else builder.fpext
+        return convert(vector, _LANES_IR)
 
     return _LANES(array, types.int64), generate
 

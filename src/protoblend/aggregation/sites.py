@@ -1,7 +1,9 @@
 """The sites of one space as arrays, and the interface that every strategy implements."""
 
 import ctypes
+import functools
 import itertools
+import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
@@ -19,6 +21,7 @@ TILE_SIZE = 192
 # `support` counts at most this many samples of one prototype.
 SAMPLE_COUNT_CAP = 1000.0
 NO_HOLDER_REASON = "no peer in this space holds the class"
+CLASS_BITS = 1 << np.arange(CLASS_COUNT)
 _MEDIAN_SAMPLE_SIZE = 31
 
 
@@ -31,14 +34,19 @@ class SiteTable:
     addresses: Integers
     # `[site, class]`: 0 for an absent class.
     sample_counts: Floats
-    # `[site, class]`: whether other sites may use the row.
-    is_shared: NDArray[np.bool_]
+    # `[site]`: bit c is set if other sites may use the site's class c.
+    class_masks: Integers
     tags: Sequence[dict[str, str]]
     # Keeps the memory behind `addresses` alive.
     owner: object
 
+    @functools.cached_property
+    def is_shared(self) -> NDArray[np.bool_]:
+        """`[site, class]`: the bits of `class_masks`."""
+        return (self.class_masks[:, None] & CLASS_BITS).astype(np.bool_)
+
     def select_sites(self, sites: Integers) -> "SiteTable":
-        arrays = self.addresses[sites], self.sample_counts[sites], self.is_shared[sites]
+        arrays = self.addresses[sites], self.sample_counts[sites], self.class_masks[sites]
         return SiteTable(self.dimension, *arrays, [self.tags[site] for site in sites], self.owner)
 
 
@@ -71,26 +79,66 @@ class Blender(Protocol):
 
 
 def build_site_table(
-    uploads: Sequence[Upload], dimension: int, is_excluded: Sequence[bool]
+    uploads: Sequence[Upload], dimension: int, excluded_sites: list[int]
 ) -> SiteTable:
     """Return the table of `uploads`, each of which has `dimension` or no classes."""
     payloads = [upload.prototypes for upload in uploads]
-    row_counts = np.array([len(upload.classes) for upload in uploads], np.int64)
-    labels = np.frombuffer(b"".join([bytes(upload.classes) for upload in uploads]), np.uint8)
-    counts = itertools.chain.from_iterable([upload.sample_counts for upload in uploads])
-    sample_counts = np.zeros((len(uploads), CLASS_COUNT))
-    sites = np.repeat(np.arange(len(uploads)), row_counts)
-    sample_counts[sites, labels] = np.fromiter(counts, np.int64, len(labels))
-    is_present = sample_counts > 0
-    # Kernels do not check bounds, so this check is what keeps their reads inside the payloads.
-    if (is_present.sum(axis=1) * 4 * dimension).tolist() != [len(data) for data in payloads]:
+    classes = [bytes(upload.classes) for upload in uploads]
+    row_counts = list(map(len, classes))
+    counts = list(itertools.chain.from_iterable([upload.sample_counts for upload in uploads]))
+    shape = len(uploads), CLASS_COUNT
+    addresses, sample_counts = np.empty(shape, np.int64), np.empty(shape)
+    masks = np.empty(len(uploads), np.int64)
+    pointers = (ctypes.c_char_p * len(payloads))()
+    pointers[:] = [*payloads]
+    # Kernels do not check bounds, so these checks are what keeps their reads inside the payloads.
+    if (
+        list(map(len, payloads)) != [4 * dimension * row_count for row_count in row_counts]
+        or len(counts) != sum(row_counts)
+        or not _fill_table(
+            np.frombuffer(b"".join(classes), np.uint8),
+            np.frombuffer(struct.pack(f"{len(counts)}q", *counts), np.int64),
+            np.array(row_counts, np.int64),
+            np.frombuffer(bytes(pointers), np.int64),
+            4 * dimension,
+            addresses,
+            sample_counts,
+            masks,
+        )
+    ):
         raise ValueError(f"an upload's prototypes are not one row of {dimension} for each class")
-    pointers = (ctypes.c_char_p * len(payloads))(*payloads)
-    offsets = (is_present.cumsum(axis=1) - 1) * (4 * dimension)
-    addresses = (np.frombuffer(bytes(pointers), np.int64)[:, None] + offsets) * is_present
-    is_shared = is_present & ~np.array(is_excluded, np.bool_)[:, None]
+    masks[excluded_sites] = 0
     tags = [upload.tags for upload in uploads]
-    return SiteTable(dimension, addresses, sample_counts, is_shared, tags, payloads)
+    return SiteTable(dimension, addresses, sample_counts, masks, tags, payloads)
+
+
+@compile_kernel
+def _fill_table(
+    labels: NDArray[np.uint8],
+    counts: Integers,
+    row_counts: Integers,
+    pointers: Integers,
+    row_size_bytes: int,
+    addresses: Integers,
+    sample_counts: Floats,
+    masks: Integers,
+) -> bool:
+    """Fill the last three arrays. Return False unless labels ascend and counts are positive."""
+    index = 0
+    for site in range(len(masks)):
+        for label in range(CLASS_COUNT):
+            addresses[site, label], sample_counts[site, label] = 0, 0.0
+        mask = 0
+        for row in range(row_counts[site]):
+            label = labels[index]
+            if label >= CLASS_COUNT or mask >> label != 0 or counts[index] <= 0:
+                return False
+            addresses[site, label] = pointers[site] + row * row_size_bytes
+            sample_counts[site, label] = counts[index]
+            mask |= 1 << label
+            index += 1
+        masks[site] = mask
+    return True
 
 
 def invert_counts(sample_counts: Floats) -> Floats:
@@ -104,17 +152,11 @@ def allocate_tile(site_count: int, dimension: int) -> TileBlends:
     return TileBlends(rows, np.empty((site_count, CLASS_COUNT)))
 
 
-def compute_class_masks(table: SiteTable) -> Integers:
-    """Return a mask for each site, whose bit c is set if the site shares class c."""
-    masks: Integers = table.is_shared @ (1 << np.arange(CLASS_COUNT))
-    return masks
-
-
 def compute_class_medians(table: SiteTable, sites: Integers) -> NDArray[np.float32]:
     """Return each class's coordinate-wise median over a sample of its holders among `sites`."""
     rows = np.empty((CLASS_COUNT, table.dimension, _MEDIAN_SAMPLE_SIZE), np.float32)
     middles = np.empty(CLASS_COUNT, np.int64)
-    _sample_rows(table.addresses, table.is_shared, sites, rows, middles)
+    _sample_rows(table.addresses, table.class_masks, sites, rows, middles)
     rows.sort()
     medians: NDArray[np.float32] = rows[np.arange(CLASS_COUNT), :, middles] + np.float32(0)
     return medians
@@ -123,7 +165,7 @@ def compute_class_medians(table: SiteTable, sites: Integers) -> NDArray[np.float
 @compile_kernel
 def _sample_rows(
     addresses: Integers,
-    is_shared: NDArray[np.bool_],
+    masks: Integers,
     sites: Integers,
     rows: NDArray[np.float32],
     middles: Integers,
@@ -132,13 +174,13 @@ def _sample_rows(
     for label in range(CLASS_COUNT):
         holder_count = 0
         for site in sites:
-            holder_count += is_shared[site, label]
+            holder_count += masks[site] >> label & 1
         sample_size = min(holder_count, _MEDIAN_SAMPLE_SIZE)
         middles[label] = max(sample_size - 1, 0) // 2
         rows[label] = np.inf if holder_count else 0.0
         holder_index = column = 0
         for site in sites:
-            if is_shared[site, label]:
+            if masks[site] >> label & 1:
                 if holder_index * sample_size >= column * holder_count and column < sample_size:
                     row = view_row(addresses[site, label], rows.shape[1])
                     for index in range(len(row)):

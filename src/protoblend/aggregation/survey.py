@@ -6,10 +6,17 @@ import numpy as np
 
 from protoblend.aggregation import rule
 from protoblend.aggregation.arithmetic import Floats, Integers, compute_lower_median
-from protoblend.aggregation.distances import NO_PEER_KEY, SITE_MASK, compute_keys, decode_distances
+from protoblend.aggregation.distances import (
+    NO_PEER_KEY,
+    SITE_MASK,
+    compute_keys,
+    decode_distance,
+    decode_distances,
+)
 from protoblend.aggregation.jit import compile_kernel, map_ranges
 from protoblend.aggregation.panels import Panels, build_panels
 from protoblend.aggregation.quantization import create_quantizer
+from protoblend.aggregation.selection import find_smallest_keys
 from protoblend.aggregation.simd import view_row
 from protoblend.aggregation.sites import SiteTable, compute_class_medians
 from protoblend.protocol.limits import CLASS_COUNT
@@ -38,7 +45,7 @@ def survey_space(
     table: SiteTable, reliabilities: Floats, parameters: rule.PeerParameters, thread_count: int
 ) -> Survey:
     """Quantize the space with as few bits as resolve its distances, and measure its scale."""
-    peers = np.flatnonzero(table.is_shared.any(axis=1))
+    peers = np.flatnonzero(table.class_masks)
     sample_size = min(_SAMPLE_SIZE, len(peers))
     sample = peers[np.arange(sample_size) * len(peers) // max(sample_size, 1)]
     centers = compute_class_medians(table, peers).astype(np.float64)
@@ -49,24 +56,30 @@ def survey_space(
     def build_survey(is_coarse: bool) -> tuple[Survey, Floats]:
         quantizer = create_quantizer(centers, feature_weights, is_coarse)
         panels = build_panels(table, quantizer, reliabilities, thread_count)
-        is_sampled = np.isin(panels.group_sites.ravel(), sample)
+        column_sites = panels.group_sites.ravel()[: len(peers)]
+        is_sampled = np.zeros(len(table.addresses), np.bool_)
+        is_sampled[sample] = True
+        sampled_columns = np.flatnonzero(is_sampled[column_sites])
+        bandwidths = np.empty(sample_size)
+        pair_keys = np.empty((sample_size, sample_size), np.int64)
 
-        def measure_range(start: int, stop: int) -> tuple[Floats, Integers, Integers]:
+        def measure_range(start: int, stop: int) -> Integers:
             sites = sample[start:stop]
             keys = compute_keys(panels, table.addresses, reliabilities, sites, sites, parameters)
-            labelled_keys = keys & ~SITE_MASK | sample_ranks[start:stop, None]
-            return compute_bandwidths(keys), labelled_keys.min(axis=0), keys[:, is_sampled].ravel()
+            bandwidths[start:stop] = compute_bandwidths(keys)
+            nearest = np.empty(len(peers), np.int64)
+            _reduce_keys(
+                keys, sample_ranks[start:stop], sampled_columns, nearest, pair_keys[start:stop]
+            )
+            return nearest
 
-        range_size = -(-sample_size // thread_count)
-        results = map_ranges(measure_range, sample_size, range_size, thread_count)
-        bandwidths = np.concatenate([np.empty(0), *(result[0] for result in results)])
         sort_keys = np.full(len(table.addresses), -1)
-        if results:
-            nearest = np.min([result[1] for result in results], axis=0)[: len(peers)]
-            sort_keys[panels.group_sites.ravel()[: len(peers)]] = nearest & SITE_MASK
-        pair_keys = np.concatenate([np.empty(0, np.int64), *(result[2] for result in results)])
+        if results := map_ranges(
+            measure_range, sample_size, -(-sample_size // thread_count), thread_count
+        ):
+            sort_keys[column_sites] = np.min(results, axis=0) & SITE_MASK
         fleet_scale, typical_distance = map(
-            rule.compute_finite_median, (bandwidths, decode_distances(pair_keys))
+            rule.compute_finite_median, (bandwidths, decode_distances(pair_keys.ravel()))
         )
         return Survey(sample, panels, fleet_scale, typical_distance, sort_keys), bandwidths
 
@@ -83,9 +96,30 @@ def survey_space(
 
 def compute_bandwidths(keys: Integers) -> Floats:
     """Return each row's distance of rank BANDWIDTH_RANK, its largest of fewer, or infinity."""
-    nearest = np.partition(keys, rule.BANDWIDTH_RANK - 1)[:, : rule.BANDWIDTH_RANK]
-    bandwidth_keys = np.where(nearest < NO_PEER_KEY, nearest, -1).max(axis=1)
-    return decode_distances(np.where(bandwidth_keys < 0, NO_PEER_KEY, bandwidth_keys))
+    bandwidths = np.empty(len(keys))
+    _find_bandwidths(keys, np.empty(rule.BANDWIDTH_RANK, np.int64), bandwidths)
+    return bandwidths
+
+
+@compile_kernel
+def _find_bandwidths(keys: Integers, nearest: Integers, bandwidths: Floats) -> None:
+    for row in range(len(keys)):
+        count = find_smallest_keys(keys[row], NO_PEER_KEY - 1, nearest)
+        bandwidths[row] = decode_distance(nearest[count - 1]) if count else np.inf
+
+
+@compile_kernel
+def _reduce_keys(
+    keys: Integers, ranks: Integers, columns: Integers, nearest: Integers, column_keys: Integers
+) -> None:
+    """Set `nearest` to each column's smallest key, labelled with its row's rank. Copy `columns`."""
+    nearest[:] = NO_PEER_KEY | SITE_MASK
+    for row in range(len(keys)):
+        row_keys, rank = keys[row], ranks[row]
+        for column in range(len(nearest)):
+            nearest[column] = min(nearest[column], row_keys[column] & ~SITE_MASK | rank)
+        for index in range(len(columns)):
+            column_keys[row, index] = row_keys[columns[index]]
 
 
 def _compare_sample(
@@ -96,22 +130,25 @@ def _compare_sample(
     panels = build_panels(sample, quantizer, reliabilities, 1)
     sites = np.arange(len(reliabilities))
     keys = compute_keys(panels, sample.addresses, reliabilities, sites, sites, parameters)
-    return _weigh_features(sample, reliabilities, keys), _rank_sites(keys)
+    ranks = np.full(len(keys), -1)
+    _rank_sites(keys, np.full(len(keys), NO_PEER_KEY), ranks)
+    return _weigh_features(sample, reliabilities, keys), ranks
 
 
-def _rank_sites(keys: Integers) -> Integers:
-    """Return each site's rank in a traversal that always takes the site nearest to a visited one.
+@compile_kernel
+def _rank_sites(keys: Integers, distances: Integers, ranks: Integers) -> None:
+    """Replace `ranks` of -1 by a traversal that always takes the site nearest to a visited one.
 
     Such a traversal finishes a cohort before it starts the next.
     """
-    ranks = np.zeros(len(keys), np.int64)
-    is_pending = np.ones(len(keys), np.bool_)
-    distances = np.full(len(keys), NO_PEER_KEY)
     for rank in range(len(keys)):
-        site = np.flatnonzero(is_pending)[distances[is_pending].argmin()]
-        ranks[site], is_pending[site] = rank, False
-        np.minimum.at(distances, keys[site] & SITE_MASK, keys[site])
-    return ranks
+        site = -1
+        for other in range(len(keys)):
+            if ranks[other] < 0 and (site < 0 or distances[other] < distances[site]):
+                site = other
+        ranks[site] = rank
+        for key in keys[site]:
+            distances[key & SITE_MASK] = min(distances[key & SITE_MASK], key)
 
 
 def _weigh_features(sample: SiteTable, reliabilities: Floats, keys: Integers) -> Floats:

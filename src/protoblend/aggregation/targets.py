@@ -1,7 +1,7 @@
-"""The right-hand side of each site's linear system in `alignment`, one class at a time.
+"""The coefficients and the right-hand side of each site's linear system in `alignment`.
 
-Consecutive sites have most holders in common. So each holder's row is added to its summary once,
-in a small cache-aligned buffer, and every site sums the rows of that buffer.
+Consecutive sites have most holders of a class in common. So each holder is read once, into a
+small buffer, with its summary already added to its row. Every site then sums rows of that buffer.
 """
 
 from typing import NamedTuple
@@ -11,74 +11,104 @@ from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, Rows
 from protoblend.aggregation.averaging import sum_rows
-from protoblend.aggregation.distances import SITE_MASK
-from protoblend.aggregation.jit import compile_subroutine
+from protoblend.aggregation.distances import SITE_MASK, decode_distance
+from protoblend.aggregation.jit import compile_inline, compile_subroutine
 from protoblend.aggregation.matrices import CLASS_COLUMN_COUNT, pad_to_lanes
-from protoblend.aggregation.simd import LANE_COUNT, allocate_aligned, view_row
+from protoblend.aggregation.rule import Holders
+from protoblend.aggregation.simd import allocate_aligned, prefetch_row, view_row
 
+# What the rule reads about one holder of one class, together so that it costs one cache miss.
+HOLDER_DTYPE = np.dtype(
+    [("address", "i8"), ("reliability", "f8"), ("inverse_count", "f8"), ("squared_norm", "f8")]
+)
 # At least the largest `peer_count`. At dimension 256 the buffer fits in the L2 cache.
 _CAPACITY = 512
+_PREFETCH_DISTANCE = 2
 
 
-class RowCache(NamedTuple):
-    """The aligned rows of one class's recent holders, and the terms of one sum."""
+class HolderBuffer(NamedTuple):
+    """The distinct holders of one class for some consecutive queries."""
 
+    # `[site]`: the site's slot, if `sites` has the site there.
+    slots: NDArray[np.uint16]
+    # `[slot]`
+    sites: Integers
+    records: NDArray[np.void]
     rows: Rows
-    # `[site]`: the count of rows that were added before the site's latest one.
-    sequences: Integers
-    # The sequences of `rows[0]` and of the next row.
-    bounds: Integers
-    # `[rank]`
-    row_addresses: Integers
-    share_addresses: Integers
+    # `[rank]`: the terms of one query's sums.
+    addresses: Integers
     weights: Rows
 
 
-def allocate_row_cache(site_count: int, dimension: int, peer_count: int) -> RowCache:
-    return RowCache(
-        allocate_aligned((_CAPACITY, pad_to_lanes(dimension) | LANE_COUNT), np.float32),
-        np.full(site_count, -1),
-        np.zeros(2, np.int64),
-        np.empty(peer_count, np.int64),
+def allocate_holder_buffer(site_count: int, dimension: int, peer_count: int) -> HolderBuffer:
+    return HolderBuffer(
+        np.empty(site_count, np.uint16),
+        np.empty(_CAPACITY, np.int64),
+        np.empty(_CAPACITY, HOLDER_DTYPE),
+        allocate_aligned((_CAPACITY, pad_to_lanes(dimension) + CLASS_COLUMN_COUNT), np.float32),
         np.empty(peer_count, np.int64),
         np.empty(peer_count, np.float32),
     )
 
 
 @compile_subroutine
-def clear_row_cache(cache: RowCache) -> None:
-    cache.bounds[0] = cache.bounds[1]
-
-
-@compile_subroutine
-def sum_holders(
-    cache: RowCache,
-    holders: NDArray[np.void],
+def fill_buffer(
+    buffer: HolderBuffer,
+    records: NDArray[np.void],
     summaries: Rows,
+    dimension: int,
     keys: Integers,
-    weights: Floats,
-    target: Rows,
-    coupling: Rows,
-) -> None:
-    """Write the weighted sums over the holders in `keys`: `target` and `coupling` of one class."""
-    if cache.bounds[1] - cache.bounds[0] + len(keys) > _CAPACITY:
-        clear_row_cache(cache)
-    first_sequence, next_sequence = cache.bounds[0], cache.bounds[1]
-    rows_address = np.int64(cache.rows.ctypes.data)
-    shares_address = np.int64(summaries[0, -CLASS_COLUMN_COUNT:].ctypes.data)
+    counts: Integers,
+) -> int:
+    """Load the holders of as many leading queries in `keys` as fit. Return how many that is."""
+    slot_count = query_count = 0
+    while query_count < len(counts) and slot_count + counts[query_count] <= _CAPACITY:
+        for rank in range(counts[query_count]):
+            site = keys[query_count, rank] & SITE_MASK
+            slot = buffer.slots[site]
+            if slot >= slot_count or buffer.sites[slot] != site:
+                buffer.slots[site], buffer.sites[slot_count] = slot_count, site
+                slot_count += 1
+        query_count += 1
+    for slot in range(slot_count):
+        buffer.records[slot] = records[buffer.sites[slot]]
+    for slot in range(slot_count):
+        if slot + _PREFETCH_DISTANCE < slot_count:
+            prefetch_row(buffer.records[slot + _PREFETCH_DISTANCE]["address"], dimension)
+            later_summary = summaries[buffer.sites[slot + _PREFETCH_DISTANCE]]
+            prefetch_row(int(np.int64(later_summary.ctypes.data)), len(later_summary))
+        prototype = view_row(buffer.records[slot]["address"], dimension)
+        row, summary = buffer.rows[slot], summaries[buffer.sites[slot]]
+        for index in range(dimension):
+            row[index] = prototype[index] + summary[index]
+        shares, summary_shares = row[-CLASS_COLUMN_COUNT:], summary[-CLASS_COLUMN_COUNT:]
+        for index in range(CLASS_COLUMN_COUNT):
+            shares[index] = summary_shares[index]
+    return query_count
+
+
+@compile_inline
+def load_holders(buffer: HolderBuffer, keys: Integers, holders: Holders) -> None:
+    """Select the holders in `keys` for `sum_holders`, and copy their records to `holders`."""
+    rows_address, stride = np.int64(buffer.rows.ctypes.data), buffer.rows.strides[0]
     for rank in range(len(keys)):
-        site = keys[rank] & SITE_MASK
-        if cache.sequences[site] < first_sequence:
-            prototype, summary = view_row(holders[site]["address"], len(target)), summaries[site]
-            row = cache.rows[next_sequence - first_sequence]
-            for index in range(len(target)):
-                row[index] = prototype[index] + summary[index]
-            cache.sequences[site] = next_sequence
-            next_sequence += 1
-        offset = (cache.sequences[site] - first_sequence) * cache.rows.strides[0]
-        cache.row_addresses[rank] = rows_address + offset
-        cache.share_addresses[rank] = shares_address + site * summaries.strides[0]
-        cache.weights[rank] = weights[rank]
-    cache.bounds[1] = next_sequence
-    sum_rows(cache.row_addresses[: len(keys)], cache.weights, target)
-    sum_rows(cache.share_addresses[: len(keys)], cache.weights, coupling)
+        slot = buffer.slots[keys[rank] & SITE_MASK]
+        record = buffer.records[slot]
+        holders.reliabilities[rank] = record["reliability"]
+        holders.inverse_counts[rank] = record["inverse_count"]
+        holders.squared_norms[rank] = record["squared_norm"]
+        buffer.addresses[rank] = rows_address + slot * stride
+    for rank in range(len(keys)):
+        holders.distances[rank] = decode_distance(keys[rank])
+
+
+@compile_inline
+def sum_holders(buffer: HolderBuffer, weights: Floats, target: Rows, coupling: Rows) -> None:
+    """Write the weighted sums of the loaded holders' rows and shares."""
+    addresses = buffer.addresses[: len(weights)]
+    for rank in range(len(weights)):
+        buffer.weights[rank] = weights[rank]
+    sum_rows(addresses, buffer.weights, target)
+    for rank in range(len(weights)):
+        addresses[rank] += buffer.rows.strides[0] - CLASS_COLUMN_COUNT * buffer.rows.itemsize
+    sum_rows(addresses, buffer.weights, coupling)

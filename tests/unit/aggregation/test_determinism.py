@@ -69,6 +69,15 @@ def test_tile_size(uploads, strategy, tile_size):
     assert digest_blends(prepared.compute_blends(list(uploads))) == digest_round(uploads, strategy)
 
 
+def test_tile_with_more_holders_than_the_buffer():
+    uploads = build_uploads(*generate_fleet(1500, 4, cohort_count=30))
+    prepared = prepare_round(uploads)
+    prepared.tile_size = 8
+    expected = prepared.compute_blends(list(uploads))
+    prepared.tile_size = len(uploads)
+    assert prepared.compute_blends(list(uploads)) == expected
+
+
 @pytest.mark.parametrize("strategy", STRATEGIES)
 def test_shard_split_across_nodes(uploads, strategy):
     site_ids = random.Random(1).sample(list(uploads), len(uploads))

@@ -110,7 +110,18 @@ def test_unknown_algorithm_version_is_refused():
         prepare_round({}, algorithm_version=99)
 
 
-def test_upload_with_too_few_bytes_is_refused():
-    upload = msgspec.structs.replace(create_upload("a", [0], [5], [[1, 2]]), prototypes=b"1234")
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"prototypes": b"1234"},
+        {"classes": (1, 1)},
+        {"classes": (1, 0)},
+        {"classes": (0, 21)},
+        {"sample_counts": (5,)},
+        {"sample_counts": (5, 0)},
+    ],
+)
+def test_inconsistent_upload_is_refused(fields):
+    upload = msgspec.structs.replace(create_upload("a", [0, 1], [5, 5], np.eye(2)), **fields)
     with pytest.raises(ValueError, match="one row of 2"):
         prepare_round({"site": upload})
