@@ -65,11 +65,22 @@ Levels decide only distances. Blends are averaged from the uploaded float32 rows
 | Likelihoods | Products instead of logarithms |
 | Ties | A distance's top 40 bits and the site's index form one int64, so keys are unique |
 | Medians | An element of the sorted values, plus 0.0 to fix the sign of zero |
-| Overflow | Distances are float64, whose range holds any squared float32. Outputs are clamped to the float32 range |
+| Overflow | Distances are float64, whose range holds any squared float32. Rows are summed in float32 and clamped to its range, a NaN included, whose bits would depend on the CPU |
+| Masking noise | SplitMix64 in integer arithmetic, seeded by the prototype |
 
 Subnormals are not flushed, because that would cost an operation on every value and put an absolute
 scale into the rule. IEEE defines them unless a library switches on flush-to-zero. The golden round
 has a space of subnormal prototypes, so that such a process fails the start-up check.
+
+Fused multiply-add is exact too, and would take 7% to 22% off `fedapa` and nothing off `peer`. It is
+not used: a CPU without it, such as a virtual machine's default model, would have to call libm for
+every term.
+
+The first golden round never widened the cutoff, so a machine that computed that step wrongly would
+have passed. It now has five spaces, and `test_golden.py` checks that its digest changes with each
+of the ten parameters, both widening constants, both precisions, the tag `peers_only`, the fallback
+of a cold start, the cap on counts, the limit for sites with few samples and an exclusion. It takes
+0.37 s instead of 0.17 s.
 
 Numba's disk cache is a hazard too. An entry is invalidated only by the file of the cached function,
 not by the files of the functions that it calls. An upgraded node could run old code. Each entry's

@@ -80,6 +80,11 @@ class's only holder often has few samples, and its noise puts it past the cutoff
 The cutoff may now reach a quarter of the median distance between sites. This is the one change that
 `multipath` prompted, so its fill rate is not a held-out result. The published figures use new seeds.
 
+## Single peers
+
+Masking and the minimum for a cold start came later: see
+[single-peer-blends.md](single-peer-blends.md).
+
 ## Left open
 
 A rare class with one faulty holder reaches plain clients unchecked. Under the harsh fault of

@@ -1,0 +1,74 @@
+# Blends with a single peer
+
+## Problem
+
+The [audit](audit.md) sent a tags-only upload with the tags of a one-of-a-kind site, and got that
+site's prototypes to within 2.4e-7. Reading the rule gave four such paths under `peer`:
+
+| Path | What came back |
+|---|---|
+| Tags that match one site. Any tag served, such as a serial number | All of its prototypes |
+| Tags that match a cohort, in which one site holds a class | That prototype, less most of the site's offset |
+| A labelled upload whose neighbours include one holder of two classes | The exact difference between them |
+| A space with two sites, or a site with one peer | All prototypes, up to a common offset |
+
+A second holder does not close them: its weight can be below exp(-8.75).
+
+## Options
+
+Each option by itself, with the site model of commit cff858f. MAE is `latent` / `multipath`, with
+seed 101, and seeds 101 to 130 for `six_sites`. The published accuracy figures use other seeds.
+
+**Classes that one holder dominates.**
+
+| Option | `uneven` | `night` | `six_sites` | The same, blend as it comes | Fill rate (target 95%) |
+|---|---|---|---|---|---|
+| No protection | 0.665 / 0.522 | 0.506 / 0.660 | 0.543 / 0.774 | 1.23 / 1.00 | 100% / 96% |
+| Drop a class with under 2 holders | 0.666 / 0.520 | 0.508 / 0.661 | 0.543 / 0.774 | 1.16 / 0.96 | 80% / 77% |
+| Drop it with under 3 | | | | | 65% / 59% |
+| Noise of half the neighbour distance | 0.666 / 0.522 | 0.504 / 0.661 | 0.547 / 0.778 | 1.86 / 1.64 | 100% / 96% |
+| Twice that noise | 0.668 / 0.523 | 0.509 / 0.663 | 0.547 / 0.779 | 2.61 / 2.26 | 100% / 96% |
+| **Half the neighbour distance or class step, whichever is smaller** | 0.665 / 0.522 | 0.504 / 0.660 | 0.543 / 0.773 | 1.23 / 1.01 | Unchanged |
+
+Dropping costs the site model almost nothing, because it interpolates. But it leaves a fifth of the
+unseen classes unfilled, which is final for a plain client, and two sites could never share.
+
+Wrong guess: I took the neighbour distance for a safe size. Among six unlike sites it is the distance
+between unlike sites, and the noise swamped the classes. The step between the holder's own adjacent
+classes bounds it.
+
+**Cold start**, in `installation` with seeds 101 to 103. All rows but the first have that noise.
+
+| Option | 1,000 sites, 10 labelled a cohort | 200 sites, 2 labelled a cohort |
+|---|---|---|
+| No protection | 1.192 / 1.319 | |
+| Noise only | 1.181 / 1.314 | 2.06 / 2.23 |
+| Each class needs 2 holders | 1.237 / 1.320 | |
+| Each class needs 3 holders | 1.236 / 1.339 | |
+| The tags must match 2 sites | 1.181 / 1.314 | 3.63 / 3.77 |
+| The tags must match 3 sites | 1.181 / 1.314 | 4.76 / 4.54 |
+| **2 sites, or else the same room type** | | 2.42 / 1.97 |
+| 3 sites, or else the same room type | | 2.92 / 2.04 |
+| 2 sites, or else the same hardware | | 3.04 / 2.73 |
+| 3 sites, or else the same hardware | | 3.41 / 3.07 |
+
+Noise alone is not enough here: it would still hand a one-of-a-kind site's class means, nearly
+intact, to anyone who names its tags. A minimum looked free until it was tried on a small fleet,
+where a site without a blend predicts 0. The fallback to the room type recovers that, and also
+serves hardware that no labelled site has. Against noise only, the choice costs `latent` 17% in that
+fleet and gains `multipath` 12%.
+
+## Choice
+
+- A cold start needs two sites that each have a tenth of the largest weight in some class. Matching
+  tags is not enough, because an unlike second site gets almost no weight.
+- A class whose main holder has weight `w` above 1/2 gets noise in proportion to `w - 1/2`. For a
+  sole holder, the result is at most as far from its prototype as the mean of two neighbours.
+- The seed is a hash of the holder's prototype and the noise's size. Without the size, two multiples
+  of one noise vector would reveal it. Every site that has the same sole holder gets the same noise,
+  so more tokens give nothing to average within a round.
+- The noise is added after alignment and before the fit to the site, so that fit cannot carry the
+  exact values into other classes.
+
+This prevents exact copies and no more. `docs/security.md` lists what a site can still learn.
+Noise on every row would also resist solving for several holders, and was not tried.
