@@ -56,7 +56,7 @@ The conditional write is the instructive one. Raft makes every member apply the 
 not reach the same result, and etcd's database has no checksums. It survived the first full run
 because the test then damaged only the key of log entries.
 
-## The last full run
+## The first full run
 
 It ran after the fixes above, in two parts, because kept test directories filled the machine's disk
 and aborted the first. Each test now deletes etcd's preallocated WAL files.
@@ -72,9 +72,40 @@ The passing cases checked 517,429 requests, 120,268 receipts and 145,464 blends.
 passed in 274 s on two cores that other work shared. One of its cases, the isolated leader, failed
 in a separate run at a load average above 120, with requests of 1 to 2 s before any fault.
 
-So 2 s rounds are the weak point of the matrix. When the machine or the single proxy thread is
-starved, no upload fits in a round, and the checker reports that as lateness. Which of the two
-starved was not established.
+## Why those cases failed
+
+All three cases use the proxy. `[5-0]` was run again on 4 cores, of which the host stole 1.5. Reads
+took 1 to 2.5 s whenever a member was down, so almost no upload fitted in a 2 s round. The
+scheduler's statistics showed the proxy thread running or runnable 94% of the time, and a profile
+put about 40% of its samples in TLS handshakes. There were three causes.
+
+| Cause | Where | Fix |
+|---|---|---|
+| etcd redials a dead member 20 to 60 times a second. A real port refuses that at no cost, but the proxy completed a handshake first. It also took three loop iterations for each chunk, and a read crosses it six times. | The harness | It rejects the ClientHello unless a link is blocked, and forwards in the receiving callback. |
+| Once every etcd call took over 0.25 s, hedging sent each 2 to 3 times. | The node | The hedge delay is three times the mean latency, from 0.25 to 1 s. |
+| The final check fetched every manifest again for each node, while rounds kept closing. So each node took longer than the one before, and `[5-1]` never ended. | The harness | Each manifest is fetched once. |
+
+The first two fixes, by themselves and together: 5 aggregators and 40 sites for 12 s after two
+followers were killed, in three alternating runs. The host's steal varied, so it is given too.
+
+| Version | Cores stolen, of 4 | Read p50 (s) | Read p90 (s) | Receipts |
+|---|---|---|---|---|
+| Before | 1.0, 1.5, 0.3 | 0.43, 0.81, 0.13 | 1.33, 1.47, 1.18 | 143, 99, 236 |
+| Hedge delay | 0.1, 1.2, 1.1 | 0.17, 0.58, 0.13 | 0.30, 0.90, 0.58 | 223, 98, 220 |
+| Proxy | 1.3, 0.0, 1.7 | 0.09, 0.02, 0.11 | 0.21, 0.03, 0.21 | 297, 384, 238 |
+| Both | 0.9, 1.5, 1.3 | 0.05, 0.10, 0.06 | 0.13, 0.23, 0.12 | 338, 273, 321 |
+
+The proxy is the main cause. The hedge delay shortens the tail, but by itself gave no more receipts.
+With every member up, no version differed beyond the noise. The isolated leader's failure, at a
+load average above 120, was not reproduced, so these causes are only likely for it. 2 s rounds
+remain the weak point of the matrix on a starved machine.
+
+## etcd versions
+
+The matrix runs on Debian 12's etcd 3.4.23. Debian 13's 3.5.16 passed, with no change to the code,
+the commit log contract, the tests that add and remove nodes, the quick subset, and the 26
+three-node cases that damage a disk while the other holders are down or kill nodes during a rejoin.
+conda-forge offered nothing newer than 3.4.16, and 3.6 was not run.
 
 ## Wrong guesses and changes to tests
 
@@ -93,8 +124,8 @@ starved was not established.
   blends took about 2 s, but so did every read, so a site's read and upload did not fit in one
   round. The first guess, that the proxy's delays did not overlap, was a real defect but not the
   cause. A read probably waits for the one in flight, in the node and again in etcd, and each takes
-  two round trips. No promise bounds that, so this case now has 10 s rounds and the same 60 s
-  deadline. The latency itself was not improved.
+  two round trips. No promise bounds that, so this case has 5 s rounds (10 s until the proxy was
+  fixed) and the same 60 s deadline. The latency itself was not improved.
 
 ## Not tested here
 
