@@ -67,7 +67,9 @@ def _process_rows(
             times = None if run[0].time is None else np.array([row.time for row in run])
             site.add_samples(features, np.array([row.label for row in run]), times, save=False)
         else:
-            counts = site.predict(features).tolist() if site.can_predict else [""] * len(run)
+            counts = (
+                site.predict_in_order(features).tolist() if site.can_predict else [""] * len(run)
+            )
             for row, count in zip(run, counts, strict=True):
                 time_text = "" if row.time is None else f"{row.time:.16g}"
                 lines.append(f"{row.number},{time_text},{count}\n")

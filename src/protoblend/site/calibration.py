@@ -8,6 +8,7 @@ process, so even 20 samples determine the mixture weights by maximum likelihood.
 the shared term gets no weight, and the estimate is the one without a blend.
 """
 
+import functools
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -54,7 +55,7 @@ def _build_class_kernels() -> Floats:
     return np.asarray(kernels * CLASS_COUNT / np.trace(kernels, axis1=1, axis2=2)[:, None, None])
 
 
-_CLASS_KERNELS = _build_class_kernels()
+CLASS_KERNELS = _build_class_kernels()
 
 
 class ClassMeans(NamedTuple):
@@ -92,8 +93,7 @@ class Calibration:
         if len(blend_indices) < 2:
             return np.asarray(means)
         # One more parameter, common to all dimensions: the gain of the site's signal.
-        blend_rows = self.covariance[:, blend_indices]
-        shape = blend_rows @ np.linalg.solve(blend_rows[blend_indices], values[own_count:])
+        shape = self._blend_shape
         whitened = noise.whiten(shape[groups])
         gain = np.vdot(whitened, noise.whiten(precision[:own_count] @ values)) / (
             np.vdot(whitened, precision[:own_count, :own_count] @ whitened) + 1 / _GAIN_VARIANCE
@@ -101,6 +101,15 @@ class Calibration:
         return np.asarray(
             means + gain * (shape[-CLASS_COUNT:] - weights[:, :own_count] @ shape[groups])
         )
+
+    def compute_mean_covariance(self, own: ClassMeans) -> Floats:
+        """Return the posterior covariance between the class means in one whitened dimension."""
+        indices = np.arange(len(own.labels) + len(self.blend.labels))
+        precision = self._invert(own, *np.split(indices, [len(own.labels)]))
+        cross, prior = np.hsplit(self.covariance[-CLASS_COUNT:], [-CLASS_COUNT])
+        # The subtraction cancels large terms, and rounding can leave negative eigenvalues.
+        variances, axes = np.linalg.eigh(prior - cross @ precision @ cross.T)
+        return np.asarray(axes * np.maximum(variances, 1e-9) @ axes.T)
 
     def find_blend_outliers(self, own: ClassMeans, noise: NoiseModel) -> NDArray[np.bool_]:
         """Mark the blend's classes that all other rows predict far worse than the typical one."""
@@ -130,6 +139,13 @@ class Calibration:
         is_noise = shares > _MIN_NOISE_SHARE
         rows = _center(own.means[groups]) / deviations
         return np.asarray((vectors[:, is_noise] * np.sqrt(shares[is_noise])).T @ rows)
+
+    @functools.cached_property
+    def _blend_shape(self) -> Floats:
+        """The expected value of every point, given the blend alone."""
+        indices = slice(-CLASS_COUNT - len(self.blend.labels), -CLASS_COUNT)
+        columns = self.covariance[:, indices]
+        return np.asarray(columns @ np.linalg.solve(columns[indices], _center(self.blend.means)))
 
     def _score_observations(self, own: ClassMeans, noise: NoiseModel) -> tuple[Floats, Floats]:
         """Return the precision of all observations, and its product with their whitened values."""
@@ -162,7 +178,7 @@ def fit_calibration(
     is_blend = np.zeros(len(labels), bool)
     is_blend[own_count:observed_count] = True
     own_mask, blend_mask = np.outer(~is_blend, ~is_blend), np.outer(is_blend, is_blend)
-    class_kernels = _CLASS_KERNELS[:, labels[:, None], labels]
+    class_kernels = CLASS_KERNELS[:, labels[:, None], labels]
     # Each kernel is scaled to the data, so that all weights can start equal.
     components = [class_kernels * (own_scale * own_mask)]
     if len(blend.labels):
@@ -173,7 +189,7 @@ def fit_calibration(
             independence * components[0],
             class_kernels * (independence * blend_scale * blend_mask),
             class_kernels * min(100 * own_scale, blend_scale),
-            np.diag(variances * len(_CLASS_KERNELS))[None],
+            np.diag(variances * len(CLASS_KERNELS))[None],
         ]
     if ages.any():
         all_ages = np.concatenate([ages, np.zeros(len(labels) - own_count)])
@@ -197,14 +213,22 @@ def fit_calibration(
 
 def _maximize_likelihood(kernels: Floats, fixed: Floats, scatter: Floats) -> Floats:
     """Return the weights w for which `scatter` is likeliest under `fixed + sum(w * kernels)`."""
-    flat_kernels = kernels.reshape(len(kernels), -1)
     weights = np.full(len(kernels), 1 / len(kernels))
     for exponent in _UPDATE_EXPONENTS:
-        precision = np.linalg.inv(fixed + (weights @ flat_kernels).reshape(fixed.shape))
-        observed = flat_kernels @ (precision @ scatter @ precision).ravel()
-        expected = flat_kernels @ precision.ravel()
-        weights *= np.clip(observed / np.maximum(expected, 1e-30), 1e-2, 1e2) ** exponent
+        weights = update_kernel_weights(weights, kernels, fixed, scatter, exponent)
     return weights
+
+
+def update_kernel_weights(
+    weights: Floats, kernels: Floats, fixed: Floats, scatter: Floats, exponent: int = 1
+) -> Floats:
+    """Return `weights` after one multiplicative step toward the maximum of the likelihood."""
+    flat_kernels = kernels.reshape(len(kernels), -1)
+    precision = np.linalg.inv(fixed + (weights @ flat_kernels).reshape(fixed.shape))
+    observed = flat_kernels @ (precision @ scatter @ precision).ravel()
+    expected = flat_kernels @ precision.ravel()
+    ratios = np.minimum(np.maximum(observed / np.maximum(expected, 1e-30), 1e-2), 1e2)
+    return np.asarray(weights * ratios**exponent)
 
 
 def _center(rows: Floats) -> Floats:

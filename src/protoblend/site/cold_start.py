@@ -2,8 +2,9 @@
 
 import numpy as np
 
+from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.calibration import ClassMeans, fit_calibration
-from protoblend.site.counter import BlendFit, Counter, DecisionRule, estimate_log_prior
+from protoblend.site.counter import BlendFit, DecisionRule, FittedCounter, estimate_log_prior
 from protoblend.site.noise import Floats, NoiseModel, compute_fallback_scale, estimate_noise
 
 # The likelihood can only raise the noise level, so smoothing starts from this fraction of it.
@@ -18,9 +19,10 @@ def fit_cold_start(blends: list[ClassMeans]) -> BlendFit:
     blend = _choose_blend(blends)
     noise = _estimate_noise(blend, blend.means[:0]).rescale(_SMOOTHING_NOISE_FACTOR)
     calibration = fit_calibration(blend, np.zeros(len(blend.labels)), None, noise)
-    return _build_fit(
-        calibration.estimate_means(blend, noise), noise, blend.select(slice(0)), blend
-    )
+    # How the site differs from its peers is unknown. The adaptation measures that as drift.
+    covariance = np.zeros((CLASS_COUNT, CLASS_COUNT))
+    means = calibration.estimate_means(blend, noise)
+    return _build_fit(means, covariance, noise, blend.select(slice(0)), blend)
 
 
 def fit_few_samples(
@@ -30,17 +32,20 @@ def fit_few_samples(
     blend = _choose_blend(blends)
     noise = _estimate_noise(blend, contrasts)
     calibration = fit_calibration(own, ages, blend, noise)
-    return _build_fit(calibration.estimate_means(own, noise), noise, own, blend)
+    means = calibration.estimate_means(own, noise)
+    return _build_fit(means, calibration.compute_mean_covariance(own), noise, own, blend)
 
 
 def _choose_blend(blends: list[ClassMeans]) -> ClassMeans:
     return max(blends, key=lambda blend: blend.counts.sum())
 
 
-def _build_fit(means: Floats, noise: NoiseModel, own: ClassMeans, blend: ClassMeans) -> BlendFit:
+def _build_fit(
+    means: Floats, covariance: Floats, noise: NoiseModel, own: ClassMeans, blend: ClassMeans
+) -> BlendFit:
     rule = DecisionRule(estimate_log_prior(own, blend), _SHARPNESS)
-    counter = Counter(means, noise.rescale(_COUNTING_NOISE_FACTOR), rule)
-    return BlendFit(counter, blend)
+    noise = noise.rescale(_COUNTING_NOISE_FACTOR)
+    return BlendFit(FittedCounter(means, noise, rule, covariance, 1.0, means[:0]), blend)
 
 
 def _estimate_noise(blend: ClassMeans, own_contrasts: Floats) -> NoiseModel:

@@ -7,8 +7,10 @@ import numpy as np
 
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.calibration import CLASS_POSITIONS, ClassMeans
-from protoblend.site.noise import Floats, Integers, NoiseModel
+from protoblend.site.noise import Floats, Integers, NoiseModel, SampleRows
 
+# With fewer contrasts than this, the samples do not tell the size of the noise.
+MIN_CONTRAST_COUNT = 4
 _CLASSES = np.arange(CLASS_COUNT)
 _SHARPNESS_GRID = np.geomspace(0.05, 2.0, 12)
 # The median and the standard deviation of the logarithm.
@@ -18,6 +20,7 @@ _WRONG_LABEL_PROBABILITY = 0.002
 _PRIOR_ITERATION_COUNT = 10
 # Occupancy changes, so no count is ruled out however many samples lack it.
 _UNIFORM_PRIOR_SHARE = 0.1
+_MIN_PROBABILITY = 1e-12
 
 
 def _build_smoothers() -> Floats:
@@ -60,12 +63,21 @@ class DecisionRule(NamedTuple):
         squares = np.square(scores.log_spreads[:, None] - self.spread_means) / self.spread_variance
         return np.asarray(self.log_prior - 2.5 * np.log1p(squares / 4))
 
-    def predict(self, scores: Scores) -> Integers:
-        """Return the posterior median, which minimizes the expected absolute error."""
-        return np.asarray((self.compute_probabilities(scores).cumsum(axis=1) < 0.5).sum(axis=1))
+    def fit_spreads(self, scores: Scores, labels: Integers) -> "DecisionRule":
+        """Return the rule with the spread of each class fitted to held-out `scores`."""
+        positions = CLASS_POSITIONS - CLASS_POSITIONS[labels].mean()
+        ranked, tail_count = np.sort(scores.log_spreads), len(labels) // 20
+        spreads = np.clip(scores.log_spreads, ranked[tail_count], ranked[-1 - tail_count])
+        information = positions[labels] @ positions[labels] + 1e-9
+        slope = positions[labels] @ spreads / information
+        variance = np.var(spreads - slope * positions[labels]) + 1e-6
+        slope *= max(0.0, 1 - 2 * variance / (information * slope**2 + 1e-30))
+        return self._replace(
+            spread_means=spreads.mean() + slope * positions, spread_variance=float(variance)
+        )
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Counter:
     """Linear discriminant analysis with a class prior and a calibrated posterior."""
 
@@ -73,28 +85,62 @@ class Counter:
     noise: NoiseModel
     rule: DecisionRule
 
-    def predict(self, rows: Floats) -> Integers:
-        return self.rule.predict(compute_scores(rows, self.means, self.noise))
+    def compute_probabilities(self, rows: Floats) -> Floats:
+        """Return `[row, class]` probabilities."""
+        return self.rule.compute_probabilities(compute_scores(rows, self.means, self.noise))
+
+
+@dataclass(frozen=True, eq=False)
+class FittedCounter(Counter):
+    """A counter with the evidence behind it, against which unlabelled rows are weighed."""
+
+    # `[class, class]`: the uncertainty of `means`, and that of one sample, in whitened units.
+    mean_covariance: Floats
+    sample_variance: float
+    # The rows from which `noise` was estimated.
+    contrasts: Floats
+
+    @property
+    def has_measured_noise(self) -> bool:
+        return len(self.contrasts) >= MIN_CONTRAST_COUNT
 
 
 class BlendFit(NamedTuple):
     """The counter that a site uses with a blend, and what its samples say about the blend."""
 
-    counter: Counter
+    counter: FittedCounter
     blend: ClassMeans
     # Held-out MAE without the blend minus with it; None if there are too few samples.
     gain: float | None = None
     is_fallback: bool = False
+    # `[class]`: the weight of the counter without the blend in the pooled posterior, if it has any.
+    local_weights: Floats | None = None
 
 
-def compute_scores(rows: Floats, means: Floats, noise: NoiseModel) -> Scores:
-    """Score `rows`. One that is far from every mean, such as an interference burst, says less."""
+def compute_scores(rows: SampleRows, means: Floats, noise: NoiseModel) -> Scores:
     origin = means.mean(axis=0)
     points, centers = noise.whiten(rows - origin), noise.whiten(means - origin)
-    distances = np.square(centers).sum(axis=1) - 2 * points @ centers.T
+    distances = np.square(centers).sum(axis=1, keepdims=True) - 2 * centers @ points.T
+    return convert_distances((distances + np.square(points).sum(axis=1)).T, rows.shape[1])
+
+
+def convert_distances(distances: Floats, dimension: int) -> Scores:
+    """Score `[row, class]` squared distances. A row that is far from every mean says less."""
     nearest = distances.min(axis=1)
-    spreads = np.maximum((nearest + np.square(points).sum(axis=1)) / rows.shape[1], 1e-6)
+    spreads = np.maximum(nearest / dimension, 1e-6)
     return Scores((nearest[:, None] - distances) / (1 + spreads[:, None]), np.log(spreads))
+
+
+def pool_probabilities(shared: Floats, local: Floats, local_weights: Floats) -> Floats:
+    """Return the weighted geometric mean of two `[row, class]` posteriors."""
+    weights = (shared @ local_weights)[:, None]
+    log_shared, log_local = np.log(shared + _MIN_PROBABILITY), np.log(local + _MIN_PROBABILITY)
+    return compute_softmax((1 - weights) * log_shared + weights * log_local)
+
+
+def select_counts(probabilities: Floats) -> Integers:
+    """Return each row's posterior median, which minimizes the expected absolute error."""
+    return np.asarray((probabilities.cumsum(axis=1) < 0.5).sum(axis=1))
 
 
 def estimate_log_prior(own: ClassMeans, blend: ClassMeans | None) -> Floats:
@@ -120,14 +166,7 @@ def estimate_log_prior(own: ClassMeans, blend: ClassMeans | None) -> Floats:
 
 def fit_decision_rule(log_prior: Floats, scores: Scores, labels: Integers) -> DecisionRule:
     """Fit the sharpness and the spread of each class to held-out `scores` and their `labels`."""
-    positions = CLASS_POSITIONS - CLASS_POSITIONS[labels].mean()
-    spreads = np.clip(scores.log_spreads, *np.quantile(scores.log_spreads, [0.05, 0.95]))
-    information = positions[labels] @ positions[labels] + 1e-9
-    slope = positions[labels] @ spreads / information
-    variance = np.var(spreads - slope * positions[labels]) + 1e-6
-    slope *= max(0.0, 1 - 2 * variance / (information * slope**2 + 1e-30))
-    rule = DecisionRule(log_prior, 1.0, spreads.mean() + slope * positions, float(variance))
-
+    rule = DecisionRule(log_prior).fit_spreads(scores, labels)
     logits = _SHARPNESS_GRID[:, None, None] * scores.log_likelihoods + rule.compute_offsets(scores)
     probabilities = compute_softmax(logits)[:, np.arange(len(labels)), labels]
     median, deviation = _SHARPNESS_PRIOR

@@ -72,7 +72,11 @@ class Encoder:
         weights = self.weights.astype(np.float64)
         # Features in different units give rows of different norms, which lose nothing.
         norms = np.maximum(np.linalg.norm(weights, axis=1), 1e-300)
-        left, singular_values, right = np.linalg.svd(weights / norms[:, None], full_matrices=False)
+        weights /= norms[:, None]
+        if np.count_nonzero(weights, axis=0).max() == 1 and weights.any(axis=1).all():
+            # No two features share a coordinate, as in `create_encoder`: the rows are orthonormal.
+            return np.asarray(weights.T / norms)
+        left, singular_values, right = np.linalg.svd(weights, full_matrices=False)
         if singular_values[-1] <= _MIN_SINGULAR_VALUE_RATIO * singular_values[0]:
             return None
         return np.asarray(right.T / singular_values @ left.T / norms)

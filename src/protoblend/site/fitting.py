@@ -1,5 +1,6 @@
 """Fit counters to a site's samples, with and without a blend, and compare them on held-out ones."""
 
+import dataclasses
 import functools
 from typing import NamedTuple
 
@@ -10,18 +11,21 @@ from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.calibration import Calibration, ClassMeans, fit_calibration
 from protoblend.site.cold_start import fit_few_samples
 from protoblend.site.counter import (
+    MIN_CONTRAST_COUNT,
     BlendFit,
-    Counter,
     DecisionRule,
+    FittedCounter,
     Scores,
     compute_scores,
     estimate_log_prior,
     fit_decision_rule,
+    select_counts,
 )
 from protoblend.site.noise import (
     Floats,
     Integers,
     NoiseModel,
+    SampleRows,
     compute_contrasts,
     compute_fallback_scale,
     estimate_noise,
@@ -32,23 +36,24 @@ _FOLD_COUNT = 4
 # Further folds are skipped once this many samples have been held out.
 _HELD_OUT_SAMPLE_TARGET = 256
 _MIN_VALIDATION_SAMPLE_COUNT = 8
-# With fewer contrasts of its own, a site adds the blend's roughness to them.
-_MIN_CONTRAST_COUNT = 4
+# Only the final noise model decomposes a matrix of a higher order. The others then take a subset.
+_MAX_AUXILIARY_ORDER = 384
 # The samples are split into periods at these quantiles of their times.
 _PERIOD_QUANTILES = (0.5, 0.8)
 _OUTLIER_RATIO = 6.0
 # In nats for each dimension. The samples say nothing about unseen classes, so a near tie goes to
 # the first candidate, which is the newest and the most complete.
 _FIRST_BLEND_ADVANTAGE = 0.2
-# The blend's share of the class means is 0.75 + 0.2 z, where z is its held-out gain in standard
-# errors. Below _FALLBACK_Z_SCORE the site counts without it.
-_NEUTRAL_TRUST = 0.75
-_TRUST_PER_Z_SCORE = 0.2
+# The counter without the blend gets a weight of up to 1.2 - 0.3 z, where z is the blend's held-out
+# gain in standard errors. Below _FALLBACK_Z_SCORE the site counts without the blend.
+_NEUTRAL_LOCAL_WEIGHT = 1.2
+_LOCAL_WEIGHT_PER_Z_SCORE = 0.3
+_MAX_LOCAL_WEIGHT = 0.9
 _FALLBACK_Z_SCORE = -2.0
 
 
 class _ValidatedCounter(NamedTuple):
-    counter: Counter
+    counter: FittedCounter
     # `[held-out sample]`: the absolute error, and its expectation under the posterior, which is
     # less noisy.
     errors: Integers
@@ -64,9 +69,11 @@ class _Fold(NamedTuple):
 class SampleStatistics:
     """What one or more samples give without any blend. Every fit of the site shares it."""
 
-    def __init__(self, rows: Floats, labels: Integers, times: Floats) -> None:
+    def __init__(self, rows: SampleRows, labels: Integers, times: Floats) -> None:
         is_inlier = _find_inliers(rows, labels)
-        self._rows, self._labels, times = rows[is_inlier], labels[is_inlier], times[is_inlier]
+        if not is_inlier.all():
+            rows, labels, times = rows[is_inlier], labels[is_inlier], times[is_inlier]
+        self._rows, self._labels = rows, labels
         edges = np.quantile(times, _PERIOD_QUANTILES, method="lower")
         periods = np.searchsorted(edges, times)
         keys, self._groups = np.unique(periods * CLASS_COUNT + self._labels, return_inverse=True)
@@ -78,25 +85,24 @@ class SampleStatistics:
 
         is_used = np.ones(len(self._labels), bool)
         self._own = self._average_groups(is_used)
-        self._contrasts = compute_contrasts(self._rows, self._labels)
+        self._class_contrasts = _limit_order(compute_contrasts(self._rows, self._labels))
         # These contrasts are independent of the class means, so this metric is unbiased for them.
-        metric = estimate_noise(self._contrasts, self._fallback_scale)
+        metric = estimate_noise(self._class_contrasts, self._fallback_scale)
         self._calibration = fit_calibration(self._own, self._ages, None, metric)
-        self._noise = self._estimate_noise(is_used, self._own)
+        self._contrasts = self._collect_contrasts(slice(None), self._own)
+        self._noise = estimate_noise(self._contrasts, self._fallback_scale)
 
     @property
-    def local_counter(self) -> Counter:
+    def local_counter(self) -> FittedCounter:
         """The counter without sharing."""
         return self._local.counter
 
     def fit_blends(self, blends: list[ClassMeans]) -> BlendFit:
         """Calibrate the likeliest of `blends`, and use it as far as held-out samples support it."""
-        if len(self._contrasts) < _MIN_CONTRAST_COUNT:
-            return fit_few_samples(self._own, self._ages, self._contrasts, blends)
+        if len(self._class_contrasts) < MIN_CONTRAST_COUNT:
+            return fit_few_samples(self._own, self._ages, self._class_contrasts, blends)
         calibrations = [self._calibrate_blend(blend) for blend in blends]
-        evidence = [option.compute_log_evidence(self._own, self._noise) for option in calibrations]
-        evidence[0] += _FIRST_BLEND_ADVANTAGE
-        calibration = calibrations[int(np.argmax(evidence))]
+        calibration = calibrations[0] if len(blends) == 1 else self._choose_likeliest(calibrations)
         blend = calibration.blend
         shared, local = self._fit_counter(calibration, blend), self._local
         if not self._folds:
@@ -106,9 +112,17 @@ class SampleStatistics:
         z_score = differences.mean() * np.sqrt(len(differences)) / (differences.std() + 1e-9)
         if z_score < _FALLBACK_Z_SCORE:
             return BlendFit(local.counter, blend, gain, is_fallback=True)
-        trust = min(_NEUTRAL_TRUST + _TRUST_PER_Z_SCORE * z_score, 1.0)
-        means = trust * shared.counter.means + (1 - trust) * local.counter.means
-        return BlendFit(Counter(means, self._noise, shared.counter.rule), blend, gain)
+        weight = min(_NEUTRAL_LOCAL_WEIGHT - _LOCAL_WEIGHT_PER_Z_SCORE * z_score, _MAX_LOCAL_WEIGHT)
+        if weight <= 0:
+            return BlendFit(shared.counter, blend, gain)
+        # The more the blend reduces a class's uncertainty, the less the samples alone can add.
+        ratios = np.diag(shared.counter.mean_covariance) / np.diag(local.counter.mean_covariance)
+        return BlendFit(shared.counter, blend, gain, local_weights=weight * np.minimum(ratios, 1))
+
+    def _choose_likeliest(self, calibrations: list[Calibration]) -> Calibration:
+        evidence = [option.compute_log_evidence(self._own, self._noise) for option in calibrations]
+        evidence[0] += _FIRST_BLEND_ADVANTAGE
+        return calibrations[int(np.argmax(evidence))]
 
     def _calibrate_blend(self, blend: ClassMeans) -> Calibration:
         blend = screen_blend(blend, self._labels, self._noise)
@@ -123,11 +137,16 @@ class SampleStatistics:
         return self._fit_counter(self._calibration, None)
 
     def _fit_counter(self, calibration: Calibration, blend: ClassMeans | None) -> _ValidatedCounter:
-        noise = self._noise
-        means = calibration.estimate_means(self._own, noise)
         log_prior = estimate_log_prior(self._own, blend)
+        counter = FittedCounter(
+            calibration.estimate_means(self._own, self._noise),
+            self._noise,
+            DecisionRule(log_prior),
+            calibration.compute_mean_covariance(self._own),
+            calibration.sample_variance,
+            self._contrasts,
+        )
         if not self._folds:
-            counter = Counter(means, noise, DecisionRule(log_prior))
             return _ValidatedCounter(counter, np.empty(0, np.int64), np.empty(0))
         fold_scores = [
             compute_scores(
@@ -141,10 +160,11 @@ class SampleStatistics:
         labels = np.concatenate([self._labels[fold.is_held_out] for fold in self._folds])
         rule = fit_decision_rule(log_prior, scores, labels)
         errors = np.abs(np.arange(CLASS_COUNT) - labels[:, None])
+        probabilities = rule.compute_probabilities(scores)
         return _ValidatedCounter(
-            Counter(means, noise, rule),
-            np.abs(rule.predict(scores) - labels),
-            (rule.compute_probabilities(scores) * errors).sum(axis=1),
+            dataclasses.replace(counter, rule=rule),
+            np.abs(select_counts(probabilities) - labels),
+            (probabilities * errors).sum(axis=1),
         )
 
     @functools.cached_property
@@ -152,7 +172,7 @@ class SampleStatistics:
         sample_count = len(self._labels)
         if (
             sample_count < _MIN_VALIDATION_SAMPLE_COUNT
-            or len(self._contrasts) < _MIN_CONTRAST_COUNT
+            or len(self._class_contrasts) < MIN_CONTRAST_COUNT
         ):
             return []
         # A fold is a contiguous run of each class, so samples that are correlated stay together.
@@ -167,7 +187,8 @@ class SampleStatistics:
         for index in range(_FOLD_COUNT)[-fold_count:]:
             is_held_out = fold_indices == index
             own = self._average_groups(~is_held_out)
-            folds.append(_Fold(is_held_out, own, self._estimate_noise(~is_held_out, own)))
+            contrasts = _limit_order(self._collect_contrasts(~is_held_out, own))
+            folds.append(_Fold(is_held_out, own, estimate_noise(contrasts, self._fallback_scale)))
         return folds
 
     def _average_groups(self, is_used: NDArray[np.bool_]) -> ClassMeans:
@@ -176,19 +197,26 @@ class SampleStatistics:
         means = members @ self._rows / np.maximum(counts, 1)[:, None]
         return ClassMeans(self._group_labels, counts, means)
 
-    def _estimate_noise(self, is_used: NDArray[np.bool_], own: ClassMeans) -> NoiseModel:
+    def _collect_contrasts(self, is_used: NDArray[np.bool_] | slice, own: ClassMeans) -> Floats:
         within_groups = compute_contrasts(self._rows[is_used], self._groups[is_used])
         between_groups = self._calibration.compute_noise_contrasts(own)
-        return estimate_noise(np.concatenate([within_groups, between_groups]), self._fallback_scale)
+        return np.concatenate([within_groups, between_groups])
 
 
-def _find_inliers(rows: Floats, labels: Integers) -> NDArray[np.bool_]:
+def _limit_order(contrasts: Floats) -> Floats:
+    """Return `contrasts`, or evenly spaced ones if their scatter matrix would be too large."""
+    if min(contrasts.shape) <= _MAX_AUXILIARY_ORDER:
+        return contrasts
+    return contrasts[np.arange(_MAX_AUXILIARY_ORDER) * len(contrasts) // _MAX_AUXILIARY_ORDER]
+
+
+def _find_inliers(rows: SampleRows, labels: Integers) -> NDArray[np.bool_]:
     """Mark all rows but glitches, which are far from their class's median by any measure."""
     distances, limits = np.empty(len(rows)), np.empty(len(rows))
     for label in np.unique(labels):
         indices = np.flatnonzero(labels == label)
         middle = len(indices) // 2
-        members = rows[indices]
+        members = rows[indices].astype(np.float64)
         class_distances = np.square(members - np.sort(members, axis=0)[middle]).sum(axis=1)
         distances[indices] = class_distances
         limits[indices] = np.sort(class_distances)[middle]

@@ -12,15 +12,23 @@ from numpy.typing import ArrayLike, NDArray
 from protoblend.protocol.blends import PEERS_ONLY_TAG, Blend
 from protoblend.protocol.limits import MAX_TAG_COUNT
 from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG, Upload, create_upload
+from protoblend.site.adaptation import AdaptedCounter, adapt_counter
 from protoblend.site.archive import Arrays, add_prefix, read_archive, select_prefix, write_archive
 from protoblend.site.calibration import ClassMeans
 from protoblend.site.cold_start import fit_cold_start
-from protoblend.site.counter import BlendFit, Counter
+from protoblend.site.counter import (
+    BlendFit,
+    Counter,
+    FittedCounter,
+    pool_probabilities,
+    select_counts,
+)
 from protoblend.site.encoder import Encoder, convert_features
 from protoblend.site.encoder_training import train_encoder
 from protoblend.site.fitting import SampleStatistics
 from protoblend.site.memory import BlendMemory, decay_support
 from protoblend.site.noise import Floats
+from protoblend.site.unlabelled import UnlabelledRows
 from protoblend.site.window import SampleWindow
 
 Mode = Literal["sharing", "shadow", "none"]
@@ -42,7 +50,8 @@ class _LocalState:
     def statistics(self) -> SampleStatistics | None:
         if len(self.window.labels) == 0:
             return None
-        rows = self.convert_features(self.window.features)
+        features = self.window.features
+        rows = features if self.counts_features else self.encoder.encode(features)
         return SampleStatistics(rows, self.window.labels, self.window.times)
 
     @property
@@ -80,7 +89,10 @@ class SiteModel:
         self.mode = mode
         self._local = _LocalState(encoder, SampleWindow.create_empty(encoder.feature_count))
         self._memory: BlendMemory | None = None
+        self._unlabelled = UnlabelledRows.create_empty(encoder.feature_count)
         self._cached_fit: BlendFit | None = None
+        # The counters of the last prediction. Copies share the dict, so it is never modified.
+        self._adapted: dict[FittedCounter, Counter | AdaptedCounter] = {}
 
     @property
     def mode(self) -> Mode:
@@ -111,6 +123,20 @@ class SiteModel:
         """
         window = self._local.window.add_samples(features, labels, times)
         self._set_state(dataclasses.replace(self._local, window=window), self._memory)
+
+    def add_unlabelled_rows(self, features: ArrayLike) -> None:
+        """Let the counter adapt to rows without ground truth. They never affect an upload.
+
+        Added rows take effect together, once there are `count_rows_until_adaptation` of them.
+        """
+        previous = self._unlabelled
+        self._unlabelled = previous.add_rows(convert_features(features, self.encoder.feature_count))
+        if self._unlabelled.refresh_index != previous.refresh_index:
+            self._adapted = {}
+
+    def count_rows_until_adaptation(self) -> int:
+        """Return how many more unlabelled rows make the counter adapt again; at least 1."""
+        return self._unlabelled.count_rows_until_refresh()
 
     def set_encoder(self, encoder: Encoder) -> None:
         """Switch to another encoder. The samples stay, and so do blends that can be decoded."""
@@ -157,8 +183,14 @@ class SiteModel:
     def predict(self, features: ArrayLike) -> NDArray[np.int64]:
         """Return the count for each row of `features`; zeros unless `can_predict`."""
         rows = self._local.convert_features(features)
-        counter = self._get_counter()
-        return np.zeros(len(rows), np.int64) if counter is None else counter.predict(rows)
+        counters, local_weights = self._select_counters()
+        if not counters:
+            return np.zeros(len(rows), np.int64)
+        self._adapted = {counter: self._adapt_counter(counter) for counter in counters}
+        posteriors = [self._adapted[counter].compute_probabilities(rows) for counter in counters]
+        if local_weights is None:
+            return select_counts(posteriors[0])
+        return select_counts(pool_probabilities(posteriors[0], posteriors[1], local_weights))
 
     def save(self, path: str | Path) -> None:
         """Write the whole model atomically. The file holds raw samples, so its mode is 0600."""
@@ -168,6 +200,7 @@ class SiteModel:
             {"mode": self.mode, "training_round_count": self._local.training_round_count}
             | add_prefix("encoder", self.encoder.to_arrays())
             | add_prefix("window", self._local.window.to_arrays())
+            | add_prefix("unlabelled", self._unlabelled.to_arrays())
             | add_prefix("memory", self._memory.to_arrays() if self._memory else {}),
         )
 
@@ -186,16 +219,29 @@ class SiteModel:
             _LocalState(encoder, window, int(arrays["training_round_count"])),
             BlendMemory.from_arrays(memory) if memory else None,
         )
+        model._unlabelled = UnlabelledRows.from_arrays(select_prefix("unlabelled", arrays))
         return model
 
     def _set_state(self, local: _LocalState, memory: BlendMemory | None) -> None:
+        if local is not self._local:
+            self._adapted = {}
         self._local, self._memory, self._cached_fit = local, memory, None
 
-    def _get_counter(self) -> Counter | None:
-        if self.mode == "sharing" and self._memory is not None:
-            return self._fit_blends(self._memory).counter
+    def _select_counters(self) -> tuple[list[FittedCounter], Floats | None]:
+        """Return the counters in use. If there are two, the second has the returned weights."""
         statistics = self._local.statistics
-        return None if statistics is None else statistics.local_counter
+        local = [] if statistics is None else [statistics.local_counter]
+        if self.mode != "sharing" or self._memory is None:
+            return local, None
+        fit = self._fit_blends(self._memory)
+        return [fit.counter, *([] if fit.local_weights is None else local)], fit.local_weights
+
+    def _adapt_counter(self, counter: FittedCounter) -> Counter | AdaptedCounter:
+        if counter in self._adapted:
+            return self._adapted[counter]
+        return adapt_counter(
+            counter, self._local.convert_features(self._unlabelled.select_sample())
+        )
 
     def _fit_blends(self, memory: BlendMemory) -> BlendFit:
         if self._cached_fit is None:

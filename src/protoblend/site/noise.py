@@ -7,6 +7,8 @@ from numpy.typing import NDArray
 
 Floats = NDArray[np.float64]
 Integers = NDArray[np.int64]
+# Samples in either precision, so that a large window needs no copy.
+SampleRows = NDArray[np.float32] | Floats
 
 _SCALE_FOLD_COUNT = 4
 # Candidate variance floors, as multiples of the median feature variance.
@@ -15,6 +17,8 @@ _VARIANCE_FLOORS = np.geomspace(1e-6, 100.0, 17)
 _FLOOR_MARGIN = 10.0
 _BANDWIDTH = 0.5
 _BANDWIDTH_OFFSET = 0.3
+# Large arrays are processed in blocks of this many rows or columns, to bound temporary memory.
+_BLOCK_SIZE = 128
 
 
 @dataclass(frozen=True)
@@ -30,7 +34,16 @@ class NoiseModel:
     def whiten(self, rows: Floats) -> Floats:
         """Return `rows` in coordinates where the noise has unit variance in every direction."""
         scaled = rows / self.scales
-        return scaled - (scaled @ self.axes * self.contractions) @ self.axes.T
+        components = scaled @ self.axes
+        if len(self.contractions) == len(self.scales):
+            # The axes are a complete basis, so the rotation back is not needed.
+            return components * (1 - self.contractions)
+        return scaled - (components * self.contractions) @ self.axes.T
+
+    def compute_log_scale(self) -> float:
+        """Return the mean logarithm of the standard deviation over all directions."""
+        total = np.log(self.scales).sum() - np.log1p(-self.contractions).sum()
+        return float(total / len(self.scales))
 
     def rescale(self, factor: float) -> "NoiseModel":
         """Return the model of noise whose standard deviation is `factor` times as large."""
@@ -42,7 +55,7 @@ class NoiseModel:
         return NoiseModel(self.scales * np.sqrt(1 + excess), self.axes[:, :0], np.empty(0))
 
 
-def compute_contrasts(rows: Floats, groups: Integers) -> Floats:
+def compute_contrasts(rows: SampleRows, groups: Integers) -> Floats:
     """Return Helmert contrasts: uncorrelated rows with the covariance of the noise in a group.
 
     A group of n rows gives n - 1. Plain residuals would be linearly dependent, and so mislead
@@ -51,12 +64,15 @@ def compute_contrasts(rows: Floats, groups: Integers) -> Floats:
     order = np.argsort(groups, kind="stable")
     starts = np.searchsorted(groups[order], groups[order])
     ranks = np.arange(len(order)) - starts
-    shifted = rows[order] - rows[order[starts]]
-    sums = np.cumsum(shifted, axis=0) - shifted
     later = np.flatnonzero(ranks)
     counts = ranks[later, None]
-    earlier_means = (sums[later] - sums[starts[later]]) / counts
-    return np.asarray((shifted[later] - earlier_means) * np.sqrt(counts / (counts + 1)))
+    contrasts = np.empty((len(later), rows.shape[1]))
+    for block in _split_range(rows.shape[1]):
+        shifted = np.subtract(rows[order, block], rows[order[starts], block], dtype=np.float64)
+        sums = np.cumsum(shifted, axis=0) - shifted
+        earlier_means = (sums[later] - sums[starts[later]]) / counts
+        contrasts[:, block] = (shifted[later] - earlier_means) * np.sqrt(counts / (counts + 1))
+    return contrasts
 
 
 def estimate_noise(contrasts: Floats, fallback_scale: float) -> NoiseModel:
@@ -64,31 +80,40 @@ def estimate_noise(contrasts: Floats, fallback_scale: float) -> NoiseModel:
     row_count, dimension = contrasts.shape
     if not contrasts.any():
         return NoiseModel(np.full(dimension, fallback_scale), np.empty((dimension, 0)), np.empty(0))
-    scales = _estimate_scales(np.square(contrasts))
-    rows = contrasts / (scales * np.sqrt(row_count))
-    is_wide = row_count < dimension
-    eigenvalues, vectors = np.linalg.eigh(rows @ rows.T if is_wide else rows.T @ rows)
-    is_positive = eigenvalues > 1e-10 * eigenvalues[-1]
-    eigenvalues, vectors = eigenvalues[is_positive], vectors[:, is_positive]
-    axes = rows.T @ vectors / np.sqrt(eigenvalues) if is_wide else vectors
+    scales = _estimate_scales(contrasts)
+    divisors = scales * np.sqrt(row_count)
+    if row_count < dimension:
+        rows = contrasts / divisors
+        eigenvalues, vectors = _decompose(rows @ rows.T)
+        axes = rows.T @ (vectors / np.sqrt(eigenvalues))
+    else:
+        eigenvalues, axes = _decompose(contrasts.T @ contrasts / divisors / divisors[:, None])
     variances = _shrink_eigenvalues(eigenvalues, row_count, dimension)
     return NoiseModel(
         scales * np.sqrt(variances[0]), axes, 1 - np.sqrt(variances[0] / variances[1:])
     )
 
 
-def _estimate_scales(squares: Floats) -> Floats:
+def _decompose(scatter: Floats) -> tuple[Floats, Floats]:
+    """Return the positive eigenvalues in ascending order, and their eigenvectors."""
+    eigenvalues, vectors = np.linalg.eigh(scatter)
+    start = np.searchsorted(eigenvalues, 1e-10 * eigenvalues[-1], "right")
+    return eigenvalues[start:], vectors[:, start:]
+
+
+def _estimate_scales(contrasts: Floats) -> Floats:
     """Return each feature's standard deviation, with the floor that best predicts held-out rows.
 
     Features in different units get almost no floor. Features in one unit, and sparse ones whose
     sample variance is unreliable, get a high one.
     """
-    variances = squares.mean(axis=0)
+    fold_count = min(len(contrasts), _SCALE_FOLD_COUNT)
+    folds = [contrasts[fold::fold_count] for fold in range(fold_count)]
+    sums = np.array([np.einsum("ij,ij->j", fold, fold) for fold in folds])
+    variances = sums.sum(axis=0) / len(contrasts)
     is_varying = variances > 0
     typical = np.median(variances[is_varying])
-    fold_count = min(len(squares), _SCALE_FOLD_COUNT)
-    held_out = np.array([squares[fold::fold_count].mean(axis=0) for fold in range(fold_count)])
-    held_out = held_out[:, is_varying] / typical
+    held_out = sums[:, is_varying] / (typical * np.array([[len(fold)] for fold in folds]))
     fitted = np.maximum(held_out.sum(axis=0) - held_out, 0) / max(fold_count - 1, 1)
     candidates = fitted + _VARIANCE_FLOORS[:, None, None]
     costs = np.log(candidates).mean(axis=(1, 2)) + np.log((held_out / candidates).mean(axis=(1, 2)))
@@ -105,14 +130,22 @@ def _shrink_eigenvalues(eigenvalues: Floats, row_count: int, dimension: int) -> 
     """
     spectrum = np.concatenate([[0.0], eigenvalues])
     multiplicities = np.concatenate([[dimension - len(eigenvalues)], np.ones(len(eigenvalues))])
-    widths = _BANDWIDTH * (spectrum + _BANDWIDTH_OFFSET * np.median(eigenvalues))
-    resolvents = 1 / (spectrum - (spectrum + 1j * widths / np.cbrt(row_count))[:, None])
-    leverages = resolvents @ spectrum / row_count
-    variances = row_count * (leverages / (1 - leverages)).imag / (resolvents @ multiplicities).imag
-    variances = np.maximum(variances, 1e-6 * np.median(eigenvalues))
+    typical = eigenvalues[(len(eigenvalues) - 1) // 2 : len(eigenvalues) // 2 + 1].mean()
+    widths = _BANDWIDTH * (spectrum + _BANDWIDTH_OFFSET * typical)
+    points = spectrum + 1j * widths / np.cbrt(row_count)
+    variances = np.empty(len(spectrum))
+    for block in _split_range(len(spectrum)):
+        resolvents = 1 / (spectrum - points[block, None])
+        leverages = resolvents @ spectrum / row_count
+        variances[block] = (leverages / (1 - leverages)).imag / (resolvents @ multiplicities).imag
+    variances = np.maximum(row_count * variances, 1e-6 * typical)
     return np.asarray(variances * eigenvalues.sum() / (variances @ multiplicities))
 
 
-def compute_fallback_scale(rows: Floats) -> float:
+def _split_range(length: int) -> list[slice]:
+    return [slice(start, start + _BLOCK_SIZE) for start in range(0, length, _BLOCK_SIZE)]
+
+
+def compute_fallback_scale(rows: SampleRows) -> float:
     """Return a noise scale for data that show no noise: small against the spread of `rows`."""
-    return 0.01 * float(np.sqrt(rows.var(axis=0).mean())) or 1.0
+    return 0.01 * float(np.sqrt(rows.var(axis=0, dtype=np.float64).mean())) or 1.0

@@ -19,7 +19,7 @@ from protoblend.protocol.messages import Receipt
 from protoblend.protocol.uploads import Upload
 from protoblend.site.blocking import BackgroundLoop
 from protoblend.site.client import DEFAULT_TIMEOUT_SECONDS, AsyncSiteClient
-from protoblend.site.encoder import Encoder
+from protoblend.site.encoder import Encoder, convert_features
 from protoblend.site.errors import (
     ClusterUnavailableError,
     SiteError,
@@ -111,11 +111,27 @@ class Site:
                 self.save()
 
     def predict(self, features: ArrayLike) -> NDArray[np.int64]:
-        """Return the count for each row of `features`. Raises `ValueError` unless `can_predict`."""
+        """Return the count for each row of `features`. Raises `ValueError` unless `can_predict`.
+
+        The counter also adapts to these rows, which stay at the site and never become labels.
+        """
         with self._model_lock:
             if not self._model.can_predict:
                 raise ValueError("the site has neither a labelled sample nor a blend to count with")
+            self._model.add_unlabelled_rows(features)
             return self._model.predict(features)
+
+    def predict_in_order(self, features: ArrayLike) -> NDArray[np.int64]:
+        """Return what `predict` gives for one row at a time: no count depends on a later row."""
+        rows = convert_features(features, self.encoder.feature_count)
+        counts = [np.empty(0, np.int64)]
+        with self._model_lock:
+            while len(rows):
+                # The row that causes an adaptation goes alone, after the rows before it.
+                row_count = max(self._model.count_rows_until_adaptation() - 1, 1)
+                counts.append(self.predict(rows[:row_count]))
+                rows = rows[row_count:]
+        return np.concatenate(counts)
 
     def save(self) -> None:
         """Write the model to the state directory."""

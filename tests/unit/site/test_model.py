@@ -176,11 +176,12 @@ def test_invalid_mode_and_too_many_tags_are_refused():
 @pytest.mark.filterwarnings("error::RuntimeWarning")
 @settings(derandomize=True, max_examples=150, deadline=None)
 @given(
-    feature_count=st.sampled_from([1, 2, 40]),
+    feature_count=st.sampled_from([1, 2, 8, 40]),
     sample_count=st.sampled_from([0, 1, 2, 5, 9, 60]),
     class_count=st.sampled_from([1, 2, 21]),
     noise=st.sampled_from([0.0, 1e-7, 1.0]),
     scale=st.sampled_from([0.0, 1e-35, 1.0, 1e35]),
+    row_scale=st.sampled_from([0.0, 1e-35, 1.0, 1e35]),
     blend_scale=st.sampled_from([0.0, 1e-35, 1.0, 1e35]),
     blend_class_count=st.sampled_from([0, 1, 2, 3, 21]),
     support=st.sampled_from([3.0, 1e9]),
@@ -193,6 +194,7 @@ def test_degenerate_data_give_valid_counts(
     class_count,
     noise,
     scale,
+    row_scale,
     blend_scale,
     blend_class_count,
     support,
@@ -208,6 +210,9 @@ def test_degenerate_data_give_valid_counts(
     model = SiteModel(encoder)
     features = scale * (means[labels] + noise * rng.normal(size=(sample_count, feature_count)))
     model.add_samples(features, labels, np.arange(sample_count))
+    rows = means[rng.integers(class_count, size=40)] + noise * rng.normal(size=(40, feature_count))
+    model.add_unlabelled_rows(row_scale * rows)
+    assert np.isin(model.predict(row_scale * rows), ALL_CLASSES).all()
     for number in (1, 2, 3):
         classes = np.sort(rng.permutation(21)[:blend_class_count])
         model.apply_blend(create_blend(encoder, blend_scale * means, classes, number, support))

@@ -16,6 +16,7 @@ from tests.support.mock_cluster import (
     build_problem_response,
     lose_upload_response,
 )
+from tests.support.toy_site import FEATURE_COUNT, ToySite
 
 LABELS = np.repeat([0, 1, 2, 3], [9, 6, 4, 2])
 FEATURES = np.float32(LABELS[:, None] + np.random.default_rng(0).normal(0, 0.05, (len(LABELS), 8)))
@@ -42,6 +43,20 @@ async def test_site_counts_offline_and_after_a_restart(cluster, create_site):
         with pytest.raises(ClusterUnavailableError):
             site.run_round(timeout_seconds=0.2)
     assert create_site().predict(FEATURES).tolist() == LABELS.tolist()
+
+
+async def test_site_adapts_to_the_rows_that_it_counts(create_site, tmp_path):
+    toy = ToySite()
+    encoder, samples = create_encoder(FEATURE_COUNT), toy.draw(150)
+    sites = [create_site(encoder=encoder, state_directory=tmp_path / name) for name in "abc"]
+    for site in sites:
+        site.add_samples(*samples)
+    toy.means += 3 * toy.rng.normal(size=FEATURE_COUNT) + toy.means[11] - toy.means[9]
+    rows, labels = toy.draw(150)
+    stale_mae = np.abs(SiteModel.load(tmp_path / "a/model.npz").predict(rows) - labels).mean()
+    assert np.abs(sites[0].predict(rows) - labels).mean() < 0.7 * stale_mae
+    single_counts = [sites[1].predict(row[None])[0] for row in rows]
+    assert sites[2].predict_in_order(rows).tolist() == single_counts
 
 
 async def test_no_raw_sample_reaches_the_wire(cluster, create_site):

@@ -12,10 +12,10 @@ from protoblend.simulation.evaluation.results import UNCALIBRATED_SUFFIX
 from protoblend.simulation.evaluation.sources import SiteData
 from protoblend.site.encoder import Encoder
 from protoblend.site.model import SiteModel
+from protoblend.site.unlabelled import MAX_SPAN
 
 EVALUATION_ROUND = 1
 _ORACLE_SUPPORT = 1e6
-_PREDICTION_BATCH_SIZE = 8192
 
 
 def train_model(site: SiteData, encoder: Encoder) -> SiteModel:
@@ -26,27 +26,36 @@ def train_model(site: SiteData, encoder: Encoder) -> SiteModel:
 
 
 def predict_site(
-    site: SiteData, encoder: Encoder, methods: Sequence[str], blends: Mapping[str, Blend]
+    site: SiteData,
+    encoder: Encoder,
+    methods: Sequence[str],
+    blends: Mapping[str, Blend],
+    adapts: bool,
 ) -> NDArray[np.int8]:
-    """Return `[len(methods), test_row_count]` predictions. `blends` is keyed by method."""
+    """Return `[len(methods), test_row_count]` predictions. `blends` is keyed by method.
+
+    With `adapts`, the site model sees the test rows without their labels, as `Site.predict` does.
+    """
     predictions = np.zeros((len(methods), len(site.test_features)), np.int8)
     if not len(site.test_features):
         return predictions
+    if "oracle" in methods:
+        blends = {**blends, "oracle": _create_oracle_blend(site, encoder)}
     local_model = train_model(site, encoder)
-    for method, output in zip(methods, predictions, strict=True):
-        blend = blends.get(method) or blends.get(method.removesuffix(UNCALIBRATED_SUFFIX))
-        if method == "oracle":
-            blend = _create_oracle_blend(site, encoder)
-        counter: SiteModel | _NearestClassMean
-        if method == "local" or method.endswith(UNCALIBRATED_SUFFIX):
-            counter = _NearestClassMean(site, encoder, blend)
-        elif blend is None:
-            counter = local_model
-        else:
-            counter = copy.copy(local_model)
-            counter.apply_blend(blend)
-        for start in range(0, len(output), _PREDICTION_BATCH_SIZE):
-            batch = slice(start, start + _PREDICTION_BATCH_SIZE)
+    for start in range(0, len(site.test_features), MAX_SPAN):
+        batch = slice(start, start + MAX_SPAN)
+        if adapts:
+            local_model.add_unlabelled_rows(site.test_features[batch])
+        for method, output in zip(methods, predictions, strict=True):
+            blend = blends.get(method) or blends.get(method.removesuffix(UNCALIBRATED_SUFFIX))
+            counter: SiteModel | _NearestClassMean
+            if method == "local" or method.endswith(UNCALIBRATED_SUFFIX):
+                counter = _NearestClassMean(site, encoder, blend)
+            elif blend is None:
+                counter = local_model
+            else:
+                counter = copy.copy(local_model)
+                counter.apply_blend(blend)
             output[batch] = counter.predict(site.test_features[batch])
     return predictions
 

@@ -49,6 +49,7 @@ def run_evaluation(
     process_count: int | None = None,
     peer_parameters: Mapping[str, float] | None = None,
     use_tags: bool = True,
+    adapts: bool = True,
     encoder: Encoder | None = None,
     report_progress: Callable[[float], None] = lambda fraction: None,
 ) -> Evaluation:
@@ -56,6 +57,7 @@ def run_evaluation(
 
     `oracle` is left out if the fleet has no true class means. `process_count` defaults to the
     available cores and does not affect the result. `report_progress` receives values from 0 to 1.
+    With `adapts=False`, site models do not adapt to their unlabelled test rows.
     """
     for method in methods:
         if method not in METHODS:
@@ -87,7 +89,9 @@ def run_evaluation(
         # `peer` comes last in `rounds`, and gains the most from its preferred order.
         site_ids = [*rounds.values()][-1].sort_sites(uploads) if rounds else list(uploads)
         results: list[_SiteResult] = []
-        predict = functools.partial(_predict_sites, fleet, encoder, methods, rounds, site_indices)
+        predict = functools.partial(
+            _predict_sites, fleet, encoder, methods, adapts, rounds, site_indices
+        )
         for batch_results in map_batches(predict, [site_ids[b] for b in batches], process_count):
             results += batch_results
             report_progress(_UPLOAD_PROGRESS + (1 - _UPLOAD_PROGRESS) * len(results) / len(sites))
@@ -143,6 +147,7 @@ def _predict_sites(
     fleet: FleetSource,
     encoder: Encoder,
     methods: Sequence[str],
+    adapts: bool,
     rounds: Mapping[str, PreparedRound],
     site_indices: Mapping[str, int],
     site_ids: list[str],
@@ -159,7 +164,7 @@ def _predict_sites(
                 {strategy: blend.classes for strategy, blend in blends.items()},
                 site.test_row_indices,
                 None if site.test_labels is None else site.test_labels.astype(np.int8),
-                predict_site(site, encoder, methods, blends),
+                predict_site(site, encoder, methods, blends, adapts),
             )
         )
     return results

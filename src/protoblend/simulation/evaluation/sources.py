@@ -1,6 +1,6 @@
 """What the evaluation reads from a fleet, and the built-in fleets in that form."""
 
-import copy
+import pickle
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol
@@ -71,8 +71,9 @@ class SyntheticFleet:
         def compute_true_means() -> NDArray[np.float64]:
             # Each copy replays the same random stream. With the same noise in every class, the
             # sampling error cancels between class means (journal/evaluation.md).
+            sampler = pickle.dumps(site.draw_features)
             rows_by_class = (
-                copy.deepcopy(site.draw_features)(np.full(_ORACLE_SAMPLES_PER_CLASS, label), 0.0)
+                pickle.loads(sampler)(np.full(_ORACLE_SAMPLES_PER_CLASS, label), 0.0)
                 for label in range(CLASS_COUNT)
             )
             return np.array([rows.mean(axis=0, dtype=np.float64) for rows in rows_by_class])

@@ -78,6 +78,17 @@ def test_built_in_fleet_has_an_oracle_and_separates_faulty_sites():
     assert healthy.methods["local"].unseen.accuracy == 0
 
 
+def test_none_and_peer_both_adapt_to_the_test_rows():
+    fleet = SyntheticFleet(generate_site, Scenario(site_count=20, drift=0.7))
+    adapted, unadapted = (
+        run_evaluation(fleet, ["none", "peer"], process_count=1, adapts=adapts)
+        for adapts in (True, False)
+    )
+    for method in ("none", "peer"):
+        maes = [item.compute_site_mae(method).mean() for item in (adapted, unadapted)]
+        assert maes[0] < 0.8 * maes[1]
+
+
 def test_unknown_method_is_refused():
     with pytest.raises(ValueError, match="method is 'best'"):
         run_evaluation(SyntheticFleet(generate_site, Scenario()), ["best"])
