@@ -37,6 +37,7 @@ from protoblend.replication.peers import PeerClient
 from protoblend.replication.repair import Repairer, delete_expired_segments
 from protoblend.replication.replica import Replica
 from protoblend.replication.replicator import Replicator
+from protoblend.replication.segment_copy import SegmentCopier
 from protoblend.replication.tasks import run_periodically
 from protoblend.storage.blend_cache import BlendCache
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
@@ -72,7 +73,8 @@ class Node:
             self.replicator,
         )
         self.archive = ReceiptArchive(self.follower, self.replicator)
-        self.repairer = Repairer(self.follower, self.replicator, self.archive)
+        copier = SegmentCopier(replica, self.peers, self.heartbeats.list_live_peers)
+        self.repairer = Repairer(self.follower, self.replicator, self.archive, copier)
         self.role: WorkerRole
         if config.node.role == "worker":
             self.role = WorkerRole(bundle, self.follower, self.replicator)

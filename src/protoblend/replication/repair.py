@@ -1,16 +1,18 @@
 """Makes the local disk hold every retained record, and deletes what retention has released."""
 
 import asyncio
+import itertools
 import logging
 import time
 from collections.abc import Collection
 
 from protoblend.commit_log.state import ClusterState
-from protoblend.protocol.errors import UnavailableError
+from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.replica import StoreRequest
 from protoblend.replication.replicator import MissingRecordsError, Replicator, split_digests
+from protoblend.replication.segment_copy import SegmentCopier
 from protoblend.storage.files import create_directory
 from protoblend.storage.segments import FileVersion, SegmentKey, SegmentStore
 
@@ -18,19 +20,30 @@ logger = logging.getLogger(__name__)
 
 # Every file is verified again at this interval, which finds damage that leaves no other trace.
 _SCRUB_INTERVAL_SECONDS = 24 * 3600.0
+# One fewer than the replica's writer threads, which leaves one for live uploads.
+_CONCURRENT_ROUND_COUNT = 3
 
 
 class Repairer:
-    def __init__(self, follower: LogFollower, replicator: Replicator, archive: ReceiptArchive):
+    def __init__(
+        self,
+        follower: LogFollower,
+        replicator: Replicator,
+        archive: ReceiptArchive,
+        copier: SegmentCopier,
+    ) -> None:
         self.repaired_record_count = 0
         # Segments with a record that every aggregator has denied holding.
         self.lost_segments: set[SegmentKey] = set()
         self._follower = follower
         self._replicator = replicator
         self._archive = archive
+        self._copier = copier
         self._store = replicator.replica.store
         self._verified: dict[SegmentKey, tuple[FileVersion | None, float]] = {}
         self._lock = asyncio.Lock()
+        # A node that serves sites verifies all of its files, which must take one core at most.
+        self._scan_lock = asyncio.Lock()
 
     async def repair(self, *, include_open_round: bool = False) -> None:
         """Repair every retained segment, newest first. Raises `ProblemError` if any is left."""
@@ -49,15 +62,28 @@ class Repairer:
                 if entry[1] > scrub_time
             }
             self.lost_segments.intersection_update(keys)
-            failure = None
-            for key in keys:
+            await self._repair_segments([key for key in keys if key not in self._verified])
+
+    async def _repair_segments(self, keys: list[SegmentKey]) -> None:
+        """Continue past a segment that is unavailable, but not past a failure of the local disk."""
+        # One task takes a round's manifest and then its uploads, which need the manifest.
+        groups = (list(group) for _, group in itertools.groupby(keys, lambda key: key.number))
+        failures: list[ProblemError] = []
+
+        async def repair_next_groups() -> None:
+            for key in itertools.chain.from_iterable(groups):
                 try:
-                    if key not in self._verified:
-                        await self._repair_segment(key)
-                except UnavailableError as error:
-                    failure = error
-            if failure is not None:
-                raise failure
+                    await self._repair_segment(key)
+                except ProblemError as error:
+                    failures.append(error)
+                    if not isinstance(error, UnavailableError):
+                        return
+
+        async with asyncio.TaskGroup() as task_group:
+            for _ in range(_CONCURRENT_ROUND_COUNT):
+                task_group.create_task(repair_next_groups())
+        if failures:
+            raise failures[-1]
 
     async def _repair_segment(self, key: SegmentKey) -> None:
         is_final = key.kind != "uploads" or key.number < self._follower.state.round
@@ -65,13 +91,24 @@ class Repairer:
             expected = await self._list_expected_digests(key)
             # The index of a round that has just closed was built from verified writes.
             rescan = key.number != self._follower.state.newest_closed_round and is_final
-            present = await asyncio.to_thread(self._store.list_digests, key, rescan=rescan)
-            await self._fetch_records(key, [digest for digest in expected if digest not in present])
+            async with self._scan_lock:
+                present = await asyncio.to_thread(self._store.list_digests, key, rescan=rescan)
+            missing = set(expected) - present
+            if key.kind == "uploads":
+                await self._copy_segment(key, missing, len(expected))
+            await self._fetch_records(key, [digest for digest in expected if digest in missing])
         except MissingRecordsError as error:
             await self._tolerate_loss(key, error)
             return
         if is_final and key not in self.lost_segments:
             self._verified[key] = (self._store.get_version(key), time.monotonic())
+
+    async def _copy_segment(
+        self, key: SegmentKey, missing: set[bytes], expected_count: int
+    ) -> None:
+        missing_count = len(missing)
+        await self._copier.copy_segment(key, missing, expected_count)
+        self.repaired_record_count += missing_count - len(missing)
 
     async def _fetch_records(self, key: SegmentKey, digests: list[bytes]) -> None:
         is_lost = False

@@ -37,6 +37,20 @@ def read_payload(descriptor: int, digest: bytes, location: tuple[int, int]) -> b
     return payload if compute_digest(payload) == digest else None
 
 
+def split_records(content: bytes) -> tuple[list[bytes], int]:
+    """Return the unverified payloads of the whole records that `content` starts with, and the
+    size of those records in bytes.
+    """
+    payloads, offset = [], 0
+    while (payload_offset := offset + _HEADER.size) <= len(content):
+        magic, size_bytes, _ = _HEADER.unpack_from(content, offset)
+        if magic != _MAGIC or payload_offset + size_bytes > len(content):
+            break
+        offset = payload_offset + size_bytes
+        payloads.append(content[payload_offset:offset])
+    return payloads, offset
+
+
 def scan_records(descriptor: int, file_size_bytes: int) -> Locations:
     """Return the location of every intact record."""
     locations = {}

@@ -94,6 +94,14 @@ class SegmentStore:
             pass
         return records
 
+    def read_range(self, key: SegmentKey, offset: int, size_bytes: int) -> bytes:
+        """Return up to `size_bytes` unverified bytes of the file, or none if it is unreadable."""
+        try:
+            with self._get_path(key).open("rb", buffering=0) as file:
+                return os.pread(file.fileno(), size_bytes, offset)
+        except OSError:
+            return b""
+
     def list_digests(self, key: SegmentKey, *, rescan: bool = False) -> set[bytes]:
         """Return the digests of the intact records. `rescan` verifies the file again."""
         try:

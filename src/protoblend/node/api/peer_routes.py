@@ -1,5 +1,6 @@
 """The routes that other nodes call. Mutual TLS on the peer port is their authentication."""
 
+import functools
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -15,6 +16,7 @@ from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend
 from protoblend.replication.peers import format_peer_path
 from protoblend.replication.replica import ReadRequest, StoreRequest
+from protoblend.replication.segment_copy import RangeRequest, read_segment_range
 
 
 def create_peer_routes(node: Node, activity: Activity, fleet: Fleet) -> list[web.RouteDef]:
@@ -42,6 +44,9 @@ def create_peer_routes(node: Node, activity: Activity, fleet: Fleet) -> list[web
         create_route("heartbeat", NodeAddress, node.heartbeats.answer_heartbeat),
         create_route("store-records", StoreRequest, replica.store_records),
         create_route("read-records", ReadRequest, read_records),
+        create_route(
+            "read-segment", RangeRequest, functools.partial(read_segment_range, node.store)
+        ),
         create_route("read-blend", BlendKey, read_blend),
         create_route("cache-blends", list[Blend], node.blends.cache_blends),
         create_route("read-activity", None, activity.read_activity),

@@ -1,0 +1,81 @@
+"""Copies whole segments from other aggregators, as byte ranges. See journal/rejoin-speed.md.
+
+The sender neither indexes nor hashes the file, because it serves the sites meanwhile. The receiver
+keeps only the payloads whose digests it expects, so a sender's damage cannot spread.
+"""
+
+import asyncio
+import collections
+from collections.abc import Callable
+
+import msgspec
+
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.errors import ProblemError
+from protoblend.protocol.uploads import compute_digest
+from protoblend.replication.peers import PeerClient
+from protoblend.replication.replica import Replica, StoreRequest
+from protoblend.storage.records import split_records
+from protoblend.storage.segments import SegmentKey, SegmentStore
+
+# Far above the largest upload, and only a few milliseconds of either node's event loop.
+_RANGE_SIZE_BYTES = 4 << 20
+_TIMEOUT_SECONDS = 10.0
+
+
+class RangeRequest(msgspec.Struct):
+    key: SegmentKey
+    offset: int
+
+
+async def read_segment_range(store: SegmentStore, request: RangeRequest) -> bytes:
+    return await asyncio.to_thread(store.read_range, request.key, request.offset, _RANGE_SIZE_BYTES)
+
+
+class SegmentCopier:
+    def __init__(
+        self, replica: Replica, peers: PeerClient, list_live_peers: Callable[[], list[NodeAddress]]
+    ) -> None:
+        self._replica = replica
+        self._peers = peers
+        self._list_live_peers = list_live_peers
+        self._copy_counts: collections.Counter[str] = collections.Counter()
+
+    async def copy_segment(self, key: SegmentKey, missing: set[bytes], expected_count: int) -> None:
+        """While over half of the `expected_count` records are `missing`, copy from one more node.
+
+        Stored digests are removed from `missing`. Raises `ProblemError` if the local disk fails.
+        """
+        sources = [peer for peer in self._list_live_peers() if peer.role == "aggregator"]
+        while sources and 2 * len(missing) > expected_count:
+            # A slow node finishes fewer copies, so it is given fewer.
+            source = min(sources, key=lambda peer: self._copy_counts[peer.name])
+            sources.remove(source)
+            self._copy_counts[source.name] += 1
+            try:
+                await self._copy_from_node(source, key, missing)
+            finally:
+                self._copy_counts[source.name] -= 1
+
+    async def _copy_from_node(
+        self, source: NodeAddress, key: SegmentKey, missing: set[bytes]
+    ) -> None:
+        """Stop at the end of the file, at a damaged header, or when `source` does not answer."""
+        offset = 0
+        while missing:
+            try:
+                content = await self._peers.call(
+                    source, "read-segment", RangeRequest(key, offset), bytes, _TIMEOUT_SECONDS
+                )
+            except ProblemError:
+                return
+            payloads, size_bytes = split_records(content)
+            if not payloads:
+                return
+            # Not in a thread, which would contend for the GIL after every record.
+            digests = map(compute_digest, payloads)
+            pairs = zip(digests, payloads, strict=True)
+            if records := {digest: payload for digest, payload in pairs if digest in missing}:
+                await self._replica.store_records(StoreRequest(key, records))
+                missing.difference_update(records)
+            offset += size_bytes

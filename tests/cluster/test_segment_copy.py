@@ -1,0 +1,26 @@
+"""The peer route for segment ranges. A rejoin would hide its failure by fetching single records."""
+
+import aiohttp
+
+from protoblend.config.node import load_node_bundle
+from protoblend.config.tls import NodeTls
+from protoblend.replication.peers import PeerClient
+from protoblend.replication.replica import Replica
+from protoblend.replication.segment_copy import SegmentCopier
+from protoblend.storage.segments import SegmentKey, SegmentStore
+from tests.support.api_client import ApiClient, create_upload_body
+
+
+async def test_a_round_is_copied_from_a_running_node(embedded_cluster, tmp_path):
+    cluster = embedded_cluster.cluster
+    api = ApiClient(cluster)
+    site, key = api.enroll_site(), SegmentKey("uploads", api.get_open_round())
+    answers = [api.put_upload(site, key.number, n, create_upload_body(n + 1.0)) for n in range(3)]
+    digests = {bytes.fromhex(answer.message["digest"]) for answer in answers}
+    store = SegmentStore(tmp_path)
+    context = NodeTls(load_node_bundle(cluster.get_bundle_directory("node1"))).peer_client
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context)) as session:
+        peers = PeerClient(session, cluster.config.cluster_id)
+        copier = SegmentCopier(Replica("copy", store, 0), peers, lambda: cluster.nodes)
+        await copier.copy_segment(key, set(digests), len(digests))
+    assert store.list_digests(key, rescan=True) == digests
