@@ -62,7 +62,7 @@ groups:
         for: 1m
         labels: {severity: critical, promise: available}
         annotations:
-          summary: "No node can read the commit log: uploads are refused and no round closes"
+          summary: "No node sees a majority of ready aggregators: uploads are refused"
       - alert: ProtoblendNodeNotReady
         expr: up{job="protoblend"} == 0 or protoblend_ready == 0
         for: 5m

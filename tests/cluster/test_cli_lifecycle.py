@@ -41,7 +41,9 @@ async def test_cluster_is_managed_through_kills_pauses_and_restarts(directory):
     states = [(node["pid"], node["ready"]) for node in get_nodes(cluster).values()]
     assert states[:2] == [(nodes["node1"]["pid"], False), (None, False)]
     assert states[2][0] == nodes["node3"]["pid"]
-    assert "No quorum" in run_cli("status", "--cluster", directory).stdout
+    output = run_cli("status", "--cluster", directory).stdout
+    assert "No quorum" in output
+    assert "Start or reconnect" in output
 
     # The bundle records where etcd is.
     environment = os.environ | {"PATH": ""}

@@ -1,6 +1,7 @@
 """Metrics and probes of real nodes, and the alert rules and documentation that name them."""
 
 import re
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -67,6 +68,7 @@ async def test_metrics_follow_a_round_and_name_no_site(api):
     await wait_until(lambda: scrape_values(api)["ready_aggregators"] == 3)
     expected = {
         "ready": 1,
+        "commit_log": 1,
         "quorum": 1,
         "kernel_verified": 1,
         "aggregators": 3,
@@ -107,14 +109,32 @@ async def test_metrics_follow_a_round_and_name_no_site(api):
     assert site not in scrape_text(api)
 
 
+async def test_the_commit_log_alone_is_no_quorum(three_node_cluster, api):
+    """The etcd members of paused nodes still answer, but no upload can reach a second disk."""
+
+    def signal_others(signal_number):
+        for name in "node2", "node3":
+            three_node_cluster.signal_node(name, signal_number)
+
+    signal_others(signal.SIGSTOP)
+    try:
+        await wait_until(lambda: scrape_values(api)["quorum"] == 0)
+        await wait_until(lambda: scrape_values(api)["commit_log"] == 1)
+        assert scrape_values(api)["quorum"] == 0
+    finally:
+        signal_others(signal.SIGCONT)
+    await wait_until(lambda: scrape_values(api)["ready_aggregators"] == 3)
+    assert scrape_values(api)["quorum"] == 1
+
+
 async def test_without_a_quorum_a_node_is_alive_but_not_ready(three_node_cluster, api):
     url = api.cluster.urls[0]
     three_node_cluster.kill_node("node3")
     await wait_until(lambda: scrape_values(api)["ready_aggregators"] == 2)
     three_node_cluster.kill_node("node2")
-    await wait_until(lambda: scrape_values(api)["quorum"] == 0)
+    await wait_until(lambda: scrape_values(api)["commit_log"] == 0)
     values = scrape_values(api)
-    assert values["ready"] == 0
+    assert (values["ready"], values["quorum"]) == (0, 0)
     assert "open_round" not in values
     assert api.send_request("GET", "/healthz", url=url).status == 200
     assert api.send_request("GET", "/readyz", url=url).outcome == (503, "unavailable")

@@ -56,7 +56,7 @@ async def test_disk_is_damaged_while_the_other_holders_are_down(create_cluster, 
             while time.monotonic() < deadline:
                 if damage in disks.DAMAGES_TO_VOTES:
                     status = await cluster.admin.get_status(laggards[0], timeout_seconds=30)
-                    assert not status.has_quorum, f"{victim} voted with a damaged disk"
+                    assert not status.has_commit_log, f"{victim} voted with a damaged disk"
                 await asyncio.sleep(0.2)
             cluster.start_nodes(*holders)
         await cluster.wait_until_ready()

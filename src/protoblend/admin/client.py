@@ -1,7 +1,7 @@
 """The admin API, one method for each route."""
 
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Self, TypeVar
+from typing import TYPE_CHECKING, Self, TypeVar
 
 import msgspec
 
@@ -20,7 +20,9 @@ from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST
 from protoblend.protocol.messages import CurrentRound
 from protoblend.protocol.rounds import Manifest, RoundSettings
-from protoblend.protocol.uploads import Upload, decode_canonical
+
+if TYPE_CHECKING:
+    from protoblend.protocol.uploads import Upload
 
 _Item = TypeVar("_Item")
 
@@ -120,8 +122,11 @@ class AdminClient:
         body = await self._transport.request("GET", f"/v1/admin/rounds/{round_number}/manifest")
         return msgspec.msgpack.decode(body, type=Manifest)
 
-    async def get_uploads(self, round_number: int, site_ids: Iterable[str]) -> dict[str, Upload]:
+    async def get_uploads(self, round_number: int, site_ids: Iterable[str]) -> "dict[str, Upload]":
         """Return the effective uploads of `site_ids` in a closed round."""
+        # It imports NumPy, which most commands do not need.
+        from protoblend.protocol.uploads import decode_canonical
+
         uploads = {}
         for batch in split_batches(list(site_ids), _UPLOADS_PER_REQUEST):
             body = await self._transport.request(

@@ -19,10 +19,11 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     cluster_id: str | None
     round: int | None
     closes_at: float | None
-    # Whether uploads can be saved: the commit log answers, and a majority of voters is ready.
+    # As in `NodeStatus`, from the node with the best view.
     has_quorum: bool
-    # An etcd member outlives the pause of its node, so the log alone may have a quorum.
     has_commit_log: bool
+    # The names of the aggregators that did not answer.
+    silent_aggregators: list[str]
     nodes: list[NodeSummary]
 
     def get_node(self, name: str) -> NodeSummary | None:
@@ -40,13 +41,17 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
     answers = await asyncio.gather(*(_request_status(client, node) for node in nodes))
     best_view = max(
         (answer for answer in answers if isinstance(answer, NodeStatus)),
-        key=lambda view: (view.has_quorum, view.round or 0),
+        key=lambda view: (view.has_quorum, view.has_commit_log, view.round or 0),
         default=NodeStatus(
-            name="", cluster_id=None, round=None, closes_at=None, has_quorum=False, nodes=[]
+            name="",
+            cluster_id=None,
+            round=None,
+            closes_at=None,
+            has_quorum=False,
+            has_commit_log=False,
+            nodes=[],
         ),
     )
-    voters = [summary for summary in best_view.nodes if summary.is_voter]
-    has_ready_majority = 2 * sum(voter.ready for voter in voters) > len(voters)
     reported = {summary.name: summary for summary in best_view.nodes}
     summaries = [
         _summarize_node(client, node, answer, reported.pop(node.name, None))
@@ -59,8 +64,13 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
         cluster_id=best_view.cluster_id,
         round=best_view.round,
         closes_at=best_view.closes_at,
-        has_quorum=best_view.has_quorum and has_ready_majority,
-        has_commit_log=best_view.has_quorum,
+        has_quorum=best_view.has_quorum,
+        has_commit_log=best_view.has_commit_log,
+        silent_aggregators=[
+            node.name
+            for node, answer in zip(nodes, answers, strict=True)
+            if node.role == "aggregator" and not isinstance(answer, NodeStatus)
+        ],
         nodes=summaries,
     )
 

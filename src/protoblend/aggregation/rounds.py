@@ -13,7 +13,8 @@ from protoblend.aggregation.strategies import (
     create_blender,
     validate_parameters,
 )
-from protoblend.protocol.blends import Blend, ClassExplanation, PeerWeight
+from protoblend.protocol.blends import Blend
+from protoblend.protocol.explanations import ClassExplanation, PeerWeight
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.protocol.uploads import Upload

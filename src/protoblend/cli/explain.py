@@ -9,7 +9,7 @@ from protoblend.cli.output import format_count, print_json, print_line, print_ta
 
 if TYPE_CHECKING:
     from protoblend.protocol.admin import SiteExplanation
-    from protoblend.protocol.blends import ClassExplanation
+    from protoblend.protocol.explanations import ClassExplanation
 
 
 def explain_site(

@@ -31,7 +31,7 @@ def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
             for node in status.nodes
         ),
     )
-    if not status.has_quorum:
+    if not status.has_quorum and status.silent_aggregators:
         print_line(
             "Start or reconnect the missing aggregators. Only if most of their disks are lost for "
             "good, see `protoblend recover --help`."
@@ -57,7 +57,7 @@ def _describe_cluster(status: "ClusterStatus") -> str:
     if not status.has_quorum or status.closes_at is None:
         return (
             "No quorum: uploads are refused and sites keep their last blend until a majority of "
-            f"aggregators runs. {readiness}"
+            f"aggregators is ready. {readiness}"
         )
     remaining_seconds = max(status.closes_at - time.time(), 0)
     return (

@@ -12,6 +12,7 @@ from prometheus_client.registry import Collector
 
 from protoblend.commit_log.state import ClusterState
 from protoblend.node.node import Node
+from protoblend.node.status import create_node_status
 
 _Gauge = tuple[str, str, float]
 
@@ -41,12 +42,13 @@ class GaugeCollector(Collector):
 
     def _list_node_gauges(self) -> list[_Gauge]:
         node = self._node
-        aggregator_names = {address.name for address in node.role.list_aggregators()}
-        heartbeats = node.heartbeats.get_live_heartbeats() | {node.name: node.create_heartbeat()}
-        ready_names = {name for name, heartbeat in heartbeats.items() if heartbeat.ready}
+        status = create_node_status(node)
+        aggregator_names = {summary.name for summary in status.nodes if summary.is_voter}
+        ready_names = {summary.name for summary in status.nodes if summary.ready}
         gauges: list[_Gauge] = [
             ("ready", "1 if /readyz answers 200.", node.name in ready_names),
-            ("quorum", "1 if this node can read the commit log.", node.follower.failure is None),
+            ("commit_log", "1 if this node can read the commit log.", status.has_commit_log),
+            ("quorum", "1 if, besides, a majority of aggregators is ready.", status.has_quorum),
             (
                 "kernel_verified",
                 "1 once the kernel has reproduced its golden digest.",

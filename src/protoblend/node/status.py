@@ -1,6 +1,7 @@
 """This node's view of the nodes and the rounds."""
 
 from protoblend.commit_log.state import ClusterState
+from protoblend.commit_log.voters import get_majority_size
 from protoblend.node.node import Node
 from protoblend.protocol.admin import NodeStatus, NodeSummary, RoundSummary
 
@@ -28,12 +29,15 @@ def create_node_status(node: Node) -> NodeStatus:
                     is_etcd_leader=heartbeat is not None and heartbeat.is_etcd_leader,
                 )
             )
+    has_commit_log = node.follower.failure is None
+    ready_count = sum(summary.is_voter and summary.ready for summary in summaries)
     return NodeStatus(
         name=node.name,
         cluster_id=node.config.cluster_id,
         round=state.round if state else None,
         closes_at=state.open_round.record.closes_at if state else None,
-        has_quorum=node.follower.failure is None,
+        has_quorum=has_commit_log and ready_count >= get_majority_size(len(voters)),
+        has_commit_log=has_commit_log,
         nodes=summaries,
     )
 

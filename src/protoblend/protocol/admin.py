@@ -22,7 +22,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from protoblend.protocol.blends import ClassExplanation
+from protoblend.protocol.explanations import ClassExplanation
 from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST
 from protoblend.protocol.messages import Receipt
 from protoblend.protocol.rounds import Strategy
@@ -79,7 +79,10 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     cluster_id: str | None
     round: int | None
     closes_at: float | None
+    # Whether uploads can be saved: the commit log answers, and a majority of voters is ready.
     has_quorum: bool
+    # An etcd member outlives the pause of its node, so the log alone may have a quorum.
+    has_commit_log: bool
     nodes: list[NodeSummary]
 
 

@@ -1,4 +1,4 @@
-"""A blend, its wire encodings and its explanation."""
+"""A blend and its wire encodings."""
 
 import msgspec
 import numpy as np
@@ -30,23 +30,6 @@ class Blend(msgspec.Struct, frozen=True, gc=False):
         """Return a read-only `[len(classes), dimension]` view."""
         values = np.frombuffer(self.prototypes, "<f4")
         return values.reshape(len(self.classes), len(values) // max(len(self.classes), 1))
-
-
-class PeerWeight(msgspec.Struct, frozen=True):
-    """One peer's share of one class of a blend."""
-
-    site_id: str
-    weight: float
-    distance: float
-
-
-class ClassExplanation(msgspec.Struct, frozen=True):
-    """The peers behind one class, by descending weight, or why the class is left out."""
-
-    label: int
-    support: float
-    peers: list[PeerWeight]
-    unfilled_reason: str | None = None
 
 
 _MSGPACK_DECODER = msgspec.msgpack.Decoder(Blend)

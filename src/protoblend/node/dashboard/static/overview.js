@@ -38,7 +38,7 @@ export function renderCountdown() {
   getElement("round-progress").value = 1 - seconds / schedule.durationSeconds;
 }
 
-function renderQuorum({ name, nodes, has_quorum }) {
+function renderQuorum({ name, nodes, has_quorum, has_commit_log }) {
   const voters = nodes.filter((node) => node.is_voter);
   const readyCount = voters.filter((node) => node.ready).length;
   let [level, text] = ["bad", "No quorum"];
@@ -48,7 +48,7 @@ function renderQuorum({ name, nodes, has_quorum }) {
   setContent("quorum", createElement("span", { class: level }, text));
   setContent(
     "quorum-note",
-    has_quorum
+    has_commit_log
       ? `${readyCount} of ${voters.length} aggregators ready, ${(voters.length >> 1) + 1} needed`
       : `${name} cannot read the commit log, so it refuses uploads`,
   );
