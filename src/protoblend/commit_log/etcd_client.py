@@ -16,7 +16,11 @@ from protoblend.protocol.errors import UnavailableError
 _Response = TypeVar("_Response")
 
 # A call in flight when the leader stops hangs for 7 s, so a new one starts long before that.
-_HEDGE_DELAY_SECONDS = 0.25
+_MIN_HEDGE_DELAY_SECONDS = 0.25
+# When every call is slow, a fixed delay would multiply the load, so it follows the latency.
+_MAX_HEDGE_DELAY_SECONDS = 1.0
+_HEDGE_LATENCY_FACTOR = 3.0
+_LATENCY_SMOOTHING = 0.125
 _MAX_ATTEMPTS_IN_FLIGHT = 10
 _RETRY_DELAY_SECONDS = 0.2
 _TIMEOUT_SECONDS = 3.0
@@ -30,6 +34,7 @@ class EtcdClient:
         self._get_urls = get_urls
         self._preferred_url = ""
         self._preference_expiry_time = 0.0
+        self._mean_latency_seconds = 0.0
 
     async def call(
         self,
@@ -45,12 +50,14 @@ class EtcdClient:
             self._preference_expiry_time = time.monotonic() + _PREFERENCE_SECONDS
 
         async def attempt(url: str) -> tuple[str, _Response]:
+            start_time = time.monotonic()
             try:
                 response = await self.call_member(url, path, request, response_type)
                 validate(response)
             except UnavailableError as error:
                 failures[url] = error.detail
                 raise
+            self._record_latency(time.monotonic() - start_time)
             return url, response
 
         try:
@@ -60,7 +67,7 @@ class EtcdClient:
                     targets = itertools.islice(itertools.cycle(urls), _MAX_ATTEMPTS_IN_FLIGHT)
                     try:
                         self._preferred_url, response = await call_hedged(
-                            attempt, targets, _HEDGE_DELAY_SECONDS
+                            attempt, targets, self._get_hedge_delay()
                         )
                         return response
                     except UnavailableError:
@@ -94,3 +101,11 @@ class EtcdClient:
         if b"required revision has been compacted" in body:
             raise CompactedError
         raise UnavailableError(f"etcd at {url}: {body[:200].decode(errors='replace')}")
+
+    def _record_latency(self, seconds: float) -> None:
+        error_seconds = min(seconds, _MAX_HEDGE_DELAY_SECONDS) - self._mean_latency_seconds
+        self._mean_latency_seconds += _LATENCY_SMOOTHING * error_seconds
+
+    def _get_hedge_delay(self) -> float:
+        seconds = _HEDGE_LATENCY_FACTOR * self._mean_latency_seconds
+        return min(max(seconds, _MIN_HEDGE_DELAY_SECONDS), _MAX_HEDGE_DELAY_SECONDS)
