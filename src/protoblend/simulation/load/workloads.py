@@ -1,5 +1,6 @@
 """Where a simulated site's uploads come from, and what it does with its blends."""
 
+import copy
 import functools
 from typing import Protocol
 
@@ -113,6 +114,8 @@ class ModelWorkload:
         site = self._generate_site()
 
         def compute_error(model: SiteModel) -> float:
+            model = copy.copy(model)
+            model.add_unlabelled_rows(site.test.features)
             return float(np.abs(model.predict(site.test.features) - site.test.labels).mean())
 
         fedapa_blend = self._fedapa_blend
