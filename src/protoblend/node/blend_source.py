@@ -3,13 +3,13 @@
 import asyncio
 import collections
 import contextlib
+import functools
 from collections.abc import Callable
 from typing import TypeVar
 
-import msgspec
-
 from protoblend.aggregation import PreparedRound
 from protoblend.commit_log.hedging import call_hedged
+from protoblend.node.blend_fetcher import BlendFetcher, BlendKey
 from protoblend.node.old_rounds import OldRounds
 from protoblend.node.owners import Owners
 from protoblend.node.scheduler import Scheduler
@@ -22,15 +22,9 @@ from protoblend.storage.blend_cache import BlendCache
 
 _Result = TypeVar("_Result")
 
-_OWNER_TIMEOUT_SECONDS = 0.5
 _OWNER_HEDGE_DELAY_SECONDS = 0.1
 _CACHE_TIMEOUT_SECONDS = 10.0
 _BLENDS_PER_MESSAGE = 256
-
-
-class BlendKey(msgspec.Struct, frozen=True):
-    round: int
-    site_id: str
 
 
 class BlendSource:
@@ -51,6 +45,7 @@ class BlendSource:
         self._owners = owners
         self._cache = cache
         self._peers = peers
+        self._fetcher = BlendFetcher(peers)
 
     async def get_blend(self, key: BlendKey) -> Blend:
         """The site must have taken part in that closed round. Raises `ProblemError`."""
@@ -67,7 +62,8 @@ class BlendSource:
         ]
         if holders:
             with contextlib.suppress(UnavailableError):
-                return await self._fetch_blend(key, holders)
+                fetch_from = functools.partial(self._fetcher.fetch_blend, key)
+                return await call_hedged(fetch_from, holders, _OWNER_HEDGE_DELAY_SECONDS)
         job = self._scheduler.get_live_job()
         if job is not None and job.round == key.round:
             return await job.get_blend(key.site_id, is_owner=is_owner)
@@ -118,13 +114,3 @@ class BlendSource:
                 await self._peers.call(
                     address, "cache-blends", batch, type(None), _CACHE_TIMEOUT_SECONDS
                 )
-
-    async def _fetch_blend(self, key: BlendKey, holders: list[NodeAddress]) -> Blend:
-        async def fetch_from(address: NodeAddress) -> Blend:
-            for blend in await self._peers.call(
-                address, "read-blend", key, list[Blend], _OWNER_TIMEOUT_SECONDS
-            ):
-                return blend
-            raise UnavailableError(f"node {address.name} does not hold the blend")
-
-        return await call_hedged(fetch_from, holders, _OWNER_HEDGE_DELAY_SECONDS)

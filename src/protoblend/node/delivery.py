@@ -7,7 +7,8 @@ below a version that any node had served before.
 import asyncio
 import time
 
-from protoblend.node.blend_source import BlendKey, BlendSource
+from protoblend.node.blend_fetcher import BlendKey
+from protoblend.node.blend_source import BlendSource
 from protoblend.node.metrics import Metrics
 from protoblend.node.round_clock import RoundClock
 from protoblend.node.round_inputs import create_blend_expired_error

@@ -55,6 +55,7 @@ async def _serve(bundle: NodeBundle) -> None:
     async def verify_kernel() -> None:
         await node.verify_kernel()
         # Modules and compiled code are permanent, so later collections can skip them.
+        gc.collect()
         gc.freeze()
 
     async with aiohttp.ClientSession(

@@ -9,7 +9,7 @@ import sys
 # A thread that leaves the kernel or a system call waits this long for the GIL (default 5 ms).
 _GIL_SWITCH_INTERVAL_SECONDS = 0.0005
 # With the default of 700, a close triggers hundreds of collections over live requests.
-_GC_ALLOCATION_THRESHOLD = 200_000
+_GC_ALLOCATION_THRESHOLD = 50_000
 # glibc returns large blocks to the kernel at once, and in a VM a page fault costs up to 20 us.
 _MALLOC_OPTIONS = {
     -1: 128 << 20,  # M_TRIM_THRESHOLD

@@ -24,6 +24,8 @@ _LOCAL_READ_TIMEOUT_SECONDS = 5.0
 _READ_HEDGE_DELAY_SECONDS = 0.3
 # A node that falls further behind is skipped, and repairs itself later.
 _MAX_WRITES_IN_FLIGHT_PER_NODE = 32
+# Each write to a silent node opens a connection and holds it until the timeout.
+_MAX_WRITES_IN_FLIGHT_PER_SILENT_NODE = 4
 # No quorum waits for a worker, and a message for each write would grow with the square of the
 # cluster's size. At a close, a worker fetches what has not arrived.
 _WORKER_DELAY_SECONDS = 0.25
@@ -145,7 +147,11 @@ class Replicator:
                 spawn_task(self._send(address, encoded))
 
     async def _send(self, address: NodeAddress, request: bytes) -> StoreResponse:
-        if self._write_counts[address.name] >= _MAX_WRITES_IN_FLIGHT_PER_NODE:
+        write_count = self._write_counts[address.name]
+        if write_count >= _MAX_WRITES_IN_FLIGHT_PER_NODE or (
+            write_count >= _MAX_WRITES_IN_FLIGHT_PER_SILENT_NODE
+            and address not in self._list_live_peers()
+        ):
             raise UnavailableError(f"node {address.name} is behind on writes")
         self._write_counts[address.name] += 1
         try:

@@ -1,5 +1,6 @@
 """The routes that other nodes call. Mutual TLS on the peer port is their authentication."""
 
+import asyncio
 import functools
 from collections.abc import Awaitable, Callable
 from typing import Any
@@ -8,7 +9,7 @@ import msgspec
 from aiohttp import web
 
 from protoblend.node.api.context import create_msgpack_response
-from protoblend.node.blend_source import BlendKey
+from protoblend.node.blend_fetcher import BlendKey
 from protoblend.node.dashboard.activity import Activity
 from protoblend.node.dashboard.fleet import Fleet
 from protoblend.node.node import Node
@@ -25,9 +26,8 @@ def create_peer_routes(node: Node, activity: Activity, fleet: Fleet) -> list[web
     async def read_records(request: ReadRequest) -> list[bytes]:
         return list((await replica.read_records(request.key, request.digests)).values())
 
-    async def read_blend(key: BlendKey) -> list[Blend]:
-        blend = await node.blends.get_stored_blend(key)
-        return [] if blend is None else [blend]
+    async def read_blends(keys: list[BlendKey]) -> list[Blend | None]:
+        return await asyncio.gather(*map(node.blends.get_stored_blend, keys))
 
     def create_route(
         method: str, request_type: object, answer: Callable[[Any], Awaitable[object]]
@@ -47,7 +47,7 @@ def create_peer_routes(node: Node, activity: Activity, fleet: Fleet) -> list[web
         create_route(
             "read-segment", RangeRequest, functools.partial(read_segment_range, node.store)
         ),
-        create_route("read-blend", BlendKey, read_blend),
+        create_route("read-blends", list[BlendKey], read_blends),
         create_route("cache-blends", list[Blend], node.blends.cache_blends),
         create_route("read-activity", None, activity.read_activity),
         create_route("measure-sites", int, fleet.measure_sites),

@@ -1,0 +1,62 @@
+"""Fetches stored blends from other nodes, with one call in flight to each.
+
+A call for each blend would open a TLS connection for each site that asks at the same time.
+"""
+
+import asyncio
+from typing import NamedTuple
+
+import msgspec
+
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.blends import Blend
+from protoblend.protocol.errors import ProblemError, UnavailableError
+from protoblend.replication.peers import PeerClient
+from protoblend.replication.tasks import spawn_task
+
+_TIMEOUT_SECONDS = 0.5
+_MAX_BLENDS_PER_CALL = 128
+
+
+class BlendKey(msgspec.Struct, frozen=True):
+    round: int
+    site_id: str
+
+
+class _Request(NamedTuple):
+    key: BlendKey
+    blend: asyncio.Future[Blend | None]
+
+
+class BlendFetcher:
+    def __init__(self, peers: PeerClient) -> None:
+        self._peers = peers
+        # A node has a queue for as long as a task drains it.
+        self._queues: dict[NodeAddress, list[_Request]] = {}
+
+    async def fetch_blend(self, key: BlendKey, address: NodeAddress) -> Blend:
+        """Raises `UnavailableError` if the node is silent or does not hold the blend."""
+        request = _Request(key, asyncio.get_running_loop().create_future())
+        if address not in self._queues:
+            spawn_task(self._drain_queue(address))
+        self._queues.setdefault(address, []).append(request)
+        if (blend := await request.blend) is None:
+            raise UnavailableError(f"node {address.name} did not supply the blend")
+        return blend
+
+    async def _drain_queue(self, address: NodeAddress) -> None:
+        queue = self._queues[address]
+        try:
+            while keys := [request.key for request in queue[:_MAX_BLENDS_PER_CALL]]:
+                try:
+                    blends = await self._peers.call(
+                        address, "read-blends", keys, list[Blend | None], _TIMEOUT_SECONDS
+                    )
+                except ProblemError:
+                    blends = [None] * len(queue)
+                for request, blend in zip(queue, blends, strict=False):
+                    if not request.blend.done():
+                        request.blend.set_result(blend)
+                del queue[: len(blends)]
+        finally:
+            del self._queues[address]
