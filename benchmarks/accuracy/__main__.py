@@ -10,7 +10,7 @@ from benchmarks.accuracy.results import Result
 from protoblend.simulation.evaluation.runner import get_core_count
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 
-PARTS = ("scenarios", "peers", "drift", "weekend", "rollout", "footprint")
+PARTS = ("scenarios", "unadapted", "peers", "drift", "weekend", "rollout", "footprint")
 VERDICTS = {None: "", True: "met", False: "MISSED"}
 
 
@@ -20,6 +20,8 @@ def measure_part(part: str, generator_name: str, options: argparse.Namespace) ->
         case "scenarios":
             names = options.scenarios
             yield from scenarios.measure_scenarios(generator, options.seeds, process_count, names)
+        case "unadapted":
+            yield from scenarios.measure_without_adaptation(generator, options.seeds, process_count)
         case "peers":
             for name in ("standard", "large"):
                 yield from peers.measure_peers(generator, seed, name)
@@ -39,7 +41,7 @@ def main() -> None:
     parser.add_argument("--parts", nargs="+", choices=PARTS, default=PARTS)
     parser.add_argument("--generators", nargs="+", choices=GENERATORS, default=[*GENERATORS])
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=[*SCENARIOS])
-    parser.add_argument("--seeds", nargs="+", type=int, default=[201, 202])
+    parser.add_argument("--seeds", nargs="+", type=int, default=[301, 302])
     parser.add_argument("--processes", type=int, default=get_core_count())
     options = parser.parse_args()
     with threadpool_limits(1):

@@ -27,14 +27,14 @@ def measure_footprint(feature_count: int) -> Iterator[Result]:
 
 
 def _measure_round(feature_count: int, sample_count: int) -> tuple[float, float]:
-    """Return the CPU seconds and the peak MB of a round. The memory includes the model's state."""
+    """Return the CPU seconds of the slower of two rounds, and the peak MB including the model."""
     rng = np.random.default_rng(0)
     means = rng.normal(size=(CLASS_COUNT, feature_count)).cumsum(axis=0)
     factors = rng.normal(size=(_NOISE_FACTOR_COUNT, feature_count))
     labels = rng.integers(CLASS_COUNT, size=sample_count + MAX_ROW_COUNT)
     features = means[labels] + 5 * rng.normal(size=(len(labels), feature_count))
     features += rng.normal(size=(len(labels), _NOISE_FACTOR_COUNT)) @ factors
-    # A blend that gains little is the most expensive one, because the site then pools two counters.
+    # A blend that gains little costs the most, because the site then often pools two counters.
     prototypes = (means + 4 * rng.normal(size=means.shape)).astype("<f4")
     classes, support = tuple(range(CLASS_COUNT)), (50.0,) * CLASS_COUNT
 
@@ -54,6 +54,9 @@ def _measure_round(feature_count: int, sample_count: int) -> tuple[float, float]
         run_round(model, number)
     size_mb = tracemalloc.get_traced_memory()[1] / 1e6
     tracemalloc.stop()
-    start = time.process_time()
-    run_round(model, 3)
-    return time.process_time() - start, size_mb
+    seconds = []
+    for number in (3, 4):
+        start = time.process_time()
+        run_round(model, number)
+        seconds.append(time.process_time() - start)
+    return max(seconds), size_mb

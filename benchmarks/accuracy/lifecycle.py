@@ -76,11 +76,16 @@ class LiveFleet:
             self.models[index], self._uploads[index] = model, upload
 
     def measure_errors(self, time: float) -> Errors:
-        """Score every site at `time`. Calls differ in drift only, not in labels or noise."""
+        """Score every site at `time`. Calls differ in drift only, not in labels or noise.
+
+        Sites adapt to other rows than those that are scored, as a running site does.
+        """
 
         def measure_site(index):
             site, model = self.sites[index], copy.copy(self.models[index])
-            features = copy.deepcopy(self._test_draws[index])(site.test.labels, time)
+            draw_features = copy.deepcopy(self._test_draws[index])
+            features = draw_features(site.test.labels, time)
+            model.add_unlabelled_rows(draw_features(site.test.labels, time))
             shared = np.abs(model.predict(features) - site.test.labels).mean()
             model.mode = "none"
             return shared, np.abs(model.predict(features) - site.test.labels).mean()

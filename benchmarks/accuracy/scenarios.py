@@ -66,6 +66,21 @@ def measure_scenarios(
         yield from (result._replace(name=f"{name}: {result.name}") for result in results)
 
 
+def measure_without_adaptation(
+    generator: SiteGenerator, seeds: Sequence[int], process_count: int
+) -> Iterator[Result]:
+    """Yield the error of sites that have seen no unlabelled row yet."""
+    methods = ("none", "peer")
+    for name in ("standard", "drift", "installation"):
+        fleets = [SyntheticFleet(generator, SCENARIOS[name], seed) for seed in seeds]
+        pool = PooledSites(
+            [run_evaluation(f, methods, process_count=process_count, adapts=False) for f in fleets]
+        )
+        maes = ", ".join(f"{pool.get_maes(method).mean():.3f}" for method in methods)
+        harm = pool.compare("peer", "none").harmed_site_fraction
+        yield Result(f"{name}, unadapted: MAE of none, peer", f"{maes}; {harm:.1%} of sites worse")
+
+
 def _report(pool: PooledSites, name: str) -> Iterator[Result]:
     maes = [pool.get_maes(method)[pool.is_healthy].mean() for method in _MAIN_METHODS]
     yield Result(f"MAE of {', '.join(_MAIN_METHODS)}", ", ".join(f"{mae:.3f}" for mae in maes))

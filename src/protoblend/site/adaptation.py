@@ -20,7 +20,7 @@ from protoblend.site.counter import (
     DecisionRule,
     FittedCounter,
     Scores,
-    compute_scores,
+    compute_distances,
     compute_softmax,
     convert_distances,
 )
@@ -30,6 +30,8 @@ MIN_ROW_COUNT = 32
 # With fewer dimensions, drift cannot be told from a change in the class frequencies.
 _MIN_DIMENSION = 8
 _ITERATION_COUNT = 10
+# A site without labels starts far from its means, so each iteration takes several steps.
+_COLD_START_STEP_COUNT = 3
 # The noise is estimated again before these iterations. Each estimate decomposes a matrix, and the
 # sum of their orders stays within the limit, which bounds the CPU time.
 _NOISE_ITERATIONS = (2, 6)
@@ -49,6 +51,7 @@ _MAX_EXCESS = 6.0
 # The fitted class prior counts as this many rows, or as one for each dimension if that is more:
 # with many dimensions, the best known means attract rows of other classes.
 _PRIOR_ROW_COUNT = 100
+_UNIFORM_SHARES = np.linspace(0, 1, 11)[:, None]
 _INITIAL_SHARPNESS = 0.6
 _ADAPTED_SHARPNESS = 0.85
 _MAX_ROW_WEIGHT = 1.2
@@ -78,9 +81,16 @@ class AdaptedCounter:
 
     def _score_new_rows(self, rows: Floats) -> Floats:
         """Give each row to the counter under which it is likelier: the adaptation may be stale."""
+        counters = self.original, self.adapted
+        if self.original.noise is self.adapted.noise:
+            # Whitening takes most of the time, so the rows are whitened only once.
+            means = np.concatenate([counter.means for counter in counters])
+            distances = np.hsplit(compute_distances(rows, means, self.original.noise), 2)
+        else:
+            distances = [compute_distances(rows, item.means, item.noise) for item in counters]
         probabilities, densities = [], []
-        for counter in (self.original, self.adapted):
-            scores = compute_scores(rows, counter.means, counter.noise)
+        for counter, counter_distances in zip(counters, distances, strict=True):
+            scores = convert_distances(counter_distances, rows.shape[1])
             probabilities.append(counter.rule.compute_probabilities(scores))
             densities.append(-scores.log_spreads / 2 - counter.noise.compute_log_scale())
         return np.where((densities[0] > densities[1])[:, None], *probabilities)
@@ -109,12 +119,16 @@ def adapt_counter(counter: FittedCounter, rows: Floats) -> Counter | AdaptedCoun
 
     order = min(len(rows) + len(counter.contrasts), rows.shape[1])
     noise_iterations = _NOISE_ITERATIONS[: _MAX_TOTAL_ORDER // order]
+    step_count = _COLD_START_STEP_COUNT if counter.is_cold_start else 1
     for iteration in range(1, _ITERATION_COUNT):
         if iteration in noise_iterations:
             fit.update_noise()
             if fit.noise.contractions.max(initial=0.0) < _MIN_CONTRACTION:
                 noise_iterations = ()
-        fit.update_means(favors_offset=iteration in _OFFSET_ITERATIONS)
+        for _ in range(step_count):
+            fit.update_means(favors_offset=iteration in _OFFSET_ITERATIONS)
+        if iteration in _NOISE_ITERATIONS:
+            fit.flatten_prior()
     adapted = Counter(fit.compute_means() + origin, fit.noise, fit.fit_rule())
     return AdaptedCounter(counter, adapted, {key: i for i, key in enumerate(keys)}, fit.scores)
 
@@ -169,6 +183,14 @@ class _MixtureFit:
         self._set_noise(estimate_noise(contrasts, compute_fallback_scale(self._rows)))
         self._sharpness = _ADAPTED_SHARPNESS
 
+    def flatten_prior(self) -> None:
+        """Mix in the likeliest uniform share: the site may see counts that it never labelled."""
+        fitted = np.exp(self._counter.rule.log_prior)
+        priors = (1 - _UNIFORM_SHARES) * fitted + _UNIFORM_SHARES / CLASS_COUNT
+        evidence = np.log(np.exp(self._sharpness * self.scores.log_likelihoods) @ priors.T)
+        self._fitted_prior = priors[evidence.sum(axis=0).argmax()]
+        self._update_prior()
+
     def compute_means(self) -> Floats:
         return np.asarray(self._mean_weights @ self._fitted_means + self._influences @ self._rows)
 
@@ -195,6 +217,9 @@ class _MixtureFit:
         spreads = np.exp(self.scores.log_spreads)
         typical = np.sort(spreads)[len(spreads) // 2]
         self._row_weights = np.minimum(2 * typical / (typical + spreads), _MAX_ROW_WEIGHT)
+        self._update_prior()
+
+    def _update_prior(self) -> None:
         prior_row_count = max(_PRIOR_ROW_COUNT, self._rows.shape[1])
         counts = self._assignments.sum(axis=1) + prior_row_count * self._fitted_prior
         self._prior = counts / counts.sum()

@@ -45,7 +45,8 @@ def _build_fit(
 ) -> BlendFit:
     rule = DecisionRule(estimate_log_prior(own, blend), _SHARPNESS)
     noise = noise.rescale(_COUNTING_NOISE_FACTOR)
-    return BlendFit(FittedCounter(means, noise, rule, covariance, 1.0, means[:0]), blend)
+    counter = FittedCounter(means, noise, rule, covariance, 1.0, means[:0], len(own.labels) == 0)
+    return BlendFit(counter, blend)
 
 
 def _estimate_noise(blend: ClassMeans, own_contrasts: Floats) -> NoiseModel:

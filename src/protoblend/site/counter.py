@@ -99,6 +99,8 @@ class FittedCounter(Counter):
     sample_variance: float
     # The rows from which `noise` was estimated.
     contrasts: Floats
+    # Whether the counter comes from a blend alone.
+    is_cold_start: bool = False
 
     @property
     def has_measured_noise(self) -> bool:
@@ -118,10 +120,15 @@ class BlendFit(NamedTuple):
 
 
 def compute_scores(rows: SampleRows, means: Floats, noise: NoiseModel) -> Scores:
+    return convert_distances(compute_distances(rows, means, noise), rows.shape[1])
+
+
+def compute_distances(rows: SampleRows, means: Floats, noise: NoiseModel) -> Floats:
+    """Return the `[row, mean]` squared distances in whitened units."""
     origin = means.mean(axis=0)
     points, centers = noise.whiten(rows - origin), noise.whiten(means - origin)
     distances = np.square(centers).sum(axis=1, keepdims=True) - 2 * centers @ points.T
-    return convert_distances((distances + np.square(points).sum(axis=1)).T, rows.shape[1])
+    return np.asarray(distances + np.square(points).sum(axis=1)).T
 
 
 def convert_distances(distances: Floats, dimension: int) -> Scores:

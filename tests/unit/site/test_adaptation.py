@@ -40,6 +40,17 @@ def test_unlabelled_rows_fit_a_first_blend_to_a_site_without_labels():
     assert site.compute_mae(model) < 1.1 * fresh_mae
 
 
+def test_unlabelled_rows_locate_counts_that_were_never_labelled():
+    site = ToySite()
+    model = site.train(60, ALL_CLASSES[:9])
+    model.apply_blend(
+        create_blend(ENCODER, site.means + site.rng.normal(size=site.means.shape) / 2)
+    )
+    mae = site.compute_mae(model, ALL_CLASSES[9:])
+    model.add_unlabelled_rows(site.draw(500)[0])
+    assert site.compute_mae(model, ALL_CLASSES[9:]) < 0.8 * mae
+
+
 def test_unlabelled_rows_never_reach_an_upload():
     site = ToySite()
     model = site.train(60)
