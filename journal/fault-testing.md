@@ -100,6 +100,30 @@ With every member up, no version differed beyond the noise. The isolated leader'
 load average above 120, was not reproduced, so these causes are only likely for it. 2 s rounds
 remain the weak point of the matrix on a starved machine.
 
+## A rejoining member with the old identifier
+
+**Problem.** On separate machines, 1 of about 60 rejoins never finished. A new etcd member reads
+the member list from the first peer that answers, and takes the identifier listed for its own URL.
+That peer had not yet applied the removal, so the member started under the removed identifier. It
+was told so and exited, but its WAL existed, so the disk already counted as intact. Every later
+start hung on that WAL. `test_a_stale_member_answers_a_rejoining_member` forces the sequence, and
+before the fix the node was not ready after 180 s.
+
+| Option | Verdict |
+|---|---|
+| Wait until every member that answers lists the new learner | A member that starts a moment later is still stale. |
+| A different peer URL for each member, through its user name | It would keep the wrong member from starting, but depends on how each etcd version compares URLs. Not tried. |
+| Read the identifier from the WAL | It needs a parser for etcd's records, and covers only this cause. |
+| **The disk stays `lost` until the member answers with the identifier that `member/add` returned** | Chosen. Whatever keeps a new member from serving now leads to another rejoin, with a new WAL. |
+
+The wrong member still runs for a moment with an empty log. By argument, not by test, that loses
+nothing: the removal was committed while the old member was down, so by a majority without it.
+Any majority that counts the wrong member's vote also needs one of those nodes, and they vote only
+for a log that holds the removal and everything before it.
+
+While the stale peer stays cut off from the others but not from the joiner, the rejoin repeats every
+5 s and cannot finish.
+
 ## etcd versions
 
 The matrix runs on Debian 12's etcd 3.4.23. Debian 13's 3.5.16 passed, with no change to the code,

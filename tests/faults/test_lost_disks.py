@@ -146,6 +146,25 @@ async def test_nodes_are_killed_during_a_rejoin(create_cluster, node_count, step
 
 
 @pytest.mark.fault_matrix
+async def test_a_stale_member_answers_a_rejoining_member(create_cluster):
+    """A new etcd member reads its identifier from the peer with the lowest URL. That peer has
+    missed the replacement, so it gives out the identifier of the removed member.
+    """
+    cluster = await create_cluster(5, has_proxies=True)
+    nodes = sorted(cluster.local.cluster.nodes, key=lambda node: str(node.etcd_peer_port))
+    stale, *others, victim = (node.name for node in nodes)
+    async with run_load(cluster) as load:
+        await cluster.kill_nodes(victim)
+        await cluster.damage_disk(victim, "empty")
+        cluster.network.partition_nodes([stale], others)
+        cluster.start_nodes(victim)
+        # A member exits with status 0 when it learns that its identifier was removed.
+        await wait_until(lambda: cluster.count_log_lines(victim, "stopped (exit status 0)"))
+        cluster.network.heal_links()
+        await verify_recovery(cluster, load, victim)
+
+
+@pytest.mark.fault_matrix
 async def test_every_disk_is_replaced_in_turn(create_cluster):
     cluster = await create_cluster()
     async with run_load(cluster) as load:

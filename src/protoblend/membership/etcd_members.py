@@ -53,8 +53,9 @@ class EtcdMembers:
             self._own_url, "maintenance/status", {}, MemberStatus, _STATUS_TIMEOUT_SECONDS
         )
 
-    async def replace_own_member(self) -> dict[str, str]:
-        """Remove this node's old member and add a learner. Return the peer URLs by name.
+    async def replace_own_member(self) -> tuple[int, dict[str, str]]:
+        """Remove this node's old member and add a learner. Return the learner's identifier, and
+        the peer URLs by name.
 
         The new member has a new identifier, so the old disk's votes and log can never return.
         """
@@ -65,7 +66,8 @@ class EtcdMembers:
             if member.name == name or peer_url in member.peer_urls or member.is_learner:
                 await self._change_members("remove", {"ID": member.member_id})
         result = await self._change_members("add", {"peerURLs": [peer_url], "isLearner": True})
-        return {
+        (learner_id,) = (item.member_id for item in result.members if peer_url in item.peer_urls)
+        return learner_id, {
             name if peer_url in member.peer_urls else member.name or str(member.member_id): url
             for member in result.members
             for url in member.peer_urls

@@ -114,9 +114,17 @@ class Supervisor:
         self._set_waiting_reason(f"{reason}; rejoining: fetching the retained data")
         await self._admission.backfill()
         await asyncio.to_thread(self._keeper.disk.delete_etcd_state)
-        await self._run_member(await self._members.replace_own_member(), is_new=False)
+        learner_id, peer_urls = await self._members.replace_own_member()
+        await self._run_member(peer_urls, is_new=False, learner_id=learner_id)
 
-    async def _run_member(self, peer_urls: Mapping[str, str], *, is_new: bool) -> None:
+    async def _run_member(
+        self, peer_urls: Mapping[str, str], *, is_new: bool, learner_id: int | None = None
+    ) -> None:
+        """A new learner's disk stays `lost` until the member answers as `learner_id`.
+
+        etcd reads its identifier from any peer. A stale one gives out that of the removed member,
+        and a WAL with it can never join.
+        """
         keeper = self._keeper
         start_time = time.monotonic()
         process = EtcdProcess(self._bundle, keeper.disk.etcd_directory, peer_urls, is_new=is_new)
@@ -125,7 +133,9 @@ class Supervisor:
             while (exit_status := process.get_exit_status()) is None:
                 if keeper.status is None or watchdog.done():
                     break
-                if not keeper.is_counting and keeper.disk.has_wal():
+                if learner_id is not None and learner_id == await self._get_member_id():
+                    learner_id = None
+                if learner_id is None and not keeper.is_counting and keeper.disk.has_wal():
                     await self._start_counting()
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
             # A negative status is a signal from outside, which says nothing about the files.
@@ -137,6 +147,12 @@ class Supervisor:
             watchdog.cancel()
             keeper.status, keeper.is_counting = None, False
             await process.stop()
+
+    async def _get_member_id(self) -> int | None:
+        try:
+            return (await self._members.get_own_status()).header.member_id
+        except ProblemError:
+            return None
 
     async def _wait_until_member_hangs(self) -> None:
         # A starting member is silent until it has a quorum, and may replay its WAL for a while.
