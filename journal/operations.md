@@ -41,6 +41,11 @@ so the log worked, but no upload could reach two disks. `has_quorum` now also ne
 ready voters. `recover` still refuses on the log's quorum alone, because that proves that a
 majority of disks exists.
 
+That first fix was in the command alone, so the API, the dashboard and the `ProtoblendNoQuorum`
+alert still saw a quorum. Each node now computes `has_quorum`, and reports `has_commit_log` beside
+it. Full or failing disks do not clear `has_quorum`: a node learns that its disk works again only
+from the next upload, and a stale failure would block `nodes replace`. They have their own alerts.
+
 ## Certificates
 
 Renewal keeps the key. A new key would mean replacing two files, and etcd reads both on every
@@ -101,3 +106,16 @@ A backup of 45 rounds and 102,500 enrolled sites (121 MB) took 7.0 s, its restor
 installation had no bytecode, and importing NumPy started 32 spinning OpenBLAS threads. The scripts
 compile bytecode, and the CLI sets `OPENBLAS_NUM_THREADS=1` unless it is set. `--help` takes 0.1 s,
 because commands import inside their functions.
+
+Admin commands still imported NumPy, through two message types that lay beside `Blend`, and aiohttp
+parses the system's CAs twice on import although an admin client trusts none of them. Medians of 11
+alternating runs on a busy machine:
+
+| Version | `sites list` (s) | `status` (s) |
+|---|---|---|
+| Before | 0.90 | 0.98 |
+| Without NumPy | 0.75 | 0.83 |
+| Also without the system's CAs | 0.65 | 0.81 |
+
+Most of the rest is importing aiohttp and Typer. `http.client` would save the first, but a blocking
+request in a thread cannot be cancelled, and the load driver shares this client.
