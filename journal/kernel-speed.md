@@ -106,8 +106,8 @@ One node's part of a round, in wall time, clustered:
 
 Peak memory was 0.34 GiB and 4.5 GiB, including one round of uploads.
 
-`fedapa` is a baseline and is not tuned. Its weighted sum over all holders runs in float64 in a fixed
-order, and takes 3.5 to 4 times as long as NumPy's.
+`fedapa` was not tuned yet. Its weighted sum over all holders ran in float64 in a fixed order, and
+took 3.5 to 4 times as long as NumPy's.
 
 ## Second attempt at 9 classes (commit 49af295)
 
@@ -189,14 +189,77 @@ peaks at 260 MiB, and one that loads the cache at 160 MiB.
 Three more runs of the first row gave 1.19, 1.14 and 1.09, alternating with 1.16, 1.15 and 0.89 for
 the code before. So the ratio for 9 classes is 1.1 to 1.3.
 
+## Third attempt (commits 431231d and 4bf8c18)
+
+`peer` gained 7% to 9% with AVX2 and 20% or more with AVX-512, and still misses the target for 9
+classes. `fedapa` takes about half the time.
+
+**Each change by itself**, 9 classes, clustered, on the busy machine. Median milliseconds of CPU in
+the step. Rows marked * compare two processes that shared one CPU. The others compare separate runs,
+which differ by up to 30% for equal code, so they are weak evidence.
+
+| Change | Step | Before, after | Kept |
+|---|---|---|---|
+| `fedapa`: float32 sums in registers, 6 sites by 64 holders, with the blocks added in float64 | all | 3,492, 1,771 | Yes |
+| `fedapa`: copy each block's rows to aligned memory * | all | 1,588, 1,405 | Yes |
+| `fedapa`: fused multiply-add | all | 1,411, 1,311 and 1,642, 1,283 | No: see [exact-arithmetic.md](exact-arithmetic.md) |
+| Average, align and calibrate in float32 (fastest runs) | blend | 398, 339 | Yes |
+| Add each holder's summary to its row once for a tile, not once for each site | sums | about 110, 57 | Yes |
+| Load a class's holders in one pass, inline hot calls, prefetch the next site's keys * | blend | 265, 248 | Yes |
+| Sum the evidence of four groups at a time, list each site's classes once * | distances | 224, 232 | Yes, but no gain was shown |
+| Build the site table and reduce the survey in kernels * | preparation | 51, 43 | Yes |
+| Inline every subroutine * | all | 675, 656 | No: compiles 5 s longer |
+| Forbid unrolling of the register loops * | all | 641, 643 | No |
+| Start the integer sums from zero, to remove register copies * | distances | 278, 288 | No |
+| Tiles of 96 or 384 sites instead of 192 * | all | 658, 704 or 660 | No |
+
+Wrong guesses: the product loop has 18 register copies for every 24 or 48 multiplications, and I
+expected that to matter. It already runs at about 270 G multiply-adds/s, against a best of 287 in
+the cache. I also expected the page faults to explain the gap, but a node's malloc settings did not
+clearly improve the ratio (1.41 and 2.11, against 1.65 and 1.77): NumPy gains from them too.
+
+**What is left**, of about 0.43 s on a quiet AVX-512 core: distances 0.17 s, of which half is the
+product at its limit; selection, weights, sums, alignment and calibration 0.18 s, with no loop above
+0.02 s and many of them waiting for memory; preparation 0.04 s; `Blend` objects 0.035 s. With AVX2 the
+product alone takes about half of the time, so 2x would leave almost nothing for the rest.
+
+**Result**, one core, 4,000 sites. Seconds, median (range) of three runs that alternated with commit
+cff858f. The AVX2 machine was an idle AMD EPYC (Zen 3), and the AVX-512 one the busy Zen 5.
+
+| CPU | Case | Before | After | NumPy FedAPA | Ratio before, after |
+|---|---|---|---|---|---|
+| AVX2 | 9 classes, clustered | 0.82 | 0.75 (0.70 to 0.76) | 0.94 | 1.13, 1.29 |
+| AVX2 | 9, unclustered | 0.90 | 0.84 (0.78 to 0.86) | 1.21 | 1.30, 1.44 |
+| AVX2 | 21, clustered | 2.12 | 1.98 (1.84 to 2.09) | 4.81 | 2.26, 2.50 |
+| AVX2 | `fedapa`, 9 | 2.67 | 1.51 (1.40 to 1.53) | 0.98 | 0.36, 0.64 |
+| AVX-512 | 9, clustered | 0.69 | 0.44 (0.40 to 0.62) | 0.81 | 1.27, 1.62 |
+| AVX-512 | 9, unclustered | 0.57 | 0.45 (0.42 to 0.57) | 0.79 | 1.47, 1.76 |
+
+One node's fifteenth of 100,000 full sites with `fedapa` takes 31 s (29 to 33) on 8 AVX2 cores. One
+run of the same work for each core on the busy machine gave 58 s before and 26 s after.
+
+**Preparation** of full uploads, in wall time on the idle machine:
+
+| Sites | Threads | Before | After |
+|---|---|---|---|
+| 4,000 | 4 | 68 ms (57 to 72) | 50 ms (43 to 54) |
+| 40,000 | 8 | 0.49 s (0.38 to 0.84) | 0.33 s (0.31 to 0.34) |
+| 100,000 | 8 | 0.95 s (0.88 to 2.01) | 0.79 s (0.77 to 0.83) |
+
+A node had measured 140 ms at 4,000 sites. A Python thread that holds the GIL, as a busy event loop
+does, reproduces that: every NumPy call that releases the GIL then waits 0.5 ms to get it back. With
+such a thread, preparation fell from 134 ms to 108 ms. Of the rest, about 14 ms is the start of
+threads, and much of the remainder is reading the `Upload` objects in Python.
+
 ## Not built
 
 - **Symmetry** would halve the products, but only where one node computes both sites of a pair. A
   node has 1/3 to 1/15 of the sites, so it would save 1/6 to 1/30, and it needs quadratic memory.
 - **Pruning by partial distances** needs peers grouped by cohort, which conflicts with grouping them
   by class, and it gains nothing on unclustered fleets.
-- **Preparing while the round is open.** Centres and feature weights depend on the closed round.
-- **Next to try for 9 classes:** exact changes to the blend step are nearly used up. Aligning and
-  calibrating in float32, or one mean summary for all classes, would cut it and change the bytes.
+- **Panels without absent lanes** would save an estimated 5% to 8% at 4,000 sites and 9 classes, and
+  less in larger fleets, whose groups are more uniform.
+- **Preparing while the round is open.** Centres and feature weights depend on the closed round. The
+  site table does not, and could be filled as uploads arrive.
 - **Next to try for AVX2:** 7-bit levels would allow `vpmaddubsw`, at 3 instructions instead of 4
   for each 32 multiply-adds. That changes the bytes.
