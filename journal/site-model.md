@@ -80,8 +80,9 @@ the directions are chosen on the same data); separate weights for loud and quiet
 
 With 20 samples a hard switch is mostly noise. The choice is a share of 0.75 + 0.2 z, with a hard
 fallback below z = -2. A start of 0.5 cut harm from 2.2% to 1.8% and cost 0.5% of MAE; it was not
-taken. The remaining harm follows drift: 22% of sites in `drift`, where both counters are off by a
-random shift that no training sample shows.
+taken. The remaining harm followed drift: 22% of sites in `drift`, where both counters are off by a
+random shift that no training sample shows. [adaptation.md](adaptation.md) removes that shift, and
+replaces the share of the means by a pool of the two posteriors.
 
 ## Cold start
 
@@ -92,8 +93,7 @@ are curvature, and whitening removed the signal. Without the leak, per-feature s
 0.97 (mean) against 1.14, and are used.
 
 Adapting the offset and covariance to unlabelled rows by expectation-maximization gave 0.82 against
-1.08. It is not built: predictions would then depend on which rows came before. It is the largest
-known gain that is left.
+1.08. It was built later, for all sites: see [adaptation.md](adaptation.md).
 
 ## Keeping earlier blends
 

@@ -41,7 +41,7 @@ def main() -> None:
     parser.add_argument("--parts", nargs="+", choices=PARTS, default=PARTS)
     parser.add_argument("--generators", nargs="+", choices=GENERATORS, default=[*GENERATORS])
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=[*SCENARIOS])
-    parser.add_argument("--seeds", nargs="+", type=int, default=[301, 302])
+    parser.add_argument("--seeds", nargs="+", type=int, default=[401, 402])
     parser.add_argument("--processes", type=int, default=get_core_count())
     options = parser.parse_args()
     with threadpool_limits(1):

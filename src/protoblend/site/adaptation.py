@@ -52,6 +52,7 @@ _MAX_EXCESS = 6.0
 # with many dimensions, the best known means attract rows of other classes.
 _PRIOR_ROW_COUNT = 100
 _UNIFORM_SHARES = np.linspace(0, 1, 11)[:, None]
+# For a counter without measured noise, and for the assignments after a new noise estimate.
 _INITIAL_SHARPNESS = 0.6
 _ADAPTED_SHARPNESS = 0.85
 _MAX_ROW_WEIGHT = 1.2
@@ -120,16 +121,18 @@ def adapt_counter(counter: FittedCounter, rows: Floats) -> Counter | AdaptedCoun
     order = min(len(rows) + len(counter.contrasts), rows.shape[1])
     noise_iterations = _NOISE_ITERATIONS[: _MAX_TOTAL_ORDER // order]
     step_count = _COLD_START_STEP_COUNT if counter.is_cold_start else 1
+    is_correlated = True
     for iteration in range(1, _ITERATION_COUNT):
-        if iteration in noise_iterations:
+        if iteration in noise_iterations and is_correlated:
             fit.update_noise()
-            if fit.noise.contractions.max(initial=0.0) < _MIN_CONTRACTION:
-                noise_iterations = ()
+            is_correlated = fit.noise.contractions.max(initial=0.0) >= _MIN_CONTRACTION
         for _ in range(step_count):
             fit.update_means(favors_offset=iteration in _OFFSET_ITERATIONS)
-        if iteration in _NOISE_ITERATIONS:
+        # Only with the new noise model are the likelihoods good enough for this.
+        if iteration in noise_iterations:
             fit.flatten_prior()
-    adapted = Counter(fit.compute_means() + origin, fit.noise, fit.fit_rule())
+    # Noise that looks like another count shows only in labels, so their sharpness decides.
+    adapted = Counter(fit.compute_means() + origin, fit.noise, fit.fit_rule(sharpness))
     return AdaptedCounter(counter, adapted, {key: i for i, key in enumerate(keys)}, fit.scores)
 
 
@@ -194,8 +197,8 @@ class _MixtureFit:
     def compute_means(self) -> Floats:
         return np.asarray(self._mean_weights @ self._fitted_means + self._influences @ self._rows)
 
-    def fit_rule(self) -> DecisionRule:
-        rule = DecisionRule(np.log(self._prior), self._sharpness)
+    def fit_rule(self, sharpness: float) -> DecisionRule:
+        rule = DecisionRule(np.log(self._prior), sharpness)
         return rule.fit_spreads(self.scores, self._assignments.argmax(axis=0))
 
     def _set_noise(self, noise: NoiseModel) -> None:
