@@ -53,6 +53,7 @@ Later changes, each by itself:
 | The same, so not taken there | `latent`, 3 labels (`peer`) | 0.818 | 0.908 |
 | The fitted prior counts as 1,000 rows, not 100 | Rough, 1,024 features, 250 or more labels | 0.953 / 0.720 | 0.858 / 0.705 |
 | Decide with the temperature that the labels fitted | `multipath` | 0.752 / 0.733 | 0.730 / 0.716 |
+| Wait for 32 independent rows, by the labelled rows' autocorrelation (measured at 24) | Isotropic, correlation 0.8, 40 rows | 1.593 / 0.905 | 0.891 / 0.752 |
 | No adaptation below 8 features | Rough, 2 features | 1.106 / 1.105 | 1.031 / 1.030 |
 
 Three noise estimates in 12 iterations gain about 1% over two in 10, and were not taken: the

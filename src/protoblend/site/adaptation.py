@@ -97,8 +97,15 @@ class AdaptedCounter:
         return np.where((densities[0] > densities[1])[:, None], *probabilities)
 
 
-def adapt_counter(counter: FittedCounter, rows: Floats) -> Counter | AdaptedCounter:
-    """Return `counter` adapted to `rows`, in any order; with too few distinct rows, `counter`."""
+def adapt_counter(counter: FittedCounter, rows: Floats, span: int) -> Counter | AdaptedCounter:
+    """Return `counter` adapted to `rows`, or `counter` itself if they say too little.
+
+    `rows` are a sample, in any order, of `span` consecutive rows.
+    """
+    # Over a short time, correlated noise looks like drift.
+    independent_row_count = span * (1 - counter.autocorrelation) / (1 + counter.autocorrelation)
+    if independent_row_count < MIN_ROW_COUNT:
+        return counter
     distinct = {row.tobytes(): row for row in rows}
     if len(distinct) < MIN_ROW_COUNT or rows.shape[1] < _MIN_DIMENSION:
         return counter

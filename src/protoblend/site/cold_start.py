@@ -45,7 +45,9 @@ def _build_fit(
 ) -> BlendFit:
     rule = DecisionRule(estimate_log_prior(own, blend), _SHARPNESS)
     noise = noise.rescale(_COUNTING_NOISE_FACTOR)
-    counter = FittedCounter(means, noise, rule, covariance, 1.0, means[:0], len(own.labels) == 0)
+    counter = FittedCounter(
+        means, noise, rule, covariance, 1.0, means[:0], is_cold_start=len(own.labels) == 0
+    )
     return BlendFit(counter, blend)
 
 

@@ -99,6 +99,8 @@ class FittedCounter(Counter):
     sample_variance: float
     # The rows from which `noise` was estimated.
     contrasts: Floats
+    # The correlation of the noise between consecutive samples.
+    autocorrelation: float = 0.0
     # Whether the counter comes from a blend alone.
     is_cold_start: bool = False
 

@@ -28,6 +28,7 @@ from protoblend.site.noise import (
     SampleRows,
     compute_contrasts,
     compute_fallback_scale,
+    estimate_autocorrelation,
     estimate_noise,
 )
 from protoblend.site.screening import screen_blend
@@ -41,6 +42,7 @@ _MAX_AUXILIARY_ORDER = 384
 # The samples are split into periods at these quantiles of their times.
 _PERIOD_QUANTILES = (0.5, 0.8)
 _OUTLIER_RATIO = 6.0
+_AUTOCORRELATION_SAMPLE_COUNT = 256
 # In nats for each dimension. The samples say nothing about unseen classes, so a near tie goes to
 # the first candidate, which is the newest and the most complete.
 _FIRST_BLEND_ADVANTAGE = 0.2
@@ -133,6 +135,15 @@ class SampleStatistics:
         return fit_calibration(self._own, self._ages, blend.select(~is_outlier), self._noise)
 
     @functools.cached_property
+    def _autocorrelation(self) -> float:
+        if len(self._class_contrasts) < MIN_CONTRAST_COUNT:
+            return 0.0
+        means = self._calibration.estimate_means(self._own, self._noise)
+        recent = slice(-_AUTOCORRELATION_SAMPLE_COUNT, None)
+        residuals = self._rows[recent] - means[self._labels[recent]]
+        return estimate_autocorrelation(residuals / self._noise.scales)
+
+    @functools.cached_property
     def _local(self) -> _ValidatedCounter:
         return self._fit_counter(self._calibration, None)
 
@@ -145,6 +156,7 @@ class SampleStatistics:
             calibration.compute_mean_covariance(self._own),
             calibration.sample_variance,
             self._contrasts,
+            self._autocorrelation,
         )
         if not self._folds:
             return _ValidatedCounter(counter, np.empty(0, np.int64), np.empty(0))

@@ -28,7 +28,7 @@ from protoblend.site.encoder_training import train_encoder
 from protoblend.site.fitting import SampleStatistics
 from protoblend.site.memory import BlendMemory, decay_support
 from protoblend.site.noise import Floats
-from protoblend.site.unlabelled import UnlabelledRows
+from protoblend.site.unlabelled import MAX_SPAN, UnlabelledRows
 from protoblend.site.window import SampleWindow
 
 Mode = Literal["sharing", "shadow", "none"]
@@ -239,9 +239,8 @@ class SiteModel:
     def _adapt_counter(self, counter: FittedCounter) -> Counter | AdaptedCounter:
         if counter in self._adapted:
             return self._adapted[counter]
-        return adapt_counter(
-            counter, self._local.convert_features(self._unlabelled.select_sample())
-        )
+        rows = self._local.convert_features(self._unlabelled.select_sample())
+        return adapt_counter(counter, rows, min(self._unlabelled.refresh_index, MAX_SPAN))
 
     def _fit_blends(self, memory: BlendMemory) -> BlendFit:
         if self._cached_fit is None:

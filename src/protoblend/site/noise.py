@@ -17,6 +17,9 @@ _VARIANCE_FLOORS = np.geomspace(1e-6, 100.0, 17)
 _FLOOR_MARGIN = 10.0
 _BANDWIDTH = 0.5
 _BANDWIDTH_OFFSET = 0.3
+# Rows this far apart count as independent. A longer lag would measure drift.
+_DISTANT_LAG = 32
+_MAX_AUTOCORRELATION = 0.98
 # Large arrays are processed in blocks of this many rows or columns, to bound temporary memory.
 _BLOCK_SIZE = 128
 
@@ -144,6 +147,15 @@ def _shrink_eigenvalues(eigenvalues: Floats, row_count: int, dimension: int) -> 
 
 def _split_range(length: int) -> list[slice]:
     return [slice(start, start + _BLOCK_SIZE) for start in range(0, length, _BLOCK_SIZE)]
+
+
+def estimate_autocorrelation(residuals: Floats) -> float:
+    """Return the correlation between two or more consecutive rows. Outliers do not affect it."""
+    consecutive, distant = (
+        np.median(np.square(residuals[lag:] - residuals[:-lag]).sum(axis=1))
+        for lag in (1, min(len(residuals) // 2, _DISTANT_LAG))
+    )
+    return float(np.clip(1 - consecutive / distant, 0, _MAX_AUTOCORRELATION)) if distant else 0.0
 
 
 def compute_fallback_scale(rows: SampleRows) -> float:

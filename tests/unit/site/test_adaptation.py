@@ -81,6 +81,19 @@ def test_misleading_rows_do_no_harm(kind):
     assert site.compute_mae(model) < mae + 0.04
 
 
+def test_site_with_correlated_noise_waits_for_more_rows():
+    site, model = ToySite(), SiteModel(ENCODER)
+    labels = site.rng.choice(ALL_CLASSES, 400)
+    slow_noise = np.repeat(site.rng.normal(size=(40, FEATURE_COUNT)), 10, axis=0)
+    model.add_samples(site.means[labels] + slow_noise + site.rng.normal(0, 0.3, (400, 24)), labels)
+    apply_drift(site)
+    stale_mae = site.compute_mae(model)
+    model.add_unlabelled_rows(site.draw(100)[0])
+    assert site.compute_mae(model) == stale_mae
+    model.add_unlabelled_rows(site.draw(2000)[0])
+    assert site.compute_mae(model) < 0.7 * stale_mae
+
+
 def test_counts_do_not_depend_on_the_order_of_the_rows():
     site = ToySite()
     model, rows = site.train(60), site.draw(300)[0]
