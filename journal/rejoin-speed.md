@@ -60,6 +60,9 @@ That is 2.1 times faster, and about 2.5 times without the 3 s that any start tak
 several times was missed: the receiver's event loop is busy three quarters of the time, and 40% of
 that is AES and SHA-256.
 
+Full retention (576 rounds, 21.8 GB) took 88, 74 and 77 s, with an upload p99 of 38 to 43 ms and at
+most 521 MiB for a node. The old code was not run at that size.
+
 The senders' segments are hard links to one file, so they are read from the page cache, and the
 network is loopback. A 1 Gbit/s link allows only 118 MB/s.
 
