@@ -71,5 +71,5 @@ source is the construction of an `Attempt`, in the SDK and in the simulator's pl
 - In a torn or damaged record, each forged header costs the scan a hash of up to the whole file.
   It takes both a hostile site and a crash during the write of its upload.
 - A tags-only upload got the prototypes of the only site with those tags to within 2.4e-7, and its
-  sample counts as `support`. A minimum number of peers would end that, but also the help that two
-  night buses give each other, and several tokens would defeat it. `docs/security.md` states it.
+  sample counts as `support`. This was at first only documented. It was a leak under defaults, and
+  [single-peer-blends.md](single-peer-blends.md) has the fix.
