@@ -25,6 +25,8 @@ HedgeTrigger = Callable[[Sequence[str]], Coroutine[Any, Any, None]]
 MIN_HEDGE_DELAY_SECONDS = 1.0
 # Added for a new connection: when handshakes queue at the nodes, a hedge only adds another.
 HANDSHAKE_ALLOWANCE_SECONDS = 1.0
+# Two silent nodes usually mean overload, and a third node would need a new connection too.
+MIN_SECOND_HEDGE_DELAY_SECONDS = 8.0
 # Both the attempts in flight for one request, and the failures between two backoff delays.
 MAX_PARALLEL_ATTEMPTS = 3
 _HEDGE_DELAY_STEP_COUNT = 10
@@ -159,7 +161,9 @@ class Dispatcher:
 
     def _get_hedge_delay(self, request: Request[Any], urls: Sequence[str]) -> float:
         usual_seconds = 0 if request.is_long_poll else self._latencies[request.kind].get_seconds()
-        delay_seconds = max(MIN_HEDGE_DELAY_SECONDS, 2 * (usual_seconds or 0)) * max(len(urls), 1)
+        delay_seconds = max(MIN_HEDGE_DELAY_SECONDS, 2 * (usual_seconds or 0))
+        if len(urls) > 1:
+            delay_seconds = max(MIN_SECOND_HEDGE_DELAY_SECONDS, len(urls) * delay_seconds)
         is_connecting = bool(urls) and math.isinf(self.ranking.get_idle_seconds(urls[-1]))
         return delay_seconds + HANDSHAKE_ALLOWANCE_SECONDS * is_connecting
 

@@ -63,6 +63,18 @@ async def test_slow_link_is_hedged_once_and_keeps_connections(cluster, client, u
     assert all(attempt.error is None for attempt in attempts)
 
 
+async def test_overloaded_cluster_gets_no_third_attempt(cluster, client, uploads):
+    cluster.set_fault(delay_responses(5.5))
+    await client.send_upload(uploads[0])
+    assert cluster.nodes[2].client_ports == set()
+
+
+async def test_two_silent_nodes_are_passed(cluster, client, uploads):
+    cluster.nodes[0].fault = cluster.nodes[1].fault = never_answer
+    await client.send_upload(uploads[0], timeout_seconds=30)
+    assert [node.count_requests("PUT") for node in cluster.nodes] == [1, 1, 1]
+
+
 async def test_new_connection_gets_longer_before_a_hedge(cluster, create_client):
     cluster.set_fault(delay_responses(1.3))
     await create_client().get_current_round()
