@@ -120,13 +120,54 @@ and 0.718 / 0.705 against 0.721 / 0.703 on `multipath`. With strongly correlated
 Smoothing counts over time was not built. It would gain on correlated rows, but a file that is
 sorted by label would leak its labels through it.
 
+## Result on the built-in generators
+
+The model before and after all of this, on the same fresh fleets (seeds 401 and 402), with the share
+of sites that sharing makes worse.
+
+| Fleet | Before | After |
+|---|---|---|
+| `latent`, `standard` | 0.562 / 0.526 (3.2%) | 0.473 / 0.452 (1.0%) |
+| `latent`, `drift` | 0.919 / 0.872 (14.8%) | 0.561 / 0.502 (2.2%) |
+| `latent`, `correlated` | 0.831 / 0.677 (2.0%) | 0.635 / 0.528 (1.8%) |
+| `multipath`, `standard` | 0.736 / 0.721 (2.8%) | 0.726 / 0.713 (0.5%) |
+| `multipath`, `drift` | 0.773 / 0.758 (4.0%) | 0.756 / 0.738 (0.8%) |
+| `multipath`, `correlated` | 1.078 / 0.932 (6.0%) | 1.039 / 0.938 (4.5%) |
+
+Unlabelled rows supply part of what a blend supplied, so the gain over `none` shrank in most of these.
+The share of `fedapa`'s gap to the oracle that `peer` leaves grew too (0.54 to 0.68 in the first row).
+Evaluating 4,000 sites on 8 cores went from 33.3 s to 52.7 s (medians of three alternating runs).
+
+## Result on the throwaway generators
+
+The final code on a fresh seed (401), 200 sites each, read from fleet files. The last column is `peer`
+without adaptation.
+
+| Fleet | `local` / `none` / `fedapa` / `peer` | Against `local` | Against `none` | Sites worse | Unadapted |
+|---|---|---|---|---|---|
+| Isotropic, 128 features, low noise | 0.534 / 0.171 / 0.171 / 0.158 | -70% | -8% | 0.0% | 0.175 |
+| Isotropic, 256 features | 1.352 / 0.574 / 0.567 / 0.497 | -63% | -13% | 0.0% | 0.532 |
+| Isotropic, 64 features, high noise | 1.655 / 1.134 / 1.087 / 1.032 | -38% | -9% | 1.0% | 1.062 |
+| Isotropic, all counts tested | 2.475 / 0.782 / 0.883 / 0.629 | -75% | -20% | 4.5% | 0.972 |
+| Isotropic, correlated and drifting | 1.351 / 1.173 / 0.895 / 0.841 | -38% | -28% | 1.5% | 0.962 |
+| Random walk, 9 classes labelled | 2.702 / 1.183 / 1.176 / 0.807 | -70% | -32% | 0.0% | 1.197 |
+| Unordered, 9 classes labelled | 5.549 / 4.154 / 3.931 / 0.927 | -83% | -78% | 0.0% | 2.008 |
+| A straight line, 16 features | 1.796 / 0.821 / 0.822 / 0.818 | -54% | -0% | 1.0% | 1.073 |
+| ReLU features | 2.309 / 0.974 / 0.951 / 0.675 | -71% | -31% | 1.5% | 0.792 |
+| Heavy tails, correlated | 2.816 / 1.086 / 1.012 / 0.808 | -71% | -26% | 1.0% | 1.128 |
+
+Adaptation does not help everywhere. On the correlated isotropic fleet it costs `none` 4% (1.227 to
+1.282, seed 1), which overstates the gain from sharing there. With noise so high that the MAE passes
+2, it cost 4% to 5% with and without sharing. With unordered classes and almost no noise, where the
+blend lacks some counts, `peer` rose from 0.08 to 0.14.
+
 ## Why `multipath` gains so little
 
 Its body size varies by 8% and looks exactly like a change in count. A classifier that knows each
 site's class frequencies and sees the effective count with no other noise has an MAE of 0.51, where
 `local` has 0.89. So even that is only 43% below `local`, before any activity or estimation noise.
 
-Its signal also lies in few directions, which 20 samples find: the true class means gain 3% over
+Its signal also lies in few directions, which 20 samples find: the true class means gain 2% over
 `none`. Whatever else a blend's means could say, such as the signal's subspace or the curve's shape,
 the oracle's blend says too, and the calibration already fits the shape. No separate subspace model
 was built.
