@@ -66,7 +66,7 @@ async def test_slow_link_is_hedged_once_and_keeps_connections(cluster, client, u
 async def test_overloaded_cluster_gets_no_third_attempt(cluster, client, uploads):
     cluster.set_fault(delay_responses(5.5))
     await client.send_upload(uploads[0])
-    assert cluster.nodes[2].client_ports == set()
+    assert [node.count_requests("PUT") for node in cluster.nodes] == [1, 1, 0]
 
 
 async def test_two_silent_nodes_are_passed(cluster, client, uploads):
