@@ -5,6 +5,7 @@ two different uploads. See journal/stale-uploads.md.
 """
 
 import asyncio
+import collections
 from collections.abc import Callable
 
 import msgspec
@@ -35,7 +36,7 @@ class Uploader:
         """Return once an upload is the site's highest sequence in the round that accepted it."""
         async with self._lock:
             await self._request_receipt(is_lookup=True)
-            refusal_count = 0
+            refusal_counts: collections.Counter[int] = collections.Counter()
             while True:
                 round_number = await self._schedule.get_open_round()
                 upload = build_upload()
@@ -45,11 +46,11 @@ class Uploader:
                 await self._request_receipt(is_lookup=False)
                 if receipt := self._get_effective_receipt(round_number, upload):
                     return receipt
-                # One refusal is routine. More mean that a clone is competing for sequences.
-                if refusal_count:
+                # One refusal in a round is routine. More mean that a clone competes for sequences.
+                if refusal_count := refusal_counts[round_number]:
                     cap_seconds = timing.REFUSED_BACKOFF_CAP_SECONDS
                     await asyncio.sleep(timing.draw_backoff_seconds(refusal_count, cap_seconds))
-                refusal_count += 1
+                refusal_counts[round_number] += 1
 
     async def flush_outbox(self) -> Acknowledged | Discarded | None:
         async with self._lock:

@@ -14,6 +14,7 @@ from protoblend import (
 )
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.uploads import compute_upload_digest
+from protoblend.site import timing
 from tests.support.mock_cluster import (
     SITE_ID,
     answer_with,
@@ -103,6 +104,21 @@ async def test_round_closed_sends_current_prototypes_to_the_open_round(cluster, 
     receipt = await client.send_upload(iter(uploads).__next__)
     assert (receipt.round, receipt.sequence) == (2, 1)
     assert cluster.uploads == {(2, 1): uploads[1]}
+
+
+async def test_missed_rounds_cause_no_backoff(cluster, client, uploads, monkeypatch):
+    retry_counts = []
+    monkeypatch.setattr(
+        timing, "draw_backoff_seconds", lambda count, cap: retry_counts.append(count) or 0.0
+    )
+
+    def build_late_upload():
+        if cluster.round < 6:
+            cluster.close_round()
+        return uploads[0]
+
+    assert (await client.send_upload(build_late_upload)).round == 6
+    assert retry_counts == []
 
 
 @pytest.mark.parametrize("used_sequences", [(1, 2, 3), (3,)])
