@@ -124,6 +124,21 @@ for a log that holds the removal and everything before it.
 While the stale peer stays cut off from the others but not from the joiner, the rejoin repeats every
 5 s and cannot finish.
 
+## The second full run
+
+| Code | Cases | Result |
+|---|---|---|
+| `c0ea67b` | All 288, 16 at a time on 26 cores | Passed, with 541,690 requests and 149,880 blends checked |
+| `009e75e`, after two changes to the SDK | The 171 of processes, network, failing disks, sites, clients and random faults | Passed |
+
+Just before, with four clusters on 4 cores, `test_disks_of_a_minority_fail[5-slow-leader]` failed.
+Its message was lost when the run was cut off, but its history showed an SDK site that slept for 8
+and 12 s between requests of under a second. The backoff that separates clones also grew with each
+`round_closed`, so a site that missed a few rounds slept through the next ones. Refusals now count
+for each round (`test_missed_rounds_cause_no_backoff`). The case was not repeated under that
+starvation, so other causes may remain: a node with a slow disk took over 5 s for a tenth of its
+`round_closed` answers.
+
 ## etcd versions
 
 The matrix runs on Debian 12's etcd 3.4.23. Debian 13's 3.5.16 passed, with no change to the code,
