@@ -57,4 +57,6 @@ and 0.24 s on the close, the kernel and delivery. Neither part was profiled in t
   its threads contend for the GIL. One early run on 12 cores alone showed 4.1x, which overstates it.
 - The first version let 1,000 SDK clients connect at one instant. On an overloaded machine, with
   about a fifth of a core for each process, some had no answer after 60 s. The clients now connect
-  in turn before the first round. The cause of that stall is still open.
+  in turn before the first round. The likely cause was found later: a busy node accepted one
+  connection for each iteration of its loop ([node-speed.md](node-speed.md)). With that fixed, the
+  first round takes 0.6 s too.

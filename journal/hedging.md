@@ -80,3 +80,12 @@ That series ran without the extra second for a new connection. With it, six more
 An earlier series of eight faults, with the one-sleep timer, had worse extremes: 2.61 s to the blend
 and 2.40 s to an acknowledgement. A client used 2 ms of CPU in a round without a fault, about
 200 kB of memory and two descriptors.
+
+## The third attempt
+
+In overloaded runs at 100,000 sites, acknowledgements took seconds, and the sites recorded 169,000
+and 368,000 timeouts. A slow upload went to a second node after 1 s and to a third 2 s later. The third
+node had no connection to the site, so each slow upload cost the cluster three writes and a
+handshake, exactly when it had no time for them. Two silent nodes are far more often overload than a
+double failure, so the third attempt now waits 8 s. A refusal or a broken connection still moves on
+at once. The cost is those 8 s when two of five nodes pause together. The gain was not measured.

@@ -109,3 +109,14 @@ can be 24 KiB. Three more leaks showed only with plain clients or faults:
 
 The GIL's switch interval is 0.5 ms instead of 5 ms, because the event loop gives up the GIL at
 every system call and then waits for a compute thread. Its gain was not measured by itself.
+
+## The result at scale, and what is left
+
+With these changes 100,000 sites got their blends in 16 s (p99). The weak side is the write path.
+Every node receives every upload, so 15 nodes take no more of them than 3: about 1,500 to 2,000 a
+second on those machines before acknowledgements pass 1 s and the SDK's hedges add a third more.
+A 10-minute round needs 170 a second, so the benchmarks' 2-minute rounds are what exposed it.
+
+A soak with half the sites on plain HTTP had collapsed whenever a node was silent for 45 s
+([separate-machines.md](separate-machines.md)). After the batched fetches and the freed bodies, a
+2-minute pause under the same load cost 6% of the sites a round, and memory stayed at 875 MB.
