@@ -103,7 +103,8 @@ can be 24 KiB. Three more leaks showed only with plain clients or faults:
 - aiohttp keeps an idle connection's last request and response. With 1,000 JSON clients, freeing
   the bodies took a node from 452 to 334 MB.
 - A node fetched each blend from its owner in a separate call, and each concurrent call opened a
-  connection. With a node paused, the others made 20 a second. Fetches are now batched.
+  connection. With a node paused, the others made 20 connections a second, of which writes explain
+  a third. Fetches are now batched, and a silent node gets 4 writes at a time instead of 32.
 - Those failed calls were cyclic garbage, and the collector's threshold had been raised to 200,000
   to keep it away from the close. It is now 50,000. Without faults a node makes no cyclic garbage.
 
