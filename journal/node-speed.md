@@ -121,3 +121,8 @@ A 10-minute round needs 170 a second, so the benchmarks' 2-minute rounds are wha
 A soak with half the sites on plain HTTP had collapsed whenever a node was silent for 45 s
 ([separate-machines.md](separate-machines.md)). After the batched fetches and the freed bodies, a
 2-minute pause under the same load cost 6% of the sites a round, and memory stayed at 875 MB.
+
+aiofastnet 1.2.0 has a defect that we live with. On a Python with OpenSSL linked statically, it logs
+an exception when reading resumes after a pause, which about 100 pipelined requests trigger. Its
+source suggests that buffered bytes could then stay unread until a timeout. No stall showed in 801
+upload sizes or 20,001 pipelined requests.
