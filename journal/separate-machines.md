@@ -34,15 +34,16 @@ own cores, and 4 ms for a TLS handshake. The times below are upper bounds.
 | Leader and follower, 3 and 5 aggregators, within an hour | One cluster after another | Four times too long. |
 | | Four clusters on the same five machines, with etcd's leadership moved before each case | Chosen. One power loss hits a leader and a follower of each size. The machines ran at up to 98% of their CPU. |
 | Evidence that a fault took effect | Trust the injection | Rejected. |
-| | A client polls every node's status, each step asserts its result, and each machine appends to a file without fsync | Chosen. That file was truncated after each of 64 power losses in the first two runs. |
-| Evidence that a missing fsync would show | A fifth cluster whose nodes skip the fsync of uploads | It lost a round in both runs, and the checker failed it. |
+| | A client polls every node's status, each step asserts its result, and each machine appends to a file without fsync | Chosen. In the matrix that file was truncated after each of 128 power losses of a machine. |
+| Evidence that a missing fsync would show | A fifth cluster whose nodes skip the fsync of uploads | It lost data in all three runs, and the checker failed it. |
 | Availability during a 20 s fault | The 60 s deadline alone | It cannot fail: a cluster that stops for the whole fault passes. |
 | | Also count the sites that got a receipt and its blend while the fault lasted | Chosen. |
 
 The schedule is fixed in time and waits for no condition. That was a mistake: where a rejoin took
 longer than planned, the next step killed another node and removed the majority, and in a few cases
 the next damage found no files to work on. Those clusters refused, recovered and passed the checker,
-but the case was not the intended one. The second run gave rejoins more time and less data.
+but the case was not the intended one. Later runs gave rejoins more time and less data. It
+still happened in 3 of the final 292 cases, where two of five nodes had to rejoin one after the other.
 
 ## What it found
 
@@ -59,20 +60,43 @@ but the case was not the intended one. The second run gave rejoins more time and
 The first runs, on `37632e6` and `431231d`, checked 5.6 million requests and 1,071,000 blends in the
 matrix, and 2.7 million requests and 562,000 blends in a soak of 102 rounds. None broke P1 to P3.
 
-Wrong guesses:
+## The repeat on the final code
+
+The soak had the same load, seed and sequence of faults. `docs/guarantees.md` has the full results.
+The fixes were measured only together here.
+
+| Soak | `37632e6` | `204c79b` |
+|---|---|---|
+| Receipts later than 60 s | 24 | 0 |
+| Slowest receipt | 61.4 s | 9.3 s |
+| Slowest blend after its close | 54.3 s | 9.4 s |
+| Fewest sites in a round | 1,245 | 3,332 |
+| Memory in the last round, without a restart | 2,342 MiB | 999 MiB |
+| Logging errors on a node | over 1,200 | 0 |
+
+These were other virtual machines, whose speed can differ by a factor of two, so the comparison
+shows that the collapse did not recur, not how much margin there is. No rejoin hung, but the first
+runs saw that only once, so its regression test is the real evidence. The operator's and the
+firmware engineer's tasks were tried on `37632e6` only.
+
+One receipt of the final matrix took 61 s. Its site waited through a 23 s loss of the majority and
+then a power loss of all nodes 15 s after it, both declared as outages, so the checker allows it.
+
+## Wrong guesses
 
 - We expected power loss to find the bugs. It found none. Load and an unlucky restart did.
 - The docs said that 5 s rounds suffice on a lossy 200 ms link. With real packet loss a read took
-  1.7 to 2.7 s at the median, and a receipt up to 45 s.
-- With two of five nodes paused, up to a third of the sites got no blend within the 17 s window.
+  1.7 to 2.7 s at the median, and a receipt up to 45 s. On the final code they took 0.6 to 0.9 s and
+  up to 12 s.
+- With two of five nodes paused, up to 40% of the sites got no blend within the 17 s window.
   That is not the cluster: a plain client's own timeouts on two paused nodes add up to 9 s, and the
-  slowest receipt took 12 s.
+  slowest receipt took 14 s.
 
 ## Second review of four changes to the fault tests
 
 | Change | As strict as before? |
 |---|---|
-| Slow links went from 2 s to 10 s rounds | No. P1 to P3 and the blend deadline are the same, but a read and an upload no longer have to fit in 2 s, which is what had failed. The system was not made faster. The docs state the limit. |
-| The stale-read defect lasted two closes | No: a longer defect is easier to catch. It was also needless once one rule of the checker stopped hiding another: the short form passed with 6 of 6 seeds. |
+| Slow links went from 2 s to 10 s rounds | No. P1 to P3 and the blend deadline are the same, but a read and an upload no longer have to fit in 2 s, which is what had failed. Reads have since become faster and the case has 5 s rounds, which is still weaker than 2 s. The docs state the limit. |
+| The stale-read defect lasted two closes | No: a longer defect is easier to catch. It was also needless once one rule of the checker stopped hiding another: the short form passed with 6 of 6 seeds, and is restored. |
 | The site-death test stalls only upload fsyncs | Yes. The assertions are the same, and it now knows that the upload reached the disk. |
 | The sealing test cuts only node traffic | Stricter. It fails when the takeover of sealing is disabled. |
