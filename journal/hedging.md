@@ -88,4 +88,15 @@ and 368,000 timeouts. A slow upload went to a second node after 1 s and to a thi
 node had no connection to the site, so each slow upload cost the cluster three writes and a
 handshake, exactly when it had no time for them. Two silent nodes are far more often overload than a
 double failure, so the third attempt now waits 8 s. A refusal or a broken connection still moves on
-at once. The cost is those 8 s when two of five nodes pause together. The gain was not measured.
+at once. The cost is those 8 s when two of five nodes pause together.
+
+100,000 full sites in 2-minute rounds, one run each, on different machines. The second run also
+counts refusals for each round, so the gain is not this change's alone.
+
+| | Acknowledgement p99 | Sites in the two measured rounds | Timeouts; 503s | Close to blend, p99 and maximum |
+|---|---|---|---|---|
+| Before | 16.8 s | 96,853 and 99,571 | 169,048; 44,062 | 15.5 and 21.5 s |
+| After | 5.5 s | 98,794 and 99,283 | 131,412; 197 | 14.8 and 21.6 s |
+
+The timeouts hardly fell, so most have another cause, which was not found. They include the warm-up
+round and the final receipt lookups. The warm-up round itself got worse: 91,776 sites against 95,538.

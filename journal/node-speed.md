@@ -113,7 +113,7 @@ every system call and then waits for a compute thread. Its gain was not measured
 
 ## The result at scale, and what is left
 
-With these changes 100,000 sites got their blends in 16 s (p99). The weak side is the write path.
+With these changes 100,000 sites got their blends in 15 s (p99). The weak side is the write path.
 Every node receives every upload, so 15 nodes take no more of them than 3: about 1,500 to 2,000 a
 second on those machines before acknowledgements pass 1 s and the SDK's hedges add a third more.
 A 10-minute round needs 170 a second, so the benchmarks' 2-minute rounds are what exposed it.
