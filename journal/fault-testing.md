@@ -163,8 +163,11 @@ conda-forge offered nothing newer than 3.4.16, and 3.6 was not run.
   blends took about 2 s, but so did every read, so a site's read and upload did not fit in one
   round. The first guess, that the proxy's delays did not overlap, was a real defect but not the
   cause. A read probably waits for the one in flight, in the node and again in etcd, and each takes
-  two round trips. No promise bounds that, so this case has 5 s rounds (10 s until the proxy was
-  fixed) and the same 60 s deadline. The latency itself was not improved.
+  two round trips. No promise bounds that, so this case was given 10 s rounds, and later 5 s. That
+  loosened a failing test instead of fixing the system, so it has its 2 s rounds again. In one run
+  since, with the adaptive etcd hedge, three of the four slow-link cases passed. One on 5 aggregators,
+  presumably that with 100 ms, had no verdict when the run was stopped after 170 s. It is open: a
+  read and an upload need fewer round trips.
 
 ## Not tested here
 

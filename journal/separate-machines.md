@@ -96,7 +96,7 @@ then a power loss of all nodes 15 s after it, both declared as outages, so the c
 
 | Change | As strict as before? |
 |---|---|
-| Slow links went from 2 s to 10 s rounds | No. P1 to P3 and the blend deadline are the same, but a read and an upload no longer have to fit in 2 s, which is what had failed. Reads have since become faster and the case has 5 s rounds, which is still weaker than 2 s. The docs state the limit. |
+| Slow links went from 2 s to 10 s rounds | No. P1 to P3 and the blend deadline are the same, but a read and an upload no longer have to fit in 2 s, which is what had failed. The 2 s rounds were restored later ([fault-testing.md](fault-testing.md)). |
 | The stale-read defect lasted two closes | No: a longer defect is easier to catch. It was also needless once one rule of the checker stopped hiding another: the short form passed with 6 of 6 seeds, and is restored. |
 | The site-death test stalls only upload fsyncs | Yes. The assertions are the same, and it now knows that the upload reached the disk. |
 | The sealing test cuts only node traffic | Stricter. It fails when the takeover of sealing is disabled. |

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.support.cluster import wait_until
-from tests.support.faults.load import MOMENTS, ROUND_INTERVAL_SECONDS, run_load
+from tests.support.faults.load import MOMENTS, run_load
 from tests.support.faults.network import Network
 from tests.support.faults.scenarios import create_matrix, verify_recovery
 
@@ -62,9 +62,7 @@ async def test_links_are_slow_and_lossy(
     create_cluster, node_count, delay_seconds, loss_probability
 ):
     cluster = await create_cluster(node_count, has_proxies=True)
-    # A site makes two requests within a round, and each can take 12 round trips between nodes.
-    interval_seconds = max(ROUND_INTERVAL_SECONDS, 50 * delay_seconds)
-    async with run_load(cluster, round_interval_seconds=interval_seconds) as load:
+    async with run_load(cluster) as load:
         cluster.network.degrade_links(delay_seconds, loss_probability)
         await load.wait_for_full_round()
         await cluster.kill_nodes(*await cluster.choose_nodes("leader"))
