@@ -51,4 +51,5 @@ are now one transaction; [node-speed.md](node-speed.md) has the gain.
 
 A call in flight when the leader stops hangs for 7 s. A second attempt therefore starts after
 250 ms, on another member, which is safe because repeats are harmless. Its weakness is a slow
-network: at a 200 ms round trip most calls are sent twice, and a read takes about 2 s.
+network: at a lossy 200 ms round trip most calls were sent twice, and a read took about 2 s. The
+delay now follows the latency, from 0.25 to 1 s, and such a read takes about 0.8 s.

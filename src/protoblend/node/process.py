@@ -1,4 +1,4 @@
-"""Settings of the node's process. journal/node-speed.md has the gain of each."""
+"""Settings of the node's process. journal/node-speed.md has the reasons and measurements."""
 
 import ctypes
 import gc
