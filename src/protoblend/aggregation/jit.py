@@ -11,8 +11,9 @@ import numba
 Function = TypeVar("Function", bound=Callable[..., Any])
 Result = TypeVar("Result")
 
+_PACKAGE_DIRECTORY = next(path for path in Path(__file__).parents if path.name == "aggregation")
 _SOURCE_DIGEST = hashlib.sha256(
-    b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
+    b"".join(path.read_bytes() for path in sorted(_PACKAGE_DIRECTORY.rglob("*.py")))
 ).hexdigest()[:12]
 # No fastmath, so LLVM neither reorders nor fuses floating-point operations. Without the runtime
 # (`_nrt`) a kernel cannot allocate, and threads do not contend for reference counts.
