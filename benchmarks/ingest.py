@@ -32,7 +32,7 @@ from protoblend.simulation.load.http_session import (
     read_problem_code,
 )
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
-from protoblend.site.tls import create_ssl_context
+from protoblend.site.client.tls import create_ssl_context
 
 FINAL_CODES = (ErrorCode.ROUND_CLOSED, ErrorCode.SEQUENCE_CONFLICT, ErrorCode.TOO_MANY_UPLOADS)
 ROUND_INTERVAL_SECONDS = 3600

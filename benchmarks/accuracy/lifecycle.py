@@ -12,7 +12,7 @@ from protoblend.protocol.rounds import RoundRecord
 from protoblend.simulation.evaluation.parallel import map_batches
 from protoblend.simulation.fleets.fleet import Scenario, SiteGenerator, SyntheticSite
 from protoblend.site.encoder import Encoder, create_encoder
-from protoblend.site.model import SiteModel
+from protoblend.site.model.estimator import SiteModel
 
 _SAMPLES_PER_ROUND = 4
 # One unit of time is the distance between training and test in the single-round scenarios.

@@ -11,7 +11,7 @@ from protoblend.protocol.rounds import RoundRecord
 from protoblend.simulation.fleets.fleet import SiteGenerator
 from protoblend.simulation.fleets.scenarios import SCENARIOS
 from protoblend.site.encoder import create_encoder
-from protoblend.site.model import SiteModel
+from protoblend.site.model.estimator import SiteModel
 
 _EXPLAINED_SITE_COUNT = 400
 

@@ -34,8 +34,8 @@ from protoblend.aggregation import PreparedRound
 from protoblend.protocol.rounds import compute_input_digest
 from protoblend.protocol.uploads import compute_upload_digest
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
-from protoblend.site.client import AsyncSiteClient
-from protoblend.site.tls import create_ssl_context
+from protoblend.site.client.asynchronous import AsyncSiteClient
+from protoblend.site.client.tls import create_ssl_context
 
 ROUND_INTERVAL_SECONDS = 3600
 REPLY_TIMEOUT_SECONDS = 180

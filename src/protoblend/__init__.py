@@ -13,9 +13,14 @@ if TYPE_CHECKING:
     from protoblend.protocol.messages import CurrentRound as CurrentRound
     from protoblend.protocol.messages import Receipt as Receipt
     from protoblend.protocol.uploads import Upload as Upload
-    from protoblend.site.blocking import SiteClient as SiteClient
-    from protoblend.site.client import AsyncSiteClient as AsyncSiteClient
-    from protoblend.site.client import create_upload as create_upload
+    from protoblend.site.client.asynchronous import AsyncSiteClient as AsyncSiteClient
+    from protoblend.site.client.asynchronous import create_upload as create_upload
+    from protoblend.site.client.blocking import SiteClient as SiteClient
+    from protoblend.site.client.outcomes import Acknowledged as Acknowledged
+    from protoblend.site.client.outcomes import Discarded as Discarded
+    from protoblend.site.client.outcomes import RoundResult as RoundResult
+    from protoblend.site.client.tls import create_ssl_context as create_ssl_context
+    from protoblend.site.client.transport import Attempt as Attempt
     from protoblend.site.encoder import Encoder as Encoder
     from protoblend.site.encoder import create_encoder as create_encoder
     from protoblend.site.errors import AuthenticationError as AuthenticationError
@@ -25,20 +30,15 @@ if TYPE_CHECKING:
     from protoblend.site.errors import SiteError as SiteError
     from protoblend.site.errors import StateError as StateError
     from protoblend.site.model import SiteModel as SiteModel
-    from protoblend.site.outcomes import Acknowledged as Acknowledged
-    from protoblend.site.outcomes import Discarded as Discarded
-    from protoblend.site.outcomes import RoundResult as RoundResult
     from protoblend.site.site import Site as Site
-    from protoblend.site.tls import create_ssl_context as create_ssl_context
-    from protoblend.site.transport import Attempt as Attempt
 else:
     _EXPORTS_BY_MODULE = {
         "aggregation": ["aggregate"],
         "protocol.blends": ["Blend"],
         "protocol.messages": ["CurrentRound", "Receipt"],
         "protocol.uploads": ["Upload"],
-        "site.blocking": ["SiteClient"],
-        "site.client": ["AsyncSiteClient", "create_upload"],
+        "site.client.blocking": ["SiteClient"],
+        "site.client.asynchronous": ["AsyncSiteClient", "create_upload"],
         "site.encoder": ["Encoder", "create_encoder"],
         "site.errors": [
             "AuthenticationError",
@@ -49,10 +49,10 @@ else:
             "StateError",
         ],
         "site.model": ["SiteModel"],
-        "site.outcomes": ["Acknowledged", "Discarded", "RoundResult"],
+        "site.client.outcomes": ["Acknowledged", "Discarded", "RoundResult"],
         "site.site": ["Site"],
-        "site.tls": ["create_ssl_context"],
-        "site.transport": ["Attempt"],
+        "site.client.tls": ["create_ssl_context"],
+        "site.client.transport": ["Attempt"],
     }
     _MODULES = {name: module for module, names in _EXPORTS_BY_MODULE.items() for name in names}
     __all__ = sorted(_MODULES)

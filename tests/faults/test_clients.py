@@ -10,7 +10,7 @@ import pytest
 from protoblend.protocol.uploads import encode_upload
 from protoblend.simulation.history.recorder import convert_attempt
 from protoblend.simulation.load.http_session import format_upload_path, read_problem_code
-from protoblend.site.tls import create_ssl_context
+from protoblend.site.client.tls import create_ssl_context
 from tests.support.cluster import wait_until
 from tests.support.faults.load import run_load
 from tests.support.faults.process_faults import PROCESS_FAULTS

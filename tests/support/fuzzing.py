@@ -23,7 +23,7 @@ from protoblend.protocol.blends import Blend, decode_blend, encode_blend
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
 from protoblend.protocol.rounds import Manifest, RoundSettings
-from protoblend.site.requests import AttemptFailedError, build_blend_request
+from protoblend.site.client.requests import AttemptFailedError, build_blend_request
 from protoblend.storage.records import encode_records, scan_records
 
 MEDIA_TYPES = {"json": JSON_MEDIA_TYPE, "msgpack": MSGPACK_MEDIA_TYPE}

@@ -4,7 +4,7 @@ import numpy as np
 
 from protoblend.protocol.blends import Blend
 from protoblend.site.encoder import create_encoder
-from protoblend.site.model import SiteModel
+from protoblend.site.model.estimator import SiteModel
 
 FEATURE_COUNT = 24
 ALL_CLASSES = np.arange(21)

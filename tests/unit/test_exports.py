@@ -23,7 +23,7 @@ def test_import_loads_no_dependency():
 def test_site_exports_load_no_server_dependency():
     names = ", ".join(name for name in protoblend.__all__ if name != "aggregate")
     modules = list_loaded_modules(f"from protoblend import {names}")
-    assert "protoblend.site.client" in modules
+    assert "protoblend.site.client.asynchronous" in modules
     assert not modules & SERVER_MODULES
 
 

@@ -55,10 +55,10 @@ def run_site(
     import logging
     import sys
 
-    from protoblend.site.agent import run_agent
+    from protoblend.site.agent.rows import RowReader
+    from protoblend.site.agent.runner import run_agent
     from protoblend.site.encoder import Encoder, create_encoder
     from protoblend.site.errors import SiteError
-    from protoblend.site.rows import RowReader
     from protoblend.site.site import Site
 
     if not token_file and TOKEN_VARIABLE not in os.environ:

@@ -17,8 +17,11 @@ from numpy.typing import ArrayLike, NDArray
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.messages import Receipt
 from protoblend.protocol.uploads import Upload
-from protoblend.site.blocking import BackgroundLoop
-from protoblend.site.client import DEFAULT_TIMEOUT_SECONDS, AsyncSiteClient
+from protoblend.site.client.asynchronous import DEFAULT_TIMEOUT_SECONDS, AsyncSiteClient
+from protoblend.site.client.blocking import BackgroundLoop
+from protoblend.site.client.outcomes import RoundResult
+from protoblend.site.client.tls import CertificateAuthority
+from protoblend.site.client.transport import Observer
 from protoblend.site.encoder import Encoder, convert_features
 from protoblend.site.errors import (
     ClusterUnavailableError,
@@ -26,10 +29,7 @@ from protoblend.site.errors import (
     StateError,
     raise_problems_as_value_errors,
 )
-from protoblend.site.model import SiteModel
-from protoblend.site.outcomes import RoundResult
-from protoblend.site.tls import CertificateAuthority
-from protoblend.site.transport import Observer
+from protoblend.site.model.estimator import SiteModel
 
 # After a failure that needs an operator, such as a revoked token or a full disk.
 ERROR_DELAY_SECONDS = 60.0

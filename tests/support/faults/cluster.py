@@ -18,7 +18,7 @@ from protoblend.simulation.load.http_session import (
     read_problem_code,
 )
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
-from protoblend.site.tls import create_ssl_context
+from protoblend.site.client.tls import create_ssl_context
 from protoblend.storage.segments import SegmentKey, SegmentStore
 from tests.support.cluster import wait_until
 from tests.support.faults import disks

@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
-from protoblend.site.calibration import ClassMeans
 from protoblend.site.encoder import Encoder, create_encoder
-from protoblend.site.encoder_training import compute_contrastive_gradient
+from protoblend.site.model.calibration import ClassMeans
+from protoblend.site.model.encoder_training import compute_contrastive_gradient
 from tests.support.toy_site import FEATURE_COUNT, ToySite, create_blend
 
 

@@ -12,7 +12,7 @@ from protoblend.protocol.limits import MAX_DIMENSION
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, create_upload
 from protoblend.simulation.evaluation.fleet_arrays import FleetArrays
 from protoblend.simulation.evaluation.sources import SiteData, SiteInfo
-from protoblend.site.model import MAX_SITE_TAG_COUNT
+from protoblend.site.model.estimator import MAX_SITE_TAG_COUNT
 
 _TAG_SITE_ARRAY = "tag_site"
 _TAG_ARRAY_PREFIX = "tag_"

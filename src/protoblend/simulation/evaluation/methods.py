@@ -11,8 +11,8 @@ from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.simulation.evaluation.results import UNCALIBRATED_SUFFIX
 from protoblend.simulation.evaluation.sources import SiteData
 from protoblend.site.encoder import Encoder
-from protoblend.site.model import SiteModel
-from protoblend.site.unlabelled import MAX_SPAN
+from protoblend.site.model.estimator import SiteModel
+from protoblend.site.model.unlabelled import MAX_SPAN
 
 EVALUATION_ROUND = 1
 _ORACLE_SUPPORT = 1e6

@@ -34,7 +34,7 @@ from protoblend.simulation.history.records import (
     OperationKind,
 )
 from protoblend.simulation.synthetic_uploads import UploadRecipe
-from protoblend.site.transport import Attempt
+from protoblend.site.client.transport import Attempt
 
 _UPLOAD_PATH = re.compile(r"/rounds/(\d+)/uploads/(\d+)$")
 

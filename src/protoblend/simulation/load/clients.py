@@ -6,7 +6,7 @@ from typing import NamedTuple, Protocol, TypeVar
 
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.uploads import Upload
-from protoblend.site.client import AsyncSiteClient
+from protoblend.site.client.asynchronous import AsyncSiteClient
 from protoblend.site.errors import ClusterUnavailableError
 
 _Result = TypeVar("_Result")

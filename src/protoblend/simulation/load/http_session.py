@@ -13,7 +13,7 @@ import msgspec
 
 from protoblend.protocol.errors import Problem
 from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
-from protoblend.site.transport import Attempt, Observer
+from protoblend.site.client.transport import Attempt, Observer
 
 _Answer = TypeVar("_Answer")
 

@@ -8,7 +8,7 @@ from protoblend.protocol.messages import CurrentRound
 from protoblend.simulation.history.recorder import Recorder
 from protoblend.simulation.load.http_session import HoppingSession
 from protoblend.simulation.load.shared_state import Control
-from protoblend.site.tls import create_ssl_context
+from protoblend.site.client.tls import create_ssl_context
 
 POLL_INTERVAL_SECONDS = 0.05
 _MAX_REQUEST_INTERVAL_SECONDS = 0.2

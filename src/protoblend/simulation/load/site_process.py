@@ -34,8 +34,8 @@ from protoblend.simulation.load.shared_state import FINISHED_STEP, SharedState
 from protoblend.simulation.load.simulated_site import SimulatedSite, SiteContext
 from protoblend.simulation.load.traffic import create_profile
 from protoblend.simulation.load.workloads import create_workload
-from protoblend.site.client import AsyncSiteClient
-from protoblend.site.tls import create_ssl_context
+from protoblend.site.client.asynchronous import AsyncSiteClient
+from protoblend.site.client.tls import create_ssl_context
 
 _Item = TypeVar("_Item")
 

@@ -21,7 +21,7 @@ from protoblend.simulation.synthetic_uploads import (
     generate_upload,
 )
 from protoblend.site.encoder import create_encoder
-from protoblend.site.model import SiteModel
+from protoblend.site.model.estimator import SiteModel
 
 # The default of `protoblend evaluate`, so that the two commands report on the same fleet.
 _GENERATOR_NAME = "latent"

@@ -1,0 +1,1 @@
+"""The site agent: CSV rows in, counts out."""

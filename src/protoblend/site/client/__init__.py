@@ -1,0 +1,1 @@
+"""Exchanges one site's uploads and blends with a cluster."""

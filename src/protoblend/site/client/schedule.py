@@ -1,0 +1,40 @@
+"""The open round and its close, as the nodes report them, on the site's monotonic clock."""
+
+import time
+from collections.abc import Sequence
+
+from protoblend.protocol.messages import CurrentRound
+from protoblend.site.client.failover import Dispatcher
+from protoblend.site.client.requests import build_round_request
+from protoblend.site.client.state import SiteState
+
+
+class RoundSchedule:
+    def __init__(self, dispatcher: Dispatcher, state: SiteState) -> None:
+        self._dispatcher = dispatcher
+        self._state = state
+        self._round = 0
+        self._close_time = 0.0
+
+    async def fetch_current_round(self, avoided_urls: Sequence[str] = ()) -> CurrentRound:
+        request = build_round_request(self._state.blend_version)
+        current = await self._dispatcher.send_request(request, avoided_urls=avoided_urls)
+        if current.round >= self._round:
+            self._round = current.round
+            self._close_time = time.monotonic() + current.seconds_until_close
+        return current
+
+    async def get_open_round(self) -> int:
+        """Return the open round, without a request if nothing suggests that it has closed."""
+        if self._round > self._state.blend_version and time.monotonic() < self._close_time:
+            return self._round
+        return (await self.fetch_current_round()).round
+
+    async def get_close_time(self, round_number: int) -> float:
+        """Return the `time.monotonic()` of the round's scheduled close, or now if it is closed."""
+        if self._round < round_number:
+            await self.fetch_current_round()
+        return self._close_time if self._round == round_number else time.monotonic()
+
+    def forget_round(self) -> None:
+        self._round = 0

@@ -1,0 +1,128 @@
+"""Single HTTP requests over kept-alive TLS connections.
+
+Invariant: the token only travels over a connection whose certificate and host name were verified.
+URLs must be HTTPS, the context must verify, and neither redirects nor proxy settings are followed.
+"""
+
+import re
+import time
+from collections.abc import Callable, Collection, Mapping
+
+import aiohttp
+import msgspec
+
+from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
+from protoblend.site.client.tls import CertificateAuthority, resolve_ssl_context
+
+# Covers the TLS handshake, which queues at a node when many sites reconnect at once.
+CONNECT_TIMEOUT_SECONDS = 10.0
+# Longer than a default round, so that the standby connection is opened only once, and shorter than
+# a node's idle timeout.
+KEEPALIVE_SECONDS = 1500.0
+
+
+class Attempt(msgspec.Struct, frozen=True, kw_only=True):
+    """One HTTP request and how it ended. It never contains the token."""
+
+    site_id: str
+    method: str
+    node_url: str
+    # Includes the query.
+    path: str
+    request_body: bytes | None
+    # `time.time()`, for observers only: the SDK never reads the wall clock to decide anything.
+    started_at: float
+    finished_at: float
+    started_monotonic: float
+    finished_monotonic: float
+    # None if there was no complete response; `error` then says why.
+    status: int | None
+    headers: Mapping[str, str]
+    body: bytes
+    error: str | None
+
+    @property
+    def duration_seconds(self) -> float:
+        return self.finished_monotonic - self.started_monotonic
+
+
+Observer = Callable[[Attempt], None]
+
+
+class Transport:
+    """One site's connections. Each node has its own pool, so it can be closed separately."""
+
+    def __init__(
+        self, site_id: str, token: str, ca: CertificateAuthority, observer: Observer | None
+    ) -> None:
+        if not re.fullmatch(r"[!-~]+", token.strip()):
+            raise ValueError("token must be one non-empty string of printable ASCII characters")
+        self._ssl_context = resolve_ssl_context(ca)
+        self._site_id = site_id
+        self._headers = {"Authorization": f"Bearer {token.strip()}", "Accept": MSGPACK_MEDIA_TYPE}
+        self._observer = observer
+        self._sessions: dict[str, aiohttp.ClientSession] = {}
+
+    async def send_request(
+        self, node_url: str, method: str, path: str, body: bytes | None, timeout_seconds: float
+    ) -> Attempt:
+        """Make one request and report it to the observer. A network failure is not raised."""
+        started_at, started_monotonic = time.time(), time.monotonic()
+        status, content = None, b""
+        headers: Mapping[str, str] = {}
+        error: str | None = "cancelled"
+        try:
+            async with self._get_session(node_url).request(
+                method,
+                node_url + path,
+                data=body,
+                headers={"Content-Type": MSGPACK_MEDIA_TYPE} if body else None,
+                allow_redirects=False,
+                timeout=aiohttp.ClientTimeout(timeout_seconds, connect=CONNECT_TIMEOUT_SECONDS),
+            ) as response:
+                content = await response.read()
+                status, headers, error = response.status, response.headers, None
+        except TimeoutError:
+            error = "timeout"
+        except aiohttp.ClientResponseError as exception:
+            # The repr of this exception includes the request headers.
+            error = f"invalid HTTP response: {exception.message}"
+        except (aiohttp.ClientError, OSError) as exception:
+            error = str(getattr(exception, "os_error", exception)) or type(exception).__name__
+        finally:
+            attempt = Attempt(
+                site_id=self._site_id,
+                method=method,
+                node_url=node_url,
+                path=path,
+                request_body=body,
+                started_at=started_at,
+                finished_at=time.time(),
+                started_monotonic=started_monotonic,
+                finished_monotonic=time.monotonic(),
+                status=status,
+                headers=headers,
+                body=content,
+                error=error,
+            )
+            if self._observer:
+                self._observer(attempt)
+        return attempt
+
+    async def close_connections(self, kept_urls: Collection[str] = ()) -> None:
+        """Close the connections to every node that is not in `kept_urls`."""
+        sessions = [self._sessions.pop(url) for url in list(self._sessions) if url not in kept_urls]
+        for session in sessions:
+            await session.close()
+
+    def _get_session(self, node_url: str) -> aiohttp.ClientSession:
+        if node_url not in self._sessions:
+            self._sessions[node_url] = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(
+                    ssl=self._ssl_context, keepalive_timeout=KEEPALIVE_SECONDS
+                ),
+                headers=self._headers,
+                skip_auto_headers=("User-Agent", "Accept-Encoding"),
+                cookie_jar=aiohttp.DummyCookieJar(),
+            )
+        return self._sessions[node_url]

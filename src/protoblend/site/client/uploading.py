@@ -1,0 +1,102 @@
+"""Takes an upload from the outbox to a receipt.
+
+Invariants: an upload is saved before it is sent, and the site never gives one (round, sequence) to
+two different uploads. See journal/stale-uploads.md.
+"""
+
+import asyncio
+import collections
+from collections.abc import Callable
+
+import msgspec
+
+from protoblend.protocol.errors import ErrorCode
+from protoblend.protocol.messages import Receipt
+from protoblend.protocol.uploads import Upload, compute_upload_digest
+from protoblend.site.client import timing
+from protoblend.site.client.failover import Dispatcher
+from protoblend.site.client.outcomes import Acknowledged, Discarded
+from protoblend.site.client.requests import build_receipt_request
+from protoblend.site.client.schedule import RoundSchedule
+from protoblend.site.client.state import Outbox, SiteState
+from protoblend.site.errors import AuthenticationError, RequestRefusedError
+
+
+class Uploader:
+    def __init__(
+        self, site_id: str, dispatcher: Dispatcher, schedule: RoundSchedule, state: SiteState
+    ) -> None:
+        self._site_id = site_id
+        self._dispatcher = dispatcher
+        self._schedule = schedule
+        self._state = state
+        self._lock = asyncio.Lock()
+
+    async def send_upload(self, build_upload: Callable[[], Upload]) -> Receipt:
+        """Return once an upload is the site's highest sequence in the round that accepted it."""
+        async with self._lock:
+            await self._request_receipt(is_lookup=True)
+            refusal_counts: collections.Counter[int] = collections.Counter()
+            while True:
+                round_number = await self._schedule.get_open_round()
+                upload = build_upload()
+                if receipt := self._get_effective_receipt(round_number, upload):
+                    return receipt
+                await self._save_pending(round_number, upload)
+                await self._request_receipt(is_lookup=False)
+                if receipt := self._get_effective_receipt(round_number, upload):
+                    return receipt
+                # One refusal in a round is routine. More mean that a clone competes for sequences.
+                if refusal_count := refusal_counts[round_number]:
+                    cap_seconds = timing.REFUSED_BACKOFF_CAP_SECONDS
+                    await asyncio.sleep(timing.draw_backoff_seconds(refusal_count, cap_seconds))
+                refusal_counts[round_number] += 1
+
+    async def flush_outbox(self) -> Acknowledged | Discarded | None:
+        async with self._lock:
+            outcome = await self._request_receipt(is_lookup=True)
+            return outcome or await self._request_receipt(is_lookup=False)
+
+    def _get_effective_receipt(self, round_number: int, upload: Upload) -> Receipt | None:
+        outbox = self._state.outbox
+        if outbox.round != round_number:
+            return None
+        receipt = Receipt(
+            self._site_id, round_number, outbox.sequence, compute_upload_digest(upload)
+        )
+        return receipt if receipt == outbox.last_receipt else None
+
+    async def _save_pending(self, round_number: int, upload: Upload) -> None:
+        outbox = self._state.outbox
+        if outbox.round != round_number:
+            sequence = 1
+        else:
+            sequence = outbox.sequence if outbox.pending == upload else outbox.sequence + 1
+        await self._state.save_outbox(Outbox(round_number, sequence, upload, outbox.last_receipt))
+
+    async def _request_receipt(self, *, is_lookup: bool) -> Acknowledged | Discarded | None:
+        """Ask about or send the pending upload. Returns None if that settles nothing."""
+        outbox = self._state.outbox
+        if outbox.pending is None:
+            return None
+        request = build_receipt_request(
+            self._site_id, outbox.round, outbox.sequence, outbox.pending, is_lookup=is_lookup
+        )
+        try:
+            answer = await self._dispatcher.send_request(request)
+        except AuthenticationError:
+            raise
+        except RequestRefusedError:
+            await self._state.save_outbox(msgspec.structs.replace(outbox, pending=None))
+            raise
+        if answer.code == ErrorCode.RECEIPT_NOT_FOUND:
+            # An earlier attempt may still be committing, so the key stays taken.
+            return None
+        sequence = max(outbox.sequence, answer.highest_sequence)
+        receipt = answer.receipt or outbox.last_receipt
+        await self._state.save_outbox(Outbox(outbox.round, sequence, None, receipt))
+        if answer.receipt:
+            return Acknowledged(answer.receipt)
+        if answer.code != ErrorCode.SEQUENCE_CONFLICT:
+            self._schedule.forget_round()
+        return Discarded(outbox.round, outbox.sequence, answer.code)

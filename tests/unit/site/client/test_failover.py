@@ -1,0 +1,151 @@
+import asyncio
+import itertools
+import random
+import time
+
+import pytest
+
+from protoblend import ClusterUnavailableError
+from protoblend.protocol.errors import ErrorCode
+from protoblend.site.client.timing import LatencyEstimate, draw_backoff_seconds
+from tests.support.cluster import wait_until
+from tests.support.mock_cluster import (
+    TOKEN,
+    answer_with,
+    build_problem_response,
+    delay_responses,
+    never_answer,
+)
+
+
+def refuse_with(code, retry_after_seconds):
+    headers = {"Retry-After": str(retry_after_seconds)}
+    return answer_with(lambda: build_problem_response(code, headers))
+
+
+async def test_dead_nodes_are_skipped(cluster, client, uploads):
+    await cluster.nodes[0].stop()
+    await cluster.nodes[1].stop()
+    await client.send_upload(uploads[0])
+    assert cluster.nodes[2].count_requests("PUT") == 1
+
+
+async def test_silent_node_is_hedged_and_then_avoided(cluster, client, uploads):
+    cluster.nodes[0].fault = never_answer
+    await client.send_upload(uploads[0], timeout_seconds=20)
+    await client.send_upload(uploads[1], timeout_seconds=20)
+    assert [node.count_requests("PUT") for node in cluster.nodes] == [1, 2, 0]
+
+
+async def test_silent_connection_to_the_only_url_is_hedged(cluster, create_client, uploads):
+    node = cluster.nodes[0]
+    cluster.owners = [node]
+    client = create_client(urls=node.url)
+    await client.get_current_round()
+
+    async def stall_once(request, handler):
+        node.fault = None
+        await never_answer(request, handler)
+
+    node.fault = stall_once
+    await client.send_upload(uploads[0], timeout_seconds=20)
+    assert len(node.client_ports) == 2
+
+
+async def test_slow_link_is_hedged_once_and_keeps_connections(cluster, client, uploads, attempts):
+    await client.fetch_blend()
+    cluster.set_fault(delay_responses(1.6))
+    for upload in uploads[:2]:
+        await client.send_upload(upload)
+    await wait_until(lambda: sum(attempt.method == "PUT" for attempt in attempts) == 3)
+    assert [node.count_requests("PUT") for node in cluster.nodes] == [2, 1, 0]
+    assert [len(node.client_ports) for node in cluster.nodes[:2]] == [1, 1]
+    assert all(attempt.error is None for attempt in attempts)
+
+
+async def test_overloaded_cluster_gets_no_third_attempt(cluster, client, uploads):
+    cluster.set_fault(delay_responses(5.5))
+    await client.send_upload(uploads[0])
+    assert [node.count_requests("PUT") for node in cluster.nodes] == [1, 1, 0]
+
+
+async def test_two_silent_nodes_are_passed(cluster, client, uploads):
+    cluster.nodes[0].fault = cluster.nodes[1].fault = never_answer
+    await client.send_upload(uploads[0], timeout_seconds=30)
+    assert [node.count_requests("PUT") for node in cluster.nodes] == [1, 1, 1]
+
+
+async def test_new_connection_gets_longer_before_a_hedge(cluster, create_client):
+    cluster.set_fault(delay_responses(1.3))
+    await create_client().get_current_round()
+    assert cluster.count_requests("GET") == 1
+
+
+async def test_stall_of_the_site_is_not_hedged(cluster, client, uploads):
+    async def stall_event_loop(request, handler):
+        time.sleep(1.2)
+        await asyncio.sleep(0.05)
+        return await handler(request)
+
+    cluster.nodes[0].fault = stall_event_loop
+    await client.send_upload(uploads[0])
+    assert cluster.count_requests("PUT") == 1
+
+
+async def test_retry_after_is_honoured_for_each_node(cluster, client, uploads, attempts):
+    cluster.set_fault(refuse_with(ErrorCode.UNAVAILABLE, 1))
+    task = asyncio.create_task(client.send_upload(uploads[0]))
+    await wait_until(lambda: cluster.count_requests("PUT") >= 6)
+    cluster.set_fault(None)
+    await task
+    for url in cluster.urls:
+        puts = [item for item in attempts if (item.method, item.node_url) == ("PUT", url)]
+        assert len(puts) >= 2
+        for earlier, later in itertools.pairwise(puts):
+            assert later.started_monotonic - earlier.finished_monotonic >= 1
+
+
+async def test_rate_limit_is_not_evaded_through_another_node(cluster, client, uploads, attempts):
+    cluster.nodes[0].fault = refuse_with(ErrorCode.RATE_LIMITED, 1)
+    await client.send_upload(uploads[0])
+    refused, accepted = attempts[-2:]
+    assert (refused.status, accepted.status) == (429, 201)
+    assert accepted.started_monotonic - refused.finished_monotonic >= 1
+
+
+async def test_timeout_names_the_last_failure(cluster, client):
+    cluster.set_fault(refuse_with(ErrorCode.DISK_FULL, 30))
+    with pytest.raises(ClusterUnavailableError, match=r"no open round within 1 s.*503 disk_full"):
+        await client.get_current_round(timeout_seconds=1)
+    assert cluster.count_requests("GET") == 1 + 3
+
+
+async def test_observer_sees_every_attempt_but_no_token(cluster, client, uploads, attempts):
+    await cluster.nodes[0].stop()
+    cluster.nodes[1].fault = never_answer
+    await client.send_upload(uploads[0])
+    await client.close()
+    failed, accepted, cancelled = attempts[1:]
+    assert (failed.node_url, failed.status, bool(failed.error)) == (cluster.urls[0], None, True)
+    assert (accepted.status, accepted.path) == (201, "/v1/sites/bus-17/rounds/1/uploads/1")
+    assert accepted.request_body == cluster.bodies[-1]
+    assert (cancelled.node_url, cancelled.error) == (cluster.urls[1], "cancelled")
+    assert cancelled.started_monotonic < accepted.started_monotonic < cancelled.finished_monotonic
+    assert TOKEN not in repr(attempts)
+
+
+@pytest.mark.parametrize(("retry_count", "limit_seconds"), [(1, 0.4), (3, 1.6), (10_000, 3.0)])
+def test_backoff_has_full_jitter(retry_count, limit_seconds):
+    random.seed(0)
+    delays = [draw_backoff_seconds(retry_count, 3.0) for _ in range(500)]
+    assert 0 <= min(delays) < 0.05 * limit_seconds
+    assert 0.95 * limit_seconds < max(delays) <= limit_seconds
+
+
+def test_latency_estimate_ignores_one_outlier_and_follows_a_change():
+    estimate = LatencyEstimate()
+    results = []
+    for sample in (0.3, 9.0, 0.2, 10.0, 11.0):
+        estimate.add_sample(sample)
+        results.append(estimate.get_seconds())
+    assert results == [0.3, 0.3, 0.3, 9.0, 10.0]

@@ -1,0 +1,175 @@
+import asyncio
+
+import msgspec
+import pytest
+from aiohttp import web
+
+from protoblend import BlendExpiredError, ClusterUnavailableError
+from protoblend.protocol.errors import ErrorCode
+from protoblend.site.client import polling
+from tests.support.cluster import wait_until
+from tests.support.mock_cluster import (
+    answer_with,
+    build_message_response,
+    build_problem_response,
+    delay_responses,
+    never_answer,
+)
+
+
+async def run_round(cluster, client, upload, fault=None, round_seconds=0.5):
+    """Upload, then give the owner `fault` and close the round on schedule."""
+    cluster.schedule_close(round_seconds)
+    await client.get_current_round()
+    await client.send_upload(upload)
+    cluster.nodes[0].fault = fault
+    return await client.wait_for_blend(timeout_seconds=20)
+
+
+def count_polls(cluster):
+    return [node.count_requests("GET", "/blend") for node in cluster.nodes]
+
+
+async def test_blend_comes_from_the_owner_and_survives_a_restart(
+    cluster, client, create_client, uploads
+):
+    blend = await run_round(cluster, client, uploads[0])
+    assert blend == cluster.build_blend(1)
+    restarted = create_client()
+    assert restarted.last_blend == await restarted.wait_for_blend() == blend
+    assert count_polls(cluster) == [1, 0, 0]
+
+
+async def test_standby_connection_is_open_before_the_close(cluster, create_client, uploads):
+    client = create_client(urls=cluster.urls[0])
+    task = asyncio.create_task(run_round(cluster, client, uploads[0], round_seconds=2.5))
+    await wait_until(lambda: cluster.nodes[1].client_ports, interval_seconds=0.01)
+    assert cluster.round == 1
+    await task
+    assert count_polls(cluster) == [1, 0, 0]
+
+
+async def test_connection_to_a_third_node_is_closed(cluster, create_client, uploads):
+    client = create_client(urls=cluster.urls[2])
+    await run_round(cluster, client, uploads[0])
+    await wait_until(lambda: cluster.nodes[2].connection_count == 0, timeout_seconds=5)
+    assert [len(node.client_ports) for node in cluster.nodes] == [1, 0, 1]
+
+
+async def test_paused_owner_is_hedged_once_the_cluster_drops_it(cluster, client, uploads):
+    task = asyncio.create_task(run_round(cluster, client, uploads[0], never_answer))
+    await wait_until(lambda: cluster.round == 2)
+    cluster.owners = cluster.nodes[1:]
+    assert (await task).round == 1
+    assert count_polls(cluster) == [1, 1, 0]
+
+
+async def test_owner_that_only_this_site_cannot_reach_is_hedged(cluster, client, uploads):
+    await run_round(cluster, client, uploads[0])
+    assert (await run_round(cluster, client, uploads[1], never_answer)).round == 2
+    assert count_polls(cluster) == [2, 1, 0]
+
+
+async def test_killed_owner_fails_over(cluster, client, uploads):
+    task = asyncio.create_task(run_round(cluster, client, uploads[0], round_seconds=1))
+    await wait_until(lambda: count_polls(cluster)[0], interval_seconds=0.01)
+    await cluster.nodes[0].stop()
+    assert (await task).round == 1
+    assert count_polls(cluster)[1:] == [1, 0]
+
+
+async def test_slow_healthy_owner_is_never_hedged(cluster, client, uploads):
+    fault = delay_responses(2.5, "/blend")
+    await run_round(cluster, client, uploads[0], fault)
+    check_count = len(cluster.nodes[1].requests)
+    assert check_count >= 1
+    await run_round(cluster, client, uploads[1], fault)
+    assert len(cluster.nodes[1].requests) == check_count
+    assert count_polls(cluster) == [2, 0, 0]
+    assert [len(node.client_ports) for node in cluster.nodes[:2]] == [1, 1]
+
+
+async def test_overdue_close_is_not_hedged(cluster, client, uploads):
+    await run_round(cluster, client, uploads[0])
+    cluster.close_time = 0
+    await client.send_upload(uploads[1])
+    asyncio.get_running_loop().call_later(2.6, cluster.close_round)
+    assert (await client.wait_for_blend()).round == 2
+    assert count_polls(cluster) == [2, 0, 0]
+
+
+async def test_long_round_renews_its_poll_on_one_connection(cluster, client, uploads, monkeypatch):
+    monkeypatch.setattr(polling, "MAX_POLL_SECONDS", 1)
+    await client.send_upload(uploads[0])
+    task = asyncio.create_task(client.wait_for_blend())
+    await wait_until(lambda: count_polls(cluster)[0] == 3)
+    cluster.close_round()
+    assert (await task).round == 1
+    assert len(cluster.nodes[0].client_ports) == 1
+
+
+async def test_poll_continues_after_a_change_of_network(cluster, client, uploads):
+    await client.send_upload(uploads[0])
+    task = asyncio.create_task(client.wait_for_blend())
+    await wait_until(lambda: sum(count_polls(cluster)) == 1)
+    await client.disconnect()
+    await wait_until(lambda: sum(count_polls(cluster)) == 2, timeout_seconds=10)
+    cluster.close_round()
+    assert (await task).round == 1
+
+
+async def test_abandoned_poll_is_cancelled(client, uploads, attempts):
+    await client.send_upload(uploads[0])
+    with pytest.raises(ClusterUnavailableError, match="no blend for round 1"):
+        await client.wait_for_blend(timeout_seconds=0.2)
+    await wait_until(lambda: attempts[-1].error == "cancelled", timeout_seconds=5)
+
+
+async def test_immediate_204_is_not_polled_in_a_busy_loop(cluster, client, uploads):
+    await client.send_upload(uploads[0])
+    cluster.set_fault(answer_with(lambda: web.Response(status=204)))
+    with pytest.raises(ClusterUnavailableError, match="204 arrived long before"):
+        await client.wait_for_blend(timeout_seconds=1)
+    assert sum(count_polls(cluster)) <= 30
+
+
+@pytest.mark.parametrize("changes", [{"round": 1}, {"round": 3, "site_id": "bus-18"}])
+async def test_older_or_foreign_blend_is_rejected_after_a_restart(
+    cluster, client, create_client, uploads, changes
+):
+    cluster.close_round()
+    blend = await run_round(cluster, client, uploads[0])
+    wrong_blend = msgspec.structs.replace(blend, **changes)
+    cluster.set_fault(answer_with(lambda: build_message_response(wrong_blend)))
+    restarted = create_client()
+    with pytest.raises(ClusterUnavailableError, match="a round above 2"):
+        await restarted.fetch_blend(timeout_seconds=0.5)
+    assert restarted.last_blend == blend
+
+
+async def test_recreated_cluster_is_explained(cluster, client, create_client, uploads):
+    await run_round(cluster, client, uploads[0])
+    cluster.round = 1
+    with pytest.raises(ClusterUnavailableError, match="delete the site's state"):
+        await create_client().send_upload(uploads[1], timeout_seconds=0.5)
+
+
+async def test_fetch_blend_waits_for_no_close(cluster, client, uploads):
+    await client.send_upload(uploads[0])
+    assert await client.fetch_blend() is None
+    cluster.close_round()
+    assert await client.fetch_blend() == await client.fetch_blend() == cluster.build_blend(1)
+
+
+async def test_expired_blend_keeps_the_last_one(cluster, client, uploads):
+    blend = await run_round(cluster, client, uploads[0])
+    await client.send_upload(uploads[1])
+    cluster.set_fault(answer_with(lambda: build_problem_response(ErrorCode.BLEND_EXPIRED)))
+    assert await client.fetch_blend() == blend
+    with pytest.raises(BlendExpiredError):
+        await client.wait_for_blend()
+
+
+async def test_waiting_without_an_upload_is_an_error(client):
+    with pytest.raises(ValueError, match="call send_upload"):
+        await client.wait_for_blend()

@@ -1,0 +1,147 @@
+"""Adaptation to unlabelled rows, through the site model."""
+
+import copy
+
+import numpy as np
+import pytest
+
+from protoblend.site.encoder import create_encoder
+from protoblend.site.model.estimator import SiteModel
+from protoblend.site.model.unlabelled import MAX_ROW_COUNT, MAX_SPAN, UnlabelledRows
+from tests.support.toy_site import ALL_CLASSES, FEATURE_COUNT, ToySite, create_blend
+
+ENCODER = create_encoder(FEATURE_COUNT)
+
+
+def apply_drift(site):
+    site.means += 2 * np.random.default_rng(1).normal(size=FEATURE_COUNT)
+    site.means += site.means[11] - site.means[9]
+
+
+@pytest.mark.parametrize("mode", ["sharing", "none"])
+def test_unlabelled_rows_undo_drift(mode):
+    site = ToySite()
+    model = site.train(150, mode=mode)
+    model.apply_blend(create_blend(ENCODER, ToySite(seed=99).means))
+    fresh_mae = site.compute_mae(model)
+    apply_drift(site)
+    assert site.compute_mae(model) > 1.5 * fresh_mae
+    model.add_unlabelled_rows(site.draw(300)[0])
+    assert site.compute_mae(model) < 1.1 * fresh_mae
+
+
+def test_unlabelled_rows_fit_a_first_blend_to_a_site_without_labels():
+    site, model = ToySite(), SiteModel(ENCODER)
+    model.apply_blend(create_blend(ENCODER, site.means))
+    fresh_mae = site.compute_mae(model)
+    apply_drift(site)
+    assert site.compute_mae(model) > 1.5 * fresh_mae
+    model.add_unlabelled_rows(site.draw(300)[0])
+    assert site.compute_mae(model) < 1.1 * fresh_mae
+
+
+def test_unlabelled_rows_locate_counts_that_were_never_labelled():
+    site = ToySite()
+    model = site.train(60, ALL_CLASSES[:9])
+    model.apply_blend(
+        create_blend(ENCODER, site.means + site.rng.normal(size=site.means.shape) / 2)
+    )
+    mae = site.compute_mae(model, ALL_CLASSES[9:])
+    model.add_unlabelled_rows(site.draw(500)[0])
+    assert site.compute_mae(model, ALL_CLASSES[9:]) < 0.8 * mae
+
+
+def test_unlabelled_rows_never_reach_an_upload():
+    site = ToySite()
+    model = site.train(60)
+    model.apply_blend(create_blend(ENCODER, ToySite(seed=99).means))
+    reference = copy.copy(model)
+    apply_drift(site)
+    model.add_unlabelled_rows(site.draw(300)[0])
+    assert site.compute_mae(model) < site.compute_mae(reference)
+    features, labels = site.draw(10)
+    for item in (model, reference):
+        item.add_samples(features, labels)
+    assert model.build_upload() == reference.build_upload()
+
+
+@pytest.mark.parametrize("kind", ["one_count", "stuck_sensor", "noise", "glitches", "stale"])
+def test_misleading_rows_do_no_harm(kind):
+    site = ToySite()
+    model = site.train(150)
+    mae, rows = site.compute_mae(model), site.draw(400)[0]
+    rows = {
+        "one_count": site.draw(400, ALL_CLASSES[:1])[0],
+        "stuck_sensor": rows[0] + 1e-3 * rows,
+        "noise": site.rng.normal(size=rows.shape),
+        "glitches": rows * np.resize([1, 1, 1, 100, 1e30], (400, 1)),
+        "stale": rows + 3 * (site.means[20] - site.means[10]),
+    }[kind]
+    model.add_unlabelled_rows(rows)
+    assert site.compute_mae(model) < mae + 0.04
+
+
+def test_site_with_correlated_noise_waits_for_more_rows():
+    site, model = ToySite(), SiteModel(ENCODER)
+    labels = site.rng.choice(ALL_CLASSES, 400)
+    slow_noise = np.repeat(site.rng.normal(size=(40, FEATURE_COUNT)), 10, axis=0)
+    model.add_samples(site.means[labels] + slow_noise + site.rng.normal(0, 0.3, (400, 24)), labels)
+    apply_drift(site)
+    stale_mae = site.compute_mae(model)
+    model.add_unlabelled_rows(site.draw(100)[0])
+    assert site.compute_mae(model) == stale_mae
+    model.add_unlabelled_rows(site.draw(2000)[0])
+    assert site.compute_mae(model) < 0.7 * stale_mae
+
+
+def test_counts_do_not_depend_on_the_order_of_the_rows():
+    site = ToySite()
+    model, rows = site.train(60), site.draw(300)[0]
+    other = copy.copy(model)
+    model.add_unlabelled_rows(rows)
+    other.add_unlabelled_rows(rows[::-1])
+    assert np.array_equal(model.predict(rows), other.predict(rows))
+
+
+def test_added_rows_score_like_new_ones():
+    """With many dimensions, a row that the means include would keep its first assignment."""
+    rng, site = np.random.default_rng(0), ToySite()
+
+    def pad_rows(rows):
+        return np.hstack([rows, rng.normal(size=(len(rows), 300))])
+
+    model = SiteModel(create_encoder(FEATURE_COUNT + 300))
+    features, labels = site.draw(40)
+    model.add_samples(pad_rows(features), labels)
+    features, labels = site.draw(1000)
+    rows = pad_rows(features)
+    initial_mae = np.abs(model.predict(rows) - labels).mean()
+    model.add_unlabelled_rows(rows[:500])
+    added_mae, new_mae = np.abs(model.predict(rows) - labels).reshape(2, -1).mean(axis=1)
+    assert new_mae < 0.8 * initial_mae
+    assert added_mae == pytest.approx(new_mae, rel=0.2)
+
+
+def test_restored_model_keeps_its_adaptation(tmp_path):
+    site = ToySite()
+    model = site.train(60)
+    apply_drift(site)
+    for row_count in (200, 50):
+        model.add_unlabelled_rows(site.draw(row_count)[0])
+    model.save(tmp_path / "model")
+    restored = SiteModel.load(tmp_path / "model")
+    assert site.compute_mae(restored) == site.compute_mae(model)
+    assert restored.count_rows_until_adaptation() == 150
+
+
+@pytest.mark.parametrize("batch_size", [7, 1000, 30_000])
+def test_sample_is_bounded_and_spans_the_recent_rows(batch_size):
+    unlabelled, stream = UnlabelledRows.create_empty(1), np.arange(30_000, dtype=np.float32)
+    for start in range(0, len(stream), batch_size):
+        unlabelled = unlabelled.add_rows(stream[start : start + batch_size, None])
+        assert len(unlabelled.select_sample()) <= MAX_ROW_COUNT
+        assert len(unlabelled.features) <= 2 * MAX_ROW_COUNT
+    sample = unlabelled.select_sample()[:, 0]
+    assert set(np.diff(sample)) == {MAX_SPAN / MAX_ROW_COUNT}
+    assert len(sample) == MAX_ROW_COUNT
+    assert sample[-1] > len(stream) - MAX_SPAN / 3
