@@ -12,14 +12,14 @@ import numba
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from protoblend.aggregation.products import (
+from protoblend.aggregation.native.products import (
     BLOCK_PANEL_COUNT,
     BLOCK_ROW_COUNT,
     BYTE_OFFSET,
     has_byte_products,
     multiply_block,
 )
-from protoblend.aggregation.simd import LANE_COUNT, allocate_aligned
+from protoblend.aggregation.native.simd import LANE_COUNT, allocate_aligned
 
 DIMENSION = 256
 ROW_COUNT = 192

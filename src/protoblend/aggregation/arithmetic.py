@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation.jit import compile_subroutine
+from protoblend.aggregation.native.jit import compile_subroutine
 
 Floats = NDArray[np.float64]
 Rows = NDArray[np.float32]

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from protoblend.aggregation.jit import map_ranges
+from protoblend.aggregation.native.jit import map_ranges
 from protoblend.aggregation.sites import CLASS_BITS, TILE_SIZE, SiteTable
 from protoblend.aggregation.strategies import create_blender, validate_parameters
 from protoblend.protocol.limits import CLASS_COUNT, MAX_DIMENSION, MAX_SAMPLE_COUNT

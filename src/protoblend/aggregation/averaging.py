@@ -11,8 +11,8 @@ from numba import types
 from numba.core import cgutils
 
 from protoblend.aggregation.arithmetic import MAX_FLOAT32
-from protoblend.aggregation.jit import define_intrinsic
-from protoblend.aggregation.simd import (
+from protoblend.aggregation.native.jit import define_intrinsic
+from protoblend.aggregation.native.simd import (
     FLOAT32,
     INT64,
     LANE_COUNT,

@@ -11,8 +11,8 @@ from numba import types
 from numba.core import cgutils
 
 from protoblend.aggregation.arithmetic import Floats, Rows
-from protoblend.aggregation.jit import compile_subroutine, define_intrinsic
-from protoblend.aggregation.simd import (
+from protoblend.aggregation.native.jit import compile_subroutine, define_intrinsic
+from protoblend.aggregation.native.simd import (
     FLOAT32,
     INT64,
     LANE_COUNT,

@@ -5,7 +5,8 @@ from typing import NamedTuple
 import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Integers
-from protoblend.aggregation.jit import compile_kernel, map_ranges
+from protoblend.aggregation.native.jit import compile_kernel, map_ranges
+from protoblend.aggregation.native.simd import LANE_COUNT, allocate_aligned
 from protoblend.aggregation.quantization import (
     Quantizer,
     Queries,
@@ -13,7 +14,6 @@ from protoblend.aggregation.quantization import (
     allocate_queries,
     quantize_queries,
 )
-from protoblend.aggregation.simd import LANE_COUNT, allocate_aligned
 from protoblend.aggregation.sites import CLASS_BITS, SiteTable
 from protoblend.protocol.limits import CLASS_COUNT
 

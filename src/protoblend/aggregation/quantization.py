@@ -11,14 +11,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, get_magnitude_bits
-from protoblend.aggregation.jit import compile_inline, compile_subroutine
-from protoblend.aggregation.products import (
+from protoblend.aggregation.native.jit import compile_inline, compile_subroutine
+from protoblend.aggregation.native.products import (
     BLOCK_PANEL_COUNT,
     BLOCK_ROW_COUNT,
     BYTE_OFFSET,
     has_byte_products,
 )
-from protoblend.aggregation.simd import LANE_COUNT, allocate_aligned, prefetch_row, view_row
+from protoblend.aggregation.native.simd import LANE_COUNT, allocate_aligned, prefetch_row, view_row
 from protoblend.protocol.limits import CLASS_COUNT
 
 Words = NDArray[np.int32]

@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers
-from protoblend.aggregation.jit import compile_kernel
-from protoblend.aggregation.simd import view_row
+from protoblend.aggregation.native.jit import compile_kernel
+from protoblend.aggregation.native.simd import view_row
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.uploads import Upload
 

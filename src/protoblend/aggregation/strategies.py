@@ -3,7 +3,9 @@
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
-from protoblend.aggregation import fedapa, fedproto, peer, rule
+from protoblend.aggregation.baselines import fedapa, fedproto
+from protoblend.aggregation.peer import blender as peer
+from protoblend.aggregation.peer import rule
 from protoblend.aggregation.sites import Blender, SiteTable
 
 # A round's record pins one of these. Any change to the bytes of a blend needs a new version.

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from protoblend.aggregation.rule import PeerParameters
+from protoblend.aggregation.peer.rule import PeerParameters
 
 
 def compute_support(weights, sample_counts):

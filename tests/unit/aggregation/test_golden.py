@@ -3,7 +3,10 @@
 import numpy as np
 import pytest
 
-from protoblend.aggregation import golden, peer, rule, survey, verify_golden_digest
+from protoblend.aggregation import golden, verify_golden_digest
+from protoblend.aggregation.peer import blender as peer
+from protoblend.aggregation.peer import rule
+from protoblend.aggregation.peer.search import survey
 from protoblend.protocol.rounds import RoundRecord
 
 

@@ -7,7 +7,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from protoblend.aggregation import fedapa, rule
+from protoblend.aggregation.baselines import fedapa
+from protoblend.aggregation.peer import rule
 from protoblend.protocol import limits
 from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.uploads import create_upload

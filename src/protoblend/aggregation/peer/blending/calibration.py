@@ -11,7 +11,6 @@ import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Integers, Rows
 from protoblend.aggregation.averaging import define_row_sums, sum_rows
-from protoblend.aggregation.jit import compile_subroutine
 from protoblend.aggregation.matrices import (
     CLASS_COLUMN_COUNT,
     CLASS_STEP,
@@ -20,7 +19,8 @@ from protoblend.aggregation.matrices import (
     multiply_matrices,
     multiply_rows,
 )
-from protoblend.aggregation.simd import allocate_aligned, view_row
+from protoblend.aggregation.native.jit import compile_subroutine
+from protoblend.aggregation.native.simd import allocate_aligned, view_row
 from protoblend.protocol.limits import CLASS_COUNT
 
 # The candidate variances of the slope and of the walk at the highest class.

@@ -11,11 +11,11 @@ from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, Rows
 from protoblend.aggregation.averaging import sum_rows
-from protoblend.aggregation.distances import SITE_MASK, decode_distance
-from protoblend.aggregation.jit import compile_inline, compile_subroutine
 from protoblend.aggregation.matrices import CLASS_COLUMN_COUNT, pad_to_lanes
-from protoblend.aggregation.rule import Holders
-from protoblend.aggregation.simd import allocate_aligned, prefetch_row, view_row
+from protoblend.aggregation.native.jit import compile_inline, compile_subroutine
+from protoblend.aggregation.native.simd import allocate_aligned, prefetch_row, view_row
+from protoblend.aggregation.peer.rule import Holders
+from protoblend.aggregation.peer.search.distances import SITE_MASK, decode_distance
 
 # What the rule reads about one holder of one class, together so that it costs one cache miss.
 HOLDER_DTYPE = np.dtype(

@@ -5,19 +5,21 @@ import functools
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation import rule
-from protoblend.aggregation.alignment import summarize_sites
 from protoblend.aggregation.arithmetic import MAX_FLOAT32, Floats, Integers, compute_lower_median
-from protoblend.aggregation.blending import Fleet, Tile, blend_tile
-from protoblend.aggregation.cold_start import Tag, TagIndex, list_required_tags
-from protoblend.aggregation.distances import (
+from protoblend.aggregation.native.jit import compile_kernel, map_ranges
+from protoblend.aggregation.peer import rule
+from protoblend.aggregation.peer.blending.alignment import summarize_sites
+from protoblend.aggregation.peer.blending.targets import HOLDER_DTYPE
+from protoblend.aggregation.peer.blending.tiles import Fleet, Tile, blend_tile
+from protoblend.aggregation.peer.cold_start import Tag, TagIndex, list_required_tags
+from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
     SITE_MASK,
     compute_keys,
     decode_distances,
 )
-from protoblend.aggregation.jit import compile_kernel, map_ranges
-from protoblend.aggregation.selection import ClassMasks
+from protoblend.aggregation.peer.search.selection import ClassMasks
+from protoblend.aggregation.peer.search.survey import compute_bandwidths, survey_space
 from protoblend.aggregation.sites import (
     NO_HOLDER_REASON,
     ClassPeers,
@@ -27,8 +29,6 @@ from protoblend.aggregation.sites import (
     compute_class_medians,
     invert_counts,
 )
-from protoblend.aggregation.survey import compute_bandwidths, survey_space
-from protoblend.aggregation.targets import HOLDER_DTYPE
 from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT
 

@@ -10,8 +10,8 @@ from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 
-from protoblend.aggregation.jit import compile_kernel, define_intrinsic
-from protoblend.aggregation.simd import (
+from protoblend.aggregation.native.jit import compile_kernel, define_intrinsic
+from protoblend.aggregation.native.simd import (
     INT16,
     INT32,
     INT64,

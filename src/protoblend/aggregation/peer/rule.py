@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, compute_decay, compute_lower_median
-from protoblend.aggregation.jit import compile_inline, compile_subroutine
+from protoblend.aggregation.native.jit import compile_inline, compile_subroutine
 
 # A site's bandwidth is its distance to the peer of this rank, or to the farthest of fewer peers.
 BANDWIDTH_RANK = 3

@@ -18,15 +18,14 @@ from protoblend.aggregation.arithmetic import (
     get_magnitude_bits,
 )
 from protoblend.aggregation.averaging import define_row_sums, sum_rows
-from protoblend.aggregation.jit import compile_kernel, compile_subroutine, map_ranges
 from protoblend.aggregation.matrices import (
     CLASS_COLUMN_COUNT,
     CLASS_STEP,
     invert_matrix,
     pad_to_lanes,
 )
-from protoblend.aggregation.quantization import Quantizer
-from protoblend.aggregation.simd import (
+from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine, map_ranges
+from protoblend.aggregation.native.simd import (
     LANE_COUNT,
     allocate_aligned,
     fill_lanes,
@@ -34,6 +33,7 @@ from protoblend.aggregation.simd import (
     store_lanes,
     view_row,
 )
+from protoblend.aggregation.quantization import Quantizer
 from protoblend.aggregation.sites import CLASS_BITS, SiteTable
 from protoblend.protocol.limits import CLASS_COUNT
 

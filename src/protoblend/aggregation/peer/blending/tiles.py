@@ -5,23 +5,30 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation.alignment import (
+from protoblend.aggregation.arithmetic import Floats, Integers, Rows
+from protoblend.aggregation.matrices import CLASS_COLUMN_COUNT, allocate_class_rows
+from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine
+from protoblend.aggregation.native.simd import allocate_aligned
+from protoblend.aggregation.peer.blending.alignment import (
     Alignment,
     align_blend,
     allocate_alignment,
 )
-from protoblend.aggregation.arithmetic import Floats, Integers, Rows
-from protoblend.aggregation.calibration import (
+from protoblend.aggregation.peer.blending.calibration import (
     Calibration,
     OwnRows,
     allocate_calibration,
     calibrate_blend,
 )
-from protoblend.aggregation.distances import SITE_MASK, decode_distance, encode_key
-from protoblend.aggregation.jit import compile_kernel, compile_subroutine
-from protoblend.aggregation.masking import MAX_UNMASKED_WEIGHT, mask_class
-from protoblend.aggregation.matrices import CLASS_COLUMN_COUNT, allocate_class_rows
-from protoblend.aggregation.rule import (
+from protoblend.aggregation.peer.blending.masking import MAX_UNMASKED_WEIGHT, mask_class
+from protoblend.aggregation.peer.blending.targets import (
+    HolderBuffer,
+    allocate_holder_buffer,
+    fill_buffer,
+    load_holders,
+    sum_holders,
+)
+from protoblend.aggregation.peer.rule import (
     BANDWIDTH_RANK,
     Holders,
     Neighborhood,
@@ -29,22 +36,15 @@ from protoblend.aggregation.rule import (
     define_neighborhood,
     weigh_holders,
 )
-from protoblend.aggregation.selection import (
+from protoblend.aggregation.peer.search.distances import SITE_MASK, decode_distance, encode_key
+from protoblend.aggregation.peer.search.selection import (
     ClassMasks,
     Selection,
     allocate_selection,
     find_smallest_keys,
     select_holders,
 )
-from protoblend.aggregation.simd import allocate_aligned
 from protoblend.aggregation.sites import TileBlends, allocate_tile
-from protoblend.aggregation.targets import (
-    HolderBuffer,
-    allocate_holder_buffer,
-    fill_buffer,
-    load_holders,
-    sum_holders,
-)
 from protoblend.protocol.limits import CLASS_COUNT
 
 

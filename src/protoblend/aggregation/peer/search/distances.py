@@ -9,18 +9,22 @@ from typing import NamedTuple
 import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Integers
-from protoblend.aggregation.jit import compile_inline, compile_kernel, compile_subroutine
-from protoblend.aggregation.panels import Panels
-from protoblend.aggregation.products import BLOCK_PANEL_COUNT, BLOCK_ROW_COUNT, multiply_block
-from protoblend.aggregation.quantization import Queries, allocate_queries, quantize_queries
-from protoblend.aggregation.rule import PeerParameters, pool_distance
-from protoblend.aggregation.simd import (
+from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
+from protoblend.aggregation.native.products import (
+    BLOCK_PANEL_COUNT,
+    BLOCK_ROW_COUNT,
+    multiply_block,
+)
+from protoblend.aggregation.native.simd import (
     LANE_COUNT,
     allocate_aligned,
     fill_lanes,
     load_lanes,
     store_lanes,
 )
+from protoblend.aggregation.panels import Panels
+from protoblend.aggregation.peer.rule import PeerParameters, pool_distance
+from protoblend.aggregation.quantization import Queries, allocate_queries, quantize_queries
 from protoblend.protocol.limits import CLASS_COUNT
 
 SITE_MASK = (1 << 24) - 1

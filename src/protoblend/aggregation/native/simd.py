@@ -16,7 +16,7 @@ from numba.core import cgutils
 from numba.np.arrayobj import populate_array
 from numpy.typing import DTypeLike, NDArray
 
-from protoblend.aggregation.jit import compile_subroutine, define_intrinsic
+from protoblend.aggregation.native.jit import compile_subroutine, define_intrinsic
 
 LANE_COUNT = 16
 _CACHE_LINE_SIZE_BYTES = 64

@@ -8,8 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import MAX_FLOAT32, Rows
-from protoblend.aggregation.jit import compile_subroutine
-from protoblend.aggregation.simd import view_row
+from protoblend.aggregation.native.jit import compile_subroutine
+from protoblend.aggregation.native.simd import view_row
 from protoblend.protocol.limits import CLASS_COUNT
 
 # A class is masked if one holder has more weight than this.

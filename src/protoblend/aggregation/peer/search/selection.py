@@ -11,9 +11,9 @@ from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Integers
-from protoblend.aggregation.distances import NO_PEER_KEY, SITE_MASK
-from protoblend.aggregation.jit import compile_subroutine
-from protoblend.aggregation.simd import LANE_COUNT, match_bits, match_range, prefetch_line
+from protoblend.aggregation.native.jit import compile_subroutine
+from protoblend.aggregation.native.simd import LANE_COUNT, match_bits, match_range, prefetch_line
+from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK
 from protoblend.protocol.limits import CLASS_COUNT
 
 # The pivot is the key of this rank among one key of each group, so a batch has about 96 keys.

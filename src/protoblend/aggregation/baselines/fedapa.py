@@ -16,18 +16,15 @@ from protoblend.aggregation.arithmetic import (
     compute_decay,
 )
 from protoblend.aggregation.averaging import define_row_sums
-from protoblend.aggregation.fedproto import FedProtoBlender, FedProtoParameters
-from protoblend.aggregation.jit import compile_kernel, compile_subroutine
+from protoblend.aggregation.baselines.fedproto import FedProtoBlender, FedProtoParameters
 from protoblend.aggregation.matrices import pad_to_lanes
-from protoblend.aggregation.panels import Panels, build_panels
-from protoblend.aggregation.products import BLOCK_PANEL_COUNT, BLOCK_ROW_COUNT, multiply_block
-from protoblend.aggregation.quantization import (
-    Queries,
-    allocate_queries,
-    create_quantizer,
-    quantize_queries,
+from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine
+from protoblend.aggregation.native.products import (
+    BLOCK_PANEL_COUNT,
+    BLOCK_ROW_COUNT,
+    multiply_block,
 )
-from protoblend.aggregation.simd import (
+from protoblend.aggregation.native.simd import (
     LANE_COUNT,
     allocate_aligned,
     fill_lanes,
@@ -35,6 +32,13 @@ from protoblend.aggregation.simd import (
     store_lanes,
     sum_lanes,
     view_row,
+)
+from protoblend.aggregation.panels import Panels, build_panels
+from protoblend.aggregation.quantization import (
+    Queries,
+    allocate_queries,
+    create_quantizer,
+    quantize_queries,
 )
 from protoblend.aggregation.sites import ClassPeers, SiteTable, TileBlends, invert_counts
 from protoblend.protocol.limits import CLASS_COUNT

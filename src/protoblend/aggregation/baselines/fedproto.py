@@ -5,8 +5,8 @@ from typing import NamedTuple
 import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Integers
-from protoblend.aggregation.jit import compile_kernel, compile_subroutine, map_ranges
-from protoblend.aggregation.simd import view_row
+from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine, map_ranges
+from protoblend.aggregation.native.simd import view_row
 from protoblend.aggregation.sites import (
     NO_HOLDER_REASON,
     ClassPeers,

@@ -4,20 +4,20 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.aggregation import rule
 from protoblend.aggregation.arithmetic import Floats, Integers, compute_lower_median
-from protoblend.aggregation.distances import (
+from protoblend.aggregation.native.jit import compile_kernel, map_ranges
+from protoblend.aggregation.native.simd import view_row
+from protoblend.aggregation.panels import Panels, build_panels
+from protoblend.aggregation.peer import rule
+from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
     SITE_MASK,
     compute_keys,
     decode_distance,
     decode_distances,
 )
-from protoblend.aggregation.jit import compile_kernel, map_ranges
-from protoblend.aggregation.panels import Panels, build_panels
+from protoblend.aggregation.peer.search.selection import find_smallest_keys
 from protoblend.aggregation.quantization import create_quantizer
-from protoblend.aggregation.selection import find_smallest_keys
-from protoblend.aggregation.simd import view_row
 from protoblend.aggregation.sites import SiteTable, compute_class_medians
 from protoblend.protocol.limits import CLASS_COUNT
 

@@ -1,0 +1,1 @@
+"""The published strategies `fedapa` and `fedproto`."""

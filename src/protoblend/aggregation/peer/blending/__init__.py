@@ -1,0 +1,1 @@
+"""Turns a site's nearest holders into its blend."""

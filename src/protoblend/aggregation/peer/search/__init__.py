@@ -1,0 +1,1 @@
+"""Finds each site's nearest holders of each class."""
