@@ -10,8 +10,8 @@ import schemathesis
 from schemathesis.checks import not_a_server_error
 from schemathesis.specs.openapi import checks
 
-from protoblend.node.api.operations import OPERATIONS
-from protoblend.node.api.server import API_ROUTES
+from protoblend.node.frontend.operations import OPERATIONS
+from protoblend.node.frontend.server import API_ROUTES
 from protoblend.protocol import limits
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.identifiers import IDENTIFIER_PATTERN

@@ -2,7 +2,7 @@
 
 import pytest
 
-from protoblend.node.api.server import API_ROUTES
+from protoblend.node.frontend.server import API_ROUTES
 from tests.support.api_client import ApiClient, create_upload_body
 
 OTHER_SITE = "bus-10"

@@ -14,8 +14,8 @@ import uvloop
 
 from protoblend.config.node import PID_FILE, NodeBundle, load_node_bundle
 from protoblend.config.tls import NodeTls
-from protoblend.node.api.server import start_servers
-from protoblend.node.logs import configure_logging, log_loop_error
+from protoblend.node.frontend.server import start_servers
+from protoblend.node.monitoring.logs import configure_logging, log_loop_error
 from protoblend.node.node import Node
 from protoblend.node.pid_file import PidFile
 from protoblend.node.process import configure_process

@@ -18,18 +18,18 @@ from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Heartbeat, Heartbeats
 from protoblend.membership.roles import AggregatorRole, EmbeddedRole, Loop, WorkerRole
-from protoblend.node.authentication import RateLimiter, Tokens
-from protoblend.node.batcher import UploadBatcher
-from protoblend.node.blend_source import BlendSource
-from protoblend.node.compute_pool import ComputePool
-from protoblend.node.delivery import Delivery
-from protoblend.node.ingest import Ingest
-from protoblend.node.metrics import Metrics
-from protoblend.node.old_rounds import OldRounds
-from protoblend.node.owners import Owners
-from protoblend.node.round_clock import RoundClock
-from protoblend.node.round_inputs import RoundInputs
-from protoblend.node.scheduler import Scheduler
+from protoblend.node.compute.inputs import RoundInputs
+from protoblend.node.compute.owners import Owners
+from protoblend.node.compute.pool import ComputePool
+from protoblend.node.compute.recomputer import OldRounds
+from protoblend.node.compute.scheduler import Scheduler
+from protoblend.node.delivery.blend_source import BlendSource
+from protoblend.node.delivery.long_poll import Delivery
+from protoblend.node.frontend.authentication import RateLimiter, Tokens
+from protoblend.node.ingest.batcher import UploadBatcher
+from protoblend.node.ingest.round_clock import RoundClock
+from protoblend.node.ingest.uploads import Ingest
+from protoblend.node.monitoring.metrics import Metrics
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower

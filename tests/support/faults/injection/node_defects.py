@@ -11,7 +11,7 @@ from protoblend.aggregation import PreparedRound
 from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.interface import LogPage
 from protoblend.membership import guard, supervisor
-from protoblend.node.ingest import Acknowledgement, Ingest
+from protoblend.node.ingest.uploads import Acknowledgement, Ingest
 from protoblend.protocol.messages import Receipt
 from protoblend.protocol.rounds import compute_input_digest
 from protoblend.protocol.uploads import compute_upload_digest, decode_upload

@@ -1,0 +1,1 @@
+"""Computes the blends of closed rounds."""

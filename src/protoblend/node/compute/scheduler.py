@@ -1,0 +1,85 @@
+"""Runs a job for the newest closed round, and takes over the shards of late nodes."""
+
+import logging
+import time
+
+from protoblend.node.compute.inputs import RoundInputs
+from protoblend.node.compute.job import RoundJob
+from protoblend.node.compute.owners import Owners
+from protoblend.node.compute.pool import ComputePool
+from protoblend.node.compute.shards import get_shard_map
+from protoblend.node.monitoring.metrics import Metrics
+from protoblend.replication.follower import LogFollower
+
+logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL_SECONDS = 0.1
+# A node is late after twice the time that this one needed, plus time for its heartbeat.
+_TAKEOVER_FACTOR = 2.0
+_TAKEOVER_MARGIN_SECONDS = 1.0
+
+
+class Scheduler:
+    def __init__(
+        self,
+        node_name: str,
+        follower: LogFollower,
+        inputs: RoundInputs,
+        owners: Owners,
+        pool: ComputePool,
+        metrics: Metrics,
+    ) -> None:
+        # The newest round for which this node has finished its own shards.
+        self.computed_round = 0
+        # The job before the live one, until its blends have been cached.
+        self.retired_job: RoundJob | None = None
+        self._node_name = node_name
+        self._follower = follower
+        self._inputs = inputs
+        self._owners = owners
+        self._pool = pool
+        self._metrics = metrics
+        self._job: RoundJob | None = None
+        self._start_time = 0.0
+        self._takeover_time = 0.0
+        self._assigned_nodes: frozenset[str] | None = None
+
+    def get_live_job(self) -> RoundJob | None:
+        """Return the job of the newest closed round, starting it if needed."""
+        newest_round = self._follower.state.newest_closed_round
+        if newest_round is not None and (self._job is None or self._job.round != newest_round):
+            if self._job is not None:
+                self._job.retire()
+            self.retired_job = self._job
+            self._job = RoundJob(newest_round, self._inputs, self._pool, self._metrics)
+            self._start_time, self._assigned_nodes = time.monotonic(), None
+        return self._job
+
+    async def schedule_shards(self) -> None:
+        await self._follower.round_signal.wait(_POLL_INTERVAL_SECONDS)
+        self._owners.refresh()
+        job = self.get_live_job() if self._follower.current_state else None
+        if job is None or job.prepared is None:
+            return
+        now = time.monotonic()
+        if self._assigned_nodes is not None and job.is_idle and self.computed_round != job.round:
+            self.computed_round = job.round
+            elapsed_seconds = now - self._start_time
+            self._takeover_time = (
+                self._start_time + _TAKEOVER_FACTOR * elapsed_seconds + _TAKEOVER_MARGIN_SECONDS
+            )
+            logger.info(
+                "computed %d of %d blends of round %d within %.2f s",
+                *(len(job.blends), len(job.site_ids), job.round, elapsed_seconds),
+            )
+        is_taking_over = self.computed_round == job.round and now > self._takeover_time
+        nodes = frozenset(
+            name
+            for name, node in self._owners.ready_nodes.items()
+            if name == self._node_name or node.computed_round >= job.round or not is_taking_over
+        )
+        if nodes != self._assigned_nodes:
+            self._assigned_nodes = nodes
+            get_owners = get_shard_map(nodes).get_owners
+            own = (self._node_name,)
+            job.assign_sites(site for site in job.site_ids if get_owners(site)[:1] == own)

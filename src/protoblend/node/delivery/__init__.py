@@ -1,0 +1,1 @@
+"""Delivers blends to sites."""

@@ -1,0 +1,116 @@
+"""Finds a blend wherever it is cheapest: in memory, in a cache, on its owner, or by computing."""
+
+import asyncio
+import collections
+import contextlib
+import functools
+from collections.abc import Callable
+from typing import TypeVar
+
+from protoblend.aggregation import PreparedRound
+from protoblend.commit_log.hedging import call_hedged
+from protoblend.node.compute.owners import Owners
+from protoblend.node.compute.recomputer import OldRounds
+from protoblend.node.compute.scheduler import Scheduler
+from protoblend.node.delivery.blend_fetcher import BlendFetcher, BlendKey
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.blends import Blend
+from protoblend.protocol.errors import ProblemError, UnavailableError
+from protoblend.replication.follower import LogFollower
+from protoblend.replication.peers import PeerClient
+from protoblend.storage.blend_cache import BlendCache
+
+_Result = TypeVar("_Result")
+
+_OWNER_HEDGE_DELAY_SECONDS = 0.1
+_CACHE_TIMEOUT_SECONDS = 10.0
+_BLENDS_PER_MESSAGE = 256
+
+
+class BlendSource:
+    def __init__(
+        self,
+        node_name: str,
+        follower: LogFollower,
+        scheduler: Scheduler,
+        old_rounds: OldRounds,
+        owners: Owners,
+        cache: BlendCache,
+        peers: PeerClient,
+    ) -> None:
+        self._node_name = node_name
+        self._follower = follower
+        self._scheduler = scheduler
+        self._old_rounds = old_rounds
+        self._owners = owners
+        self._cache = cache
+        self._peers = peers
+        self._fetcher = BlendFetcher(peers)
+
+    async def get_blend(self, key: BlendKey) -> Blend:
+        """The site must have taken part in that closed round. Raises `ProblemError`."""
+        if blend := await self.get_stored_blend(key):
+            return blend
+        owners = self._owners.get_owners(key.site_id)
+        is_owner = bool(owners) and owners[0].address.name == self._node_name
+        is_live = key.round == self._follower.state.newest_closed_round
+        # A standby holds blends of old rounds only.
+        holders = [
+            node.address
+            for node in (owners[:1] if is_live else owners)
+            if node.computed_round >= key.round and node.address.name != self._node_name
+        ]
+        if holders:
+            with contextlib.suppress(UnavailableError):
+                fetch_from = functools.partial(self._fetcher.fetch_blend, key)
+                return await call_hedged(fetch_from, holders, _OWNER_HEDGE_DELAY_SECONDS)
+        job = self._scheduler.get_live_job()
+        if job is not None and job.round == key.round:
+            return await job.get_blend(key.site_id, is_owner=is_owner)
+        return await self._old_rounds.get_blend(key.round, key.site_id)
+
+    async def get_stored_blend(self, key: BlendKey) -> Blend | None:
+        """Return the blend if this node need not compute it."""
+        live_job = self._scheduler.get_live_job()
+        if live_job is not None and live_job.round == key.round:
+            return live_job.blends.get(key.site_id)
+        job = self._scheduler.retired_job
+        if job is not None and job.round == key.round and key.site_id in job.blends:
+            return job.blends[key.site_id]
+        return await asyncio.to_thread(self._cache.get_blend, key.site_id, key.round)
+
+    async def run_on_round(
+        self, round_number: int, function: Callable[[PreparedRound], _Result]
+    ) -> _Result:
+        """Call `function` in a thread, with any retained closed round."""
+        job = self._scheduler.get_live_job()
+        if job is not None and job.round == round_number and job.prepared is not None:
+            return await asyncio.to_thread(function, job.prepared)
+        return await self._old_rounds.run_on_round(round_number, function)
+
+    async def cache_blends(self, blends: list[Blend]) -> None:
+        await asyncio.to_thread(self._cache.put_blends, blends)
+
+    async def cache_departed_blends(self) -> None:
+        """Give the previous round's blends of sites that missed the newest one to their owners."""
+        job = self._scheduler.retired_job
+        if job is None or self._scheduler.computed_round <= job.round:
+            return
+        state = self._follower.state
+        blends_by_node: dict[NodeAddress, list[Blend]] = collections.defaultdict(list)
+        for site_id, blend in job.blends.items():
+            if state.latest_rounds.get(site_id) == job.round:
+                for node in self._owners.get_owners(site_id):
+                    blends_by_node[node.address].append(blend)
+        await asyncio.gather(*(self._send_blends(*item) for item in blends_by_node.items()))
+        if self._scheduler.retired_job is job:
+            self._scheduler.retired_job = None
+        await asyncio.to_thread(self._cache.delete_below, state.oldest_upload_round)
+
+    async def _send_blends(self, address: NodeAddress, blends: list[Blend]) -> None:
+        with contextlib.suppress(ProblemError):
+            for start in range(0, len(blends), _BLENDS_PER_MESSAGE):
+                batch = blends[start : start + _BLENDS_PER_MESSAGE]
+                await self._peers.call(
+                    address, "cache-blends", batch, type(None), _CACHE_TIMEOUT_SECONDS
+                )

@@ -1,0 +1,204 @@
+"""The operations of the public API, as the OpenAPI document describes them."""
+
+from collections.abc import Mapping
+from typing import Literal, NamedTuple
+
+from protoblend.node.monitoring.dashboard.messages import FleetStatus, Overview, SitePage
+from protoblend.protocol import admin
+from protoblend.protocol.blends import Blend
+from protoblend.protocol.errors import ErrorCode
+from protoblend.protocol.messages import (
+    HIGHEST_SEQUENCE_HEADER,
+    JSON_MEDIA_TYPE,
+    MSGPACK_MEDIA_TYPE,
+    OWNERS_HEADER,
+    CurrentRound,
+    Receipt,
+)
+from protoblend.protocol.rounds import Manifest, RoundSettings
+from protoblend.protocol.uploads import JsonUpload
+from protoblend.replication.replica import ReadRequest
+
+_MSGPACK_ONLY = (MSGPACK_MEDIA_TYPE,)
+_UPLOAD = "/v1/sites/{site_id}/rounds/{round}/uploads/{sequence}"
+_CLOSED_ROUND_ERRORS = (ErrorCode.NOT_FOUND, ErrorCode.RECEIPT_EXPIRED, ErrorCode.BLEND_EXPIRED)
+
+
+class Operation(NamedTuple):
+    # The method and the path.
+    route: str
+    summary: str
+    # The type of the body for each successful status, or None if there is no body.
+    responses: Mapping[int, object]
+    token: Literal["site", "admin", "any", "none"] = "admin"
+    request: object = None
+    query: tuple[str, ...] = ()
+    headers: tuple[str, ...] = ()
+    # Besides the errors that follow from having a token, a parameter or a body.
+    errors: tuple[ErrorCode, ...] = ()
+    media_types: tuple[str, ...] = (JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE)
+
+
+OPERATIONS = {
+    "get_current_round": Operation(
+        "GET /v1/rounds/current",
+        "Get the open round",
+        {200: CurrentRound},
+        token="any",
+        headers=(HIGHEST_SEQUENCE_HEADER, OWNERS_HEADER),
+    ),
+    "put_upload": Operation(
+        f"PUT {_UPLOAD}",
+        "Upload prototypes: 201 for a new upload, 200 for a duplicate",
+        {200: Receipt, 201: Receipt},
+        token="site",
+        request=JsonUpload,
+        headers=(HIGHEST_SEQUENCE_HEADER,),
+        errors=(
+            ErrorCode.SEQUENCE_CONFLICT,
+            ErrorCode.ROUND_NOT_OPEN,
+            ErrorCode.ROUND_CLOSED,
+            ErrorCode.RECEIPT_EXPIRED,
+            ErrorCode.UNSUPPORTED_MEDIA_TYPE,
+            ErrorCode.INVALID_UPLOAD,
+            ErrorCode.TOO_MANY_UPLOADS,
+            ErrorCode.TOO_MANY_SPACES,
+            ErrorCode.OVERLOADED,
+            ErrorCode.DISK_FULL,
+        ),
+    ),
+    "get_receipt": Operation(
+        f"GET {_UPLOAD}",
+        "Look up an upload's receipt",
+        {200: Receipt},
+        token="site",
+        headers=(HIGHEST_SEQUENCE_HEADER,),
+        errors=(ErrorCode.RECEIPT_NOT_FOUND, ErrorCode.RECEIPT_EXPIRED, ErrorCode.OVERLOADED),
+    ),
+    "get_blend": Operation(
+        "GET /v1/sites/{site_id}/blend",
+        "Get the blend of the site's latest closed round, or 204 if none is newer than `after`",
+        {200: Blend, 204: None},
+        token="site",
+        query=("after", "wait"),
+        headers=(OWNERS_HEADER,),
+        errors=(ErrorCode.BLEND_EXPIRED,),
+    ),
+    "get_liveness": Operation(
+        "GET /healthz", "Check that the process runs", {200: dict[str, str]}, token="none"
+    ),
+    "get_readiness": Operation(
+        "GET /readyz",
+        "Check that the node can serve sites",
+        {200: dict[str, str]},
+        token="none",
+        errors=(ErrorCode.UNAVAILABLE,),
+    ),
+    "get_metrics": Operation(
+        "GET /metrics",
+        "Get Prometheus metrics",
+        {200: str},
+        token="none",
+        media_types=("text/plain",),
+    ),
+    "get_openapi_document": Operation(
+        "GET /openapi.json",
+        "Get this document",
+        {200: dict},
+        token="none",
+        media_types=(JSON_MEDIA_TYPE,),
+    ),
+    "get_status": Operation(
+        "GET /v1/admin/status", "Get this node's view of the cluster", {200: admin.NodeStatus}
+    ),
+    "get_settings": Operation("GET /v1/admin/settings", "Get the settings", {200: RoundSettings}),
+    "update_settings": Operation(
+        "PATCH /v1/admin/settings",
+        "Change the given settings from the next round on; omitted fields keep their values",
+        {200: RoundSettings},
+        request=RoundSettings,
+        errors=(ErrorCode.CHANGE_REFUSED,),
+    ),
+    "remove_node": Operation(
+        "DELETE /v1/admin/nodes/{name}",
+        "Start to remove an aggregator",
+        {202: None},
+        errors=(ErrorCode.CHANGE_REFUSED,),
+    ),
+    "get_snapshot": Operation(
+        "GET /v1/admin/snapshot",
+        "Get the cluster's state, for a backup",
+        {200: dict},
+        media_types=_MSGPACK_ONLY,
+    ),
+    "read_records": Operation(
+        "POST /v1/admin/records",
+        "Get stored records by digest, for a backup",
+        {200: list[bytes]},
+        request=ReadRequest,
+        media_types=_MSGPACK_ONLY,
+    ),
+    "list_sites": Operation(
+        "GET /v1/admin/sites", "List the enrolled sites", {200: list[admin.SiteSummary]}
+    ),
+    "change_sites": Operation(
+        "POST /v1/admin/sites",
+        "Enroll, rotate, revoke, exclude or include sites; the first two return tokens by site",
+        {200: dict[str, str]},
+        request=admin.SiteChange,
+        errors=(ErrorCode.CHANGE_REFUSED,),
+    ),
+    "get_explanation": Operation(
+        "GET /v1/admin/sites/{site_id}/explanation",
+        "Get a site's receipts and the peers behind its latest blend",
+        {200: admin.SiteExplanation},
+        errors=_CLOSED_ROUND_ERRORS,
+    ),
+    "list_rounds": Operation(
+        "GET /v1/admin/rounds", "List the retained rounds", {200: list[admin.RoundSummary]}
+    ),
+    "close_round": Operation(
+        "POST /v1/admin/rounds/{round}/close",
+        "Close a round now, unless it is closed",
+        {200: CurrentRound},
+        errors=(ErrorCode.ROUND_NOT_OPEN,),
+    ),
+    "get_manifest": Operation(
+        "GET /v1/admin/rounds/{round}/manifest",
+        "Get every receipt of a closed round",
+        {200: Manifest},
+        errors=(ErrorCode.NOT_FOUND, ErrorCode.RECEIPT_EXPIRED),
+        media_types=_MSGPACK_ONLY,
+    ),
+    "get_uploads": Operation(
+        "POST /v1/admin/rounds/{round}/uploads",
+        "Get the canonical bytes of the selected sites' effective uploads",
+        {200: dict[str, bytes]},
+        request=admin.SiteSelection,
+        errors=_CLOSED_ROUND_ERRORS,
+        media_types=_MSGPACK_ONLY,
+    ),
+    "get_blend_digests": Operation(
+        "POST /v1/admin/rounds/{round}/blend-digests",
+        "Get the SHA-256 of the selected sites' MessagePack blends",
+        {200: dict[str, str]},
+        request=admin.SiteSelection,
+        errors=_CLOSED_ROUND_ERRORS,
+    ),
+    "get_overview": Operation(
+        "GET /v1/admin/dashboard/overview",
+        "Get nodes, rounds, latencies and the last hour's counts for the whole cluster",
+        {200: Overview},
+    ),
+    "get_fleet": Operation(
+        "GET /v1/admin/dashboard/fleet",
+        "Get the newest finished fleet view, and start to build a newer one if a round has closed",
+        {200: FleetStatus},
+    ),
+    "list_category_sites": Operation(
+        "GET /v1/admin/dashboard/sites/{category}",
+        "Get one page of the fleet view's sites in a category",
+        {200: SitePage},
+        query=("offset", "limit"),
+    ),
+}

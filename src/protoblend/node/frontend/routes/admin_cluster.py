@@ -1,0 +1,84 @@
+"""Admin routes for nodes, settings and backups. `protocol/admin.py` lists them."""
+
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS, validate_parameters
+from protoblend.commit_log.commands import ChangeSettings, RemoveVoter
+from protoblend.commit_log.state import encode_state, merge_settings
+from protoblend.commit_log.voters import get_majority_size
+from protoblend.node.frontend import context
+from protoblend.node.monitoring.status import create_node_status
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
+from protoblend.replication.replica import ReadRequest
+
+routes = web.RouteTableDef()
+
+
+@routes.get("/v1/admin/status")
+async def get_status(request: web.Request) -> web.Response:
+    node = await context.authorize_admin(request)
+    return context.create_response(request, create_node_status(node))
+
+
+@routes.get("/v1/admin/settings")
+async def get_settings(request: web.Request) -> web.Response:
+    node = await context.authorize_admin(request)
+    return context.create_response(request, (await node.follower.synchronize()).settings)
+
+
+@routes.patch("/v1/admin/settings")
+async def update_settings(request: web.Request) -> web.Response:
+    node = await context.authorize_admin(request)
+    changes = await context.read_message(request, dict[str, Any])
+    try:
+        settings = merge_settings((await node.follower.synchronize()).settings, changes)
+        validate_parameters(settings.strategy, settings.parameters)
+    except (msgspec.ValidationError, ValueError) as error:
+        raise ProblemError(ErrorCode.INVALID_PARAMETER, str(error)[:300]) from None
+    if settings.algorithm_version not in SUPPORTED_ALGORITHM_VERSIONS:
+        raise ProblemError(
+            ErrorCode.INVALID_PARAMETER,
+            f"algorithm_version is {settings.algorithm_version}; this node supports "
+            f"{sorted(SUPPORTED_ALGORITHM_VERSIONS)}",
+        )
+    if "parameters" in changes:
+        # They are valid for this strategy only, which a concurrent request may change.
+        changes["strategy"] = settings.strategy
+    await node.follower.submit_or_raise(ChangeSettings(changes=changes))
+    return context.create_response(request, node.follower.state.settings)
+
+
+@routes.delete("/v1/admin/nodes/{name}")
+async def remove_node(request: web.Request) -> web.Response:
+    node = await context.authorize_admin(request)
+    name = request.match_info["name"]
+    membership = (await node.follower.synchronize()).membership
+    if name not in membership.removed_names:
+        remaining = membership.voters.keys() - {name}
+        ready_count = len(remaining & node.owners.ready_nodes.keys())
+        if remaining and ready_count < get_majority_size(len(remaining)):
+            raise ProblemError(
+                ErrorCode.CHANGE_REFUSED,
+                f"only {ready_count} of the {len(remaining)} remaining aggregators are ready",
+            )
+        await node.follower.submit_or_raise(RemoveVoter(epoch=membership.epoch, name=name))
+    return web.Response(status=202)
+
+
+@routes.get("/v1/admin/snapshot")
+async def get_snapshot(request: web.Request) -> web.Response:
+    node = await context.authorize_admin(request)
+    body = encode_state(await node.follower.synchronize())
+    return web.Response(body=body, content_type=MSGPACK_MEDIA_TYPE)
+
+
+@routes.post("/v1/admin/records")
+async def read_records(request: web.Request) -> web.Response:
+    node = await context.authorize_admin(request)
+    message = await context.read_message(request, ReadRequest)
+    records = await node.replicator.read(message.key, message.digests)
+    return context.create_msgpack_response([records[digest] for digest in message.digests])

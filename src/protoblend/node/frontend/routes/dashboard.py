@@ -1,0 +1,95 @@
+"""The dashboard's page, which holds no data and needs no token, and its data, which does."""
+
+import functools
+from importlib import resources
+from pathlib import PurePath
+from typing import get_args
+
+from aiohttp import hdrs, web
+
+from protoblend.node.frontend import context
+from protoblend.node.monitoring.dashboard.activity import Activity
+from protoblend.node.monitoring.dashboard.fleet import Fleet
+from protoblend.node.monitoring.dashboard.messages import (
+    DEFAULT_PAGE_SIZE,
+    MAX_PAGE_SIZE,
+    SiteCategory,
+)
+from protoblend.protocol.errors import ErrorCode, ProblemError
+
+ACTIVITY = web.AppKey("activity", Activity)
+FLEET = web.AppKey("fleet", Fleet)
+
+_MEDIA_TYPES = {
+    ".html": "text/html",
+    ".css": "text/css",
+    ".js": "text/javascript",
+    ".svg": "image/svg+xml",
+}
+_ASSET_HEADERS = {
+    # Trusted Types make the browser refuse to parse any string as markup.
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
+        "connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+        "require-trusted-types-for 'script'; trusted-types 'none'"
+    ),
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-cache",
+}
+_DATA_HEADERS: dict[str, str] = {hdrs.CACHE_CONTROL: "no-store"}
+
+routes = web.RouteTableDef()
+page_routes = web.RouteTableDef()
+
+
+@routes.get("/v1/admin/dashboard/overview")
+async def get_overview(request: web.Request) -> web.Response:
+    await context.authorize_admin(request)
+    overview = await request.app[ACTIVITY].create_overview()
+    return context.create_response(request, overview, headers=_DATA_HEADERS)
+
+
+@routes.get("/v1/admin/dashboard/fleet")
+async def get_fleet(request: web.Request) -> web.Response:
+    await context.authorize_admin(request)
+    return context.create_response(request, request.app[FLEET].get_status(), headers=_DATA_HEADERS)
+
+
+@routes.get("/v1/admin/dashboard/sites/{category}")
+async def list_category_sites(request: web.Request) -> web.Response:
+    await context.authorize_admin(request)
+    category, categories = request.match_info["category"], get_args(SiteCategory)
+    if category not in categories:
+        raise ProblemError(
+            ErrorCode.INVALID_PARAMETER,
+            f"category is {category[:40]!r}; expected one of {', '.join(categories)}",
+        )
+    offset = context.parse_integer("offset", request.query.get("offset", "0"))
+    limit = context.parse_integer("limit", request.query.get("limit", str(DEFAULT_PAGE_SIZE)))
+    page = request.app[FLEET].get_page(
+        categories[categories.index(category)], offset, min(limit, MAX_PAGE_SIZE)
+    )
+    return context.create_response(request, page, headers=_DATA_HEADERS)
+
+
+@page_routes.get("/")
+@page_routes.get("/dashboard")
+async def redirect_to_page(request: web.Request) -> web.Response:
+    return web.Response(status=302, headers={hdrs.LOCATION: "/dashboard/"})
+
+
+@page_routes.get("/dashboard/")
+@page_routes.get("/dashboard/{name}")
+async def get_asset(request: web.Request) -> web.Response:
+    name = request.match_info.get("name", "index.html")
+    if (body := _load_assets().get(name)) is None:
+        raise web.HTTPNotFound
+    media_type = _MEDIA_TYPES[PurePath(name).suffix]
+    return web.Response(body=body, content_type=media_type, charset="utf-8", headers=_ASSET_HEADERS)
+
+
+@functools.cache
+def _load_assets() -> dict[str, bytes]:
+    files = (resources.files("protoblend.node.monitoring.dashboard") / "static").iterdir()
+    return {file.name: file.read_bytes() for file in files if file.name.endswith((*_MEDIA_TYPES,))}

@@ -1,0 +1,1 @@
+"""Takes uploads to receipts, and closes rounds."""

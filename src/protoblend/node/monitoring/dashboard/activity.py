@@ -1,0 +1,122 @@
+"""Each node's recent uploads, refusals and latencies, and their sum over the cluster."""
+
+import asyncio
+import bisect
+import collections
+import contextlib
+import itertools
+import time
+from typing import TypeVar
+
+import msgspec
+import prometheus_client
+
+from protoblend.node.monitoring.dashboard.messages import NodeLoad, Overview, RoundLatency
+from protoblend.node.monitoring.metrics import RECENT_ROUND_COUNT
+from protoblend.node.monitoring.status import create_node_status, list_round_summaries
+from protoblend.node.node import Node
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.errors import ProblemError
+
+_Response = TypeVar("_Response")
+_Counts = collections.Counter[str]
+
+_SAMPLE_INTERVAL_SECONDS = 60.0
+_WINDOW_SAMPLE_COUNT = 60
+_PEER_TIMEOUT_SECONDS = 1.0
+
+
+class NodeActivity(msgspec.Struct):
+    uploads: dict[str, int]
+    refusals: dict[str, int]
+    latency_counts_by_round: dict[int, dict[float, int]]
+    load: NodeLoad
+
+
+class Activity:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._samples = collections.deque([self._read_counters()], _WINDOW_SAMPLE_COUNT)
+        self._sample_time = time.monotonic()
+
+    def sample_counters(self) -> None:
+        """Take a sample if one is due."""
+        if time.monotonic() - self._sample_time >= _SAMPLE_INTERVAL_SECONDS:
+            self._sample_time += _SAMPLE_INTERVAL_SECONDS
+            self._samples.append(self._read_counters())
+
+    async def read_activity(self, _: None = None) -> NodeActivity:
+        """Return this node's counts since its oldest sample, which is up to an hour old."""
+        uploads, refusals = self._read_counters()
+        uploads -= self._samples[0][0]
+        refusals -= self._samples[0][1]
+        node = self._node
+        return NodeActivity(
+            uploads,
+            refusals,
+            dict(node.metrics.latency_counts_by_round),
+            NodeLoad(uploads.total(), node.scheduler.computed_round, node.store.get_free_bytes()),
+        )
+
+    async def create_overview(self) -> Overview:
+        """Needs no quorum, because an operator looks at it most during an outage."""
+        node = self._node
+        activities = await call_live_peers(
+            node, "read-activity", None, NodeActivity, _PEER_TIMEOUT_SECONDS
+        )
+        activities[node.name] = await self.read_activity()
+        uploads, refusals = _Counts(), _Counts()
+        latency_counts: dict[int, collections.Counter[float]] = {}
+        for activity in activities.values():
+            uploads.update(activity.uploads)
+            refusals.update(activity.refusals)
+            for round_number, counts in activity.latency_counts_by_round.items():
+                latency_counts.setdefault(round_number, collections.Counter()).update(counts)
+        state = node.follower.current_state
+        return Overview(
+            status=create_node_status(node),
+            seconds_until_close=node.clock.get_seconds_until_close() if state else None,
+            duration_seconds=state.open_round.record.duration_seconds if state else None,
+            rounds=list_round_summaries(state)[-RECENT_ROUND_COUNT:] if state else [],
+            latencies=[
+                _summarize_latencies(round_number, latency_counts[round_number])
+                for round_number in sorted(latency_counts)[-RECENT_ROUND_COUNT:]
+            ],
+            uploads=uploads,
+            refusals=dict(refusals.most_common()),
+            loads={name: activity.load for name, activity in activities.items()},
+        )
+
+    def _read_counters(self) -> tuple[_Counts, _Counts]:
+        return _read_counts(self._node.metrics.uploads), _read_counts(self._node.metrics.refusals)
+
+
+async def call_live_peers(
+    node: Node, method: str, request: object, response_type: type[_Response], timeout_seconds: float
+) -> dict[str, _Response]:
+    """Return the response of each live node that answers within `timeout_seconds`, by name."""
+    responses = {}
+
+    async def call_peer(address: NodeAddress) -> None:
+        with contextlib.suppress(ProblemError):
+            responses[address.name] = await node.peers.call(
+                address, method, request, response_type, timeout_seconds
+            )
+
+    await asyncio.gather(*map(call_peer, node.heartbeats.list_live_peers()))
+    return responses
+
+
+def _read_counts(counter: prometheus_client.Counter) -> _Counts:
+    """`counter` has one label."""
+    samples = (sample for family in counter.collect() for sample in family.samples)
+    return _Counts(
+        {label: int(sample.value) for sample in samples for label in sample.labels.values()}
+    )
+
+
+def _summarize_latencies(round_number: int, counts: collections.Counter[float]) -> RoundLatency:
+    latencies = sorted(counts)
+    totals = list(itertools.accumulate(counts[latency] for latency in latencies))
+    quantiles = [latencies[bisect.bisect_left(totals, q * totals[-1])] for q in (0.5, 0.99, 1)]
+    return RoundLatency(round_number, totals[-1], *quantiles)
