@@ -20,7 +20,7 @@ from concurrent.futures import ProcessPoolExecutor
 import uvloop
 from node_usage import NodeUsage, add_cluster_arguments, open_cluster
 
-from protoblend.admin.client import AdminClient
+from protoblend.admin.client.api import AdminClient
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.limits import MAX_UPLOADS_PER_SITE_AND_ROUND
 from protoblend.protocol.messages import Receipt

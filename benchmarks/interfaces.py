@@ -30,7 +30,7 @@ from kernel import convert_to_arrays
 from node_usage import open_cluster
 
 import protoblend
-from protoblend.admin.client import AdminClient
+from protoblend.admin.client.api import AdminClient
 from protoblend.protocol.blends import decode_blend
 from protoblend.protocol.limits import CLASS_COUNT, MAX_DIMENSION
 from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE, Receipt

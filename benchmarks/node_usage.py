@@ -5,7 +5,7 @@ import os
 import tempfile
 from pathlib import Path
 
-from protoblend.admin.launcher import LocalCluster
+from protoblend.admin.provisioning.launcher import LocalCluster
 
 
 def add_cluster_arguments(parser):

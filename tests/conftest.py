@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from protoblend.admin.launcher import LocalCluster
+from protoblend.admin.provisioning.launcher import LocalCluster
 from tests.support.cluster import create_test_cluster, print_node_logs
 
 

@@ -14,11 +14,11 @@ from pathlib import Path
 
 import aiohttp
 
-from protoblend.admin.launcher import LocalCluster
+from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.commit_log.etcd_client import EtcdClient
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
-from protoblend.membership.etcd_process import EtcdProcess
+from protoblend.membership.etcd.process import EtcdProcess
 
 OPERATIONS_PER_TRANSACTION = 100
 

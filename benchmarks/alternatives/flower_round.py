@@ -28,8 +28,8 @@ from kernel import blend_with_numpy, convert_to_arrays, format_seconds
 from node_usage import open_cluster
 from threadpoolctl import threadpool_limits
 
-from protoblend.admin.client import AdminClient
-from protoblend.admin.ports import allocate_ports
+from protoblend.admin.client.api import AdminClient
+from protoblend.admin.provisioning.ports import allocate_ports
 from protoblend.aggregation import PreparedRound
 from protoblend.protocol.rounds import compute_input_digest
 from protoblend.protocol.uploads import compute_upload_digest

@@ -7,8 +7,8 @@ import sys
 
 import pytest
 
-from protoblend.admin.launcher import LocalCluster
-from protoblend.admin.ports import is_listening
+from protoblend.admin.provisioning.launcher import LocalCluster
+from protoblend.admin.provisioning.ports import is_listening
 from tests.support.cluster import print_node_logs, run_cli, run_cli_json, wait_until
 from tests.support.operations import assert_receipts_exist, enroll_sites, get_nodes, run_round
 

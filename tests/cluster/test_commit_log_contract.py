@@ -11,7 +11,7 @@ from protoblend.commit_log.interface import Checkpoint, CompactedError
 from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
-from protoblend.membership.etcd_process import EtcdProcess
+from protoblend.membership.etcd.process import EtcdProcess
 from protoblend.protocol.errors import UnavailableError
 
 

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from protoblend.admin.launcher import LocalCluster
+from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.commit_log.state import decode_state
 from protoblend.config.cluster import load_cluster
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore

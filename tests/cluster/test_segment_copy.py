@@ -4,7 +4,7 @@ import aiohttp
 
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
-from protoblend.replication.peers import PeerClient
+from protoblend.replication.node_client import PeerClient
 from protoblend.replication.replica import Replica
 from protoblend.replication.segment_copy import SegmentCopier
 from protoblend.storage.segments import SegmentKey, SegmentStore

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from protoblend import AsyncSiteClient, AuthenticationError, Site, create_encoder, create_upload
-from protoblend.admin.client import AdminClient
+from protoblend.admin.client.api import AdminClient
 from protoblend.protocol.messages import OWNERS_HEADER
 from tests.support.cluster import wait_until
 

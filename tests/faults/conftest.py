@@ -11,7 +11,7 @@ import zlib
 
 import pytest
 
-from protoblend.admin.client import AdminClient
+from protoblend.admin.client.api import AdminClient
 from tests.support.cluster import create_test_cluster, print_node_logs
 from tests.support.faults.cluster import FaultCluster
 from tests.support.faults.network import LISTEN_HOST, Network

@@ -7,8 +7,8 @@ import subprocess
 import sys
 import time
 
-from protoblend.admin import certificates
-from protoblend.admin.launcher import LocalCluster
+from protoblend.admin.provisioning import certificates
+from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.protocol.rounds import RoundSettings
 
 # Many clusters share a few cores and a small disk.

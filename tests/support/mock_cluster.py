@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
-from protoblend.admin import certificates
+from protoblend.admin.provisioning import certificates
 from protoblend.protocol.blends import Blend, encode_blend
 from protoblend.protocol.errors import PROBLEM_MEDIA_TYPE, ErrorCode, Problem
 from protoblend.protocol.messages import (

@@ -17,7 +17,7 @@ from typing import Literal
 
 import msgspec
 
-from protoblend.admin.client import AdminClient, split_batches
+from protoblend.admin.client.api import AdminClient, split_batches
 from protoblend.admin.errors import AdminError
 from protoblend.admin.files import open_atomically
 from protoblend.protocol.rounds import Manifest

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 
 from protoblend.admin import archives
-from protoblend.admin.client import AdminClient
+from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
 from protoblend.protocol.rounds import Manifest
 from protoblend.protocol.uploads import Upload, decode_canonical

@@ -8,10 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
-from protoblend.admin.client import AdminClient, split_batches
+from protoblend.admin.client.api import AdminClient, split_batches
+from protoblend.admin.client.status import collect_status
 from protoblend.admin.errors import AdminError
 from protoblend.admin.exports import RoundExport
-from protoblend.admin.status import collect_status
 from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS, PreparedRound
 from protoblend.protocol.blends import encode_blend
 from protoblend.protocol.rounds import Manifest, compute_input_digest

@@ -11,7 +11,7 @@ from protoblend.cli.options import ClusterOption, call_cluster
 from protoblend.cli.output import format_count, format_time, print_line
 
 if TYPE_CHECKING:
-    from protoblend.admin.restoration import Restoration
+    from protoblend.admin.backup.restoration import Restoration
     from protoblend.config.cluster import ClusterConfig
 
 FileArgument = Annotated[Path, typer.Argument(metavar="FILE", help="The backup file.")]
@@ -30,7 +30,7 @@ HostsOption = Annotated[
 
 def back_up_cluster(file: FileArgument, cluster: ClusterOption) -> None:
     """Save a running cluster, with its secrets, in one file."""
-    from protoblend.admin.backup import create_backup
+    from protoblend.admin.backup.backups import create_backup
 
     round_count = call_cluster(cluster, lambda client: create_backup(client, file))
     print_line(f"Wrote {file} with {format_count(round_count, 'closed round')}.")
@@ -49,7 +49,7 @@ def restore_cluster(
 
     By default it has the old addresses, so sites need no change. A local cluster is started.
     """
-    from protoblend.admin.backup import restore_backup
+    from protoblend.admin.backup.backups import restore_backup
 
     config = _plan_addresses(node_count, hosts, workers, public_urls)
     _finish_restore(restore_backup(file, directory, config))
@@ -76,8 +76,8 @@ def recover_cluster(
     It creates a new cluster from the surviving disks, which it does not change. By default that
     has the old addresses, so sites need no change. A local cluster is started.
     """
-    from protoblend.admin import recovery
-    from protoblend.admin.status import collect_status
+    from protoblend.admin.backup import recovery
+    from protoblend.admin.client.status import collect_status
     from protoblend.config.cluster import load_cluster
 
     config = _plan_addresses(node_count, hosts, workers, public_urls)
@@ -96,7 +96,7 @@ def _plan_addresses(
     workers: list[str] | None,
     public_urls: list[str] | None,
 ) -> "ClusterConfig | None":
-    from protoblend.admin.bundles import plan_cluster
+    from protoblend.admin.provisioning.bundles import plan_cluster
 
     if hosts and node_count:
         raise AdminError("--nodes runs a cluster here and --host on other machines; pass only one")

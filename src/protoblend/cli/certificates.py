@@ -14,7 +14,7 @@ app = create_group("Check, renew and replace TLS certificates.")
 @app.command("list")
 def list_certificates(cluster: ClusterOption, as_json: JsonOption = False) -> None:
     """Show when the certificates in DIR and on the nodes expire."""
-    from protoblend.admin.expiry import list_file_expiries, list_served_expiries
+    from protoblend.admin.provisioning.expiry import list_file_expiries, list_served_expiries
     from protoblend.config.cluster import load_cluster
 
     loaded_cluster = load_cluster(cluster)
@@ -31,7 +31,7 @@ def list_certificates(cluster: ClusterOption, as_json: JsonOption = False) -> No
 @app.command("renew")
 def renew_certificates(cluster: ClusterOption) -> None:
     """Reissue the generated certificates for two years. Sites need no change."""
-    from protoblend.admin import renewal
+    from protoblend.admin.provisioning import renewal
     from protoblend.config.cluster import load_cluster
 
     loaded_cluster = load_cluster(cluster)
@@ -51,7 +51,7 @@ def install_certificate(
     ] = None,
 ) -> None:
     """Present your own certificate to sites. They must already trust its CA."""
-    from protoblend.admin import renewal
+    from protoblend.admin.provisioning import renewal
     from protoblend.config.cluster import load_cluster
 
     loaded_cluster = load_cluster(cluster)

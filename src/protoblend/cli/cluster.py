@@ -12,7 +12,7 @@ from protoblend.cli.options import call_cluster, create_group
 from protoblend.cli.output import format_count, print_line, print_notice, print_table
 
 if TYPE_CHECKING:
-    from protoblend.admin.launcher import LocalCluster
+    from protoblend.admin.provisioning.launcher import LocalCluster
     from protoblend.config.cluster import Cluster
 
 app = create_group("Create, start and stop a cluster.")
@@ -51,8 +51,8 @@ def start_cluster(
     ] = False,
 ) -> None:
     """Start a cluster on this machine. An existing DIR keeps its data."""
-    from protoblend.admin.launcher import LocalCluster
-    from protoblend.admin.settings import parse_settings
+    from protoblend.admin.client.settings import parse_settings
+    from protoblend.admin.provisioning.launcher import LocalCluster
     from protoblend.config.cluster import CLUSTER_CONFIG_FILE
 
     settings = parse_settings({"round_interval_seconds": round_interval})
@@ -87,7 +87,7 @@ def start_cluster(
 @app.command("down")
 def stop_cluster(directory: DirectoryArgument) -> None:
     """Stop every node that runs from DIR. The data stays."""
-    from protoblend.admin.launcher import LocalCluster
+    from protoblend.admin.provisioning.launcher import LocalCluster
 
     local = LocalCluster(directory)
     print_line(f"Stopped {format_count(len(local.stop()), 'node')}.")
@@ -110,8 +110,8 @@ def initialize_cluster(
     round_interval: IntervalOption = None,
 ) -> None:
     """Write one bundle for each machine. A node uses PORT (default 7443) to PORT+3."""
-    from protoblend.admin.bundles import create_cluster
-    from protoblend.admin.settings import parse_settings
+    from protoblend.admin.client.settings import parse_settings
+    from protoblend.admin.provisioning.bundles import create_cluster
 
     settings = parse_settings({"round_interval_seconds": round_interval})
     cluster = create_cluster(
@@ -132,7 +132,7 @@ def restart_cluster(
     ] = None,
 ) -> None:
     """Restart one node at a time, each only while all others are ready."""
-    from protoblend.admin.restart import restart_nodes
+    from protoblend.admin.provisioning.restart import restart_nodes
 
     call_cluster(directory, lambda client: restart_nodes(client, command, print_notice))
     print_line("Every node has restarted and is ready.")

@@ -26,7 +26,7 @@ def add_node(
     ] = None,
 ) -> None:
     """Write a new node's bundle. In a local cluster, also start it and wait until it has joined."""
-    from protoblend.admin import nodes
+    from protoblend.admin.provisioning import nodes
     from protoblend.config.cluster import load_cluster
 
     loaded_cluster = load_cluster(cluster)
@@ -48,7 +48,7 @@ def add_node(
 @app.command("remove")
 def remove_node(name: NameArgument, cluster: ClusterOption) -> None:
     """Remove a node, running or not. Its name is never used again."""
-    from protoblend.admin import nodes
+    from protoblend.admin.provisioning import nodes
     from protoblend.config.cluster import load_cluster
 
     changed_paths = call_cluster(cluster, lambda client: nodes.remove_node(client, name))
@@ -61,7 +61,7 @@ def remove_node(name: NameArgument, cluster: ClusterOption) -> None:
 @app.command("replace")
 def replace_node(name: NameArgument, cluster: ClusterOption) -> None:
     """Empty a local node's data directory. It refills from the others."""
-    from protoblend.admin import nodes
+    from protoblend.admin.provisioning import nodes
 
     call_cluster(cluster, lambda client: nodes.replace_node(client, name))
     print_line(f"{name} has caught up and rejoined.")

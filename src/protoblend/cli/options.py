@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import typer
 
 if TYPE_CHECKING:
-    from protoblend.admin.client import AdminClient
+    from protoblend.admin.client.api import AdminClient
 
 _Result = TypeVar("_Result")
 
@@ -50,7 +50,7 @@ def call_cluster(
     import asyncio
 
     _import_aiohttp()
-    from protoblend.admin.client import AdminClient
+    from protoblend.admin.client.api import AdminClient
     from protoblend.config.cluster import load_cluster
 
     async def run_operation() -> _Result:

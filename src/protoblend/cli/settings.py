@@ -50,7 +50,7 @@ def change_settings(
     as_json: JsonOption = False,
 ) -> None:
     """Change settings on every node, from the next round on."""
-    from protoblend.admin.settings import update_settings
+    from protoblend.admin.client.settings import update_settings
 
     values = {
         "round_interval_seconds": round_interval,

@@ -48,7 +48,7 @@ def _register_action(action: "SiteAction", help_text: str, participle: str | Non
         ] = None,
         as_json: JsonOption = False,
     ) -> None:
-        from protoblend.admin.site_list import read_site_ids
+        from protoblend.admin.provisioning.site_list import read_site_ids
 
         all_ids = list(dict.fromkeys([*(site_ids or []), *(read_site_ids(file) if file else [])]))
         if not all_ids:

@@ -8,12 +8,12 @@ from protoblend.cli.options import ClusterOption, JsonOption, call_cluster
 from protoblend.cli.output import format_time, print_json, print_line, print_table
 
 if TYPE_CHECKING:
-    from protoblend.admin.status import ClusterStatus
+    from protoblend.admin.client.status import ClusterStatus
 
 
 def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
     """Show the open round and the state of every node."""
-    from protoblend.admin.status import collect_status
+    from protoblend.admin.client.status import collect_status
 
     status = call_cluster(cluster, collect_status)
     if as_json:
@@ -40,7 +40,7 @@ def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
 
 
 def _warn_of_expiry(directory: Path) -> None:
-    from protoblend.admin.expiry import WARNING_SECONDS, list_file_expiries
+    from protoblend.admin.provisioning.expiry import WARNING_SECONDS, list_file_expiries
     from protoblend.config.cluster import load_cluster
 
     for expiry in list_file_expiries(load_cluster(directory)):

@@ -9,9 +9,9 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
-from protoblend.commit_log.hedging import call_hedged
 from protoblend.commit_log.interface import CompactedError
 from protoblend.protocol.errors import UnavailableError
+from protoblend.runtime.hedging import call_hedged
 
 _Response = TypeVar("_Response")
 

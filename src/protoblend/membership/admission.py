@@ -6,7 +6,7 @@ import asyncio
 import logging
 
 from protoblend.commit_log.commands import AdmitDisk, ConfirmBackfill
-from protoblend.membership.etcd_members import EtcdMembers, MemberStatus
+from protoblend.membership.etcd.members import EtcdMembers, MemberStatus
 from protoblend.membership.heartbeats import Heartbeats
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError, UnavailableError

@@ -12,11 +12,11 @@ from dataclasses import dataclass
 import msgspec
 
 from protoblend.commit_log.voters import get_majority_size
-from protoblend.membership.guard import DiskReport
+from protoblend.membership.disk.guard import DiskReport
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError
-from protoblend.replication.peers import PeerClient
-from protoblend.replication.tasks import spawn_task
+from protoblend.replication.node_client import PeerClient
+from protoblend.runtime.tasks import spawn_task
 
 HEARTBEAT_INTERVAL_SECONDS = 0.4
 LIVENESS_TIMEOUT_SECONDS = 2.0

@@ -11,18 +11,18 @@ from protoblend.commit_log.state import decode_state, encode_state
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.config.node import RESTORE_FILE, NodeBundle
 from protoblend.membership.admission import Admission
-from protoblend.membership.disk import Disk
-from protoblend.membership.etcd_members import EtcdMembers
-from protoblend.membership.etcd_process import find_etcd_program
-from protoblend.membership.guard import DiskReport
+from protoblend.membership.disk.guard import DiskReport
+from protoblend.membership.disk.identity import Disk
+from protoblend.membership.disk.progress import ProgressKeeper
+from protoblend.membership.etcd.members import EtcdMembers
+from protoblend.membership.etcd.process import find_etcd_program
 from protoblend.membership.heartbeats import Heartbeats
-from protoblend.membership.progress_keeper import ProgressKeeper
 from protoblend.membership.supervisor import Supervisor
 from protoblend.protocol.admin import NodeAddress
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.repair import Repairer
 from protoblend.replication.replicator import Replicator
-from protoblend.replication.tasks import run_periodically
+from protoblend.runtime.tasks import run_periodically
 from protoblend.storage.segments import SegmentKey
 
 Loop = Coroutine[Any, Any, NoReturn]

@@ -7,12 +7,12 @@ from collections.abc import Mapping
 
 from protoblend.config.node import NodeBundle
 from protoblend.membership.admission import Admission
-from protoblend.membership.disk import Progress, create_disk_id
-from protoblend.membership.etcd_members import EtcdMembers
-from protoblend.membership.etcd_process import EtcdProcess
-from protoblend.membership.guard import Action, Decision, decide_start
+from protoblend.membership.disk.guard import Action, Decision, decide_start
+from protoblend.membership.disk.identity import Progress, create_disk_id
+from protoblend.membership.disk.progress import ProgressKeeper
+from protoblend.membership.etcd.members import EtcdMembers
+from protoblend.membership.etcd.process import EtcdProcess
 from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Heartbeats
-from protoblend.membership.progress_keeper import ProgressKeeper
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError
 from protoblend.replication.replica import Replica

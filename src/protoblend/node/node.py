@@ -33,12 +33,12 @@ from protoblend.node.monitoring.metrics import Metrics
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
-from protoblend.replication.peers import PeerClient
+from protoblend.replication.node_client import PeerClient
 from protoblend.replication.repair import Repairer, delete_expired_segments
 from protoblend.replication.replica import Replica
 from protoblend.replication.replicator import Replicator
 from protoblend.replication.segment_copy import SegmentCopier
-from protoblend.replication.tasks import run_periodically
+from protoblend.runtime.tasks import run_periodically
 from protoblend.storage.blend_cache import BlendCache
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
 

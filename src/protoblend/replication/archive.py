@@ -9,7 +9,7 @@ from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.rounds import Manifest
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.replicator import Replicator
-from protoblend.replication.tasks import spawn_task
+from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.segments import SegmentKey
 
 # Enough for sites that replay a night of ten-minute rounds.

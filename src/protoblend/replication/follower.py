@@ -15,7 +15,7 @@ from protoblend.commit_log.interface import CommitLog, CompactedError, LogPage
 from protoblend.commit_log.state import ClusterState, Outcome, Refusal, decode_state
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.replicator import Replicator
-from protoblend.replication.tasks import Signal
+from protoblend.runtime.tasks import Signal
 from protoblend.storage.segments import SegmentKey
 
 logger = logging.getLogger(__name__)

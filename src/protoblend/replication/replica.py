@@ -10,7 +10,7 @@ from typing import NamedTuple
 import msgspec
 
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
-from protoblend.replication.tasks import spawn_task
+from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.records import Records
 from protoblend.storage.segments import SegmentKey, SegmentStore
 

@@ -7,14 +7,14 @@ from collections.abc import Callable, Collection, Sequence
 
 import msgspec
 
-from protoblend.commit_log.hedging import call_hedged
 from protoblend.commit_log.voters import Membership
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.uploads import compute_digest
-from protoblend.replication.peers import PeerClient
+from protoblend.replication.node_client import PeerClient
 from protoblend.replication.replica import ReadRequest, Replica, StoreRequest, StoreResponse
-from protoblend.replication.tasks import spawn_task
+from protoblend.runtime.hedging import call_hedged
+from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.segments import SegmentKey
 
 MAX_RECORDS_PER_READ = 256

@@ -13,7 +13,7 @@ import msgspec
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.uploads import compute_digest
-from protoblend.replication.peers import PeerClient
+from protoblend.replication.node_client import PeerClient
 from protoblend.replication.replica import Replica, StoreRequest
 from protoblend.storage.records import split_records
 from protoblend.storage.segments import SegmentKey, SegmentStore

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import uvloop
 
-from protoblend.admin.launcher import LocalCluster
+from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.aggregation import verify_golden_digest
 from protoblend.simulation.history.report import Report
 from protoblend.simulation.load.coordinator import ProgressReporter

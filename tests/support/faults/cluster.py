@@ -8,7 +8,7 @@ import signal
 import time
 from pathlib import Path
 
-from protoblend.admin.nodes import add_node
+from protoblend.admin.provisioning.nodes import add_node
 from protoblend.config.cluster import load_cluster
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.uploads import encode_upload

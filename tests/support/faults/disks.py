@@ -9,7 +9,7 @@ import re
 import subprocess
 
 from protoblend.config.node import load_node_bundle
-from protoblend.membership.disk import Disk
+from protoblend.membership.disk.identity import Disk
 
 _ETCD = "etcd"
 _WAL = "etcd/member/wal"

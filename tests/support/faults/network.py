@@ -18,10 +18,10 @@ import time
 
 import uvloop
 
-from protoblend.admin.ports import is_listening
+from protoblend.admin.provisioning.ports import is_listening
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
-from protoblend.replication.tasks import Signal, spawn_task
+from protoblend.runtime.tasks import Signal, spawn_task
 
 LISTEN_HOST = "127.0.0.2"
 _POLL_INTERVAL_SECONDS = 0.02

@@ -2,7 +2,7 @@
 
 import pytest
 
-from protoblend.admin.bundles import create_cluster
+from protoblend.admin.provisioning.bundles import create_cluster
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.simulation.load.options import SimulationOptions
 from protoblend.simulation.round_interval import shorten_default_interval

@@ -13,7 +13,7 @@ from protoblend.node.compute.pool import ComputePool
 from protoblend.node.monitoring.metrics import Metrics
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ProblemError
-from protoblend.replication.tasks import Signal, spawn_task
+from protoblend.runtime.tasks import Signal, spawn_task
 
 logger = logging.getLogger(__name__)
 

@@ -10,7 +10,7 @@ from protoblend.node.compute.inputs import RoundInputs
 from protoblend.node.compute.pool import ComputePool
 from protoblend.protocol.blends import Blend
 from protoblend.replication.follower import LogFollower
-from protoblend.replication.tasks import spawn_task
+from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.blend_cache import BlendCache
 
 _Result = TypeVar("_Result")

@@ -11,8 +11,8 @@ import msgspec
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ProblemError, UnavailableError
-from protoblend.replication.peers import PeerClient
-from protoblend.replication.tasks import spawn_task
+from protoblend.replication.node_client import PeerClient
+from protoblend.runtime.tasks import spawn_task
 
 _TIMEOUT_SECONDS = 0.5
 _MAX_BLENDS_PER_CALL = 128

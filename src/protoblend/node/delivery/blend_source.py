@@ -8,7 +8,6 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from protoblend.aggregation import PreparedRound
-from protoblend.commit_log.hedging import call_hedged
 from protoblend.node.compute.owners import Owners
 from protoblend.node.compute.recomputer import OldRounds
 from protoblend.node.compute.scheduler import Scheduler
@@ -17,7 +16,8 @@ from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.replication.follower import LogFollower
-from protoblend.replication.peers import PeerClient
+from protoblend.replication.node_client import PeerClient
+from protoblend.runtime.hedging import call_hedged
 from protoblend.storage.blend_cache import BlendCache
 
 _Result = TypeVar("_Result")

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import aiofastnet
 
-from protoblend.replication.tasks import spawn_task
+from protoblend.runtime.tasks import spawn_task
 
 logger = logging.getLogger(__name__)
 

@@ -11,7 +11,7 @@ from protoblend.commit_log.receipts import UploadOutcome
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.replicator import Replicator
-from protoblend.replication.tasks import spawn_task
+from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.segments import SegmentKey
 
 _MAX_BATCHES_IN_FLIGHT = 2

@@ -6,7 +6,7 @@ import itertools
 import time
 from collections.abc import Callable, Coroutine
 
-from protoblend.admin.client import AdminClient
+from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
 from protoblend.config.cluster import Cluster
 from protoblend.protocol.errors import ProblemError, UnavailableError

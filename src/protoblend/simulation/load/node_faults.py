@@ -2,9 +2,9 @@
 
 import signal
 
-from protoblend.admin.client import AdminClient
+from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
-from protoblend.admin.launcher import LocalCluster
+from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.simulation.load.options import NodeFault
 
 

@@ -18,7 +18,7 @@ import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from protoblend.admin.client import AdminClient
+from protoblend.admin.client.api import AdminClient
 from protoblend.config.cluster import Cluster, load_cluster
 from protoblend.protocol.uploads import Upload
 from protoblend.simulation.history.checker import check_histories

@@ -10,12 +10,13 @@ import msgspec
 from protoblend.aggregation import PreparedRound
 from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.interface import LogPage
-from protoblend.membership import guard, supervisor
+from protoblend.membership import supervisor
+from protoblend.membership.disk import guard
 from protoblend.node.ingest.uploads import Acknowledgement, Ingest
 from protoblend.protocol.messages import Receipt
 from protoblend.protocol.rounds import compute_input_digest
 from protoblend.protocol.uploads import compute_upload_digest, decode_upload
-from protoblend.replication.tasks import spawn_task
+from protoblend.runtime.tasks import spawn_task
 
 
 def install_early_acknowledgement(is_active):

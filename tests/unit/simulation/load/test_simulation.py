@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from protoblend.admin.errors import AdminError
-from protoblend.admin.launcher import LocalCluster
+from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.simulation.history.checker import check_histories
 from protoblend.simulation.history.files import History

@@ -5,7 +5,7 @@ import pytest
 from aiohttp import web
 
 from protoblend import ClusterUnavailableError, create_ssl_context
-from protoblend.admin import certificates
+from protoblend.admin.provisioning import certificates
 from protoblend.protocol.messages import OWNERS_HEADER
 from tests.support.mock_cluster import MockCluster, answer_with, write_server_certificates
 

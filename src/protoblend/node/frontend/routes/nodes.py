@@ -15,7 +15,7 @@ from protoblend.node.monitoring.dashboard.fleet import Fleet
 from protoblend.node.node import Node
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend
-from protoblend.replication.peers import format_peer_path
+from protoblend.replication.node_client import format_peer_path
 from protoblend.replication.replica import ReadRequest, StoreRequest
 from protoblend.replication.segment_copy import RangeRequest, read_segment_range
 

@@ -28,7 +28,7 @@ from protoblend.node.node import Node
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.uploads import Upload
-from protoblend.replication.tasks import spawn_task
+from protoblend.runtime.tasks import spawn_task
 
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")

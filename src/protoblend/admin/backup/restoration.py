@@ -1,0 +1,158 @@
+"""Creates a cluster that continues an old one.
+
+It keeps the CA and the secrets, so that sites need no change. Its `cluster_id` is new, so that
+no node or disk of the old cluster can join it. Its nodes open a round above any that the old
+cluster could have reached, so that no blend version is used twice.
+"""
+
+import tempfile
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from protoblend.admin.errors import AdminError
+from protoblend.admin.files import PUBLIC_MODE, SECRET_MODE, write_file, write_toml
+from protoblend.admin.provisioning import bundles, certificates
+from protoblend.admin.provisioning.ports import is_listening
+from protoblend.commit_log.receipts import RoundReceipts
+from protoblend.commit_log.state import ClusterState, decode_state, encode_state
+from protoblend.config.cluster import (
+    CLUSTER_CONFIG_FILE,
+    DEFAULT_FILES,
+    Cluster,
+    ClusterConfig,
+    load_cluster,
+)
+from protoblend.config.node import RESTORE_FILE
+from protoblend.protocol.rounds import Manifest
+from protoblend.storage.files import sync_path
+from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
+
+# Payloads by digest, and the segment that they belong to.
+RecordBatch = tuple[SegmentKey, Mapping[bytes, bytes]]
+
+
+class Restoration(NamedTuple):
+    cluster: Cluster
+    # When the state was saved, in Unix seconds.
+    saved_at: float
+    # The round that was open then. Its uploads and those of later rounds are not restored.
+    first_lost_round: int
+    # Closed rounds whose records were not all there.
+    incomplete_rounds: list[int]
+
+
+def require_new_directory(directory: Path) -> None:
+    if directory.exists() and any(directory.iterdir()):
+        raise AdminError(f"{directory} is not empty; choose a new cluster directory")
+
+
+def create_restored_cluster(
+    old_cluster: Cluster,
+    snapshot: bytes,
+    saved_at: float,
+    batches: Iterable[RecordBatch],
+    directory: Path,
+    config: ClusterConfig | None,
+) -> Restoration:
+    """Write `directory` completely or not at all. Without `config`, keep the old addresses."""
+    require_new_directory(directory)
+    try:
+        state = decode_state(snapshot)
+    except msgspec.DecodeError as error:
+        raise AdminError(
+            f"this version of protoblend cannot read the saved state: {error}"
+        ) from None
+    if config is None:
+        _require_stopped_nodes(old_cluster)
+        config = msgspec.structs.replace(old_cluster.config, cluster_id=bundles.create_cluster_id())
+    config = msgspec.structs.replace(
+        config, trusted_certificates=old_cluster.config.trusted_certificates
+    )
+    directory = directory.resolve()
+    directory.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix=".restore-", dir=directory.parent) as scratch_directory:
+        staging_directory = Path(scratch_directory, "cluster")
+        staging_directory.mkdir()
+        cluster = _write_bundles(old_cluster, staging_directory, config)
+        data_directories = [
+            cluster.get_bundle_directory(node.name) / DEFAULT_FILES.data_directory
+            for node in cluster.aggregators
+        ]
+        stores = [SegmentStore(path / SEGMENT_DIRECTORY) for path in data_directories]
+        for key, records in batches:
+            for store in stores:
+                store.append(key, records)
+        incomplete_rounds = _expire_incomplete_rounds(state, stores[0])
+        for path in data_directories:
+            write_file(path / RESTORE_FILE, encode_state(state))
+        staging_directory.rename(directory)
+    sync_path(directory.parent)
+    return Restoration(load_cluster(directory), saved_at, state.round, incomplete_rounds)
+
+
+def _expire_incomplete_rounds(state: ClusterState, store: SegmentStore) -> list[int]:
+    """Move retention past records that `store` lacks, which nodes would look for without end.
+
+    Requests for them then get the explicit answer that they have expired.
+    """
+    incomplete_rounds = []
+    oldest_upload_round = state.oldest_upload_round
+    for number, closed_round in list(state.closed_rounds.items()):
+        receipts: RoundReceipts | Manifest | None = state.unsealed_rounds.get(number)
+        if (digest := closed_round.manifest_digest) is not None:
+            for payload in store.read(SegmentKey("manifest", number), [digest]).values():
+                receipts = msgspec.msgpack.decode(payload, type=Manifest)
+        if receipts is None:
+            del state.closed_rounds[number]
+            incomplete_rounds.append(number)
+        elif number >= oldest_upload_round:
+            held_digests = store.list_digests(SegmentKey("uploads", number))
+            if not held_digests.issuperset(receipts.get_all_digests()):
+                state.oldest_upload_round = number + 1
+                incomplete_rounds.append(number)
+    return incomplete_rounds
+
+
+def _write_bundles(old_cluster: Cluster, directory: Path, config: ClusterConfig) -> Cluster:
+    for name in bundles.IDENTITY_FILES:
+        mode = PUBLIC_MODE if name == DEFAULT_FILES.ca_certificate else SECRET_MODE
+        write_file(directory / name, (old_cluster.directory / name).read_bytes(), mode)
+    write_file(
+        directory / config.trusted_certificates, old_cluster.ca_path.read_bytes(), PUBLIC_MODE
+    )
+    options = bundles.read_node_options(old_cluster)
+    if config.is_local or old_cluster.config.is_local:
+        options.pop("etcd_program", None)
+    for node in config.nodes:
+        bundles.write_bundle(directory, bundles.create_node_config(config, node, options))
+    write_toml(directory / CLUSTER_CONFIG_FILE, config)
+    cluster = load_cluster(directory)
+    _keep_own_certificates(old_cluster, cluster)
+    return cluster
+
+
+def _keep_own_certificates(old_cluster: Cluster, cluster: Cluster) -> None:
+    """A node at an old node's public host presents the certificate that the operator gave it."""
+    authority = certificates.load_authority(cluster.directory)
+    for old_node in old_cluster.nodes:
+        source = old_cluster.get_bundle_directory(old_node.name)
+        path = source / DEFAULT_FILES.server_certificate
+        if not path.exists() or authority.has_issued(certificates.load_certificates(path)[0]):
+            continue
+        for node in cluster.nodes:
+            if bundles.get_hosts(node)[-1] == bundles.get_hosts(old_node)[-1]:
+                for name in (DEFAULT_FILES.server_certificate, DEFAULT_FILES.server_key):
+                    write_file(cluster.directory / node.name / name, (source / name).read_bytes())
+
+
+def _require_stopped_nodes(old_cluster: Cluster) -> None:
+    """Two clusters at one set of addresses would each take a part of the sites."""
+    for node in old_cluster.nodes:
+        if is_listening(node.host, node.port):
+            raise AdminError(
+                f"{node.name} of the old cluster still listens at {node.format_url(node.port)}; "
+                "stop it first, or choose new addresses with --nodes or --host"
+            )

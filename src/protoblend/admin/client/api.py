@@ -1,0 +1,176 @@
+"""The admin API, one method for each route."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from typing import TYPE_CHECKING, Self, TypeVar
+
+import msgspec
+
+from protoblend.admin.client.transport import AdminTransport
+from protoblend.config.cluster import Cluster
+from protoblend.protocol.admin import (
+    NodeStatus,
+    RoundSummary,
+    SiteAction,
+    SiteChange,
+    SiteExplanation,
+    SiteSelection,
+    SiteSummary,
+)
+from protoblend.protocol.identifiers import validate_identifier
+from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST
+from protoblend.protocol.messages import CurrentRound
+from protoblend.protocol.rounds import Manifest, RoundSettings
+
+if TYPE_CHECKING:
+    from protoblend.protocol.uploads import Upload
+
+_Item = TypeVar("_Item")
+
+# For requests that make a node read or compute a whole round.
+_COMPUTE_TIMEOUT_SECONDS = 300.0
+# 1,000 uploads are 21 MB at dimension 256.
+_UPLOADS_PER_REQUEST = 1000
+
+
+class AdminClient:
+    """An async context manager that fails over between nodes for up to `retry_seconds`.
+
+    Methods raise `ProblemError` for a refusal, and `UnavailableError` if no node can answer.
+    """
+
+    def __init__(self, cluster: Cluster, retry_seconds: float = 20.0) -> None:
+        self.cluster = cluster
+        self._retry_seconds = retry_seconds
+
+    async def __aenter__(self) -> Self:
+        self._transport = AdminTransport(self.cluster, self._retry_seconds)
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self._transport.close()
+
+    async def get_status(
+        self, node_name: str | None = None, timeout_seconds: float = 1.5
+    ) -> NodeStatus:
+        """Return any node's view or, in one attempt of `timeout_seconds`, that of `node_name`."""
+        if node_name is None:
+            body = await self._transport.request("GET", "/v1/admin/status")
+        else:
+            node = self.cluster.get_node(node_name)
+            body = await self._transport.request_once(
+                node, "GET", "/v1/admin/status", None, timeout_seconds, timeout_seconds
+            )
+        return msgspec.json.decode(body, type=NodeStatus)
+
+    async def get_settings(self) -> RoundSettings:
+        body = await self._transport.request("GET", "/v1/admin/settings")
+        return msgspec.json.decode(body, type=RoundSettings)
+
+    async def update_settings(
+        self, changes: Mapping[str, object] | None = None, **more_changes: object
+    ) -> RoundSettings:
+        """Change some fields of `RoundSettings` from the next round on."""
+        message = {**(changes or {}), **more_changes}
+        body = await self._transport.request("PATCH", "/v1/admin/settings", message)
+        return msgspec.json.decode(body, type=RoundSettings)
+
+    async def list_sites(self) -> list[SiteSummary]:
+        body = await self._transport.request("GET", "/v1/admin/sites")
+        return msgspec.json.decode(body, type=list[SiteSummary])
+
+    async def change_sites(
+        self, site_ids: Iterable[str], action: SiteAction = "enroll"
+    ) -> dict[str, str]:
+        """Apply `action` once to each site. `enroll` and `rotate` return tokens by site."""
+        unique_ids = list(dict.fromkeys(site_ids))
+        for site_id in unique_ids:
+            validate_identifier("site_id", site_id)
+        tokens: dict[str, str] = {}
+        for batch in split_batches(unique_ids, MAX_SITES_PER_ADMIN_REQUEST):
+            message = SiteChange(batch, action)
+            body = await self._transport.request(
+                "POST", "/v1/admin/sites", message, is_idempotent=action != "rotate"
+            )
+            tokens |= msgspec.json.decode(body, type=dict[str, str])
+        return tokens
+
+    async def explain_site(self, site_id: str) -> SiteExplanation:
+        validate_identifier("site_id", site_id)
+        path = f"/v1/admin/sites/{site_id}/explanation"
+        body = await self._transport.request("GET", path, timeout_seconds=_COMPUTE_TIMEOUT_SECONDS)
+        return msgspec.json.decode(body, type=SiteExplanation)
+
+    async def get_current_round(self) -> CurrentRound:
+        body = await self._transport.request("GET", "/v1/rounds/current")
+        return msgspec.json.decode(body, type=CurrentRound)
+
+    async def list_rounds(self) -> list[RoundSummary]:
+        body = await self._transport.request("GET", "/v1/admin/rounds")
+        return msgspec.json.decode(body, type=list[RoundSummary])
+
+    async def close_round(self, round_number: int | None = None) -> CurrentRound:
+        """Close `round_number` (default: the open round) and return the round that is now open.
+
+        Every retry names the same round, so one call never closes two.
+        """
+        if round_number is None:
+            round_number = (await self.get_current_round()).round
+        body = await self._transport.request("POST", f"/v1/admin/rounds/{round_number}/close")
+        return msgspec.json.decode(body, type=CurrentRound)
+
+    async def get_manifest(self, round_number: int) -> Manifest:
+        body = await self._transport.request("GET", f"/v1/admin/rounds/{round_number}/manifest")
+        return msgspec.msgpack.decode(body, type=Manifest)
+
+    async def get_uploads(self, round_number: int, site_ids: Iterable[str]) -> "dict[str, Upload]":
+        """Return the effective uploads of `site_ids` in a closed round."""
+        # It imports NumPy, which most commands do not need.
+        from protoblend.protocol.uploads import decode_canonical
+
+        uploads = {}
+        for batch in split_batches(list(site_ids), _UPLOADS_PER_REQUEST):
+            body = await self._transport.request(
+                "POST",
+                f"/v1/admin/rounds/{round_number}/uploads",
+                SiteSelection(batch),
+                timeout_seconds=_COMPUTE_TIMEOUT_SECONDS,
+            )
+            for site_id, payload in msgspec.msgpack.decode(body, type=dict[str, bytes]).items():
+                uploads[site_id] = decode_canonical(payload)
+        return uploads
+
+    async def get_blend_digests(
+        self, round_number: int, site_ids: Iterable[str], node_name: str | None = None
+    ) -> dict[str, str]:
+        """Return the hex SHA-256 of each blend, as any node or `node_name` serves it."""
+        digests: dict[str, str] = {}
+        for batch in split_batches(list(site_ids), MAX_SITES_PER_ADMIN_REQUEST):
+            body = await self._transport.request(
+                "POST",
+                f"/v1/admin/rounds/{round_number}/blend-digests",
+                SiteSelection(batch),
+                nodes=None if node_name is None else [self.cluster.get_node(node_name)],
+                timeout_seconds=_COMPUTE_TIMEOUT_SECONDS,
+            )
+            digests |= msgspec.json.decode(body, type=dict[str, str])
+        return digests
+
+    async def get_snapshot(self) -> bytes:
+        """Return the sites, settings and list of retained rounds, in an opaque format."""
+        return await self._transport.request("GET", "/v1/admin/snapshot")
+
+    async def get_upload_records(self, round_number: int, digests: list[bytes]) -> list[bytes]:
+        """Return canonical uploads by digest, including superseded ones."""
+        message = {"key": ["uploads", round_number], "digests": digests}
+        body = await self._transport.request("POST", "/v1/admin/records", message)
+        return msgspec.msgpack.decode(body, type=list[bytes])
+
+    async def remove_node(self, name: str) -> None:
+        """Request the removal of an aggregator. It is complete once `NodeStatus` shows it."""
+        validate_identifier("node name", name)
+        other_nodes = [node for node in self.cluster.aggregators if node.name != name]
+        await self._transport.request("DELETE", f"/v1/admin/nodes/{name}", nodes=other_nodes)
+
+
+def split_batches(items: list[_Item], batch_size: int) -> Iterator[list[_Item]]:
+    return (items[start : start + batch_size] for start in range(0, len(items), batch_size))

@@ -1,0 +1,126 @@
+"""The state of every node, also of those that do not answer."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from protoblend.admin.client.api import AdminClient
+from protoblend.admin.errors import AdminError
+from protoblend.admin.provisioning.processes import find_node_pid
+from protoblend.protocol.admin import NodeAddress, NodeStatus, NodeSummary
+from protoblend.protocol.errors import ProblemError
+
+
+class ClusterStatus(msgspec.Struct, kw_only=True):
+    """`round` is the open round, or None if no node that knows it answers."""
+
+    cluster_id: str | None
+    round: int | None
+    closes_at: float | None
+    # As in `NodeStatus`, from the node with the best view.
+    has_quorum: bool
+    has_commit_log: bool
+    # The names of the aggregators that did not answer.
+    silent_aggregators: list[str]
+    nodes: list[NodeSummary]
+
+    def get_node(self, name: str) -> NodeSummary | None:
+        return next((node for node in self.nodes if node.name == name), None)
+
+    def is_ready(self, name: str) -> bool:
+        """Return whether the node serves sites and, if it is an aggregator, votes."""
+        node = self.get_node(name)
+        return node is not None and node.ready and (node.is_voter or node.role == "worker")
+
+
+async def collect_status(client: AdminClient) -> ClusterStatus:
+    """Ask all nodes at once. A node is ready only if it says so itself."""
+    nodes = client.cluster.nodes
+    answers = await asyncio.gather(*(_request_status(client, node) for node in nodes))
+    best_view = max(
+        (answer for answer in answers if isinstance(answer, NodeStatus)),
+        key=lambda view: (view.has_quorum, view.has_commit_log, view.round or 0),
+        default=NodeStatus(
+            name="",
+            cluster_id=None,
+            round=None,
+            closes_at=None,
+            has_quorum=False,
+            has_commit_log=False,
+            nodes=[],
+        ),
+    )
+    reported = {summary.name: summary for summary in best_view.nodes}
+    summaries = [
+        _summarize_node(client, node, answer, reported.pop(node.name, None))
+        for node, answer in zip(nodes, answers, strict=True)
+    ]
+    removed_names = client.cluster.config.removed_node_names
+    # Nodes that were added from another copy of the cluster directory.
+    summaries += [node for name, node in reported.items() if name not in removed_names]
+    return ClusterStatus(
+        cluster_id=best_view.cluster_id,
+        round=best_view.round,
+        closes_at=best_view.closes_at,
+        has_quorum=best_view.has_quorum,
+        has_commit_log=best_view.has_commit_log,
+        silent_aggregators=[
+            node.name
+            for node, answer in zip(nodes, answers, strict=True)
+            if node.role == "aggregator" and not isinstance(answer, NodeStatus)
+        ],
+        nodes=summaries,
+    )
+
+
+async def _request_status(client: AdminClient, node: NodeAddress) -> NodeStatus | str:
+    try:
+        status = await client.get_status(node.name)
+    except ProblemError as error:
+        return error.detail
+    if (status.cluster_id, status.name) != (client.cluster.config.cluster_id, node.name):
+        return f"{node.url} answers as {status.name} of cluster {status.cluster_id}"
+    return status
+
+
+def _summarize_node(
+    client: AdminClient, node: NodeAddress, answer: NodeStatus | str, reported: NodeSummary | None
+) -> NodeSummary:
+    if isinstance(answer, NodeStatus):
+        return next(summary for summary in answer.nodes if summary.name == node.name)
+    pid = find_node_pid(client.cluster.get_bundle_directory(node.name))
+    if pid is not None:
+        detail = f"Running, but starting, paused or overloaded: {answer}."
+    elif client.cluster.config.is_local:
+        detail = f"Not running ({answer}); `protoblend cluster up` starts it."
+    else:
+        detail = f"No status: {answer}."
+    return NodeSummary(
+        name=node.name,
+        url=node.url,
+        role=node.role,
+        pid=pid,
+        ready=False,
+        detail=detail,
+        is_voter=reported is not None and reported.is_voter,
+    )
+
+
+async def wait_for_status(
+    client: AdminClient,
+    condition: Callable[[ClusterStatus], bool],
+    goal: str,
+    timeout_seconds: float,
+) -> ClusterStatus:
+    """Poll until `condition` holds. `goal` completes "timed out waiting until ..."."""
+    deadline = time.monotonic() + timeout_seconds
+    while not condition(status := await collect_status(client)):
+        if time.monotonic() > deadline:
+            details = " ".join(f"{n.name}: {n.detail}" for n in status.nodes if not n.ready)
+            raise AdminError(
+                f"timed out after {timeout_seconds:g} s waiting until {goal}. {details}".strip()
+            )
+        await asyncio.sleep(0.25)
+    return status

@@ -1,0 +1,133 @@
+"""Admin requests with failover between nodes."""
+
+import asyncio
+import itertools
+import time
+from collections.abc import Sequence
+
+import aiohttp
+import msgspec
+
+from protoblend.admin.client.tls import create_client_context
+from protoblend.config.cluster import Cluster
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.errors import ErrorCode, Problem, ProblemError, UnavailableError
+from protoblend.protocol.messages import JSON_MEDIA_TYPE
+
+_CONNECT_TIMEOUT_SECONDS = 1.5
+_RETRY_DELAY_SECONDS = 0.25
+
+
+class NodeUnreachableError(UnavailableError):
+    """No connection was made, so the request had no effect."""
+
+    def __init__(self, detail: str, *, is_timeout: bool) -> None:
+        super().__init__(detail)
+        self.is_timeout = is_timeout
+
+
+class AdminTransport:
+    """Each request has its own connection: a paused node then fails the TLS handshake within
+    the connect timeout, and never receives a request that it could apply much later."""
+
+    def __init__(self, cluster: Cluster, retry_seconds: float) -> None:
+        self._nodes = sorted(cluster.nodes, key=lambda node: node.role != "aggregator")
+        self._retry_seconds = retry_seconds
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=create_client_context(cluster), force_close=True),
+            headers={"Authorization": f"Bearer {cluster.admin_token}"},
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def request(
+        self,
+        method: str,
+        path: str,
+        message: object = None,
+        *,
+        nodes: Sequence[NodeAddress] | None = None,
+        timeout_seconds: float = 20.0,
+        is_idempotent: bool = True,
+    ) -> bytes:
+        """Return the first successful response body from `nodes` (default: every node).
+
+        Raises `ProblemError` for a refusal, and `UnavailableError` if no node can answer.
+        """
+        deadline = time.monotonic() + self._retry_seconds
+        for pass_number in itertools.count(1):
+            errors: dict[str, ProblemError] = {}
+            for node in list(nodes or self._nodes):
+                connect_timeout_seconds = pass_number * _CONNECT_TIMEOUT_SECONDS
+                try:
+                    body = await self.request_once(
+                        node, method, path, message, timeout_seconds, connect_timeout_seconds
+                    )
+                except ProblemError as error:
+                    if error.code.status < 500 and error.code != ErrorCode.RATE_LIMITED:
+                        raise
+                    if not is_idempotent and not isinstance(error, NodeUnreachableError):
+                        raise UnavailableError(
+                            f"{node.name} may or may not have applied the change "
+                            f"({error.detail}); run the command again"
+                        ) from None
+                    errors[node.name] = error
+                else:
+                    self._nodes.sort(key=lambda other: other != node)
+                    return body
+            is_down = all(
+                isinstance(error, NodeUnreachableError) and not error.is_timeout
+                for error in errors.values()
+            )
+            if is_down or time.monotonic() > deadline:
+                break
+            await asyncio.sleep(_RETRY_DELAY_SECONDS)
+        causes = "; ".join(f"{name}: {error.detail}" for name, error in sorted(errors.items()))
+        raise UnavailableError(f"no node could answer {method} {path} ({causes})")
+
+    async def request_once(
+        self,
+        node: NodeAddress,
+        method: str,
+        path: str,
+        message: object = None,
+        timeout_seconds: float = 20.0,
+        connect_timeout_seconds: float = _CONNECT_TIMEOUT_SECONDS,
+    ) -> bytes:
+        """Return one node's response body. Raises `ProblemError`."""
+        try:
+            async with self._session.request(
+                method,
+                node.url + path,
+                data=None if message is None else msgspec.json.encode(message),
+                headers={} if message is None else {"Content-Type": JSON_MEDIA_TYPE},
+                timeout=aiohttp.ClientTimeout(
+                    connect=connect_timeout_seconds, sock_read=timeout_seconds
+                ),
+                allow_redirects=False,
+            ) as response:
+                body = await response.read()
+        except aiohttp.ClientConnectorCertificateError as error:
+            detail = f"its certificate is not trusted: {error.certificate_error}"
+            raise NodeUnreachableError(detail, is_timeout=False) from None
+        except aiohttp.ClientConnectorError:
+            raise NodeUnreachableError(f"cannot connect to {node.url}", is_timeout=False) from None
+        except aiohttp.ConnectionTimeoutError:
+            detail = f"no TLS connection to {node.url} within {connect_timeout_seconds:g} s"
+            raise NodeUnreachableError(detail, is_timeout=True) from None
+        except TimeoutError:
+            raise UnavailableError(f"no response within {timeout_seconds:g} s") from None
+        except aiohttp.ClientError as error:
+            raise UnavailableError(f"the connection failed: {error}") from None
+        if response.status >= 300:
+            raise _decode_problem(response.status, body)
+        return body
+
+
+def _decode_problem(status: int, body: bytes) -> ProblemError:
+    try:
+        problem = msgspec.json.decode(body, type=Problem)
+        return ProblemError(ErrorCode(problem.code), problem.detail, open_round=problem.open_round)
+    except (msgspec.DecodeError, ValueError):
+        return UnavailableError(f"HTTP {status} without a known problem document")

@@ -1,0 +1,1 @@
+"""Creates, starts and changes clusters: bundles, certificates, nodes and site lists."""

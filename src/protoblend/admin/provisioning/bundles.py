@@ -1,0 +1,159 @@
+"""Creates a cluster directory and its node bundles."""
+
+import secrets
+import shutil
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import msgspec
+
+from protoblend.admin.errors import AdminError
+from protoblend.admin.files import write_file, write_toml
+from protoblend.admin.provisioning import certificates
+from protoblend.admin.provisioning.addresses import create_address, get_listen_host, set_public_url
+from protoblend.config.cluster import (
+    CA_KEY_FILE,
+    CLUSTER_CONFIG_FILE,
+    DEFAULT_FILES,
+    Cluster,
+    ClusterConfig,
+    load_cluster,
+)
+from protoblend.config.node import NODE_CONFIG_FILE, NodeConfig, load_node_bundle
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.rounds import RoundSettings
+
+AGGREGATOR_COUNTS = (1, 3, 5, 7)
+SECRET_FILES = (DEFAULT_FILES.token_secret, DEFAULT_FILES.admin_token)
+# What sites and operators know a cluster by. A restore keeps these files.
+IDENTITY_FILES = (DEFAULT_FILES.ca_certificate, CA_KEY_FILE, *SECRET_FILES)
+_NODE_SPECIFIC_FIELDS = {"cluster_id", "node", "aggregators", "commit_log", "listen_host", "files"}
+
+
+def create_cluster(
+    directory: Path,
+    aggregator_hosts: Sequence[str | None],
+    worker_hosts: Sequence[str | None] = (),
+    settings: RoundSettings | None = None,
+    node_options: Mapping[str, Any] | None = None,
+    public_urls: Sequence[str] = (),
+) -> Cluster:
+    """Write a CA, secrets and one bundle for each host. A host of None is a local node.
+
+    `node_options` overrides fields of every `NodeConfig`. `public_urls` is empty or has one URL
+    for each node, aggregators first.
+    """
+    config = plan_cluster(aggregator_hosts, worker_hosts, public_urls)
+    options = {"initial_settings": settings or RoundSettings(), **(node_options or {})}
+    node_configs = [create_node_config(config, node, options) for node in config.nodes]
+    for name in [CLUSTER_CONFIG_FILE, *IDENTITY_FILES, *(node.name for node in config.nodes)]:
+        if (directory / name).exists():
+            raise AdminError(f"{directory / name} already exists; choose a new cluster directory")
+    directory.mkdir(parents=True, exist_ok=True)
+    certificates.create_authority(directory)
+    for name in SECRET_FILES:
+        write_file(directory / name, secrets.token_hex(32).encode())
+    for node_config in node_configs:
+        write_bundle(directory, node_config)
+    write_toml(directory / CLUSTER_CONFIG_FILE, config)
+    return load_cluster(directory)
+
+
+def plan_cluster(
+    aggregator_hosts: Sequence[str | None],
+    worker_hosts: Sequence[str | None] = (),
+    public_urls: Sequence[str] = (),
+) -> ClusterConfig:
+    """Choose the names and ports of a new cluster's nodes."""
+    if len(aggregator_hosts) not in AGGREGATOR_COUNTS:
+        raise AdminError(f"a cluster has 1, 3, 5 or 7 aggregators, not {len(aggregator_hosts)}")
+    nodes: list[NodeAddress] = []
+    for host in aggregator_hosts:
+        nodes.append(create_address(host, "aggregator", nodes))
+    for host in worker_hosts:
+        nodes.append(create_address(host, "worker", nodes))
+    if public_urls:
+        if len(public_urls) != len(nodes):
+            raise AdminError(f"got {len(public_urls)} public URLs for {len(nodes)} nodes")
+        nodes = list(map(set_public_url, nodes, public_urls))
+    if len(nodes) == 1:
+        nodes = [msgspec.structs.replace(nodes[0], etcd_client_port=0, etcd_peer_port=0)]
+    return ClusterConfig(
+        cluster_id=create_cluster_id(),
+        is_local=None in aggregator_hosts,
+        commit_log="sqlite" if len(nodes) == 1 else "etcd",
+        nodes=nodes,
+    )
+
+
+def create_cluster_id() -> str:
+    return secrets.token_hex(8)
+
+
+def create_node_config(
+    config: ClusterConfig, node: NodeAddress, options: Mapping[str, Any]
+) -> NodeConfig:
+    """Return the `node.toml` of a node whose cluster has the aggregators in `config`."""
+    fields: dict[str, Any] = {"listen_host": get_listen_host(node.host)}
+    if config.is_local and config.commit_log == "etcd" and "etcd_program" not in options:
+        fields["etcd_program"] = find_etcd()
+    return NodeConfig(
+        cluster_id=config.cluster_id,
+        node=node,
+        aggregators=[other for other in config.nodes if other.role == "aggregator"],
+        commit_log=config.commit_log,
+        **(fields | dict(options)),
+    )
+
+
+def read_node_options(cluster: Cluster) -> dict[str, Any]:
+    """Return the `node.toml` options that a new node takes over from an existing one."""
+    for node in cluster.nodes:
+        directory = cluster.get_bundle_directory(node.name)
+        if (directory / NODE_CONFIG_FILE).exists():
+            fields = msgspec.structs.asdict(load_node_bundle(directory).config)
+            return {key: fields[key] for key in fields.keys() - _NODE_SPECIFIC_FIELDS}
+    return {}
+
+
+def find_etcd() -> str:
+    """Return etcd's absolute path, so that a local node also restarts under another PATH."""
+    path = shutil.which("etcd")
+    if path is None:
+        raise AdminError(
+            "a cluster of several nodes needs etcd on PATH; install it (Debian: etcd-server, "
+            "conda-forge: etcd), or run one node with --nodes 1"
+        )
+    return str(Path(path).absolute())
+
+
+def write_bundle(cluster_directory: Path, config: NodeConfig) -> None:
+    """Write everything that one node needs. The CA's key is not part of it."""
+    authority = certificates.load_authority(cluster_directory)
+    directory = cluster_directory / config.node.name
+    directory.mkdir(mode=0o700)
+    files = config.files
+    certificates.write_certificates(directory / files.ca_certificate, [authority.certificate])
+    for certificate_name, key_name, usages in certificates.list_key_pairs(files):
+        key = certificates.create_key(directory / key_name)
+        certificate = authority.issue_certificate(
+            key, config.node.name, get_hosts(config.node), usages
+        )
+        certificates.write_certificates(directory / certificate_name, [certificate])
+    for name in SECRET_FILES:
+        write_file(directory / name, (cluster_directory / name).read_bytes())
+    write_toml(directory / NODE_CONFIG_FILE, config)
+
+
+def get_hosts(node: NodeAddress) -> list[str]:
+    """Return the host that other nodes use, then the host that sites use."""
+    return [node.host, urlsplit(node.url).hostname or node.host]
+
+
+def update_cluster(cluster: Cluster, **changes: Any) -> Cluster:
+    """Change fields of `cluster.toml`."""
+    config = msgspec.structs.replace(cluster.config, **changes)
+    write_toml(cluster.directory / CLUSTER_CONFIG_FILE, config)
+    return load_cluster(cluster.directory)

@@ -1,0 +1,58 @@
+"""When certificates expire: those in the cluster directory, and those that nodes present."""
+
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import msgspec
+from cryptography import x509
+
+from protoblend.admin.client.tls import create_client_context
+from protoblend.admin.provisioning.certificates import list_key_pairs, load_certificates
+from protoblend.config.cluster import DEFAULT_FILES, Cluster
+
+WARNING_SECONDS = 30 * 86400
+
+
+class CertificateExpiry(msgspec.Struct):
+    # A file in the cluster directory, or a node's URL.
+    source: str
+    # Unix seconds, or None if the node presents no valid certificate.
+    expires_at: float | None
+
+
+def list_file_expiries(cluster: Cluster) -> list[CertificateExpiry]:
+    paths = [Path(DEFAULT_FILES.ca_certificate)] + [
+        Path(node.name, certificate_name)
+        for node in cluster.nodes
+        for certificate_name, _, _ in list_key_pairs(DEFAULT_FILES)
+    ]
+    return [
+        CertificateExpiry(str(path), _get_expiry(load_certificates(cluster.directory / path)[0]))
+        for path in paths
+        if (cluster.directory / path).exists()
+    ]
+
+
+def list_served_expiries(cluster: Cluster) -> list[CertificateExpiry]:
+    context = create_client_context(cluster)
+
+    def fetch_expiry(url: str) -> CertificateExpiry:
+        parts = urlsplit(url)
+        try:
+            with (
+                socket.create_connection((parts.hostname, parts.port or 443), 2) as connection,
+                context.wrap_socket(connection, server_hostname=parts.hostname) as stream,
+            ):
+                certificate = x509.load_der_x509_certificate(stream.getpeercert(True) or b"")
+        except OSError:
+            return CertificateExpiry(url, None)
+        return CertificateExpiry(url, _get_expiry(certificate))
+
+    with ThreadPoolExecutor(len(cluster.urls)) as executor:
+        return list(executor.map(fetch_expiry, cluster.urls))
+
+
+def _get_expiry(certificate: x509.Certificate) -> float:
+    return certificate.not_valid_after_utc.timestamp()

@@ -1,0 +1,151 @@
+"""Adds, removes and replaces the nodes of a running cluster."""
+
+import shutil
+import tempfile
+from pathlib import Path
+
+import msgspec
+
+from protoblend.admin.client.api import AdminClient
+from protoblend.admin.client.status import ClusterStatus, collect_status, wait_for_status
+from protoblend.admin.errors import AdminError
+from protoblend.admin.files import write_toml
+from protoblend.admin.provisioning.addresses import create_address, set_public_url
+from protoblend.admin.provisioning.bundles import (
+    AGGREGATOR_COUNTS,
+    create_node_config,
+    read_node_options,
+    update_cluster,
+    write_bundle,
+)
+from protoblend.admin.provisioning.launcher import LocalCluster
+from protoblend.commit_log.state import MIN_VOTER_COUNT
+from protoblend.config.cluster import Cluster
+from protoblend.config.node import NODE_CONFIG_FILE, load_node_bundle
+from protoblend.protocol.admin import NodeAddress, Role
+from protoblend.protocol.errors import ErrorCode, ProblemError
+
+# A change of aggregators first copies every retained upload.
+CHANGE_TIMEOUT_SECONDS = 3600.0
+
+
+def add_node(
+    cluster: Cluster, role: Role, host: str | None = None, public_url: str | None = None
+) -> NodeAddress:
+    """Write a new node's bundle. The node joins by itself when it starts."""
+    if cluster.config.commit_log == "sqlite":
+        raise AdminError(
+            "a one-node cluster cannot grow; run `protoblend backup`, then "
+            "`protoblend restore` with --nodes 3 or three --host options"
+        )
+    if role == "aggregator" and len(cluster.aggregators) >= max(AGGREGATOR_COUNTS):
+        raise AdminError(
+            f"a cluster has at most {max(AGGREGATOR_COUNTS)} aggregators; add a worker"
+        )
+    if cluster.config.is_local and host is not None:
+        raise AdminError(f"{cluster.directory} is a local cluster, so it takes no --host")
+    if not cluster.config.is_local and host is None:
+        raise AdminError(f"the nodes of {cluster.directory} run on their own machines; pass --host")
+    node = create_address(host, role, cluster.nodes, cluster.config.removed_node_names)
+    if public_url is not None:
+        node = set_public_url(node, public_url)
+    options = read_node_options(cluster)
+    write_bundle(cluster.directory, create_node_config(cluster.config, node, options))
+    update_cluster(cluster, nodes=[*cluster.nodes, node])
+    return node
+
+
+async def start_local_node(client: AdminClient, name: str) -> None:
+    """Start a node of a local cluster, and wait until it has caught up and joined."""
+    local = LocalCluster(client.cluster.directory)
+    local.start_node(name)
+    local.wait_until_ready([name], CHANGE_TIMEOUT_SECONDS)
+    goal = f"{name} has joined"
+    await wait_for_status(client, lambda s: s.is_ready(name), goal, CHANGE_TIMEOUT_SECONDS)
+
+
+async def require_quorum_without(client: AdminClient, name: str | None = None) -> ClusterStatus:
+    """Raise `AdminError` unless a majority of the voters is ready without the node `name`."""
+    status = await collect_status(client)
+    voter_names = [node.name for node in status.nodes if node.is_voter]
+    ready_count = sum(status.is_ready(other) for other in voter_names if other != name)
+    if not status.has_quorum or 2 * ready_count <= len(voter_names):
+        others = "aggregators" if name is None else f"aggregators other than {name}"
+        raise AdminError(
+            f"the ready {others} ({ready_count}) are not a majority; start the missing nodes "
+            "or, if their data is lost for good, run `protoblend recover`"
+        )
+    return status
+
+
+async def remove_node(client: AdminClient, name: str) -> list[Path]:
+    """Take a node out of the cluster and of `cluster.toml`, and stop it if it is local.
+
+    Return the `node.toml` files that changed.
+    """
+    cluster = client.cluster
+    node = cluster.get_node(name)
+    if node.role == "aggregator":
+        await _remove_voter(client, name)
+    LocalCluster(cluster.directory).stop([name])
+    cluster = update_cluster(
+        cluster,
+        nodes=[other for other in cluster.nodes if other != node],
+        removed_node_names=[*cluster.config.removed_node_names, name],
+    )
+    return _update_worker_configs(cluster) if node.role == "aggregator" else []
+
+
+async def _remove_voter(client: AdminClient, name: str) -> None:
+    if len(client.cluster.aggregators) <= MIN_VOTER_COUNT:
+        raise AdminError(f"at least {MIN_VOTER_COUNT} aggregators must remain, so {name} stays")
+    status = await require_quorum_without(client, name)
+    try:
+        await client.remove_node(name)
+    except ProblemError as error:
+        # The cluster does not know a node that has never started.
+        if error.code != ErrorCode.CHANGE_REFUSED or _is_voter(status, name):
+            raise
+    await wait_for_status(
+        client,
+        lambda status: status.has_quorum and not _is_voter(status, name),
+        f"{name} is removed",
+        CHANGE_TIMEOUT_SECONDS,
+    )
+
+
+def _update_worker_configs(cluster: Cluster) -> list[Path]:
+    """A worker finds the cluster only through the aggregators in its `node.toml`."""
+    paths = []
+    for node in cluster.nodes:
+        path = cluster.get_bundle_directory(node.name) / NODE_CONFIG_FILE
+        if node.role == "worker" and path.exists():
+            config = load_node_bundle(path.parent).config
+            write_toml(path, msgspec.structs.replace(config, aggregators=cluster.aggregators))
+            paths.append(path)
+    return paths
+
+
+async def replace_node(client: AdminClient, name: str) -> None:
+    """Give a node of a local cluster an empty data directory, which it refills from the others."""
+    cluster = client.cluster
+    node = cluster.get_node(name)
+    if not cluster.config.is_local:
+        raise AdminError(
+            f"{name} runs on its own machine; start {cluster.get_bundle_directory(name)} at "
+            f"{node.host} with an empty data directory, and it rejoins by itself"
+        )
+    await require_quorum_without(client, name)
+    LocalCluster(cluster.directory).stop([name])
+    data_directory = load_node_bundle(cluster.get_bundle_directory(name)).data_directory
+    # The old data may hold one of only two copies of an upload until the node has caught up.
+    old_directory = Path(tempfile.mkdtemp(prefix="replaced-", dir=data_directory.parent))
+    if data_directory.exists():
+        data_directory.rename(old_directory / data_directory.name)
+    await start_local_node(client, name)
+    shutil.rmtree(old_directory)
+
+
+def _is_voter(status: ClusterStatus, name: str) -> bool:
+    node = status.get_node(name)
+    return node is not None and node.is_voter

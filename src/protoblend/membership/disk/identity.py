@@ -1,0 +1,214 @@
+"""What a data directory says about its own history, format version 1. Blocking.
+
+A counter rises every second. It is stored beside the segments and beside etcd's WAL, and peers
+keep the highest value that they have heard. Each copy names a mark: a file whose inode and ctime
+no file copy preserves.
+"""
+
+import secrets
+import shutil
+import zlib
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+
+from protoblend.config.node import ConfigError
+from protoblend.membership.etcd.wal import WalPosition, find_wal_position, verify_wal_position
+from protoblend.protocol.admin import NodeAddress
+from protoblend.storage.files import create_directory, replace_file, sync_path
+from protoblend.storage.segments import SEGMENT_DIRECTORY
+
+_FORMAT_VERSION = 1
+_PROGRESS_FILE = "progress"
+# A restore that skips unchanged files must find the mark changed too.
+_COUNTS_PER_MARK = 10
+
+# `new`: has never held etcd state. `lost`: may have forgotten a vote or a write, so must rejoin.
+# `copied`: complete as far as it can tell, but a mark has changed. `intact`: passes every check.
+DiskStatus = Literal["new", "lost", "copied", "intact"]
+
+
+class Progress(msgspec.Struct, frozen=True):
+    disk_id: str
+    disk_epoch: int = 0
+    counter: int = 0
+
+    def is_behind(self, other: "Progress") -> bool:
+        if self.disk_epoch != other.disk_epoch:
+            return self.disk_epoch < other.disk_epoch
+        return self.disk_id != other.disk_id or self.counter < other.counter
+
+
+class _Mark(msgspec.Struct, frozen=True):
+    name: str
+    inode: int
+    ctime_ns: int
+
+
+class _ProgressFile(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = _FORMAT_VERSION
+    progress: Progress
+    mark: _Mark | None = None
+
+
+class _MemberFile(_ProgressFile, frozen=True):
+    wal_position: WalPosition | None = None
+
+
+class DiskRecord(_ProgressFile, frozen=True):
+    cluster_id: str
+    phase: Literal["new", "lost", "active"]
+    peer_progress: dict[str, Progress] = {}
+    # The last known aggregators, whom the guard asks before etcd runs.
+    voters: list[NodeAddress] = []
+
+
+_File = TypeVar("_File", bound=_ProgressFile)
+
+
+def create_disk_id() -> str:
+    return secrets.token_hex(16)
+
+
+class Disk:
+    def __init__(self, data_directory: Path, cluster_id: str) -> None:
+        self.directory = data_directory
+        self.etcd_directory = data_directory / "etcd"
+        self._member_directory = self.etcd_directory / "member"
+        self._cluster_id = cluster_id
+        self._member_file: _MemberFile | None = None
+        self.record = DiskRecord(cluster_id=cluster_id, phase="lost", progress=Progress(""))
+
+    def load(self) -> tuple[DiskStatus, str]:
+        """Read the disk, and return its status with the reason."""
+        create_directory(self.directory / SEGMENT_DIRECTORY)
+        record = _read_file(self.directory, DiskRecord)
+        if record is None:
+            is_empty = not (self.etcd_directory.exists() or self._has_progress_file())
+            record = DiskRecord(
+                cluster_id=self._cluster_id,
+                phase="new" if is_empty else "lost",
+                progress=Progress(create_disk_id()),
+            )
+            self.save(record)
+        if record.cluster_id != self._cluster_id:
+            raise ConfigError(
+                f"{self.directory} belongs to cluster {record.cluster_id}, but cluster_id is "
+                f"{self._cluster_id}; move that directory away to join this cluster"
+            )
+        self.record = record
+        if record.phase == "new":
+            return "new", "the data directory is empty"
+        if record.phase == "lost":
+            return "lost", "the disk is empty, old or damaged"
+        member = self._member_file = _read_file(self._member_directory, _MemberFile)
+        if member is None or not verify_wal_position(self._wal_directory, member.wal_position):
+            return "lost", "etcd's files are missing or damaged"
+        # The member's copy is written first, so a crash can leave it one ahead.
+        lead = member.progress.counter - record.progress.counter
+        if member.progress.disk_id != record.progress.disk_id or lead not in (0, 1):
+            return "lost", "etcd's directory and the segments are from different times"
+        if not self._has_valid_marks():
+            return "copied", "the files were copied, restored or had their owner changed"
+        return "intact", "the disk is intact"
+
+    def is_unchanged(self) -> bool:
+        """Return whether the files are still those that this process last wrote."""
+        return _read_file(self.directory, DiskRecord) == self.record
+
+    def is_member_unchanged(self) -> bool:
+        """Return whether etcd's directory is the one that was last counted, and not a copy.
+
+        Only the mark's inode is compared, so a `chown` of a running node does not stop it.
+        """
+        member = self._member_file
+        if member is None or _read_file(self._member_directory, _MemberFile) != member:
+            return False
+        mark = member.mark and _read_mark(self._member_directory / member.mark.name)
+        return mark is not None and member.mark is not None and mark.inode == member.mark.inode
+
+    def _has_valid_marks(self) -> bool:
+        member_mark = self._member_file.mark if self._member_file else None
+        return _verify_mark(self.directory, self.record.mark) and _verify_mark(
+            self._member_directory, member_mark
+        )
+
+    def has_wal(self) -> bool:
+        return self._wal_directory.is_dir()
+
+    def save(self, record: DiskRecord) -> None:
+        _write_file(self.directory, record)
+        self.record = record
+
+    def advance(self, record: DiskRecord, *, renew_marks: bool = False) -> None:
+        """Save `record` as active, with the next counter, in both directories."""
+        progress = msgspec.structs.replace(record.progress, counter=record.progress.counter + 1)
+        previous = self._member_file
+        renew_marks |= progress.counter % _COUNTS_PER_MARK == 0 or not self._has_valid_marks()
+        member = _MemberFile(
+            progress=progress,
+            mark=_create_mark(self._member_directory)
+            if renew_marks or previous is None
+            else previous.mark,
+            wal_position=find_wal_position(
+                self._wal_directory, previous.wal_position if previous else None
+            ),
+        )
+        _write_file(self._member_directory, member)
+        self._member_file = member
+        mark = _create_mark(self.directory) if renew_marks else record.mark
+        self.save(msgspec.structs.replace(record, phase="active", progress=progress, mark=mark))
+
+    def delete_etcd_state(self) -> None:
+        self._member_file = None
+        if self.etcd_directory.exists():
+            shutil.rmtree(self.etcd_directory)
+
+    @property
+    def _wal_directory(self) -> Path:
+        return self._member_directory / "wal"
+
+    def _has_progress_file(self) -> bool:
+        return (self.directory / _PROGRESS_FILE).exists()
+
+
+def _read_file(directory: Path, file_type: type[_File]) -> _File | None:
+    """Return None if the file is missing or damaged."""
+    path = directory / _PROGRESS_FILE
+    try:
+        checksum, _, body = path.read_bytes().partition(b" ")
+    except FileNotFoundError:
+        return None
+    if checksum != b"%08x" % zlib.crc32(body) or not body:
+        return None
+    if (version := msgspec.json.decode(body)["format_version"]) > _FORMAT_VERSION:
+        raise ConfigError(f"{path} has format version {version}; upgrade protoblend")
+    return msgspec.json.decode(body, type=file_type)
+
+
+def _write_file(directory: Path, content: _ProgressFile) -> None:
+    body = msgspec.json.encode(content)
+    replace_file(directory / _PROGRESS_FILE, b"%08x %s" % (zlib.crc32(body), body))
+    for path in directory.glob("mark-*"):
+        if content.mark is None or path.name != content.mark.name:
+            path.unlink(missing_ok=True)
+
+
+def _read_mark(path: Path) -> _Mark | None:
+    try:
+        status = path.stat()
+    except FileNotFoundError:
+        return None
+    return _Mark(path.name, status.st_ino, status.st_ctime_ns)
+
+
+def _create_mark(directory: Path) -> _Mark | None:
+    path = directory / f"mark-{secrets.token_hex(8)}"
+    path.write_bytes(b"")
+    sync_path(path)
+    return _read_mark(path)
+
+
+def _verify_mark(directory: Path, mark: _Mark | None) -> bool:
+    return mark is not None and _read_mark(directory / mark.name) == mark

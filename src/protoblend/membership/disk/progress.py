@@ -1,0 +1,110 @@
+"""Keeps an aggregator's disk record current: its own counter, and what it hears of the others."""
+
+import asyncio
+import logging
+import time
+
+import msgspec
+
+from protoblend.commit_log.voters import Membership
+from protoblend.membership.disk.guard import DiskReport
+from protoblend.membership.disk.identity import Disk, DiskRecord, DiskStatus, Progress
+from protoblend.membership.heartbeats import Heartbeats
+from protoblend.replication.follower import LogFollower
+
+logger = logging.getLogger(__name__)
+
+
+class ProgressKeeper:
+    """The only user of `Disk`. Nothing is advertised before it is fsynced."""
+
+    def __init__(self, disk: Disk, name: str, heartbeats: Heartbeats, follower: LogFollower):
+        self.disk = disk
+        # None until the disk is read, and after it is found changed.
+        self.status: DiskStatus | None = None
+        self.loaded_time = 0.0
+        # True from the guard's approval until the member stops.
+        self.is_counting = False
+        self._name = name
+        self._heartbeats = heartbeats
+        self._follower = follower
+        self._lock = asyncio.Lock()
+
+    def get_report(self) -> DiskReport | None:
+        record = self.disk.record
+        return self.status and DiskReport(self.status, record.progress, record.peer_progress)
+
+    async def load_disk(self) -> None:
+        async with self._lock:
+            self.is_counting = False
+            self.status, reason = await asyncio.to_thread(self.disk.load)
+            self.loaded_time = time.monotonic()
+            logger.info("disk status is %s: %s", self.status, reason)
+
+    async def invalidate_disk(self, progress: Progress | None = None) -> None:
+        """Record that the disk must rejoin, and optionally give it a new identity."""
+        async with self._lock:
+            record = self.disk.record
+            record = msgspec.structs.replace(
+                record, phase="lost", progress=progress or record.progress
+            )
+            await asyncio.to_thread(self.disk.save, record)
+            self.status = "lost"
+
+    async def verify_writable(self) -> None:
+        async with self._lock:
+            if await asyncio.to_thread(self.disk.is_unchanged):
+                await asyncio.to_thread(self.disk.save, self.disk.record)
+
+    async def start_counting(self) -> None:
+        """Record that the disk is trusted. etcd's WAL must exist."""
+        async with self._lock:
+            await asyncio.to_thread(
+                self.disk.advance, self._merge_peer_progress(), renew_marks=True
+            )
+            self.status, self.is_counting = "intact", True
+
+    async def save_progress(self) -> None:
+        async with self._lock:
+            if self.status is None:
+                return
+            if not await asyncio.to_thread(self._verify_disk):
+                logger.error("the data directory was deleted or replaced while in use")
+                self.status, self.is_counting = None, False
+            elif self.is_counting:
+                await asyncio.to_thread(self.disk.advance, self._merge_peer_progress())
+            elif (record := self._merge_peer_progress()) != self.disk.record:
+                await asyncio.to_thread(self.disk.save, record)
+
+    def _verify_disk(self) -> bool:
+        return self.disk.is_unchanged() and (
+            not self.is_counting or self.disk.is_member_unchanged()
+        )
+
+    def _merge_peer_progress(self) -> DiskRecord:
+        record = self.disk.record
+        known = dict(record.peer_progress)
+        for name, report in self._heartbeats.get_disk_reports(since_time=0.0).items():
+            previous = known.get(name)
+            if report.status != "lost" and not (previous and report.progress.is_behind(previous)):
+                known[name] = report.progress
+        record = msgspec.structs.replace(record, peer_progress=known)
+        state = self._follower.current_state
+        return record if state is None else self._merge_membership(record, state.membership)
+
+    def _merge_membership(self, record: DiskRecord, membership: Membership) -> DiskRecord:
+        """The commit log overrides heartbeats on which disk a node has."""
+        known, own = dict(record.peer_progress), record.progress
+        for name, voter in membership.voters.items():
+            admitted = Progress(voter.disk_id, voter.disk_epoch)
+            if name == self._name:
+                if voter.disk_id == own.disk_id and own.is_behind(admitted):
+                    own = msgspec.structs.replace(own, disk_epoch=voter.disk_epoch)
+            elif name not in known or _is_superseded(known[name], admitted):
+                known[name] = admitted
+        voters = [voter.address for voter in membership.voters.values()]
+        return msgspec.structs.replace(record, progress=own, peer_progress=known, voters=voters)
+
+
+def _is_superseded(known: Progress, admitted: Progress) -> bool:
+    return known.disk_id != admitted.disk_id and known.disk_epoch <= admitted.disk_epoch

@@ -1,0 +1,1 @@
+"""General utilities: tasks, hedged calls and atomic files."""

@@ -1,0 +1,40 @@
+import pytest
+
+from protoblend.admin.errors import AdminError
+from protoblend.admin.provisioning.site_list import read_site_ids
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        b"site_id\nbus-1\n007\n",
+        b"\xef\xbb\xbfsite_id,room\r\nbus-1,bus\r\n007,hotel\r\n,\r\n",
+        b"site_id\rbus-1\r007",
+        b"sep=;\nroom;Site ID\nbus, long;bus-1\nhotel;007\n",
+        b'Fleet, 2027\n\nroom\tSITE_ID \n"two\nlines"\t bus-1 \nh\xf4tel\t"007"\n',
+        b"site_id,room\nbus-1,bus\nsite_id,room\n007,hotel\nbus-1,bus\n",
+    ],
+)
+def test_spreadsheet_forms_give_the_same_sites(tmp_path, content):
+    (tmp_path / "sites.csv").write_bytes(content)
+    assert read_site_ids(tmp_path / "sites.csv") == ["bus-1", "007"]
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        (b"", "no site_id column"),
+        (b"name\nbus-1\n", "no site_id column"),
+        ("site_id\nbus-1\n".encode("utf-16"), "CSV UTF-8"),
+        (b"site_id\n\n", "no site under"),
+        (b"site_id,site_id\na,b\n", "more than one"),
+        (b"site_id\nbus-1\n1.23E+11\n", r"line 3: site_id '1.23E\+11'"),
+        (b"room,site_id\nbus\n", "line 2: site_id ''"),
+        (b'site_id,note\nbus-1,"open\nbus-2,x\n', "line 3: unexpected end"),
+        (b"site_id,seats\nbus-1,4\nTotal,4\n", "line 3: 'Total' looks like a summary row"),
+    ],
+)
+def test_invalid_file_names_the_cause(tmp_path, content, message):
+    (tmp_path / "sites.csv").write_bytes(content)
+    with pytest.raises(AdminError, match=message):
+        read_site_ids(tmp_path / "sites.csv")

@@ -1,0 +1,67 @@
+import shutil
+
+import pytest
+
+from protoblend.config.node import ConfigError
+from protoblend.membership.disk.identity import Disk
+
+WAL_PATH = "etcd/member/wal/0000000000000000-0000000000000000.wal"
+
+
+def load_status(directory):
+    return Disk(directory, "cluster").load()[0]
+
+
+@pytest.fixture
+def disk(tmp_path):
+    disk = Disk(tmp_path / "data", "cluster")
+    assert disk.load()[0] == "new"
+    wal_path = disk.directory / WAL_PATH
+    wal_path.parent.mkdir(parents=True)
+    frame = (13 | 0x83 << 56).to_bytes(8, "little") + b"thirteen byte" + bytes(3)
+    wal_path.write_bytes(frame * 100 + bytes(4096))
+    disk.advance(disk.record, renew_marks=True)
+    return disk
+
+
+def test_a_restart_finds_the_disk_intact(disk):
+    for _ in range(12):
+        disk.advance(disk.record)
+        assert load_status(disk.directory) == "intact"
+
+
+def test_a_file_copy_is_noticed(disk, tmp_path):
+    assert load_status(shutil.copytree(disk.directory, tmp_path / "copy")) == "copied"
+
+
+def test_an_old_etcd_directory_is_noticed(disk, tmp_path):
+    shutil.copytree(disk.etcd_directory, tmp_path / "old")
+    disk.advance(disk.record)
+    shutil.rmtree(disk.etcd_directory)
+    (tmp_path / "old").rename(disk.etcd_directory)
+    assert not disk.is_member_unchanged()
+    assert load_status(disk.directory) == "lost"
+
+
+@pytest.mark.parametrize("path", ["progress", "etcd/member/progress", WAL_PATH])
+@pytest.mark.parametrize("damage", ["delete", "truncate", "zero"])
+def test_a_damaged_file_is_noticed(disk, path, damage):
+    file = disk.directory / path
+    content = file.read_bytes()
+    if damage == "delete":
+        file.unlink()
+    else:
+        kept = content[: min(len(content) // 2, 2000)]
+        file.write_bytes(kept if damage == "truncate" else kept.ljust(len(content), b"\0"))
+    assert load_status(disk.directory) == "lost"
+
+
+def test_a_disk_of_another_cluster_is_refused(disk):
+    with pytest.raises(ConfigError, match="belongs to cluster cluster"):
+        Disk(disk.directory, "restored").load()
+
+
+def test_a_zeroed_sector_early_in_the_wal_is_noticed(disk):
+    with (disk.directory / WAL_PATH).open("r+b") as file:
+        file.write(bytes(512))
+    assert load_status(disk.directory) == "lost"

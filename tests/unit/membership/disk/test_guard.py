@@ -1,0 +1,59 @@
+import pytest
+
+from protoblend.membership.disk.guard import Action, DiskReport, decide_start
+from protoblend.membership.disk.identity import Progress
+
+CURRENT = {name: Progress(f"disk-{name}", counter=10) for name in "abc"}
+
+
+def create_report(name, status="intact", progress=None, records=CURRENT):
+    peer_progress = {other: records[other] for other in records if other != name}
+    return DiskReport(status, progress or CURRENT[name], peer_progress)
+
+
+def decide(own, **reports):
+    return decide_start("a", own, "abc", reports).action
+
+
+def test_a_new_disk_needs_every_other_aggregator():
+    own = create_report("a", "new")
+    assert decide(own, b=create_report("b")) is Action.WAIT
+    assert decide(own, b=create_report("b"), c=create_report("c", records={})) is Action.WAIT
+    assert decide(own, b=create_report("b"), c=create_report("c")) is Action.BOOTSTRAP
+
+
+def test_two_wiped_nodes_cannot_confirm_each_other():
+    wiped = Progress("wiped")
+    own = create_report("a", "new", wiped)
+    accomplice = create_report("b", "new", records={"a": wiped})
+    assert decide(own, b=accomplice) is Action.WAIT
+    assert decide(own, b=accomplice, c=create_report("c")) is Action.INVALIDATE
+
+
+def test_a_normal_restart_needs_only_a_majority():
+    assert decide(create_report("a")) is Action.WAIT
+    assert decide(create_report("a"), b=create_report("b")) is Action.START
+
+
+@pytest.mark.parametrize(
+    "recorded", [Progress("disk-a", counter=11), Progress("other"), Progress("later", disk_epoch=1)]
+)
+def test_one_witness_invalidates_an_old_disk(recorded):
+    witness = create_report("c", records={"a": recorded})
+    assert decide(create_report("a"), b=create_report("b"), c=witness) is Action.INVALIDATE
+
+
+def test_a_peer_that_missed_a_rejoin_does_not_invalidate_the_new_disk():
+    own = create_report("a", progress=Progress("later", disk_epoch=1, counter=1))
+    assert decide(own, b=create_report("b")) is Action.START
+
+
+def test_a_copied_disk_resumes_only_if_all_answer_and_none_is_behind():
+    own, copied = create_report("a", "copied"), create_report("b", "copied")
+    assert decide(own, b=copied, c=create_report("c", "copied")) is Action.START
+    assert decide(own, b=copied, c=create_report("c")) is Action.START
+    assert decide(own, b=copied) is Action.REJOIN
+    assert decide(own, b=create_report("b"), c=create_report("c")) is Action.REJOIN
+    assert decide(own, b=copied, c=create_report("c", "lost")) is Action.REJOIN
+    behind = create_report("c", "copied", Progress("disk-c", counter=9))
+    assert decide(own, b=copied, c=behind) is Action.REJOIN

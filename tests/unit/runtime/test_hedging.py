@@ -1,0 +1,33 @@
+import asyncio
+
+import pytest
+
+from protoblend.protocol.errors import UnavailableError
+from protoblend.runtime.hedging import call_hedged
+
+
+async def call_target(target):
+    if target == "silent":
+        await asyncio.Event().wait()
+    if target == "slow":
+        await asyncio.sleep(0.05)
+    if target == "failing":
+        raise UnavailableError("refused")
+    return target
+
+
+async def test_a_silent_target_is_passed_over():
+    assert await call_hedged(call_target, ["silent", "healthy"], 0.01) == "healthy"
+
+
+async def test_a_failure_starts_the_next_target_without_the_delay():
+    assert await call_hedged(call_target, ["failing", "healthy"], 3600) == "healthy"
+
+
+async def test_a_slow_target_can_still_win():
+    assert await call_hedged(call_target, ["slow", "silent", "failing"], 0.001) == "slow"
+
+
+async def test_the_error_is_raised_when_every_target_fails():
+    with pytest.raises(UnavailableError, match="refused"):
+        await call_hedged(call_target, ["failing", "failing"], 0.01)
