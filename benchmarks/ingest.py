@@ -27,7 +27,7 @@ from protoblend.protocol.messages import Receipt
 from protoblend.protocol.uploads import compute_upload_digest, encode_upload
 from protoblend.simulation.history.report import summarize_latency
 from protoblend.simulation.load.http_session import (
-    HoppingSession,
+    RoundRobinSession,
     format_upload_path,
     read_problem_code,
 )
@@ -47,7 +47,7 @@ class Sender:
         self.refusal_counts = Counter()
         self._round = round_number
         self._node_count = len(cluster.urls)
-        self._session = HoppingSession(
+        self._session = RoundRobinSession(
             cluster.urls, create_ssl_context(cluster.ca_path), self._count_refusal
         )
         # Uneven traffic: the site of rank r has weight 1 / sqrt(r), up to the limit for a round.

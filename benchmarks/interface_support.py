@@ -12,7 +12,7 @@ from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
 from protoblend.protocol.uploads import (
     create_upload,
 )
-from protoblend.simulation.load.http_session import HoppingSession
+from protoblend.simulation.load.http_session import RoundRobinSession
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
 
 seconds_by_label = defaultdict(list)
@@ -61,4 +61,4 @@ def generate_shaped_upload(shape):
 
 def create_session(local, media_type=MSGPACK_MEDIA_TYPE, urls=None):
     context = protoblend.create_ssl_context(local.cluster.ca_path)
-    return HoppingSession(urls or local.cluster.urls, context, lambda attempt: None, media_type)
+    return RoundRobinSession(urls or local.cluster.urls, context, lambda attempt: None, media_type)

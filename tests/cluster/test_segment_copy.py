@@ -4,7 +4,7 @@ import aiohttp
 
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
-from protoblend.replication.node_client import PeerClient
+from protoblend.replication.node_client import NodeClient
 from protoblend.replication.replica import Replica
 from protoblend.replication.segment_copy import SegmentCopier
 from protoblend.storage.segments import SegmentKey, SegmentStore
@@ -20,7 +20,7 @@ async def test_a_round_is_copied_from_a_running_node(embedded_cluster, tmp_path)
     store = SegmentStore(tmp_path)
     context = NodeTls(load_node_bundle(cluster.get_bundle_directory("node1"))).peer_client
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context)) as session:
-        peers = PeerClient(session, cluster.config.cluster_id)
+        peers = NodeClient(session, cluster.config.cluster_id)
         copier = SegmentCopier(Replica("copy", store, 0), peers, lambda: cluster.nodes)
         await copier.copy_segment(key, set(digests), len(digests))
     assert store.list_digests(key, rescan=True) == digests

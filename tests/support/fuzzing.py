@@ -88,7 +88,7 @@ def check_blend_response(body):
     """What the SDK accepts as a blend has one row and one support value for each class."""
     request = build_blend_request(BLEND.site_id, after=0, wait_seconds=0)
     try:
-        blend = request.parse_answer(SimpleNamespace(status=200, body=body))
+        blend = request.parse_response(SimpleNamespace(status=200, body=body))
     except AttemptFailedError:
         return False
     assert len(blend.get_prototypes()) == len(blend.classes) == len(blend.support)

@@ -7,7 +7,7 @@ import logging
 
 from protoblend.commit_log.commands import AdmitDisk, ConfirmBackfill
 from protoblend.membership.etcd.members import EtcdMembers, MemberStatus
-from protoblend.membership.heartbeats import Heartbeats
+from protoblend.membership.heartbeats import FailureDetector
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.replication.follower import LogFollower
@@ -24,7 +24,7 @@ class Admission:
         self,
         address: NodeAddress,
         follower: LogFollower,
-        heartbeats: Heartbeats,
+        heartbeats: FailureDetector,
         repairer: Repairer,
         members: EtcdMembers,
     ) -> None:

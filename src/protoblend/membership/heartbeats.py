@@ -15,7 +15,7 @@ from protoblend.commit_log.voters import get_majority_size
 from protoblend.membership.disk.guard import DiskReport
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError
-from protoblend.replication.node_client import PeerClient
+from protoblend.replication.node_client import NodeClient
 from protoblend.runtime.tasks import spawn_task
 
 HEARTBEAT_INTERVAL_SECONDS = 0.4
@@ -55,11 +55,11 @@ class Peer:
         return self.heartbeat if self.is_live else None
 
 
-class Heartbeats:
+class FailureDetector:
     def __init__(
         self,
         own_address: NodeAddress,
-        client: PeerClient,
+        client: NodeClient,
         create_heartbeat: Callable[[], Heartbeat],
         list_aggregators: Callable[[], list[NodeAddress]],
     ) -> None:
@@ -85,10 +85,10 @@ class Heartbeats:
         if sender.name in self.peers:
             self.peers[sender.name].address = sender
         heartbeat = self._create_heartbeat()
-        heartbeat.live_peers = self.list_live_peers()
+        heartbeat.live_peers = self.list_live_nodes()
         return heartbeat
 
-    def list_live_peers(self) -> list[NodeAddress]:
+    def list_live_nodes(self) -> list[NodeAddress]:
         """Return aggregators first, and among them the most recently heard."""
         live_peers = [peer for peer in self.peers.values() if peer.is_live]
         live_peers.sort(key=lambda peer: (peer.address.role != "aggregator", -peer.response_time))

@@ -13,10 +13,10 @@ from protoblend.config.node import RESTORE_FILE, NodeBundle
 from protoblend.membership.admission import Admission
 from protoblend.membership.disk.guard import DiskReport
 from protoblend.membership.disk.identity import Disk
-from protoblend.membership.disk.progress import ProgressKeeper
+from protoblend.membership.disk.progress import DiskStateRecorder
 from protoblend.membership.etcd.members import EtcdMembers
 from protoblend.membership.etcd.process import find_etcd_program
-from protoblend.membership.heartbeats import Heartbeats
+from protoblend.membership.heartbeats import FailureDetector
 from protoblend.membership.supervisor import Supervisor
 from protoblend.protocol.admin import NodeAddress
 from protoblend.replication.follower import LogFollower
@@ -97,7 +97,7 @@ class AggregatorRole(WorkerRole):
         bundle: NodeBundle,
         follower: LogFollower,
         replicator: Replicator,
-        heartbeats: Heartbeats,
+        heartbeats: FailureDetector,
         repairer: Repairer,
         etcd: EtcdClient,
     ) -> None:
@@ -107,7 +107,7 @@ class AggregatorRole(WorkerRole):
         members = EtcdMembers(etcd, address)
         self._name = address.name
         self._heartbeats = heartbeats
-        self._keeper = ProgressKeeper(disk, address.name, heartbeats, follower)
+        self._keeper = DiskStateRecorder(disk, address.name, heartbeats, follower)
         self._admission = Admission(address, follower, heartbeats, repairer, members)
         self._supervisor = Supervisor(
             bundle, self._keeper, heartbeats, replicator.replica, members, self._admission
@@ -135,13 +135,13 @@ class AggregatorRole(WorkerRole):
         return self._keeper.get_report()
 
     def is_etcd_leader(self) -> bool:
-        return self._keeper.is_counting and self._admission.is_etcd_leader
+        return self._keeper.is_disk_trusted and self._admission.is_etcd_leader
 
     def _list_known_aggregators(self) -> list[NodeAddress]:
         return self._supervisor.list_known_aggregators()
 
     async def _reconcile_membership(self) -> None:
-        if not self._keeper.is_counting:
+        if not self._keeper.is_disk_trusted:
             return
         record = self._keeper.disk.record
         known = record.peer_progress | {self._name: record.progress}

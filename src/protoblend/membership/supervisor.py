@@ -9,10 +9,10 @@ from protoblend.config.node import NodeBundle
 from protoblend.membership.admission import Admission
 from protoblend.membership.disk.guard import Action, Decision, decide_start
 from protoblend.membership.disk.identity import Progress, create_disk_id
-from protoblend.membership.disk.progress import ProgressKeeper
+from protoblend.membership.disk.progress import DiskStateRecorder
 from protoblend.membership.etcd.members import EtcdMembers
 from protoblend.membership.etcd.process import EtcdProcess
-from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Heartbeats
+from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, FailureDetector
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError
 from protoblend.replication.replica import Replica
@@ -33,8 +33,8 @@ class Supervisor:
     def __init__(
         self,
         bundle: NodeBundle,
-        keeper: ProgressKeeper,
-        heartbeats: Heartbeats,
+        keeper: DiskStateRecorder,
+        heartbeats: FailureDetector,
         replica: Replica,
         members: EtcdMembers,
         admission: Admission,
@@ -135,7 +135,7 @@ class Supervisor:
                     break
                 if learner_id is not None and learner_id == await self._get_member_id():
                     learner_id = None
-                if learner_id is None and not keeper.is_counting and keeper.disk.has_wal():
+                if learner_id is None and not keeper.is_disk_trusted and keeper.disk.has_wal():
                     await self._start_counting()
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
             # A negative status is a signal from outside, which says nothing about the files.
@@ -145,7 +145,7 @@ class Supervisor:
             self._set_waiting_reason(f"the etcd member stopped (exit status {exit_status})")
         finally:
             watchdog.cancel()
-            keeper.status, keeper.is_counting = None, False
+            keeper.status, keeper.is_disk_trusted = None, False
             await process.stop()
 
     async def _get_member_id(self) -> int | None:

@@ -16,12 +16,12 @@ from protoblend.commit_log.etcd_client import EtcdClient
 from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.config.node import ConfigError, NodeBundle
-from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Heartbeat, Heartbeats
+from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, FailureDetector, Heartbeat
 from protoblend.membership.roles import AggregatorRole, EmbeddedRole, Loop, WorkerRole
 from protoblend.node.compute.inputs import RoundInputs
 from protoblend.node.compute.owners import Owners
 from protoblend.node.compute.pool import ComputePool
-from protoblend.node.compute.recomputer import OldRounds
+from protoblend.node.compute.recomputer import BlendRecomputer
 from protoblend.node.compute.scheduler import Scheduler
 from protoblend.node.delivery.blend_source import BlendSource
 from protoblend.node.delivery.long_poll import Delivery
@@ -33,7 +33,7 @@ from protoblend.node.monitoring.metrics import Metrics
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
-from protoblend.replication.node_client import PeerClient
+from protoblend.replication.node_client import NodeClient
 from protoblend.replication.repair import Repairer, delete_expired_segments
 from protoblend.replication.replica import Replica
 from protoblend.replication.replicator import Replicator
@@ -58,13 +58,13 @@ class Node:
         self.rate_limiter = RateLimiter()
         self.metrics = Metrics()
 
-        self.peers = PeerClient(session, config.cluster_id)
-        self.heartbeats = Heartbeats(
+        self.peers = NodeClient(session, config.cluster_id)
+        self.heartbeats = FailureDetector(
             config.node, self.peers, self.create_heartbeat, lambda: self.role.list_aggregators()
         )
         self.store = SegmentStore(data_directory / SEGMENT_DIRECTORY)
         replica = Replica(self.name, self.store, config.min_free_disk_bytes)
-        self.replicator = Replicator(replica, self.peers, self.heartbeats.list_live_peers)
+        self.replicator = Replicator(replica, self.peers, self.heartbeats.list_live_nodes)
         etcd = EtcdClient(session, self._list_etcd_urls)
         self.follower = LogFollower(
             EtcdLog(etcd, config.cluster_id, self.name)
@@ -73,7 +73,7 @@ class Node:
             self.replicator,
         )
         self.archive = ReceiptArchive(self.follower, self.replicator)
-        copier = SegmentCopier(replica, self.peers, self.heartbeats.list_live_peers)
+        copier = SegmentCopier(replica, self.peers, self.heartbeats.list_live_nodes)
         self.repairer = Repairer(self.follower, self.replicator, self.archive, copier)
         self.role: WorkerRole
         if config.node.role == "worker":
@@ -102,7 +102,7 @@ class Node:
         self.scheduler = Scheduler(
             self.name, self.follower, self.inputs, self.owners, live_pool, self.metrics
         )
-        old_rounds = OldRounds(self.follower, self.inputs, old_pool, cache)
+        old_rounds = BlendRecomputer(self.follower, self.inputs, old_pool, cache)
         self.blends = BlendSource(
             self.name, self.follower, self.scheduler, old_rounds, self.owners, cache, self.peers
         )
@@ -124,7 +124,7 @@ class Node:
         ]
         steps = [
             (self.inputs.prefetch_uploads, 0.5),
-            (self.blends.cache_departed_blends, 0.5),
+            (self.blends.cache_absent_site_blends, 0.5),
             (self._delete_expired_segments, 5.0),
         ]
         if self.config.node.role == "aggregator":
@@ -185,7 +185,7 @@ class Node:
         """This node's own member comes first. Live peers cover a changed membership."""
         nodes = [
             self.config.node,
-            *self.heartbeats.list_live_peers(),
+            *self.heartbeats.list_live_nodes(),
             *self.role.list_aggregators(),
         ]
         urls = (node.format_url(node.etcd_client_port) for node in nodes if node.etcd_client_port)

@@ -17,7 +17,7 @@ def format_peer_path(cluster_id: str, method: str) -> str:
     return f"/peer/1/{cluster_id}/{method}"
 
 
-class PeerClient:
+class NodeClient:
     def __init__(self, session: aiohttp.ClientSession, cluster_id: str) -> None:
         self._session = session
         self._cluster_id = cluster_id

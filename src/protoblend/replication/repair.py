@@ -98,7 +98,7 @@ class Repairer:
                 await self._copy_segment(key, missing, len(expected))
             await self._fetch_records(key, [digest for digest in expected if digest in missing])
         except MissingRecordsError as error:
-            await self._tolerate_loss(key, error)
+            await self._handle_missing_records(key, error)
             return
         if is_final and key not in self.lost_segments:
             self._verified[key] = (self._store.get_version(key), time.monotonic())
@@ -116,7 +116,7 @@ class Repairer:
             try:
                 records = await self._replicator.fetch(key, batch)
             except MissingRecordsError as error:
-                await self._tolerate_loss(key, error)
+                await self._handle_missing_records(key, error)
                 is_lost = True
                 continue
             await self._replicator.replica.store_records(StoreRequest(key, records))
@@ -124,7 +124,7 @@ class Repairer:
         if not is_lost:
             self.lost_segments.discard(key)
 
-    async def _tolerate_loss(self, key: SegmentKey, error: MissingRecordsError) -> None:
+    async def _handle_missing_records(self, key: SegmentKey, error: MissingRecordsError) -> None:
         """Raise `error`, unless the records have expired or no aggregator can supply them."""
         state = await self._follower.synchronize()
         if key not in _list_retained_segments(state) and key.number != state.round:

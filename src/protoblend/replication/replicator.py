@@ -11,7 +11,7 @@ from protoblend.commit_log.voters import Membership
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.uploads import compute_digest
-from protoblend.replication.node_client import PeerClient
+from protoblend.replication.node_client import NodeClient
 from protoblend.replication.replica import ReadRequest, Replica, StoreRequest, StoreResponse
 from protoblend.runtime.hedging import call_hedged
 from protoblend.runtime.tasks import spawn_task
@@ -43,11 +43,11 @@ class MissingRecordsError(UnavailableError):
 
 class Replicator:
     def __init__(
-        self, replica: Replica, peers: PeerClient, list_live_peers: Callable[[], list[NodeAddress]]
+        self, replica: Replica, peers: NodeClient, list_live_nodes: Callable[[], list[NodeAddress]]
     ) -> None:
         self.replica = replica
         self._peers = peers
-        self._list_live_peers = list_live_peers
+        self._list_live_nodes = list_live_nodes
         self._write_counts: collections.Counter[str] = collections.Counter()
         self._worker_records: dict[SegmentKey, dict[bytes, bytes]] = {}
 
@@ -57,7 +57,7 @@ class Replicator:
         """Send `records` to every node, and return once a quorum of `membership` has fsynced."""
         request = StoreRequest(key, records)
         addresses = {name: voter.address for name, voter in membership.all_voters.items()}
-        if any(address.name not in addresses for address in self._list_live_peers()):
+        if any(address.name not in addresses for address in self._list_live_nodes()):
             if key not in self._worker_records:
                 spawn_task(self._send_to_workers(key, set(addresses)))
             self._worker_records.setdefault(key, {}).update(records)
@@ -127,7 +127,7 @@ class Replicator:
                 raise UnavailableError(f"node {address.name} lacks {len(missing)} records")
 
         try:
-            await call_hedged(fetch_from, self._list_live_peers(), _READ_HEDGE_DELAY_SECONDS)
+            await call_hedged(fetch_from, self._list_live_nodes(), _READ_HEDGE_DELAY_SECONDS)
         except UnavailableError:
             if records:
                 spawn_task(self.replica.store_records(StoreRequest(key, records)))
@@ -135,14 +135,14 @@ class Replicator:
         return records
 
     def _get_local_read_timeout(self) -> float | None:
-        if not self._list_live_peers():
+        if not self._list_live_nodes():
             return None
         return 0 if self.replica.is_stalled() else _LOCAL_READ_TIMEOUT_SECONDS
 
     async def _send_to_workers(self, key: SegmentKey, voter_names: set[str]) -> None:
         await asyncio.sleep(_WORKER_DELAY_SECONDS)
         encoded = msgspec.msgpack.encode(StoreRequest(key, self._worker_records.pop(key)))
-        for address in self._list_live_peers():
+        for address in self._list_live_nodes():
             if address.name not in voter_names:
                 spawn_task(self._send(address, encoded))
 
@@ -150,7 +150,7 @@ class Replicator:
         write_count = self._write_counts[address.name]
         if write_count >= _MAX_WRITES_IN_FLIGHT_PER_NODE or (
             write_count >= _MAX_WRITES_IN_FLIGHT_PER_SILENT_NODE
-            and address not in self._list_live_peers()
+            and address not in self._list_live_nodes()
         ):
             raise UnavailableError(f"node {address.name} is behind on writes")
         self._write_counts[address.name] += 1

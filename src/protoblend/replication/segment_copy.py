@@ -13,7 +13,7 @@ import msgspec
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.uploads import compute_digest
-from protoblend.replication.node_client import PeerClient
+from protoblend.replication.node_client import NodeClient
 from protoblend.replication.replica import Replica, StoreRequest
 from protoblend.storage.records import split_records
 from protoblend.storage.segments import SegmentKey, SegmentStore
@@ -34,11 +34,11 @@ async def read_segment_range(store: SegmentStore, request: RangeRequest) -> byte
 
 class SegmentCopier:
     def __init__(
-        self, replica: Replica, peers: PeerClient, list_live_peers: Callable[[], list[NodeAddress]]
+        self, replica: Replica, peers: NodeClient, list_live_nodes: Callable[[], list[NodeAddress]]
     ) -> None:
         self._replica = replica
         self._peers = peers
-        self._list_live_peers = list_live_peers
+        self._list_live_nodes = list_live_nodes
         self._copy_counts: collections.Counter[str] = collections.Counter()
 
     async def copy_segment(self, key: SegmentKey, missing: set[bytes], expected_count: int) -> None:
@@ -46,7 +46,7 @@ class SegmentCopier:
 
         Stored digests are removed from `missing`. Raises `ProblemError` if the local disk fails.
         """
-        sources = [peer for peer in self._list_live_peers() if peer.role == "aggregator"]
+        sources = [peer for peer in self._list_live_nodes() if peer.role == "aggregator"]
         while sources and 2 * len(missing) > expected_count:
             # A slow node finishes fewer copies, so it is given fewer.
             source = min(sources, key=lambda peer: self._copy_counts[peer.name])

@@ -10,7 +10,7 @@ _Target = TypeVar("_Target")
 _Result = TypeVar("_Result")
 # Under overload every call is slow, and more attempts make it worse.
 _DELAY_GROWTH = 1.3
-_losers: set[asyncio.Task[Any]] = set()
+_pending_attempts: set[asyncio.Task[Any]] = set()
 
 
 async def call_hedged(
@@ -45,11 +45,11 @@ async def call_hedged(
         raise failure
     finally:
         for task in pending:
-            _losers.add(task)
+            _pending_attempts.add(task)
             task.add_done_callback(_discard_loser)
 
 
 def _discard_loser(task: asyncio.Task[Any]) -> None:
-    _losers.discard(task)
+    _pending_attempts.discard(task)
     if not task.cancelled():
         task.exception()

@@ -13,7 +13,7 @@ from protoblend.config.cluster import load_cluster
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.uploads import encode_upload
 from protoblend.simulation.load.http_session import (
-    HoppingSession,
+    RoundRobinSession,
     format_upload_path,
     read_problem_code,
 )
@@ -177,7 +177,7 @@ class FaultCluster:
         """Yield an HTTP session that uses the nodes `names` in rotation."""
         cluster = self.local.cluster
         urls = [cluster.get_node(name).url for name in names]
-        session = HoppingSession(urls, create_ssl_context(cluster.ca_path), lambda attempt: None)
+        session = RoundRobinSession(urls, create_ssl_context(cluster.ca_path), lambda attempt: None)
         try:
             yield session
         finally:

@@ -19,7 +19,7 @@ from protoblend.aggregation.peer.search.distances import (
     decode_distances,
 )
 from protoblend.aggregation.peer.search.selection import ClassMasks
-from protoblend.aggregation.peer.search.survey import compute_bandwidths, survey_space
+from protoblend.aggregation.peer.search.survey import compute_bandwidths, estimate_space_statistics
 from protoblend.aggregation.sites import (
     NO_HOLDER_REASON,
     ClassPeers,
@@ -45,7 +45,7 @@ class PeerBlender:
     ) -> None:
         self._table = table
         self._reliabilities = rule.compute_reliabilities(table.sample_counts, parameters)
-        survey = survey_space(table, self._reliabilities, parameters, thread_count)
+        survey = estimate_space_statistics(table, self._reliabilities, parameters, thread_count)
         self._panels, self.sort_keys = survey.panels, survey.sort_keys
         site_count = len(table.addresses)
         holders, noise = np.empty((CLASS_COUNT, site_count), HOLDER_DTYPE), np.empty(site_count)

@@ -42,7 +42,7 @@ def decide_start(
     """`reports` holds the answers that other aggregators gave after `own` was read from disk."""
     if own.status == "lost":
         return Decision(Action.REJOIN, "the disk is empty, old or damaged")
-    if witness := _find_witness(name, own, reports):
+    if witness := _find_newer_record(name, own, reports):
         return Decision(Action.INVALIDATE, f"{witness} knows a newer disk state of this node")
     if name not in aggregator_names:
         return Decision(Action.REJOIN, "this node is not an aggregator yet")
@@ -77,14 +77,16 @@ def decide_start(
         everyone = {other: reports[other] for other in other_names} | {name: own}
         suspects = {other: item for other, item in everyone.items() if item.status != "intact"}
         if len(everyone) - len(suspects) < majority_size and all(
-            item.status == "copied" and not _find_witness(other, item, everyone)
+            item.status == "copied" and not _find_newer_record(other, item, everyone)
             for other, item in suspects.items()
         ):
             return Decision(Action.START, "every aggregator answers and no disk is behind")
     return Decision(Action.REJOIN, "the files were copied, restored or had their owner changed")
 
 
-def _find_witness(name: str, report: DiskReport, reports: Mapping[str, DiskReport]) -> str | None:
+def _find_newer_record(
+    name: str, report: DiskReport, reports: Mapping[str, DiskReport]
+) -> str | None:
     """Return an aggregator whose record of `name` is ahead of `report`."""
     for witness, witness_report in reports.items():
         recorded = witness_report.peer_progress.get(name)

@@ -40,7 +40,7 @@ class Progress(msgspec.Struct, frozen=True):
         return self.disk_id != other.disk_id or self.counter < other.counter
 
 
-class _Mark(msgspec.Struct, frozen=True):
+class _SentinelFile(msgspec.Struct, frozen=True):
     name: str
     inode: int
     ctime_ns: int
@@ -49,7 +49,7 @@ class _Mark(msgspec.Struct, frozen=True):
 class _ProgressFile(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = _FORMAT_VERSION
     progress: Progress
-    mark: _Mark | None = None
+    mark: _SentinelFile | None = None
 
 
 class _MemberFile(_ProgressFile, frozen=True):
@@ -195,20 +195,20 @@ def _write_file(directory: Path, content: _ProgressFile) -> None:
             path.unlink(missing_ok=True)
 
 
-def _read_mark(path: Path) -> _Mark | None:
+def _read_mark(path: Path) -> _SentinelFile | None:
     try:
         status = path.stat()
     except FileNotFoundError:
         return None
-    return _Mark(path.name, status.st_ino, status.st_ctime_ns)
+    return _SentinelFile(path.name, status.st_ino, status.st_ctime_ns)
 
 
-def _create_mark(directory: Path) -> _Mark | None:
+def _create_mark(directory: Path) -> _SentinelFile | None:
     path = directory / f"mark-{secrets.token_hex(8)}"
     path.write_bytes(b"")
     sync_path(path)
     return _read_mark(path)
 
 
-def _verify_mark(directory: Path, mark: _Mark | None) -> bool:
+def _verify_mark(directory: Path, mark: _SentinelFile | None) -> bool:
     return mark is not None and _read_mark(directory / mark.name) == mark

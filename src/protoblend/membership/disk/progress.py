@@ -9,22 +9,22 @@ import msgspec
 from protoblend.commit_log.voters import Membership
 from protoblend.membership.disk.guard import DiskReport
 from protoblend.membership.disk.identity import Disk, DiskRecord, DiskStatus, Progress
-from protoblend.membership.heartbeats import Heartbeats
+from protoblend.membership.heartbeats import FailureDetector
 from protoblend.replication.follower import LogFollower
 
 logger = logging.getLogger(__name__)
 
 
-class ProgressKeeper:
+class DiskStateRecorder:
     """The only user of `Disk`. Nothing is advertised before it is fsynced."""
 
-    def __init__(self, disk: Disk, name: str, heartbeats: Heartbeats, follower: LogFollower):
+    def __init__(self, disk: Disk, name: str, heartbeats: FailureDetector, follower: LogFollower):
         self.disk = disk
         # None until the disk is read, and after it is found changed.
         self.status: DiskStatus | None = None
         self.loaded_time = 0.0
         # True from the guard's approval until the member stops.
-        self.is_counting = False
+        self.is_disk_trusted = False
         self._name = name
         self._heartbeats = heartbeats
         self._follower = follower
@@ -36,7 +36,7 @@ class ProgressKeeper:
 
     async def load_disk(self) -> None:
         async with self._lock:
-            self.is_counting = False
+            self.is_disk_trusted = False
             self.status, reason = await asyncio.to_thread(self.disk.load)
             self.loaded_time = time.monotonic()
             logger.info("disk status is %s: %s", self.status, reason)
@@ -62,7 +62,7 @@ class ProgressKeeper:
             await asyncio.to_thread(
                 self.disk.advance, self._merge_peer_progress(), renew_marks=True
             )
-            self.status, self.is_counting = "intact", True
+            self.status, self.is_disk_trusted = "intact", True
 
     async def save_progress(self) -> None:
         async with self._lock:
@@ -70,15 +70,15 @@ class ProgressKeeper:
                 return
             if not await asyncio.to_thread(self._verify_disk):
                 logger.error("the data directory was deleted or replaced while in use")
-                self.status, self.is_counting = None, False
-            elif self.is_counting:
+                self.status, self.is_disk_trusted = None, False
+            elif self.is_disk_trusted:
                 await asyncio.to_thread(self.disk.advance, self._merge_peer_progress())
             elif (record := self._merge_peer_progress()) != self.disk.record:
                 await asyncio.to_thread(self.disk.save, record)
 
     def _verify_disk(self) -> bool:
         return self.disk.is_unchanged() and (
-            not self.is_counting or self.disk.is_member_unchanged()
+            not self.is_disk_trusted or self.disk.is_member_unchanged()
         )
 
     def _merge_peer_progress(self) -> DiskRecord:

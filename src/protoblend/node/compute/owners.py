@@ -2,14 +2,16 @@
 
 from collections.abc import Callable
 
-from protoblend.membership.heartbeats import Heartbeat, Heartbeats
+from protoblend.membership.heartbeats import FailureDetector, Heartbeat
 from protoblend.node.compute.shards import get_shard_map
 
 
 class Owners:
     """A snapshot, renewed by `refresh`, so that a lookup costs one hash."""
 
-    def __init__(self, heartbeats: Heartbeats, create_heartbeat: Callable[[], Heartbeat]) -> None:
+    def __init__(
+        self, heartbeats: FailureDetector, create_heartbeat: Callable[[], Heartbeat]
+    ) -> None:
         self.ready_nodes: dict[str, Heartbeat] = {}
         self._heartbeats = heartbeats
         self._create_heartbeat = create_heartbeat

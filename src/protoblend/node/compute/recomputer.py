@@ -16,7 +16,7 @@ from protoblend.storage.blend_cache import BlendCache
 _Result = TypeVar("_Result")
 
 
-class OldRounds:
+class BlendRecomputer:
     def __init__(
         self, follower: LogFollower, inputs: RoundInputs, pool: ComputePool, cache: BlendCache
     ) -> None:

@@ -11,7 +11,7 @@ import msgspec
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ProblemError, UnavailableError
-from protoblend.replication.node_client import PeerClient
+from protoblend.replication.node_client import NodeClient
 from protoblend.runtime.tasks import spawn_task
 
 _TIMEOUT_SECONDS = 0.5
@@ -29,7 +29,7 @@ class _Request(NamedTuple):
 
 
 class BlendFetcher:
-    def __init__(self, peers: PeerClient) -> None:
+    def __init__(self, peers: NodeClient) -> None:
         self._peers = peers
         # A node has a queue for as long as a task drains it.
         self._queues: dict[NodeAddress, list[_Request]] = {}

@@ -9,14 +9,14 @@ from typing import TypeVar
 
 from protoblend.aggregation import PreparedRound
 from protoblend.node.compute.owners import Owners
-from protoblend.node.compute.recomputer import OldRounds
+from protoblend.node.compute.recomputer import BlendRecomputer
 from protoblend.node.compute.scheduler import Scheduler
 from protoblend.node.delivery.blend_fetcher import BlendFetcher, BlendKey
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.replication.follower import LogFollower
-from protoblend.replication.node_client import PeerClient
+from protoblend.replication.node_client import NodeClient
 from protoblend.runtime.hedging import call_hedged
 from protoblend.storage.blend_cache import BlendCache
 
@@ -33,10 +33,10 @@ class BlendSource:
         node_name: str,
         follower: LogFollower,
         scheduler: Scheduler,
-        old_rounds: OldRounds,
+        old_rounds: BlendRecomputer,
         owners: Owners,
         cache: BlendCache,
-        peers: PeerClient,
+        peers: NodeClient,
     ) -> None:
         self._node_name = node_name
         self._follower = follower
@@ -91,7 +91,7 @@ class BlendSource:
     async def cache_blends(self, blends: list[Blend]) -> None:
         await asyncio.to_thread(self._cache.put_blends, blends)
 
-    async def cache_departed_blends(self) -> None:
+    async def cache_absent_site_blends(self) -> None:
         """Give the previous round's blends of sites that missed the newest one to their owners."""
         job = self._scheduler.retired_job
         if job is None or self._scheduler.computed_round <= job.round:

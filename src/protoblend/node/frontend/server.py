@@ -7,18 +7,18 @@ from aiohttp import web
 
 from protoblend.config.node import ConfigError
 from protoblend.config.tls import NodeTls
-from protoblend.node.api import (
-    admin_cluster_routes,
-    admin_round_routes,
-    admin_site_routes,
-    dashboard_routes,
-    health_routes,
-    site_routes,
-)
 from protoblend.node.frontend.connections import ConnectionReaper, get_max_site_descriptor
 from protoblend.node.frontend.context import AUTHENTICATED_CONNECTIONS, NODE
 from protoblend.node.frontend.listener import ConnectionLimits, Listener
 from protoblend.node.frontend.problems import report_problems
+from protoblend.node.frontend.routes import (
+    admin_cluster,
+    admin_rounds,
+    admin_sites,
+    dashboard,
+    health,
+    sites,
+)
 from protoblend.node.frontend.routes.nodes import create_peer_routes
 from protoblend.node.monitoring.dashboard.activity import Activity
 from protoblend.node.monitoring.dashboard.fleet import Fleet
@@ -27,12 +27,12 @@ from protoblend.node.node import Node
 from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES, MAX_WAIT_SECONDS
 
 API_ROUTES = [
-    *site_routes.routes,
-    *health_routes.routes,
-    *admin_cluster_routes.routes,
-    *admin_site_routes.routes,
-    *admin_round_routes.routes,
-    *dashboard_routes.routes,
+    *sites.routes,
+    *health.routes,
+    *admin_cluster.routes,
+    *admin_sites.routes,
+    *admin_rounds.routes,
+    *dashboard.routes,
 ]
 
 # Enough for a full upload or blend. Thousands of these connections are idle.
@@ -46,9 +46,9 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     node.metrics.registry.register(GaugeCollector(node))
     activity, fleet = Activity(node), Fleet(node)
     peer_application = _create_application(node, create_peer_routes(node, activity, fleet))
-    application = _create_application(node, [*API_ROUTES, *dashboard_routes.page_routes])
-    application[dashboard_routes.ACTIVITY] = activity
-    application[dashboard_routes.FLEET] = fleet
+    application = _create_application(node, [*API_ROUTES, *dashboard.page_routes])
+    application[dashboard.ACTIVITY] = activity
+    application[dashboard.FLEET] = fleet
     address = node.config.node
     await _listen(peer_application, address.peer_port, tls.peer_server, _PEER_LIMITS)
     site_limits = ConnectionLimits(_SITE_BUFFER_SIZE_BYTES, get_max_site_descriptor())

@@ -7,7 +7,7 @@ failover stands between a deadline and its close.
 import time
 
 from protoblend.commit_log.commands import CloseRound
-from protoblend.membership.heartbeats import Heartbeats
+from protoblend.membership.heartbeats import FailureDetector
 from protoblend.protocol.messages import CurrentRound
 from protoblend.replication.follower import LogFollower
 
@@ -16,7 +16,7 @@ _MAX_WAIT_SECONDS = 0.5
 
 
 class RoundClock:
-    def __init__(self, follower: LogFollower, heartbeats: Heartbeats) -> None:
+    def __init__(self, follower: LogFollower, heartbeats: FailureDetector) -> None:
         self._follower = follower
         self._heartbeats = heartbeats
         self._timed_round = 0

@@ -24,7 +24,7 @@ _MAX_RETRY_DELAY_SECONDS = 1.0
 _MAX_TIMEOUT_SECONDS = 35.0
 
 
-class HoppingSession:
+class RoundRobinSession:
     """Keeps connections alive and uses the nodes in rotation, from a random one on."""
 
     def __init__(

@@ -15,7 +15,7 @@ from protoblend.protocol.uploads import Upload, create_upload, encode_upload
 from protoblend.simulation.history.recorder import BlendHeading, Recorder
 from protoblend.simulation.load.clients import HeldBlend
 from protoblend.simulation.load.http_session import (
-    HoppingSession,
+    RoundRobinSession,
     format_upload_path,
     read_problem_code,
 )
@@ -35,7 +35,7 @@ class PlainClient:
         self,
         site_id: str,
         token: str,
-        session: HoppingSession,
+        session: RoundRobinSession,
         recorder: Recorder,
         schedule: Schedule,
     ) -> None:

@@ -6,7 +6,7 @@ import math
 from protoblend.config.cluster import Cluster
 from protoblend.protocol.messages import CurrentRound
 from protoblend.simulation.history.recorder import Recorder
-from protoblend.simulation.load.http_session import HoppingSession
+from protoblend.simulation.load.http_session import RoundRobinSession
 from protoblend.simulation.load.shared_state import Control
 from protoblend.site.client.tls import create_ssl_context
 
@@ -20,7 +20,7 @@ async def watch_rounds(
     cluster: Cluster, recorder: Recorder, control: Control, interval_seconds: float
 ) -> None:
     """Keep `control` up to date until cancelled. Each answer also goes into the history."""
-    session = HoppingSession(
+    session = RoundRobinSession(
         cluster.urls, create_ssl_context(cluster.ca_path), recorder.observe_attempt
     )
     timeout_seconds = _MIN_TIMEOUT_SECONDS

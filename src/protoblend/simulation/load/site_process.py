@@ -26,7 +26,7 @@ from protoblend.simulation.history.files import HistoryPart
 from protoblend.simulation.history.recorder import Recorder
 from protoblend.simulation.history.records import ProcessSummary
 from protoblend.simulation.load.clients import Client, SdkClient
-from protoblend.simulation.load.http_session import HoppingSession, format_upload_path
+from protoblend.simulation.load.http_session import RoundRobinSession, format_upload_path
 from protoblend.simulation.load.options import SimulationOptions
 from protoblend.simulation.load.plain_client import PlainClient
 from protoblend.simulation.load.schedule import RoundPlan, Schedule, UploadWindow
@@ -238,9 +238,9 @@ class _SiteProcess:
         workload = create_workload(options, site_index, self._recorder)
         return SimulatedSite(site_id, profile, client, workload, self._context)
 
-    def _create_session(self, media_type: str) -> HoppingSession:
+    def _create_session(self, media_type: str) -> RoundRobinSession:
         urls = self._assignment.cluster.urls
-        return HoppingSession(
+        return RoundRobinSession(
             urls,
             self._ssl_context,
             self._recorder.observe_attempt,

@@ -190,7 +190,7 @@ class Dispatcher:
     def _accept_answer(
         self, request: Request[Answer], attempt: Attempt, overtaken_urls: Sequence[str]
     ) -> Answer:
-        answer = request.parse_answer(attempt)
+        answer = request.parse_response(attempt)
         self._last_failure = None
         self._latencies[request.kind].add_sample(attempt.duration_seconds)
         for url in overtaken_urls:

@@ -40,7 +40,7 @@ class Request(Generic[Answer]):
     path: str
     timeout_seconds: float
     # Raises `AttemptFailedError` or `RequestRefusedError` unless the attempt holds an answer.
-    parse_answer: Callable[[Attempt], Answer]
+    parse_response: Callable[[Attempt], Answer]
     # A request with a body is a PUT.
     body: bytes | None = None
     is_long_poll: bool = False
@@ -55,7 +55,7 @@ class ReceiptAnswer(NamedTuple):
 
 
 def build_round_request(blend_version: int) -> Request[CurrentRound]:
-    def parse_answer(attempt: Attempt) -> CurrentRound:
+    def parse_response(attempt: Attempt) -> CurrentRound:
         current = _decode_body(attempt, CurrentRound)
         if current.round <= blend_version:
             raise AttemptFailedError(
@@ -64,7 +64,7 @@ def build_round_request(blend_version: int) -> Request[CurrentRound]:
             )
         return current
 
-    return Request("round", "/v1/rounds/current", 15.0, parse_answer)
+    return Request("round", "/v1/rounds/current", 15.0, parse_response)
 
 
 def build_receipt_request(
@@ -73,7 +73,7 @@ def build_receipt_request(
     """Return the request that sends `upload` or, with `is_lookup`, only asks for its receipt."""
     expected = Receipt(site_id, round_number, sequence, compute_upload_digest(upload))
 
-    def parse_answer(attempt: Attempt) -> ReceiptAnswer:
+    def parse_response(attempt: Attempt) -> ReceiptAnswer:
         highest_sequence = get_integer_header(attempt, HIGHEST_SEQUENCE_HEADER)
         problem = _decode_problem(attempt)
         if problem and problem.code in _NO_RECEIPT_CODES:
@@ -87,12 +87,12 @@ def build_receipt_request(
 
     path = f"/v1/sites/{site_id}/rounds/{round_number}/uploads/{sequence}"
     if is_lookup:
-        return Request("lookup", path, 15.0, parse_answer)
-    return Request("upload", path, 30.0, parse_answer, encode_upload(upload))
+        return Request("lookup", path, 15.0, parse_response)
+    return Request("upload", path, 30.0, parse_response, encode_upload(upload))
 
 
 def build_blend_request(site_id: str, after: int, wait_seconds: int) -> Request[Blend | None]:
-    def parse_answer(attempt: Attempt) -> Blend | None:
+    def parse_response(attempt: Attempt) -> Blend | None:
         if attempt.status == 204:
             if attempt.duration_seconds < min(wait_seconds, 1):
                 raise AttemptFailedError(f"204 arrived long before wait={wait_seconds} expired")
@@ -110,7 +110,7 @@ def build_blend_request(site_id: str, after: int, wait_seconds: int) -> Request[
     timeout_seconds = wait_seconds + 45.0
     path = f"/v1/sites/{site_id}/blend?after={after}&wait={wait_seconds}"
     kind = "poll" if wait_seconds else "blend"
-    return Request(kind, path, timeout_seconds, parse_answer, is_long_poll=wait_seconds > 0)
+    return Request(kind, path, timeout_seconds, parse_response, is_long_poll=wait_seconds > 0)
 
 
 def get_integer_header(attempt: Attempt, name: str) -> int:

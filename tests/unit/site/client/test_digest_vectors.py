@@ -7,7 +7,7 @@ import pytest
 from protoblend.protocol.messages import JSON_MEDIA_TYPE
 from protoblend.protocol.uploads import compute_upload_digest, decode_upload, encode_canonical
 
-ROOT = Path(__file__).parents[3]
+ROOT = Path(__file__).parents[4]
 VECTORS = json.loads((ROOT / "docs/vectors/canonical-digest.json").read_text())["vectors"]
 
 

@@ -13,7 +13,7 @@ from protoblend.protocol.uploads import encode_upload
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import SITE_ID, TOKEN, answer_with
 
-EXAMPLE_PATH = Path(__file__).parents[3] / "examples/node_client.mjs"
+EXAMPLE_PATH = Path(__file__).parents[4] / "examples/node_client.mjs"
 
 
 async def test_node_client_survives_failures_and_a_lost_outbox(cluster, uploads, tmp_path):

@@ -9,7 +9,7 @@ import pytest
 from protoblend.site.model.calibration import ClassMeans, fit_calibration
 from protoblend.site.model.noise import NoiseModel
 
-DOCUMENT = json.loads((Path(__file__).parents[3] / "docs/vectors/calibration.json").read_text())
+DOCUMENT = json.loads((Path(__file__).parents[4] / "docs/vectors/calibration.json").read_text())
 
 
 def calibrate_with_site_model(own, blend, scales):

@@ -41,7 +41,7 @@ class Survey(NamedTuple):
     sort_keys: Integers
 
 
-def survey_space(
+def estimate_space_statistics(
     table: SiteTable, reliabilities: Floats, parameters: rule.PeerParameters, thread_count: int
 ) -> Survey:
     """Quantize the space with as few bits as resolve its distances, and measure its scale."""

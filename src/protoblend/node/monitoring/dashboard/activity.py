@@ -103,7 +103,7 @@ async def call_live_peers(
                 address, method, request, response_type, timeout_seconds
             )
 
-    await asyncio.gather(*map(call_peer, node.heartbeats.list_live_peers()))
+    await asyncio.gather(*map(call_peer, node.heartbeats.list_live_nodes()))
     return responses
 
 
