@@ -19,9 +19,9 @@ import msgspec
 
 from protoblend.admin.client.api import AdminClient, split_batches
 from protoblend.admin.errors import AdminError
-from protoblend.admin.files import open_atomically
 from protoblend.protocol.rounds import Manifest
 from protoblend.protocol.uploads import compute_digest
+from protoblend.runtime.files import open_atomically
 
 ArchiveKind = Literal["round export", "backup"]
 FORMAT_VERSION = 1

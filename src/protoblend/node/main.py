@@ -19,8 +19,8 @@ from protoblend.node.monitoring.logs import configure_logging, log_loop_error
 from protoblend.node.node import Node
 from protoblend.node.pid_file import PidFile
 from protoblend.node.process import configure_process
+from protoblend.runtime.files import create_directory
 from protoblend.runtime.tasks import run_periodically
-from protoblend.storage.files import create_directory
 
 logger = logging.getLogger(__name__)
 

@@ -13,7 +13,7 @@ from protoblend.replication.follower import LogFollower
 from protoblend.replication.replica import StoreRequest
 from protoblend.replication.replicator import MissingRecordsError, Replicator, split_digests
 from protoblend.replication.segment_copy import SegmentCopier
-from protoblend.storage.files import create_directory
+from protoblend.runtime.files import create_directory
 from protoblend.storage.segments import FileVersion, SegmentKey, SegmentStore
 
 logger = logging.getLogger(__name__)

@@ -1,7 +1,5 @@
 """Versioned `.npz` files of plain arrays, written atomically and read without pickle."""
 
-import os
-import tempfile
 import zipfile
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -10,6 +8,8 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from protoblend.runtime.files import open_atomically
+
 Arrays = dict[str, NDArray[Any]]
 FORMAT_VERSION = 1
 T = TypeVar("T")
@@ -17,21 +17,8 @@ T = TypeVar("T")
 
 def write_archive(path: str | Path, format_name: str, arrays: Mapping[str, Any]) -> None:
     """Replace `path`, so that a power loss leaves the old file or the new one. Mode is 0600."""
-    path = Path(path)
-    descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
-    try:
-        with os.fdopen(descriptor, "wb") as file:
-            np.savez(file, format=format_name, format_version=FORMAT_VERSION, **arrays)
-            file.flush()
-            os.fsync(file.fileno())
-        os.replace(temporary_path, path)
-    finally:
-        Path(temporary_path).unlink(missing_ok=True)
-    directory_descriptor = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(directory_descriptor)
-    finally:
-        os.close(directory_descriptor)
+    with open_atomically(Path(path)) as file:
+        np.savez(file, format=format_name, format_version=FORMAT_VERSION, **arrays)
 
 
 def read_archive(path: str | Path, format_name: str, parse: Callable[[Arrays], T]) -> T:

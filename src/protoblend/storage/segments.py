@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-from protoblend.storage.files import create_directory, sync_path
+from protoblend.runtime.files import create_directory, sync_path
 from protoblend.storage.records import (
     Locations,
     Records,

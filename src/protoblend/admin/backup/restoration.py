@@ -13,9 +13,9 @@ from typing import NamedTuple
 import msgspec
 
 from protoblend.admin.errors import AdminError
-from protoblend.admin.files import PUBLIC_MODE, SECRET_MODE, write_file, write_toml
 from protoblend.admin.provisioning import bundles, certificates
 from protoblend.admin.provisioning.ports import is_listening
+from protoblend.admin.provisioning.toml import write_toml
 from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.commit_log.state import ClusterState, decode_state, encode_state
 from protoblend.config.cluster import (
@@ -27,7 +27,7 @@ from protoblend.config.cluster import (
 )
 from protoblend.config.node import RESTORE_FILE
 from protoblend.protocol.rounds import Manifest
-from protoblend.storage.files import sync_path
+from protoblend.runtime.files import PUBLIC_MODE, SECRET_MODE, sync_path, write_file
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
 
 # Payloads by digest, and the segment that they belong to.

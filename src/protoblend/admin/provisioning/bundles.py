@@ -10,9 +10,9 @@ from urllib.parse import urlsplit
 import msgspec
 
 from protoblend.admin.errors import AdminError
-from protoblend.admin.files import write_file, write_toml
 from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.addresses import create_address, get_listen_host, set_public_url
+from protoblend.admin.provisioning.toml import write_toml
 from protoblend.config.cluster import (
     CA_KEY_FILE,
     CLUSTER_CONFIG_FILE,
@@ -24,6 +24,7 @@ from protoblend.config.cluster import (
 from protoblend.config.node import NODE_CONFIG_FILE, NodeConfig, load_node_bundle
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.rounds import RoundSettings
+from protoblend.runtime.files import write_file
 
 AGGREGATOR_COUNTS = (1, 3, 5, 7)
 SECRET_FILES = (DEFAULT_FILES.token_secret, DEFAULT_FILES.admin_token)

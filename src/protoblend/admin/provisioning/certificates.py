@@ -14,9 +14,9 @@ from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from protoblend.admin.errors import AdminError
-from protoblend.admin.files import PUBLIC_MODE, write_file
 from protoblend.config.cluster import CA_KEY_FILE, DEFAULT_FILES
 from protoblend.config.node import NodeFiles
+from protoblend.runtime.files import PUBLIC_MODE, write_file
 
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 CERTIFICATE_LIFETIME = timedelta(days=2 * 365)

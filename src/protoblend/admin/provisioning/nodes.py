@@ -9,7 +9,6 @@ import msgspec
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.client.status import ClusterStatus, collect_status, wait_for_status
 from protoblend.admin.errors import AdminError
-from protoblend.admin.files import write_toml
 from protoblend.admin.provisioning.addresses import create_address, set_public_url
 from protoblend.admin.provisioning.bundles import (
     AGGREGATOR_COUNTS,
@@ -19,6 +18,7 @@ from protoblend.admin.provisioning.bundles import (
     write_bundle,
 )
 from protoblend.admin.provisioning.launcher import LocalCluster
+from protoblend.admin.provisioning.toml import write_toml
 from protoblend.commit_log.state import MIN_VOTER_COUNT
 from protoblend.config.cluster import Cluster
 from protoblend.config.node import NODE_CONFIG_FILE, load_node_bundle

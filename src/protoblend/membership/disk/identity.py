@@ -16,7 +16,7 @@ import msgspec
 from protoblend.config.node import ConfigError
 from protoblend.membership.etcd.wal import WalPosition, find_wal_position, verify_wal_position
 from protoblend.protocol.admin import NodeAddress
-from protoblend.storage.files import create_directory, replace_file, sync_path
+from protoblend.runtime.files import create_directory, sync_path, write_file
 from protoblend.storage.segments import SEGMENT_DIRECTORY
 
 _FORMAT_VERSION = 1
@@ -189,7 +189,7 @@ def _read_file(directory: Path, file_type: type[_File]) -> _File | None:
 
 def _write_file(directory: Path, content: _ProgressFile) -> None:
     body = msgspec.json.encode(content)
-    replace_file(directory / _PROGRESS_FILE, b"%08x %s" % (zlib.crc32(body), body))
+    write_file(directory / _PROGRESS_FILE, b"%08x %s" % (zlib.crc32(body), body))
     for path in directory.glob("mark-*"):
         if content.mark is None or path.name != content.mark.name:
             path.unlink(missing_ok=True)

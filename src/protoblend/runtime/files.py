@@ -1,4 +1,4 @@
-"""Atomic, durable file writes."""
+"""Atomic, durable file operations."""
 
 import os
 import tempfile
@@ -7,13 +7,25 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import IO
 
-import msgspec
-import tomli_w
-
-from protoblend.storage.files import sync_path
-
 SECRET_MODE = 0o600
 PUBLIC_MODE = 0o644
+
+
+def sync_path(path: Path) -> None:
+    """Flush a file, or a directory's entries, to disk."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(path: Path) -> None:
+    """Create a private directory and its parents, durably."""
+    if not path.is_dir():
+        create_directory(path.parent)
+        path.mkdir(mode=0o700, exist_ok=True)
+        sync_path(path.parent)
 
 
 @contextmanager
@@ -38,18 +50,3 @@ def open_atomically(path: Path, mode: int = SECRET_MODE) -> Iterator[IO[bytes]]:
 def write_file(path: Path, content: bytes, mode: int = SECRET_MODE) -> None:
     with open_atomically(path, mode) as file:
         file.write(content)
-
-
-def write_toml(path: Path, config: msgspec.Struct) -> None:
-    write_file(path, tomli_w.dumps(_drop_nulls(msgspec.to_builtins(config))).encode(), PUBLIC_MODE)
-
-
-def _drop_nulls(table: dict[str, object]) -> dict[str, object]:
-    """TOML has no null: an absent key stands for it."""
-
-    def convert_value(value: object) -> object:
-        if isinstance(value, list):
-            return [convert_value(item) for item in value]
-        return _drop_nulls(value) if isinstance(value, dict) else value
-
-    return {key: convert_value(value) for key, value in table.items() if value is not None}
