@@ -92,7 +92,9 @@ class Repairer:
             # The index of a round that has just closed was built from verified writes.
             rescan = key.number != self._follower.state.newest_closed_round and is_final
             async with self._scan_lock:
-                present = await asyncio.to_thread(self._store.list_digests, key, rescan=rescan)
+                present = await self._replicator.replica.run_read(
+                    lambda: self._store.list_digests(key, rescan=rescan)
+                )
             missing = set(expected) - present
             if key.kind == "uploads":
                 await self._copy_segment(key, missing, len(expected))

@@ -5,7 +5,7 @@ import errno
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -13,6 +13,8 @@ from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.records import Records
 from protoblend.storage.segments import SegmentKey, SegmentStore
+
+_Result = TypeVar("_Result")
 
 _MAX_QUEUED_BYTES = 128 << 20
 _MAX_QUEUED_WRITE_COUNT = 256
@@ -81,7 +83,16 @@ class Replica:
         return StoreResponse(disk_id if disk_id == self.disk_id else None)
 
     async def read_records(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
-        return await asyncio.to_thread(self.store.read, key, digests)
+        return await self.run_read(lambda: self.store.read(key, digests))
+
+    async def run_read(self, read: Callable[[], _Result]) -> _Result:
+        """Call `read` in a thread. Raises `UnavailableError` if the disk fails."""
+        try:
+            return await asyncio.to_thread(read)
+        except OSError as error:
+            raise UnavailableError(
+                f"node {self.node_name} cannot read its disk: {error.strerror}"
+            ) from None
 
     async def _drain_queue(self, key: SegmentKey) -> None:
         """Writes to one segment share an fsync, whichever nodes they come from."""

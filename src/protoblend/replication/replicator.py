@@ -91,15 +91,28 @@ class Replicator:
         return digest
 
     async def read(self, key: SegmentKey, digests: Collection[bytes]) -> dict[bytes, bytes]:
-        """Return all of `digests`, or raise `MissingRecordsError`."""
+        """Return all of `digests`, or raise `UnavailableError`.
+
+        That is a `MissingRecordsError` only if the local disk was read and lacks the records.
+        """
         records: dict[bytes, bytes] = {}
-        # A disk that hangs must not block data that other nodes hold.
-        with contextlib.suppress(TimeoutError):
+        local_failure = None
+        # A disk that hangs or fails must not block data that other nodes hold.
+        try:
             async with asyncio.timeout(self._get_local_read_timeout()):
                 records = await self.replica.read_records(key, digests)
+        except TimeoutError:
+            local_failure = UnavailableError(
+                f"the disk of node {self.replica.node_name} is stalled"
+            )
+        except UnavailableError as error:
+            local_failure = error
         missing = [digest for digest in digests if digest not in records]
         for batch in split_digests(missing):
-            fetched = await self.fetch(key, batch)
+            try:
+                fetched = await self.fetch(key, batch)
+            except MissingRecordsError as error:
+                raise local_failure or error from None
             # A slow or full disk must not hold up the reader.
             spawn_task(self.replica.store_records(StoreRequest(key, fetched)))
             records |= fetched

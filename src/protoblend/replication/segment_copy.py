@@ -4,7 +4,6 @@ The sender neither indexes nor hashes the file, because it serves the sites mean
 keeps only the payloads whose digests it expects, so a sender's damage cannot spread.
 """
 
-import asyncio
 import collections
 from collections.abc import Callable
 
@@ -16,7 +15,7 @@ from protoblend.protocol.uploads import compute_digest
 from protoblend.replication.node_client import NodeClient
 from protoblend.replication.replica import Replica, StoreRequest
 from protoblend.storage.records import split_records
-from protoblend.storage.segments import SegmentKey, SegmentStore
+from protoblend.storage.segments import SegmentKey
 
 # Far above the largest upload, and only a few milliseconds of either node's event loop.
 _RANGE_SIZE_BYTES = 4 << 20
@@ -28,8 +27,10 @@ class RangeRequest(msgspec.Struct):
     offset: int
 
 
-async def read_segment_range(store: SegmentStore, request: RangeRequest) -> bytes:
-    return await asyncio.to_thread(store.read_range, request.key, request.offset, _RANGE_SIZE_BYTES)
+async def read_segment_range(replica: Replica, request: RangeRequest) -> bytes:
+    return await replica.run_read(
+        lambda: replica.store.read_range(request.key, request.offset, _RANGE_SIZE_BYTES)
+    )
 
 
 class SegmentCopier:

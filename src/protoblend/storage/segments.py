@@ -2,8 +2,10 @@
 
 Invariants: `append` returns only after fsync, and `read` returns only payloads that match their
 digest. A record that is missing or damaged is absent; the caller fetches it from another node.
+Any other failure, such as EIO or EMFILE, raises `OSError`: the record may still be intact.
 """
 
+import contextlib
 import os
 import shutil
 import threading
@@ -79,27 +81,24 @@ class SegmentStore:
     def read(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         """Return those of `digests` that are intact."""
         records = {}
-        try:
-            with self._get_path(key).open("rb") as file:
-                with self._get_lock(key):
-                    locations = self._load_index(key, file.fileno()).locations
-                for digest in digests:
-                    if (location := locations.get(digest)) is None:
-                        continue
-                    if (payload := read_payload(file.fileno(), digest, location)) is None:
-                        locations.pop(digest, None)
-                    else:
-                        records[digest] = payload
-        except OSError:
-            pass
+        with contextlib.suppress(FileNotFoundError), self._get_path(key).open("rb") as file:
+            with self._get_lock(key):
+                locations = self._load_index(key, file.fileno()).locations
+            for digest in digests:
+                if (location := locations.get(digest)) is None:
+                    continue
+                if (payload := read_payload(file.fileno(), digest, location)) is None:
+                    locations.pop(digest, None)
+                else:
+                    records[digest] = payload
         return records
 
     def read_range(self, key: SegmentKey, offset: int, size_bytes: int) -> bytes:
-        """Return up to `size_bytes` unverified bytes of the file, or none if it is unreadable."""
+        """Return up to `size_bytes` unverified bytes of the file, or none if it is absent."""
         try:
             with self._get_path(key).open("rb", buffering=0) as file:
                 return os.pread(file.fileno(), size_bytes, offset)
-        except OSError:
+        except FileNotFoundError:
             return b""
 
     def list_digests(self, key: SegmentKey, *, rescan: bool = False) -> set[bytes]:
@@ -107,17 +106,21 @@ class SegmentStore:
         try:
             with self._get_lock(key), self._get_path(key).open("rb") as file:
                 return set(self._load_index(key, file.fileno(), rescan).locations)
-        except OSError:
+        except FileNotFoundError:
             return set()
 
     def get_version(self, key: SegmentKey) -> FileVersion | None:
         try:
             return _get_file_version(self._get_path(key).stat())
-        except OSError:
+        except FileNotFoundError:
             return None
 
     def list_numbers(self, kind: SegmentKind) -> list[int]:
-        stems = (path.stem for path in self.directory.glob(f"*.{kind}"))
+        # `Path.glob` would report an unreadable directory as empty.
+        try:
+            stems = [path.stem for path in self.directory.iterdir() if path.suffix == f".{kind}"]
+        except FileNotFoundError:
+            return []
         return sorted(int(stem) for stem in stems if stem.isdecimal())
 
     def delete_below(self, kind: SegmentKind, oldest_number: int) -> None:

@@ -35,7 +35,8 @@ class Sources:
         self.called_names.append(address.name)
         if address.name in self.unreachable_names:
             raise UnavailableError("timeout")
-        return await segment_copy.read_segment_range(self.stores[address.name], request)
+        replica = Replica(address.name, self.stores[address.name], 0)
+        return await segment_copy.read_segment_range(replica, request)
 
 
 @pytest.fixture

@@ -1,4 +1,6 @@
+import errno
 import os
+from pathlib import Path
 
 import pytest
 from hypothesis import given, settings
@@ -70,6 +72,30 @@ def test_a_record_whose_fsync_failed_does_not_count(tmp_path, monkeypatch):
             store.append(KEY, records)
     assert store.list_digests(KEY) == set()
     store.append(KEY, records)
+    assert store.read(KEY, records) == records
+
+
+@pytest.mark.parametrize(
+    ("owner", "function_name", "error_number"),
+    [(os, "pread", errno.EIO), (Path, "open", errno.EMFILE)],
+)
+def test_a_read_error_is_not_an_absent_record(
+    tmp_path, monkeypatch, owner, function_name, error_number
+):
+    def raise_error(*arguments, **options):
+        raise OSError(error_number, os.strerror(error_number))
+
+    store, records = SegmentStore(tmp_path), create_records(b"payload")
+    store.append(KEY, records)
+    with monkeypatch.context() as patch:
+        patch.setattr(owner, function_name, raise_error)
+        for read in (
+            lambda: store.read(KEY, records),
+            lambda: store.read_range(KEY, 0, 100),
+            lambda: store.list_digests(KEY, rescan=True),
+        ):
+            with pytest.raises(OSError, match=os.strerror(error_number)):
+                read()
     assert store.read(KEY, records) == records
 
 

@@ -44,9 +44,7 @@ def create_peer_routes(node: Node, activity: Activity, fleet: Fleet) -> list[web
         create_route("heartbeat", NodeAddress, node.heartbeats.answer_heartbeat),
         create_route("store-records", StoreRequest, replica.store_records),
         create_route("read-records", ReadRequest, read_records),
-        create_route(
-            "read-segment", RangeRequest, functools.partial(read_segment_range, node.store)
-        ),
+        create_route("read-segment", RangeRequest, functools.partial(read_segment_range, replica)),
         create_route("read-blends", list[BlendKey], read_blends),
         create_route("cache-blends", list[Blend], node.blends.cache_blends),
         create_route("read-activity", None, activity.read_activity),
