@@ -1,19 +1,31 @@
-"""The entries of the commit log, format version 1.
+"""The entries of the commit log.
 
 An entry may be committed twice, or long after it was sent. So each command either names the
 round or membership epoch that it applies to, or is deduplicated by its `request_id`.
 """
 
 import secrets
-from typing import Any
+from typing import Any, ClassVar
 
 import msgspec
 
-from protoblend.protocol.admin import NodeAddress, SiteAction
+from protoblend.protocol.admin import NodeAddress, SiteAction, Versions
+
+# The newest feature level that this release supports.
+FEATURE_LEVEL = 2
+# Level 1 has no field for a pinned algorithm version, but its state retains request identifiers.
+PIN_REQUEST_PREFIX = b"pin-algorithm:"
+UNPIN_REQUEST_PREFIX = b"unpin-algorithm:"
+
+
+def create_request_id() -> bytes:
+    return secrets.token_bytes(12)
 
 
 class _Command(msgspec.Struct, frozen=True, kw_only=True):
-    request_id: bytes = msgspec.field(default_factory=lambda: secrets.token_bytes(12))
+    # The command may be submitted only once the cluster has reached this feature level.
+    feature_level: ClassVar[int] = 1
+    request_id: bytes = msgspec.field(default_factory=create_request_id)
 
 
 class UploadReference(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -89,6 +101,13 @@ class ConfirmBackfill(_Command, frozen=True, tag="backfill/1"):
     disk_id: str
 
 
+class RaiseVersions(_Command, frozen=True, tag="versions/1"):
+    """Every node of the membership at `epoch`, and every worker, supports `versions`."""
+
+    epoch: int
+    versions: Versions
+
+
 Command = (
     CommitUploads
     | CloseRound
@@ -99,6 +118,7 @@ Command = (
     | AdmitDisk
     | RemoveVoter
     | ConfirmBackfill
+    | RaiseVersions
 )
 
 _DECODER: "msgspec.msgpack.Decoder[Command]" = msgspec.msgpack.Decoder(Command)

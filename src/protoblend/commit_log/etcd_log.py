@@ -84,6 +84,14 @@ class EtcdLog:
     async def read(self, after_index: int) -> LogPage:
         return await self._read_page(after_index, [])
 
+    async def list_writers(self) -> set[str]:
+        """Compaction keeps the newest value of each key, so a writer's keys stay for good."""
+        result = await self._client.call(
+            "kv/txn", {"success": [self._create_range()]}, _Transaction
+        )
+        keys = (item.key for item in result.get_items().values())
+        return {key.split(b"/")[-2].decode() for key in keys if key.startswith(self._entry_prefix)}
+
     async def get_checkpoint(self) -> Checkpoint | None:
         def validate(result: _Transaction) -> None:
             # The checkpoint is the first key that a cluster writes.

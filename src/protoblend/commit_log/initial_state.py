@@ -1,9 +1,11 @@
 """The state that a new or restored cluster starts from."""
 
+from protoblend.commit_log.commands import FEATURE_LEVEL
 from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.commit_log.state import ClusterState
 from protoblend.commit_log.voters import Membership
-from protoblend.protocol.rounds import RoundRecord, RoundSettings
+from protoblend.protocol.admin import Versions
+from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION, RoundRecord, RoundSettings
 
 # Covers a wrong clock at the restore: 12 days of the shortest rounds.
 _MIN_RESTORE_ROUND_GAP = 1 << 20
@@ -22,11 +24,14 @@ def create_initial_state(
         first_round = 1
         placeholder = RoundReceipts(RoundRecord(round=first_round))
         state = ClusterState(settings=settings, membership=membership, open_round=placeholder)
+        state.raise_versions(Versions(FEATURE_LEVEL))
+        state.has_algorithm_pin = settings.algorithm_version < NEWEST_ALGORITHM_VERSION
     else:
         first_round = max(int(now * 1000), snapshot.round + _MIN_RESTORE_ROUND_GAP)
         state = snapshot
         state.membership = membership
         state.latest_rounds = {}
         state.checkpoint_digests = {}
+        state.raise_versions(Versions(FEATURE_LEVEL, NEWEST_ALGORITHM_VERSION))
     state.start_round(first_round, now, now + state.settings.round_interval_seconds)
     return state

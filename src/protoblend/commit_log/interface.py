@@ -35,6 +35,9 @@ class CommitLog(Protocol):
     async def read(self, after_index: int) -> LogPage:
         """Return entries above `after_index`. `head_index` is linearizable."""
 
+    async def list_writers(self) -> set[str]:
+        """Return the names of the other nodes that have ever appended, and possibly this one's."""
+
     async def get_checkpoint(self) -> Checkpoint | None:
         """Return the newest checkpoint, or None if the cluster is not initialized."""
 

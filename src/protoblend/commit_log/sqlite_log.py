@@ -50,6 +50,9 @@ class SqliteLog:
     async def read(self, after_index: int) -> LogPage:
         return await self._run(lambda: self._read_page(after_index))
 
+    async def list_writers(self) -> set[str]:
+        return set()
+
     async def get_checkpoint(self) -> Checkpoint | None:
         rows = await self._execute("SELECT log_index, digest FROM checkpoint")
         return Checkpoint(*rows[0]) if rows else None

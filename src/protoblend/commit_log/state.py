@@ -12,6 +12,7 @@ import msgspec
 from protoblend.commit_log import commands
 from protoblend.commit_log.receipts import RoundReceipts, UploadOutcome
 from protoblend.commit_log.voters import Membership
+from protoblend.protocol.admin import Versions
 from protoblend.protocol.rounds import RoundRecord, RoundSettings, Strategy
 
 MIN_VOTER_COUNT = 2
@@ -48,7 +49,9 @@ class ClosedRound(msgspec.Struct, kw_only=True):
 
 
 class ClusterState(msgspec.Struct, kw_only=True):
-    format_version: Literal[1] = 1
+    # Stored as the format version, so that a node refuses the checkpoint of a level that it lacks.
+    # A field of a later level keeps its default until then, because older nodes drop it.
+    feature_level: Literal[1, 2] = msgspec.field(default=1, name="format_version")
     settings: RoundSettings
     membership: Membership
     open_round: RoundReceipts
@@ -63,6 +66,8 @@ class ClusterState(msgspec.Struct, kw_only=True):
     latest_rounds: dict[str, int] = {}
     checkpoint_digests: dict[int, bytes] = {}
     admin_request_ids: list[bytes] = []
+    # Level 2.
+    has_algorithm_pin: bool = False
 
     @property
     def round(self) -> int:
@@ -72,6 +77,13 @@ class ClusterState(msgspec.Struct, kw_only=True):
     @property
     def newest_closed_round(self) -> int | None:
         return next(reversed(self.closed_rounds), None)
+
+    @property
+    def is_algorithm_pinned(self) -> bool:
+        if self.feature_level > 1:
+            return self.has_algorithm_pin
+        pins = (_parse_pin(request_id) for request_id in reversed(self.admin_request_ids))
+        return next((pin for pin in pins if pin is not None), False)
 
     def get_unsealed_receipts(self, round_number: int) -> RoundReceipts | None:
         if round_number == self.round:
@@ -102,7 +114,21 @@ class ClusterState(msgspec.Struct, kw_only=True):
                 return self._remove_voter(command.name)
             case commands.ConfirmBackfill():
                 self.membership = self.membership.confirm_backfill(command.disk_id)
+            case commands.RaiseVersions():
+                self.raise_versions(command.versions)
         return None
+
+    def raise_versions(self, versions: Versions) -> None:
+        self.has_algorithm_pin = self.is_algorithm_pinned
+        if versions.feature_level > self.feature_level:
+            self.feature_level = 2
+        if (
+            versions.algorithm_version > self.settings.algorithm_version
+            and not self.has_algorithm_pin
+        ):
+            self.settings = msgspec.structs.replace(
+                self.settings, algorithm_version=versions.algorithm_version
+            )
 
     def start_round(self, round_number: int, now: float, closes_at: float) -> None:
         self.open_round = RoundReceipts(
@@ -161,6 +187,8 @@ class ClusterState(msgspec.Struct, kw_only=True):
             self.settings = merge_settings(self.settings, command.changes)
         except msgspec.ValidationError as error:
             return Refusal(str(error))
+        if self.feature_level > 1 and (pin := _parse_pin(command.request_id)) is not None:
+            self.has_algorithm_pin = pin
         return None
 
     def _change_sites(self, command: commands.ChangeSites) -> Outcome:
@@ -198,6 +226,13 @@ class ClusterState(msgspec.Struct, kw_only=True):
             return Refusal(f"at least {MIN_VOTER_COUNT} aggregators must remain")
         self.membership = self.membership.remove_voter(name)
         return None
+
+
+def _parse_pin(request_id: bytes) -> bool | None:
+    """Return whether the request pins or unpins the algorithm version, or None if neither."""
+    if request_id.startswith((commands.PIN_REQUEST_PREFIX, commands.UNPIN_REQUEST_PREFIX)):
+        return request_id.startswith(commands.PIN_REQUEST_PREFIX)
+    return None
 
 
 def merge_settings(settings: RoundSettings, changes: dict[str, object]) -> RoundSettings:

@@ -13,7 +13,7 @@ import msgspec
 
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.membership.disk.guard import DiskReport
-from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.admin import NodeAddress, Versions
 from protoblend.protocol.errors import ProblemError
 from protoblend.replication.node_client import NodeClient
 from protoblend.runtime.tasks import spawn_task
@@ -35,6 +35,8 @@ class Heartbeat(msgspec.Struct, kw_only=True):
     is_etcd_leader: bool = False
     disk: DiskReport | None = None
     live_peers: list[NodeAddress] = []
+    # The newest that the node supports. A node of level 1 omits the field.
+    versions: Versions = Versions()
 
 
 @dataclass

@@ -18,6 +18,7 @@ from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, FailureDetector, Heartbeat
 from protoblend.membership.roles import AggregatorRole, EmbeddedRole, Loop, WorkerRole
+from protoblend.membership.upgrades import NEWEST_VERSIONS, Upgrader
 from protoblend.node.compute.inputs import RoundInputs
 from protoblend.node.compute.owners import Owners
 from protoblend.node.compute.pool import ComputePool
@@ -85,6 +86,7 @@ class Node:
                 bundle, self.follower, self.replicator, self.heartbeats, self.repairer, etcd
             )
 
+        self.upgrader = Upgrader(self.follower, self.heartbeats, self.create_heartbeat)
         self.clock = RoundClock(self.follower, self.heartbeats)
         batcher = UploadBatcher(
             self.follower, self.replicator, lambda: len(self.owners.ready_nodes) - 1
@@ -133,6 +135,7 @@ class Node:
                 (self.clock.close_round_when_due, 0.001),
                 (checkpointer.maintain_log, 1.0),
                 (self.repairer.repair, 2.0),
+                (self.upgrader.raise_versions, 1.0),
             ]
         return loops + [
             run_periodically(step, interval_seconds, self._is_following)
@@ -171,6 +174,7 @@ class Node:
             computed_round=self.scheduler.computed_round,
             is_etcd_leader=self.role.is_etcd_leader(),
             disk=self.role.get_disk_report(),
+            versions=NEWEST_VERSIONS,
         )
 
     def _is_following(self) -> bool:

@@ -3,6 +3,7 @@
 GET    /v1/admin/status                        -> NodeStatus (answers without a quorum too)
 GET    /v1/admin/settings                      -> RoundSettings
 PATCH  /v1/admin/settings                      some RoundSettings fields -> RoundSettings
+GET    /v1/admin/versions                      -> ClusterVersions
 GET    /v1/admin/sites                         -> list[SiteSummary]
 POST   /v1/admin/sites                         SiteChange -> {site_id: token}
 GET    /v1/admin/sites/{site_id}/explanation   -> SiteExplanation
@@ -84,6 +85,20 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     # An etcd member outlives the pause of its node, so the log alone may have a quorum.
     has_commit_log: bool
     nodes: list[NodeSummary]
+
+
+class Versions(msgspec.Struct, frozen=True):
+    # Covers log commands, checkpoints, record formats and node-to-node calls.
+    feature_level: int = 1
+    algorithm_version: int = 1
+
+
+class ClusterVersions(msgspec.Struct, kw_only=True):
+    current: Versions
+    # A pinned algorithm version does not rise by itself.
+    is_algorithm_pinned: bool
+    # The newest versions that each node supports, or None if the node does not answer.
+    nodes: dict[str, Versions | None]
 
 
 class SiteSelection(msgspec.Struct, forbid_unknown_fields=True):

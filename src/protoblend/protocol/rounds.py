@@ -9,6 +9,8 @@ import msgspec
 
 Strategy = Literal["peer", "fedapa", "fedproto"]
 DIGEST_SIZE_BYTES = 32
+# Any change to the bytes of a blend needs a new version.
+NEWEST_ALGORITHM_VERSION = 1
 
 
 class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -18,7 +20,7 @@ class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
     strategy: Strategy = "peer"
     # Overrides of the strategy's default parameters.
     parameters: dict[str, float] = {}
-    algorithm_version: Annotated[int, msgspec.Meta(ge=1, le=2**31)] = 1
+    algorithm_version: Annotated[int, msgspec.Meta(ge=1, le=2**31)] = NEWEST_ALGORITHM_VERSION
     upload_retention_rounds: Annotated[int, msgspec.Meta(ge=2, le=100_000)] = 576
     receipt_retention_rounds: Annotated[int, msgspec.Meta(ge=2, le=100_000)] = 1008
 

@@ -49,6 +49,15 @@ class LogFollower:
         if self.failure is not None:
             raise UnavailableError(self.failure)
 
+    def require_feature_level(self, level: int) -> None:
+        """Raise `ProblemError` unless every node is known to support feature level `level`."""
+        if self.state.feature_level < level:
+            raise ProblemError(
+                ErrorCode.CHANGE_REFUSED,
+                f"this needs feature level {level}, which the cluster reaches once every node is "
+                "upgraded and running; `protoblend settings show` lists the missing nodes",
+            )
+
     async def synchronize(self) -> ClusterState:
         """Apply every entry committed before this call. Raises `UnavailableError`."""
         if self.failure is None:
@@ -62,6 +71,7 @@ class LogFollower:
     async def submit(self, command: Command) -> Outcome:
         """Commit `command`, and return the outcome of its first copy in the log."""
         self.require_quorum()
+        self.require_feature_level(command.feature_level)
         outcomes = self._outcomes[command.request_id] = []
         try:
             with contextlib.suppress(CompactedError):

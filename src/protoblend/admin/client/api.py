@@ -8,6 +8,7 @@ import msgspec
 from protoblend.admin.client.transport import AdminTransport
 from protoblend.config.cluster import Cluster
 from protoblend.protocol.admin import (
+    ClusterVersions,
     NodeStatus,
     RoundSummary,
     SiteAction,
@@ -73,6 +74,10 @@ class AdminClient:
         message = {**(changes or {}), **more_changes}
         body = await self._transport.request("PATCH", "/v1/admin/settings", message)
         return msgspec.json.decode(body, type=RoundSettings)
+
+    async def get_versions(self) -> ClusterVersions:
+        body = await self._transport.request("GET", "/v1/admin/versions")
+        return msgspec.json.decode(body, type=ClusterVersions)
 
     async def list_sites(self) -> list[SiteSummary]:
         body = await self._transport.request("GET", "/v1/admin/sites")

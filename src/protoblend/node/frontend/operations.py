@@ -119,6 +119,11 @@ OPERATIONS = {
         request=RoundSettings,
         errors=(ErrorCode.CHANGE_REFUSED,),
     ),
+    "get_versions": Operation(
+        "GET /v1/admin/versions",
+        "Get the feature level and algorithm version in use, and those that each node supports",
+        {200: admin.ClusterVersions},
+    ),
     "remove_node": Operation(
         "DELETE /v1/admin/nodes/{name}",
         "Start to remove an aggregator",

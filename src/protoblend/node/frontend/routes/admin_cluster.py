@@ -5,12 +5,19 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS, validate_parameters
-from protoblend.commit_log.commands import ChangeSettings, RemoveVoter
+from protoblend.aggregation import validate_parameters
+from protoblend.commit_log.commands import (
+    PIN_REQUEST_PREFIX,
+    UNPIN_REQUEST_PREFIX,
+    ChangeSettings,
+    RemoveVoter,
+    create_request_id,
+)
 from protoblend.commit_log.state import encode_state, merge_settings
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.node.frontend import context
 from protoblend.node.monitoring.status import create_node_status
+from protoblend.protocol.admin import ClusterVersions
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
 from protoblend.replication.replica import ReadRequest
@@ -34,22 +41,39 @@ async def get_settings(request: web.Request) -> web.Response:
 async def update_settings(request: web.Request) -> web.Response:
     node = await context.authorize_admin(request)
     changes = await context.read_message(request, dict[str, Any])
+    request_id = create_request_id()
+    if changes.get("algorithm_version") == "auto":
+        del changes["algorithm_version"]
+        request_id = UNPIN_REQUEST_PREFIX + request_id
     try:
         settings = merge_settings((await node.follower.synchronize()).settings, changes)
         validate_parameters(settings.strategy, settings.parameters)
     except (msgspec.ValidationError, ValueError) as error:
         raise ProblemError(ErrorCode.INVALID_PARAMETER, str(error)[:300]) from None
-    if settings.algorithm_version not in SUPPORTED_ALGORITHM_VERSIONS:
-        raise ProblemError(
-            ErrorCode.INVALID_PARAMETER,
-            f"algorithm_version is {settings.algorithm_version}; this node supports "
-            f"{sorted(SUPPORTED_ALGORITHM_VERSIONS)}",
-        )
+    if "algorithm_version" in changes:
+        _require_algorithm_version(await node.upgrader.get_versions(), settings.algorithm_version)
+        request_id = PIN_REQUEST_PREFIX + request_id
     if "parameters" in changes:
         # They are valid for this strategy only, which a concurrent request may change.
         changes["strategy"] = settings.strategy
-    await node.follower.submit_or_raise(ChangeSettings(changes=changes))
+    await node.follower.submit_or_raise(ChangeSettings(changes=changes, request_id=request_id))
     return context.create_response(request, node.follower.state.settings)
+
+
+def _require_algorithm_version(versions: ClusterVersions, version: int) -> None:
+    for name, supported in versions.nodes.items():
+        if version > (supported or versions.current).algorithm_version:
+            reason = f"supports up to {supported.algorithm_version}" if supported else "is down"
+            raise ProblemError(
+                ErrorCode.INVALID_PARAMETER, f"algorithm_version is {version}; node {name} {reason}"
+            )
+
+
+@routes.get("/v1/admin/versions")
+async def get_versions(request: web.Request) -> web.Response:
+    node = await context.authorize_admin(request)
+    await node.follower.synchronize()
+    return context.create_response(request, await node.upgrader.get_versions())
 
 
 @routes.delete("/v1/admin/nodes/{name}")

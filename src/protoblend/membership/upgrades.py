@@ -1,0 +1,78 @@
+"""Raises the cluster's feature level and algorithm version once every node supports them.
+
+See journal/feature-levels.md.
+"""
+
+import logging
+from collections.abc import Callable
+
+from protoblend.commit_log.commands import FEATURE_LEVEL, RaiseVersions
+from protoblend.membership.heartbeats import FailureDetector, Heartbeat
+from protoblend.protocol.admin import ClusterVersions, Versions
+from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION
+from protoblend.replication.follower import LogFollower
+
+logger = logging.getLogger(__name__)
+
+NEWEST_VERSIONS = Versions(FEATURE_LEVEL, NEWEST_ALGORITHM_VERSION)
+
+
+class Upgrader:
+    """Every aggregator runs one. `RaiseVersions` never lowers a version, so overlap is safe."""
+
+    def __init__(
+        self,
+        follower: LogFollower,
+        heartbeats: FailureDetector,
+        create_heartbeat: Callable[[], Heartbeat],
+    ) -> None:
+        self._follower = follower
+        self._heartbeats = heartbeats
+        self._create_heartbeat = create_heartbeat
+        self._removed_names: set[str] = set()
+
+    def forget_node(self, name: str) -> None:
+        """Stop waiting for a removed worker. The log of level 1 cannot record the removal."""
+        self._removed_names.add(name)
+
+    async def get_versions(self) -> ClusterVersions:
+        """Return the versions in use, and those that each node supports."""
+        # The log's writers include workers that have been down since before this node started.
+        names = await self._follower.log.list_writers()
+        state = self._follower.state
+        own_heartbeat = self._create_heartbeat()
+        heartbeats = self._heartbeats.get_live_heartbeats()
+        heartbeats[own_heartbeat.address.name] = own_heartbeat
+        names |= heartbeats.keys() | self._heartbeats.peers.keys()
+        names -= {*self._removed_names, *state.membership.removed_names}
+        names |= state.membership.all_voters.keys()
+        return ClusterVersions(
+            current=Versions(state.feature_level, state.settings.algorithm_version),
+            is_algorithm_pinned=state.is_algorithm_pinned,
+            nodes={
+                name: heartbeats[name].versions if name in heartbeats else None
+                for name in sorted(names)
+            },
+        )
+
+    async def raise_versions(self) -> None:
+        if not self._is_raised_by(NEWEST_VERSIONS):
+            return
+        epoch = self._follower.state.membership.epoch
+        nodes = (await self.get_versions()).nodes
+        supported = [versions for versions in nodes.values() if versions is not None]
+        common = Versions(
+            min(versions.feature_level for versions in supported),
+            min(versions.algorithm_version for versions in supported),
+        )
+        # Level 1 lacks the command itself.
+        if len(supported) == len(nodes) and common.feature_level > 1 and self._is_raised_by(common):
+            await self._follower.submit_or_raise(RaiseVersions(epoch=epoch, versions=common))
+            logger.info("every node supports %s", common)
+
+    def _is_raised_by(self, versions: Versions) -> bool:
+        state = self._follower.state
+        return versions.feature_level > state.feature_level or (
+            versions.algorithm_version > state.settings.algorithm_version
+            and not state.is_algorithm_pinned
+        )

@@ -1,0 +1,88 @@
+"""Feature levels and the pinned algorithm version, in the state machine and the upgrader."""
+
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from protoblend.commit_log import commands
+from protoblend.commit_log.state import STALE_EPOCH, decode_state, encode_state
+from protoblend.membership.upgrades import NEWEST_VERSIONS, Upgrader
+from protoblend.protocol.admin import Versions
+from tests.unit.commit_log.test_state import create_address, create_close, create_state
+
+
+def create_level_1_state():
+    fields = msgspec.msgpack.decode(encode_state(create_state(algorithm_version=1)))
+    del fields["has_algorithm_pin"]
+    return decode_state(msgspec.msgpack.encode(fields | {"format_version": 1}))
+
+
+def create_pin(prefix=commands.PIN_REQUEST_PREFIX):
+    return commands.ChangeSettings(changes={}, request_id=prefix + commands.create_request_id())
+
+
+def test_a_new_cluster_starts_at_the_newest_versions():
+    state = create_state()
+    assert Versions(state.feature_level, state.settings.algorithm_version) == NEWEST_VERSIONS
+    assert not state.is_algorithm_pinned
+    assert msgspec.msgpack.decode(encode_state(state))["format_version"] == commands.FEATURE_LEVEL
+
+
+def test_versions_rise_from_the_next_round_and_never_fall():
+    state = create_level_1_state()
+    assert state.apply(commands.RaiseVersions(epoch=1, versions=Versions(2, 7))) is STALE_EPOCH
+    state.apply(commands.RaiseVersions(epoch=0, versions=Versions(2, 7)))
+    state.apply(commands.RaiseVersions(epoch=0, versions=Versions(2, 5)))
+    assert (state.feature_level, state.open_round.record.algorithm_version) == (2, 1)
+    state.apply(create_close(1))
+    assert state.open_round.record.algorithm_version == 7
+
+
+def test_a_pin_made_at_level_1_holds_until_it_is_released():
+    state = create_level_1_state()
+    state.apply(create_pin())
+    assert not state.has_algorithm_pin
+    state.apply(commands.RaiseVersions(epoch=0, versions=Versions(2, 7)))
+    assert (state.feature_level, state.settings.algorithm_version) == (2, 1)
+    state.apply(create_pin(commands.UNPIN_REQUEST_PREFIX))
+    state.apply(commands.RaiseVersions(epoch=0, versions=Versions(2, 7)))
+    assert state.settings.algorithm_version == 7
+
+
+@pytest.mark.parametrize(
+    ("live_versions", "silent_names", "writer_names", "expected_level"),
+    [
+        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS}, [], {"a", "removed"}, 2),
+        ({"b": NEWEST_VERSIONS, "c": Versions()}, [], set(), 1),
+        ({"b": NEWEST_VERSIONS}, [], set(), 1),
+        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS, "worker": Versions()}, [], set(), 1),
+        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS}, ["worker"], set(), 1),
+        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS}, [], {"worker"}, 1),
+    ],
+)
+async def test_the_level_rises_only_if_every_node_supports_it(
+    live_versions, silent_names, writer_names, expected_level
+):
+    state = create_level_1_state()
+
+    async def list_writers():
+        return set(writer_names)
+
+    async def submit(command):
+        state.apply(command)
+
+    follower = SimpleNamespace(
+        state=state, log=SimpleNamespace(list_writers=list_writers), submit_or_raise=submit
+    )
+    heartbeats = SimpleNamespace(
+        peers=dict.fromkeys(silent_names),
+        get_live_heartbeats=lambda: {
+            name: SimpleNamespace(versions=versions) for name, versions in live_versions.items()
+        },
+    )
+    own_heartbeat = SimpleNamespace(address=create_address("a"), versions=NEWEST_VERSIONS)
+    upgrader = Upgrader(follower, heartbeats, lambda: own_heartbeat)
+    upgrader.forget_node("removed")
+    await upgrader.raise_versions()
+    assert state.feature_level == expected_level
