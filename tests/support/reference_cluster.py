@@ -25,7 +25,7 @@ from protoblend.protocol.messages import (
 from protoblend.protocol.rounds import Manifest, RoundRecord, RoundSettings, compute_input_digest
 from protoblend.protocol.uploads import compute_upload_digest, decode_upload
 
-# The first node acknowledges its first upload and never stores it.
+# The first node acknowledges its first upload, which no node stores, even if it is resent.
 UNREPLICATED_ACKNOWLEDGEMENT = "unreplicated_acknowledgement"
 # Blends leave one upload out, and still carry the digest of the whole round.
 PARTIAL_BLEND = "partial_blend"
@@ -48,6 +48,7 @@ class ReferenceCluster:
         self.round = 0
         self._round_opened = asyncio.Event()
         self._timer = None
+        self._lost_key = None
 
     async def __aenter__(self):
         app = web.Application(middlewares=[self._report_problems])
@@ -127,8 +128,8 @@ class ReferenceCluster:
             code = ErrorCode.ROUND_CLOSED if is_closed else ErrorCode.ROUND_NOT_OPEN
             raise ProblemError(code, "not the open round", open_round=self.round)
         if self.defect == UNREPLICATED_ACKNOWLEDGEMENT and self._is_first_node(request):
-            self.defect = None
-        else:
+            self._lost_key = self._lost_key or (round_number, key)
+        if self._lost_key != (round_number, key):
             self.uploads[round_number][key] = (digest, upload)
         return _respond(request, Receipt(key[0], round_number, key[1], digest), 200 + (not stored))
 
