@@ -1,0 +1,170 @@
+"""Writes `released-files.tar.xz` with the released version, through its commands and HTTP API.
+
+    python -m tests.compatibility.released_files
+
+The archive's keys and tokens belong to throwaway loopback clusters.
+
+| Member | Contents |
+|---|---|
+| `replicated/`, `embedded/` | Stopped clusters of three nodes and of one, with an open round |
+| `NAME.json` | That cluster's tokens, receipts and blends |
+| `backup.zip`, `STRATEGY.zip` | A backup of `replicated`, and an export for each strategy |
+| `encoder.npz` | An encoder that is not the default |
+| `sites/SITE_ID/` | The state directories of agents of `embedded` |
+"""
+
+import contextlib
+import json
+import subprocess
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+from protoblend.admin.provisioning.launcher import LocalCluster
+from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli
+from tests.support.operations import call_until_answered, send_uploads
+from tests.support.released import create_released_environment
+
+ARCHIVE_PATH = Path(__file__).with_name("released-files.tar.xz")
+STRATEGIES = ["peer", "fedapa", "fedproto"]
+# etcd stores its members' ports, so they are fixed. They lie below those of other local clusters.
+PORTS = {"replicated": [11100, 11104, 11108], "embedded": [11112]}
+FEATURE_COUNT = 12
+# Each agent's labelled counts, and its encoder file.
+AGENTS = {
+    "low": ([0, 1, 2, 3, 4], None),
+    "high": ([0, 1, 2, 3, 4, 5], None),
+    "unlabelled": ([], None),
+    "encoded": ([0, 1, 2, 3, 4], "encoder.npz"),
+}
+_WRITE_ENCODER = f"""
+import numpy as np, protoblend, sys
+weights = np.random.default_rng(0).normal(size=({FEATURE_COUNT}, 8))
+protoblend.Encoder(weights, np.ones(8), "projection").save(sys.argv[1])
+"""
+
+
+def generate_features(counts, seed):
+    signal = 10 + np.outer(counts, np.linspace(1, 2, FEATURE_COUNT))
+    return signal + np.random.default_rng(seed).normal(0, 0.2, signal.shape)
+
+
+def format_rows(counts, seed, *, is_labelled):
+    """Return the agent's input, with one row for each of `counts`."""
+    lines = [",".join(["time", *(f"f{index}" for index in range(FEATURE_COUNT)), "label"])]
+    for index, (count, row) in enumerate(zip(counts, generate_features(counts, seed), strict=True)):
+        time = 1_790_000_000 + 10_000 * seed + index
+        lines.append(",".join(map(str, [time, *row.round(3), count if is_labelled else ""])))
+    return "\n".join(lines) + "\n"
+
+
+def format_labelled_rows(site_id):
+    return format_rows(AGENTS[site_id][0] * 7, list(AGENTS).index(site_id), is_labelled=True)
+
+
+def list_agent_arguments(cluster, site_id, state_directory, encoder_path=None):
+    return [
+        *("site", "run", "--site-id", site_id, "--ca", cluster.ca_path, "--state", state_directory),
+        *("--url", ",".join(cluster.urls), "--tag", "room_type=bus", "--tag", "hardware=ap-1"),
+        *(("--encoder", encoder_path) if encoder_path else ()),
+    ]
+
+
+def run_released_cli(*arguments, token="", **options):
+    return run_cli(*arguments, env=create_released_environment(PROTOBLEND_TOKEN=token), **options)
+
+
+@contextlib.contextmanager
+def _run_released_cluster(directory):
+    hosts = [f"--host=127.0.0.1:{port}" for port in PORTS[directory.name]]
+    run_released_cli("cluster", "init", directory, *hosts, "--round-interval", MANUAL_ROUND_SECONDS)
+    local = LocalCluster(directory)
+    try:
+        for name in local.node_names:
+            local.start_node(name, create_released_environment())
+        local.wait_until_ready()
+        yield local.cluster
+    finally:
+        local.stop()
+
+
+def _change_sites(cluster, action, *site_ids):
+    arguments = "sites", action, "--cluster", cluster.directory, "--json", *site_ids
+    return json.loads(run_released_cli(*arguments).stdout)
+
+
+def _close_round(cluster):
+    run_released_cli("rounds", "close", "--cluster", cluster.directory)
+
+
+def _run_agents(cluster, directory):
+    tokens = _change_sites(cluster, "enroll", *AGENTS)
+    # The second start fetches the blend of the first.
+    for _ in range(2):
+        for site_id, (_, encoder_name) in AGENTS.items():
+            encoder_path = encoder_name and directory / encoder_name
+            state_directory = directory / "sites" / site_id
+            arguments = list_agent_arguments(cluster, site_id, state_directory, encoder_path)
+            run_released_cli(*arguments, token=tokens[site_id], input=format_labelled_rows(site_id))
+        _close_round(cluster)
+    return tokens
+
+
+def _run_rounds(cluster):
+    """Run one round of each strategy, with sites of its own, and leave one round open."""
+    refused_tokens = _change_sites(cluster, "enroll", "revoked", "rotated")
+    _change_sites(cluster, "revoke", "revoked")
+    tokens, receipts, blends = _change_sites(cluster, "rotate", "rotated"), [], {}
+    for strategy in STRATEGIES:
+        site_tokens = _change_sites(cluster, "enroll", *(f"{strategy}-{n}" for n in range(6)))
+        _change_sites(cluster, "exclude", f"{strategy}-0")
+        run_released_cli("settings", "set", "--cluster", cluster.directory, "--strategy", strategy)
+        _close_round(cluster)
+        for sequence in (1, 2):
+            receipts += send_uploads(cluster, site_tokens, sequence, {"room_type": "bus"})
+        _close_round(cluster)
+        for site_id, token in site_tokens.items():
+            path = f"/v1/sites/{site_id}/blend"
+            status, blends[site_id] = call_until_answered(cluster, token, "GET", path)
+            assert status == 200
+        tokens |= site_tokens
+    return {
+        "tokens": tokens,
+        "refused_tokens": refused_tokens,
+        "receipts": receipts,
+        "open_round_receipts": send_uploads(cluster, {"rotated": tokens["rotated"]}),
+        "blends": blends,
+    }
+
+
+def write_released_files(directory):
+    command = [sys.executable, "-c", _WRITE_ENCODER, directory / "encoder.npz"]
+    subprocess.run(command, env=create_released_environment(), check=True)
+    with _run_released_cluster(directory / "embedded") as cluster:
+        record = {"agent_tokens": _run_agents(cluster, directory)} | _run_rounds(cluster)
+        (directory / "embedded.json").write_text(json.dumps(record))
+    with _run_released_cluster(directory / "replicated") as cluster:
+        record = _run_rounds(cluster)
+        (directory / "replicated.json").write_text(json.dumps(record))
+        run_released_cli("backup", directory / "backup.zip", "--cluster", cluster.directory)
+        for strategy in STRATEGIES:
+            run_released_cli(
+                *("rounds", "export", "--cluster", cluster.directory),
+                *("--round", record["blends"][f"{strategy}-0"]["round"]),
+                *("--output", directory / f"{strategy}.zip"),
+            )
+
+
+def _filter_member(member):
+    is_temporary = Path(member.name).name == "logs" or member.name.endswith(".tmp")
+    return None if is_temporary else member
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as name:
+        write_released_files(Path(name))
+        with tarfile.open(ARCHIVE_PATH, "w:xz") as archive:
+            archive.add(name, ".", filter=_filter_member)
