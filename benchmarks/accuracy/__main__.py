@@ -11,7 +11,6 @@ from protoblend.simulation.evaluation.runner import get_core_count
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 
 PARTS = ("scenarios", "unadapted", "peers", "drift", "weekend", "rollout", "footprint")
-VERDICTS = {None: "", True: "met", False: "MISSED"}
 
 
 def measure_part(part: str, generator_name: str, options: argparse.Namespace) -> Iterator[Result]:
@@ -47,9 +46,8 @@ def main() -> None:
     with threadpool_limits(1):
         for generator_name in options.generators:
             for part in options.parts:
-                for name, value, is_met in measure_part(part, generator_name, options):
-                    verdict = VERDICTS[None if is_met is None else bool(is_met)]
-                    print(f"{generator_name} | {name} | {value} | {verdict}", flush=True)
+                for result in measure_part(part, generator_name, options):
+                    print(f"{generator_name} | {result.format_line()}", flush=True)
 
 
 if __name__ == "__main__":

@@ -13,6 +13,10 @@ class Result(NamedTuple):
     # None for a figure that has no target.
     is_met: bool | None = None
 
+    def format_line(self) -> str:
+        verdict = "" if self.is_met is None else "met" if self.is_met else "MISSED"
+        return f"{self.name} | {self.value} | {verdict}"
+
 
 def compare_sites(site_maes: np.ndarray, baseline_maes: np.ndarray) -> Comparison:
     """Compare the MAE of the same sites, each with the same weight."""

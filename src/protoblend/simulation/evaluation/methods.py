@@ -1,89 +1,100 @@
 """One site's predictions with each method. No function here reads a test label."""
 
 import copy
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.uploads import Upload
+from protoblend.simulation.evaluation.baselines import predict_nearest_mean, predict_ridge
 from protoblend.simulation.evaluation.results import UNCALIBRATED_SUFFIX
 from protoblend.simulation.evaluation.sources import SiteData
 from protoblend.site.encoder import Encoder
 from protoblend.site.model.estimator import SiteModel
-from protoblend.site.model.unlabelled import MAX_SPAN
 
 EVALUATION_ROUND = 1
 _ORACLE_SUPPORT = 1e6
+# The rows of one `Site.predict` call, for sites whose test rows are not a stream.
+_TEST_BATCH_SIZE = 8192
 
 
-def train_model(site: SiteData, encoder: Encoder) -> SiteModel:
-    """Return the site's model before any blend."""
-    model = SiteModel(encoder)
-    model.add_samples(site.train_features, site.train_labels, site.train_times)
-    return model
+class SitePredictions(NamedTuple):
+    """By method. Only the site model has intervals, as `[test_row_count, 2]` inclusive bounds."""
+
+    counts: dict[str, NDArray[np.int8]]
+    intervals: dict[str, NDArray[np.int8]]
 
 
-def predict_site(
-    site: SiteData,
-    encoder: Encoder,
-    methods: Sequence[str],
-    blends: Mapping[str, Blend],
-    adapts: bool,
-) -> NDArray[np.int8]:
-    """Return `[len(methods), test_row_count]` predictions. `blends` is keyed by method.
+@dataclass(frozen=True)
+class SiteRunner:
+    """Takes a site through its life: samples and unlabelled rows, upload, blend, test rows."""
 
-    With `adapts`, the site model sees the test rows without their labels, as `Site.predict` does.
-    """
-    predictions = np.zeros((len(methods), len(site.test_features)), np.int8)
-    if not len(site.test_features):
-        return predictions
-    if "oracle" in methods:
-        blends = {**blends, "oracle": _create_oracle_blend(site, encoder)}
-    local_model = train_model(site, encoder)
-    for start in range(0, len(site.test_features), MAX_SPAN):
-        batch = slice(start, start + MAX_SPAN)
-        if adapts:
-            local_model.add_unlabelled_rows(site.test_features[batch])
-        for method, output in zip(methods, predictions, strict=True):
+    encoder: Encoder
+    use_tags: bool
+    # Whether the site model receives unlabelled rows.
+    adapts: bool
+
+    def train_model(self, site: SiteData) -> tuple[SiteModel, Upload]:
+        """Return the site's model before any blend, and its upload."""
+        model = SiteModel(self.encoder)
+        model.add_samples(site.train_features, site.train_labels, site.train_times)
+        if self.adapts and site.unlabelled_features is not None:
+            model.add_unlabelled_rows(site.unlabelled_features)
+        if self.adapts and not site.is_stream:
+            model.add_unlabelled_rows(site.test_features[:_TEST_BATCH_SIZE])
+        return model, model.build_upload(site.tags if self.use_tags else None)
+
+    def predict_site(
+        self, site: SiteData, methods: Sequence[str], blends: Mapping[str, Blend], constant: int
+    ) -> SitePredictions:
+        """Predict the site's test rows. `blends` is keyed by method."""
+        row_count = len(site.test_features)
+        result = SitePredictions({m: np.full(row_count, constant, np.int8) for m in methods}, {})
+        if not row_count:
+            return result
+        if "oracle" in methods:
+            blends = {**blends, "oracle": _create_oracle_blend(site, self.encoder)}
+        local_model, _ = self.train_model(site)
+        for method, counts in result.counts.items():
             blend = blends.get(method) or blends.get(method.removesuffix(UNCALIBRATED_SUFFIX))
-            counter: SiteModel | _NearestClassMean
             if method == "local" or method.endswith(UNCALIBRATED_SUFFIX):
-                counter = _NearestClassMean(site, encoder, blend)
-            elif blend is None:
-                counter = local_model
-            else:
-                counter = copy.copy(local_model)
-                counter.apply_blend(blend)
-            output[batch] = counter.predict(site.test_features[batch])
-    return predictions
+                counts[:] = predict_nearest_mean(site, self.encoder, blend)
+            elif method == "ridge" and len(site.train_labels):
+                counts[:] = predict_ridge(site)
+            elif method not in ("constant", "ridge"):
+                model = copy.copy(local_model)
+                if blend is not None:
+                    model.apply_blend(blend)
+                intervals = result.intervals[method] = np.zeros((row_count, 2), np.int8)
+                for batch in self._feed_test_rows(model, site):
+                    counts[batch] = model.predict(site.test_features[batch])
+                    intervals[batch] = _predict_interval(model, site.test_features[batch])
+        return result
+
+    def _feed_test_rows(self, model: SiteModel, site: SiteData) -> Iterator[slice]:
+        """Yield consecutive batches of the test rows, each after `model` has received it."""
+        start = 0
+        while start < len(site.test_features):
+            size = _TEST_BATCH_SIZE
+            if self.adapts and site.is_stream:
+                size = max(model.count_rows_until_adaptation() - 1, 1)
+            # `train_model` has added the first batch of a site that is not a stream.
+            if self.adapts and (site.is_stream or start):
+                model.add_unlabelled_rows(site.test_features[start : start + size])
+            yield slice(start, start + size)
+            start += size
 
 
-class _NearestClassMean:
-    """Uses the blend's prototypes as they are, and the site's own means for the other classes."""
-
-    def __init__(self, site: SiteData, encoder: Encoder, blend: Blend | None) -> None:
-        means = np.zeros((CLASS_COUNT, encoder.feature_count))
-        own_classes = np.unique(site.train_labels)
-        for label in own_classes:
-            means[label] = site.train_features[site.train_labels == label].mean(0, np.float64)
-        prototypes = encoder.encode(means)
-        classes = set(own_classes.tolist())
-        if blend is not None and blend.classes:
-            prototypes[list(blend.classes)] = blend.get_prototypes()
-            classes.update(blend.classes)
-        # With no class at all, the prediction is 0, as it is for the site model.
-        self._classes = np.array(sorted(classes) or [0])
-        self._prototypes = prototypes[self._classes]
-        self._encoder = encoder
-
-    def predict(self, features: NDArray[np.float32]) -> NDArray[np.int64]:
-        # Centring avoids cancellation when the features have a large common offset.
-        centre = np.median(self._prototypes, axis=0)
-        prototypes = self._prototypes - centre
-        products = (self._encoder.encode(features) - centre) @ prototypes.T
-        return np.asarray(self._classes[(np.square(prototypes).sum(1) - 2 * products).argmin(1)])
+def _predict_interval(model: SiteModel, features: NDArray[np.float32]) -> NDArray[np.int64]:
+    if not hasattr(model, "predict_interval"):
+        return np.repeat(model.predict(features)[:, None], 2, axis=1)
+    bounds = model.predict_interval(features)
+    return np.column_stack(bounds[-2:]) if isinstance(bounds, tuple) else np.asarray(bounds)
 
 
 def _create_oracle_blend(site: SiteData, encoder: Encoder) -> Blend:

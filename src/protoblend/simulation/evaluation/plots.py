@@ -13,7 +13,11 @@ from protoblend.simulation.evaluation.results import METHODS, UNCALIBRATED_SUFFI
 from protoblend.simulation.evaluation.tables import escape_control_characters, select_largest_groups
 
 _COLORS = dict(
-    zip(METHODS, ["#bbbbbb", "#666666", "#e69f00", "#d55e00", "#0072b2", "#009e73"], strict=False)
+    zip(
+        METHODS,
+        ["#dddddd", "#cc79a7", "#bbbbbb", "#666666", "#e69f00", "#d55e00", "#0072b2", "#009e73"],
+        strict=False,
+    )
 )
 
 

@@ -11,10 +11,13 @@ from protoblend.simulation.evaluation.sources import SiteInfo
 
 STRATEGIES: tuple[Strategy, ...] = ("fedproto", "fedapa", "peer")
 UNCALIBRATED_SUFFIX = "_uncalibrated"
+# `constant` is the median label of the site's room type, and `ridge` a regression on its samples.
 # `local` is the nearest class mean on a site's own samples. `none`, a strategy's name and `oracle`
 # are the site model with no blend, that strategy's blend and the site's true class means.
 # `*_uncalibrated` is the nearest class mean on a blend as it arrives.
 METHODS = (
+    "constant",
+    "ridge",
     "local",
     "none",
     *STRATEGIES,
@@ -39,6 +42,8 @@ class Evaluation:
     row_site_indices: NDArray[np.int32]
     labels: NDArray[np.int8] | None
     predictions: dict[str, NDArray[np.int8]]
+    # For each method of the site model, `[row_count, 2]`: the 80% interval's inclusive bounds.
+    intervals: dict[str, NDArray[np.int8]]
 
     def get_labels(self) -> NDArray[np.int8]:
         if self.labels is None:
@@ -51,6 +56,11 @@ class Evaluation:
             return np.ones(len(self.row_site_indices), np.bool_)
         is_seen = (self.train_class_counts > 0)[self.row_site_indices, self.get_labels()]
         return is_seen if subset == "seen" else ~is_seen
+
+    def select_covered_rows(self, method: str) -> NDArray[np.bool_]:
+        """Return a mask of the test rows whose label is within the interval of `method`."""
+        lower, upper = self.intervals[method].T
+        return np.asarray((lower <= self.get_labels()) & (self.get_labels() <= upper))
 
     def count_site_rows(self, subset: Subset = "overall") -> NDArray[np.int64]:
         """Return each site's number of test rows in `subset`."""

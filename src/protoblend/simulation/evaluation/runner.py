@@ -15,7 +15,8 @@ from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import RoundRecord, compute_input_digest
 from protoblend.protocol.uploads import Upload, compute_digest, encode_canonical
-from protoblend.simulation.evaluation.methods import EVALUATION_ROUND, predict_site, train_model
+from protoblend.simulation.evaluation.baselines import fit_constants
+from protoblend.simulation.evaluation.methods import EVALUATION_ROUND, SitePredictions, SiteRunner
 from protoblend.simulation.evaluation.parallel import map_batches
 from protoblend.simulation.evaluation.results import (
     METHODS,
@@ -35,11 +36,10 @@ _UPLOAD_PROGRESS = 0.1
 
 class _SiteResult(NamedTuple):
     site_index: int
-    train_class_counts: NDArray[np.int64]
     blend_classes: dict[str, tuple[int, ...]]
     row_indices: NDArray[np.int64]
     labels: NDArray[np.int8] | None
-    predictions: NDArray[np.int8]
+    predictions: SitePredictions
 
 
 def run_evaluation(
@@ -73,15 +73,19 @@ def run_evaluation(
         has_oracle = first_site.compute_true_means is not None
         methods = [method for method in methods if method != "oracle" or has_oracle]
         encoder = encoder or create_encoder(first_site.train_features.shape[1])
+        runner = SiteRunner(encoder, use_tags, adapts)
 
         sites: list[SiteInfo] = []
+        class_counts = np.zeros((fleet.site_count, CLASS_COUNT), np.int64)
         uploads: dict[str, Upload] = {}
-        build = functools.partial(_build_uploads, fleet, encoder, use_tags)
+        build = functools.partial(_build_uploads, fleet, runner)
         for batch in map_batches(
             build, [range(fleet.site_count)[b] for b in batches], process_count
         ):
-            sites += [site for site, _ in batch]
-            uploads |= {site.site_id: upload for site, upload in batch}
+            for site, site_class_counts, upload in batch:
+                class_counts[len(sites)] = site_class_counts
+                sites.append(site)
+                uploads[site.site_id] = upload
             report_progress(_UPLOAD_PROGRESS * len(sites) / fleet.site_count)
 
         rounds = _prepare_rounds(uploads, methods, peer_parameters or {}, process_count)
@@ -89,13 +93,14 @@ def run_evaluation(
         # `peer` comes last in `rounds`, and gains the most from its preferred order.
         site_ids = [*rounds.values()][-1].sort_sites(uploads) if rounds else list(uploads)
         results: list[_SiteResult] = []
+        constants = fit_constants(sites, class_counts)
         predict = functools.partial(
-            _predict_sites, fleet, encoder, methods, adapts, rounds, site_indices
+            _predict_sites, fleet, runner, methods, constants, rounds, site_indices
         )
         for batch_results in map_batches(predict, [site_ids[b] for b in batches], process_count):
             results += batch_results
             report_progress(_UPLOAD_PROGRESS + (1 - _UPLOAD_PROGRESS) * len(results) / len(sites))
-    return _assemble_evaluation(sites, methods, results)
+    return _assemble_evaluation(sites, class_counts, methods, results)
 
 
 def get_core_count() -> int:
@@ -104,10 +109,14 @@ def get_core_count() -> int:
 
 
 def _build_uploads(
-    fleet: FleetSource, encoder: Encoder, use_tags: bool, site_indices: range
-) -> list[tuple[SiteInfo, Upload]]:
+    fleet: FleetSource, runner: SiteRunner, site_indices: range
+) -> list[tuple[SiteInfo, NDArray[np.int64], Upload]]:
     return [
-        (site.info, train_model(site, encoder).build_upload(site.tags if use_tags else None))
+        (
+            site.info,
+            np.bincount(site.train_labels, minlength=CLASS_COUNT),
+            runner.train_model(site)[1],
+        )
         for site in map(fleet.load_site, site_indices)
     ]
 
@@ -145,9 +154,9 @@ def _remove_model_tag(upload: Upload) -> Upload:
 
 def _predict_sites(
     fleet: FleetSource,
-    encoder: Encoder,
+    runner: SiteRunner,
     methods: Sequence[str],
-    adapts: bool,
+    constants: Sequence[int],
     rounds: Mapping[str, PreparedRound],
     site_indices: Mapping[str, int],
     site_ids: list[str],
@@ -160,36 +169,41 @@ def _predict_sites(
         results.append(
             _SiteResult(
                 site_indices[site_id],
-                np.bincount(site.train_labels, minlength=CLASS_COUNT),
                 {strategy: blend.classes for strategy, blend in blends.items()},
                 site.test_row_indices,
                 None if site.test_labels is None else site.test_labels.astype(np.int8),
-                predict_site(site, encoder, methods, blends, adapts),
+                runner.predict_site(site, methods, blends, constants[site_indices[site_id]]),
             )
         )
     return results
 
 
 def _assemble_evaluation(
-    sites: list[SiteInfo], methods: Sequence[str], results: list[_SiteResult]
+    sites: list[SiteInfo],
+    class_counts: NDArray[np.int64],
+    methods: Sequence[str],
+    results: list[_SiteResult],
 ) -> Evaluation:
     row_count = sum(len(result.row_indices) for result in results)
+    interval_methods = {method for result in results for method in result.predictions.intervals}
     site_shape = (len(sites), CLASS_COUNT)
     evaluation = Evaluation(
         sites=sites,
-        train_class_counts=np.zeros(site_shape, np.int64),
+        train_class_counts=class_counts,
         blend_classes={name: np.zeros(site_shape, np.bool_) for name in results[0].blend_classes},
         row_site_indices=np.zeros(row_count, np.int32),
         labels=None if results[0].labels is None else np.zeros(row_count, np.int8),
         predictions={method: np.zeros(row_count, np.int8) for method in methods},
+        intervals={method: np.zeros((row_count, 2), np.int8) for method in interval_methods},
     )
     for result in results:
-        evaluation.train_class_counts[result.site_index] = result.train_class_counts
         for strategy, classes in result.blend_classes.items():
             evaluation.blend_classes[strategy][result.site_index, list(classes)] = True
         evaluation.row_site_indices[result.row_indices] = result.site_index
         if evaluation.labels is not None and result.labels is not None:
             evaluation.labels[result.row_indices] = result.labels
-        for method, predictions in zip(methods, result.predictions, strict=True):
+        for method, predictions in result.predictions.counts.items():
             evaluation.predictions[method][result.row_indices] = predictions
+        for method, intervals in result.predictions.intervals.items():
+            evaluation.intervals[method][result.row_indices] = intervals
     return evaluation

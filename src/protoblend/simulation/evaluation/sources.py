@@ -1,7 +1,7 @@
 """What the evaluation reads from a fleet, and the built-in fleets in that form."""
 
 import pickle
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -41,6 +41,11 @@ class SiteData:
     test_row_indices: NDArray[np.int64]
     # Returns the `[CLASS_COUNT, feature_count]` true means in the training period, if known.
     compute_true_means: Callable[[], NDArray[np.float64]] | None = None
+    # Rows without labels that the site counted before its upload, in time order.
+    unlabelled_features: NDArray[np.float32] | None = None
+    # True: the test rows arrive one by one after the blend, so no count depends on a later row.
+    # False: the site has seen them, without labels, before it uploads and counts.
+    is_stream: bool = False
 
 
 class FleetSource(Protocol):
@@ -50,6 +55,20 @@ class FleetSource(Protocol):
     def site_count(self) -> int: ...
 
     def load_site(self, site_index: int) -> SiteData: ...
+
+
+@dataclass(frozen=True)
+class MemoryFleet:
+    """A fleet whose sites are all in memory."""
+
+    sites: Sequence[SiteData]
+
+    @property
+    def site_count(self) -> int:
+        return len(self.sites)
+
+    def load_site(self, site_index: int) -> SiteData:
+        return self.sites[site_index]
 
 
 @dataclass(frozen=True)
