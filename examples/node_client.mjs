@@ -32,20 +32,23 @@ function encodeFloat(value) {
   return bytes;
 }
 
-export function computeDigest({ space, classes, sample_counts, prototypes, tags }) {
+export function computeDigest(upload) {
+  const { space, classes, sample_counts, prototypes, tags, unlabelled_mean: mean } = upload;
   const order = [...classes.keys()].sort((a, b) => classes[a] - classes[b]);
   const sortedTags = Object.entries(tags ?? {}).sort(([a], [b]) =>
     Buffer.compare(Buffer.from(a), Buffer.from(b)),
   );
   const canonical = Buffer.concat([
-    Buffer.from("PBU1"),
-    encodeInteger(prototypes[0]?.length ?? 0, 2),
+    Buffer.from(mean ? "PBU2" : "PBU1"),
+    encodeInteger((prototypes[0] ?? mean ?? []).length, 2),
     encodeInteger(classes.length, 1),
     encodeInteger(sortedTags.length, 1),
     ...order.map((index) => encodeInteger(classes[index], 1)),
     ...order.map((index) => encodeInteger(sample_counts[index], 4)),
+    ...(mean ? [encodeInteger(upload.unlabelled_count, 4)] : []),
     ...[space, ...sortedTags.flat()].map(encodeString),
     ...order.flatMap((index) => prototypes[index].map(encodeFloat)),
+    ...(mean ?? []).map(encodeFloat),
   ]);
   return createHash("sha256").update(canonical).digest("hex");
 }

@@ -56,6 +56,18 @@ async def test_site_that_lost_its_outbox_replaces_its_contribution(admin, create
     assert uploads == {"lost-outbox": build_upload(1)}
 
 
+async def test_unlabelled_mean_is_sent_only_to_rounds_that_accept_it(admin, create_client):
+    client = await create_client("unlabelled")
+    upload = create_upload("sdk-test", [], [], [], unlabelled_mean=[1] * 4, unlabelled_count=256)
+    for version, expected in (1, create_upload("sdk-test", [], [], [])), (2, upload):
+        await admin.update_settings(algorithm_version=version)
+        await admin.close_round()
+        assert (await client.get_current_round()).algorithm_version == version
+        receipt = await client.send_upload(upload)
+        await admin.close_round()
+        assert await admin.get_uploads(receipt.round, ["unlabelled"]) == {"unlabelled": expected}
+
+
 async def test_upload_follows_an_early_close(admin, create_client, attempts):
     client = await create_client("late")
     closed_round = (await client.get_current_round()).round

@@ -11,7 +11,7 @@ from protoblend.aggregation.native.jit import map_ranges
 from protoblend.aggregation.sites import CLASS_BITS, TILE_SIZE, SiteTable
 from protoblend.aggregation.strategies import create_blender, validate_parameters
 from protoblend.protocol.limits import CLASS_COUNT, MAX_DIMENSION, MAX_SAMPLE_COUNT
-from protoblend.protocol.rounds import Strategy
+from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION, Strategy
 
 
 class Aggregate(NamedTuple):
@@ -27,6 +27,7 @@ def aggregate(
     strategy: Strategy = "peer",
     *,
     parameters: Mapping[str, float] | None = None,
+    algorithm_version: int = NEWEST_ALGORITHM_VERSION,
     thread_count: int | None = None,
 ) -> Aggregate:
     """Return every site's blend, with the bytes that a cluster gives if site ids sort by index.
@@ -36,14 +37,14 @@ def aggregate(
     support 0 and a row of zeros. `thread_count` defaults to every available core. Raises
     `ValueError` for invalid input.
     """
-    validate_parameters(strategy, parameters or {})
+    validate_parameters(strategy, parameters or {}, algorithm_version)
     if thread_count is None:
         has_affinity = hasattr(os, "sched_getaffinity")
         thread_count = len(os.sched_getaffinity(0)) if has_affinity else os.cpu_count() or 1
     if thread_count < 1:
         raise ValueError(f"thread_count is {thread_count}; expected at least 1")
     values = _convert_array("prototypes", prototypes)
-    table = _build_table(values, _convert_array("sample_counts", sample_counts))
+    table = _build_table(values, _convert_array("sample_counts", sample_counts), algorithm_version)
     blender = create_blender(strategy, parameters or {}, table, thread_count)
     order = np.argsort(blender.sort_keys, kind="stable")
     result = Aggregate(np.zeros(values.shape, np.float32), np.zeros(values.shape[:2]))
@@ -70,7 +71,9 @@ def _convert_array(name: str, values: ArrayLike) -> NDArray[np.float64]:
     return array
 
 
-def _build_table(values: NDArray[np.float64], counts: NDArray[np.float64]) -> SiteTable:
+def _build_table(
+    values: NDArray[np.float64], counts: NDArray[np.float64], algorithm_version: int
+) -> SiteTable:
     if values.ndim != 3:
         raise ValueError(
             f"prototypes has shape {values.shape}; expected [sites, classes, dimension]"
@@ -105,6 +108,5 @@ def _build_table(values: NDArray[np.float64], counts: NDArray[np.float64]) -> Si
     row_indices = np.arange(site_count)[:, None] * class_count + np.arange(CLASS_COUNT)
     is_present = sample_counts > 0
     addresses = (rows.ctypes.data + row_indices * (4 * dimension)) * is_present
-    return SiteTable(
-        dimension, addresses, sample_counts, is_present @ CLASS_BITS, [{}] * site_count, rows
-    )
+    masks, tags = is_present @ CLASS_BITS, [dict[str, str]()] * site_count
+    return SiteTable(dimension, addresses, sample_counts, masks, tags, rows, algorithm_version)

@@ -7,26 +7,32 @@ import numpy as np
 
 from protoblend.aggregation.arithmetic import MAX_FLOAT32
 from protoblend.aggregation.rounds import PreparedRound
+from protoblend.aggregation.strategies import SUPPORTED_ALGORITHM_VERSIONS
 from protoblend.protocol.blends import PEERS_ONLY_TAG, encode_blend
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import RoundRecord, Strategy
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, create_upload
 
-GOLDEN_DIGEST = "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2"
+# By algorithm version. The digest of a released version never changes.
+GOLDEN_DIGESTS = {
+    1: "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2",
+    2: "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2",
+}
 _COHORT_COUNT = 5
 
 
 def verify_golden_digest() -> None:
     """Compile every kernel, and raise `RuntimeError` if this machine computes other bytes."""
-    digest = compute_golden_digest()
-    if digest != GOLDEN_DIGEST:
-        raise RuntimeError(
-            f"the golden round has digest {digest} on this machine; expected {GOLDEN_DIGEST}. "
-            "Its blends would differ from those of other nodes"
-        )
+    for version in sorted(SUPPORTED_ALGORITHM_VERSIONS):
+        if (digest := compute_golden_digest(version)) != GOLDEN_DIGESTS[version]:
+            raise RuntimeError(
+                f"the golden round of algorithm version {version} has digest {digest} on this "
+                f"machine; expected {GOLDEN_DIGESTS[version]}. Its blends would differ from those "
+                "of other nodes"
+            )
 
 
-def compute_golden_digest() -> str:
+def compute_golden_digest(algorithm_version: int) -> str:
     """Return the digest of every strategy's blends for the golden round."""
     # Large enough for 8-bit levels. The cohorts overlap, so the cutoff keeps its default.
     uploads = _build_uploads("regular", 560, 13, 2.0**-10, separation=1)
@@ -40,7 +46,12 @@ def compute_golden_digest() -> str:
     uploads |= _build_uploads("huge", 12, 4, 2.0**112, separation=3)
     digest = hashlib.sha256()
     for strategy in get_args(Strategy):
-        record = RoundRecord(round=1, strategy=strategy, excluded_sites=("regular-7",))
+        record = RoundRecord(
+            round=1,
+            strategy=strategy,
+            algorithm_version=algorithm_version,
+            excluded_sites=("regular-7",),
+        )
         for blend in PreparedRound(record, uploads, "").compute_blends(sorted(uploads)):
             digest.update(encode_blend(blend))
     return digest.hexdigest()

@@ -8,11 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from protoblend.aggregation.sites import TILE_SIZE, Blender, TileBlends, build_site_table
-from protoblend.aggregation.strategies import (
-    SUPPORTED_ALGORITHM_VERSIONS,
-    create_blender,
-    validate_parameters,
-)
+from protoblend.aggregation.strategies import create_blender, validate_parameters
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.explanations import ClassExplanation, PeerWeight
 from protoblend.protocol.limits import CLASS_COUNT
@@ -45,12 +41,7 @@ class PreparedRound:
         input_digest: str,
         thread_count: int = 1,
     ) -> None:
-        if record.algorithm_version not in SUPPORTED_ALGORITHM_VERSIONS:
-            raise ValueError(
-                f"algorithm_version is {record.algorithm_version}; this release supports "
-                f"{sorted(SUPPORTED_ALGORITHM_VERSIONS)}"
-            )
-        validate_parameters(record.strategy, record.parameters)
+        validate_parameters(record.strategy, record.parameters, record.algorithm_version)
         self._round = record.round
         self._input_digest = input_digest
         self._spaces: list[_Space] = []
@@ -62,6 +53,7 @@ class PreparedRound:
                 [uploads[site_id] for site_id in site_ids],
                 dimension,
                 [site for site, site_id in enumerate(site_ids) if site_id in excluded_sites],
+                record.algorithm_version,
             )
             blender = create_blender(record.strategy, record.parameters, table, thread_count)
             locations = zip(

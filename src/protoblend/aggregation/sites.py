@@ -39,6 +39,8 @@ class SiteTable:
     tags: Sequence[dict[str, str]]
     # Keeps the memory behind `addresses` alive.
     owner: object
+    # Selects the variant of the rule that every step applies to these sites.
+    algorithm_version: int
 
     @functools.cached_property
     def is_shared(self) -> NDArray[np.bool_]:
@@ -47,7 +49,8 @@ class SiteTable:
 
     def select_sites(self, sites: Integers) -> "SiteTable":
         arrays = self.addresses[sites], self.sample_counts[sites], self.class_masks[sites]
-        return SiteTable(self.dimension, *arrays, [self.tags[site] for site in sites], self.owner)
+        tags = [self.tags[site] for site in sites]
+        return SiteTable(self.dimension, *arrays, tags, self.owner, self.algorithm_version)
 
 
 class TileBlends(NamedTuple):
@@ -79,7 +82,7 @@ class Blender(Protocol):
 
 
 def build_site_table(
-    uploads: Sequence[Upload], dimension: int, excluded_sites: list[int]
+    uploads: Sequence[Upload], dimension: int, excluded_sites: list[int], algorithm_version: int
 ) -> SiteTable:
     """Return the table of `uploads`, each of which has `dimension` or no classes."""
     payloads = [upload.prototypes for upload in uploads]
@@ -109,7 +112,7 @@ def build_site_table(
         raise ValueError(f"an upload's prototypes are not one row of {dimension} for each class")
     masks[excluded_sites] = 0
     tags = [upload.tags for upload in uploads]
-    return SiteTable(dimension, addresses, sample_counts, masks, tags, payloads)
+    return SiteTable(dimension, addresses, sample_counts, masks, tags, payloads, algorithm_version)
 
 
 @compile_kernel

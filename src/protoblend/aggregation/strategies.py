@@ -7,9 +7,9 @@ from protoblend.aggregation.baselines import fedapa, fedproto
 from protoblend.aggregation.peer import blender as peer
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.sites import Blender, SiteTable
+from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION
 
-# A round's record pins one of these. Any change to the bytes of a blend needs a new version.
-SUPPORTED_ALGORITHM_VERSIONS = frozenset({1})
+SUPPORTED_ALGORITHM_VERSIONS = frozenset(range(1, NEWEST_ALGORITHM_VERSION + 1))
 
 
 class _Strategy(NamedTuple):
@@ -26,8 +26,17 @@ _STRATEGIES = {
 }
 
 
-def validate_parameters(strategy: str, parameters: Mapping[str, float]) -> None:
+def validate_parameters(
+    strategy: str,
+    parameters: Mapping[str, float],
+    algorithm_version: int = NEWEST_ALGORITHM_VERSION,
+) -> None:
     """Raise `ValueError` unless `strategy` gives finite blends with `parameters` for any input."""
+    if algorithm_version not in SUPPORTED_ALGORITHM_VERSIONS:
+        raise ValueError(
+            f"algorithm_version is {algorithm_version}; this release supports "
+            f"{sorted(SUPPORTED_ALGORITHM_VERSIONS)}"
+        )
     if strategy not in _STRATEGIES:
         raise ValueError(f"strategy is {strategy!r}; expected one of {', '.join(_STRATEGIES)}")
     ranges = _STRATEGIES[strategy].parameter_ranges

@@ -20,6 +20,8 @@ class CurrentRound(msgspec.Struct, frozen=True):
     closes_at: float
     # The same instant for a site whose clock is wrong. Zero when the close is overdue.
     seconds_until_close: float
+    # Decides which upload fields the round accepts. A node that omits it supports only version 1.
+    algorithm_version: int = 1
 
 
 class Receipt(msgspec.Struct, frozen=True):

@@ -10,7 +10,7 @@ import msgspec
 Strategy = Literal["peer", "fedapa", "fedproto"]
 DIGEST_SIZE_BYTES = 32
 # Any change to the bytes of a blend needs a new version.
-NEWEST_ALGORITHM_VERSION = 1
+NEWEST_ALGORITHM_VERSION = 2
 
 
 class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -41,7 +41,7 @@ class RoundRecord(msgspec.Struct, frozen=True, kw_only=True):
     strategy: Strategy = "peer"
     # Overrides of the defaults, which `algorithm_version` pins.
     parameters: dict[str, float] = {}
-    algorithm_version: int = 1
+    algorithm_version: int = NEWEST_ALGORITHM_VERSION
     # These sites receive blends, but are nobody's peer.
     excluded_sites: tuple[str, ...] = ()
 

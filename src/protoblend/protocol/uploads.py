@@ -29,15 +29,18 @@ MODE_TAG = STATUS_TAG_PREFIX + "mode"
 # Held-out MAE without blends minus held-out MAE with them, as a decimal number.
 GAIN_TAG = STATUS_TAG_PREFIX + "gain"
 
+# The first algorithm version whose rounds accept an unlabelled mean.
+_UNLABELLED_MEAN_VERSION = 2
 _CANONICAL_MAGIC = b"PBU1"
+_CANONICAL_MAGIC_WITH_MEAN = b"PBU2"
 _CANONICAL_HEADER = struct.Struct("<4sHBB")
 _STRING_LENGTH = struct.Struct("<H")
 # Above any valid upload, commas in tags included. Counting costs far less than parsing.
 _MAX_JSON_COMMA_COUNT = 2 * limits.CLASS_COUNT * limits.MAX_DIMENSION
 
 
-class Upload(msgspec.Struct, frozen=True, gc=False):
-    """One site's prototypes. An upload with no classes has dimension 0 and carries only tags."""
+class Upload(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
+    """One site's prototypes. With no classes and no unlabelled mean, its dimension is 0."""
 
     space: str
     dimension: int
@@ -46,6 +49,13 @@ class Upload(msgspec.Struct, frozen=True, gc=False):
     # Little-endian float32, one row for each class.
     prototypes: bytes
     tags: dict[str, str]
+    # Little-endian float32: the mean embedding of `unlabelled_count` rows. Empty if that is 0.
+    unlabelled_mean: bytes = b""
+    unlabelled_count: int = 0
+
+    def get_unlabelled_mean(self) -> NDArray[np.float32] | None:
+        """Return a read-only `[dimension]` view, or None if the upload has no unlabelled mean."""
+        return np.frombuffer(self.unlabelled_mean, "<f4") if self.unlabelled_count else None
 
     def get_prototypes(self) -> NDArray[np.float32]:
         """Return a read-only `[len(classes), dimension]` view."""
@@ -57,18 +67,21 @@ class _UploadBody(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
     classes: list[int]
     sample_counts: list[int]
     tags: dict[str, str] | None = None
+    unlabelled_count: int | None = None
 
 
 class JsonUpload(_UploadBody):
     """An upload as JSON."""
 
     prototypes: list[list[float]]
+    unlabelled_mean: list[float] | None = None
 
 
 class MsgpackUpload(_UploadBody):
     """An upload as MessagePack: little-endian float32, all rows together or one for each class."""
 
     prototypes: bytes | list[bytes]
+    unlabelled_mean: bytes | None = None
 
 
 _JSON_DECODER = msgspec.json.Decoder(JsonUpload)
@@ -81,6 +94,9 @@ def create_upload(
     sample_counts: Sequence[int],
     prototypes: ArrayLike,
     tags: Mapping[str, str] | None = None,
+    *,
+    unlabelled_mean: ArrayLike | None = None,
+    unlabelled_count: int | None = None,
 ) -> Upload:
     """Validate the fields and return them in canonical order. Raises `ProblemError`."""
     try:
@@ -90,15 +106,37 @@ def create_upload(
     _validate_classes(classes, sample_counts)
     _validate_tags(tags or {})
     rows = _convert_prototypes(prototypes, len(classes))
+    mean = _convert_unlabelled_mean(unlabelled_mean, unlabelled_count, rows.shape[1])
     order = sorted(range(len(classes)), key=classes.__getitem__)
     return Upload(
         space=space,
-        dimension=rows.shape[1],
+        dimension=rows.shape[1] or len(mean),
         classes=tuple(int(classes[index]) for index in order),
         sample_counts=tuple(int(sample_counts[index]) for index in order),
         prototypes=rows.take(order, axis=0).tobytes(),
         tags=dict(sorted((tags or {}).items())),
+        unlabelled_mean=mean.tobytes(),
+        unlabelled_count=int(unlabelled_count or 0),
     )
+
+
+def downgrade_upload(upload: Upload, algorithm_version: int) -> Upload:
+    """Return `upload` without the fields that a round of `algorithm_version` refuses."""
+    if algorithm_version >= _UNLABELLED_MEAN_VERSION or not upload.unlabelled_count:
+        return upload
+    dimension = upload.dimension if upload.classes else 0
+    return msgspec.structs.replace(
+        upload, dimension=dimension, unlabelled_mean=b"", unlabelled_count=0
+    )
+
+
+def validate_algorithm_version(upload: Upload, algorithm_version: int) -> None:
+    """Raise `ProblemError` if a round of `algorithm_version` refuses a field of `upload`."""
+    if upload.unlabelled_count and algorithm_version < _UNLABELLED_MEAN_VERSION:
+        _reject(
+            f"unlabelled_mean needs a round with algorithm_version {_UNLABELLED_MEAN_VERSION} or "
+            f"later; this round has {algorithm_version}"
+        )
 
 
 def decode_upload(body: bytes, media_type: str) -> Upload:
@@ -120,15 +158,27 @@ def decode_upload(body: bytes, media_type: str) -> Upload:
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ProblemError(ErrorCode.MALFORMED_BODY, f"request body: {error}") from None
     rows = _parse_rows(message.prototypes, len(message.classes))
-    return create_upload(message.space, message.classes, message.sample_counts, rows, message.tags)
+    return create_upload(
+        message.space,
+        message.classes,
+        message.sample_counts,
+        rows,
+        message.tags,
+        unlabelled_mean=_parse_unlabelled_mean(message.unlabelled_mean),
+        unlabelled_count=message.unlabelled_count,
+    )
 
 
 def encode_upload(upload: Upload, media_type: str = MSGPACK_MEDIA_TYPE) -> bytes:
     """Return the request body for `upload`."""
     fields = msgspec.structs.asdict(upload)
     del fields["dimension"]
+    if (mean := upload.get_unlabelled_mean()) is None:
+        del fields["unlabelled_mean"], fields["unlabelled_count"]
     if media_type == MSGPACK_MEDIA_TYPE:
         return msgspec.msgpack.encode(fields)
+    if mean is not None:
+        fields["unlabelled_mean"] = mean.tolist()
     return msgspec.json.encode(fields | {"prototypes": upload.get_prototypes().tolist()})
 
 
@@ -138,16 +188,21 @@ def encode_canonical(upload: Upload) -> bytes:
     Little-endian: "PBU1", u16 dimension, u8 class count, u8 tag count, the classes as u8, the
     sample counts as u32, the space and then each tag's key and value (u16 size and UTF-8, sorted
     by key bytes), and the prototypes as float32.
+
+    With an unlabelled mean the magic is "PBU2", its count follows the sample counts, and its
+    values follow the prototypes.
     """
-    class_count = len(upload.classes)
+    class_count, magic, counts = len(upload.classes), _CANONICAL_MAGIC, upload.sample_counts
+    if upload.unlabelled_count:
+        magic, counts = _CANONICAL_MAGIC_WITH_MEAN, (*counts, upload.unlabelled_count)
     parts = [
-        _CANONICAL_HEADER.pack(_CANONICAL_MAGIC, upload.dimension, class_count, len(upload.tags)),
-        struct.pack(f"<{class_count}B{class_count}I", *upload.classes, *upload.sample_counts),
+        _CANONICAL_HEADER.pack(magic, upload.dimension, class_count, len(upload.tags)),
+        struct.pack(f"<{class_count}B{len(counts)}I", *upload.classes, *counts),
     ]
     for text in (upload.space, *(text for tag in upload.tags.items() for text in tag)):
         encoded = text.encode()
         parts += (_STRING_LENGTH.pack(len(encoded)), encoded)
-    parts.append(upload.prototypes)
+    parts += (upload.prototypes, upload.unlabelled_mean)
     return b"".join(parts)
 
 
@@ -156,8 +211,10 @@ def decode_canonical(payload: bytes) -> Upload:
     try:
         magic, dimension, class_count, tag_count = _CANONICAL_HEADER.unpack_from(payload)
         offset = _CANONICAL_HEADER.size
-        numbers = struct.unpack_from(f"<{class_count}B{class_count}I", payload, offset)
-        offset += 5 * class_count
+        has_mean = magic == _CANONICAL_MAGIC_WITH_MEAN
+        row_count = class_count + has_mean
+        numbers = struct.unpack_from(f"<{class_count}B{row_count}I", payload, offset)
+        offset += class_count + 4 * row_count
         texts = []
         for _ in range(1 + 2 * tag_count):
             (size_bytes,) = _STRING_LENGTH.unpack_from(payload, offset)
@@ -165,11 +222,19 @@ def decode_canonical(payload: bytes) -> Upload:
             texts.append(payload[offset - size_bytes : offset].decode())
     except struct.error as error:
         raise ValueError(f"canonical upload is truncated: {error}") from None
-    if magic != _CANONICAL_MAGIC or len(payload) - offset != 4 * class_count * dimension:
+    is_known_format = numbers[-1] > 0 if has_mean else magic == _CANONICAL_MAGIC
+    if not is_known_format or len(payload) - offset != 4 * row_count * dimension:
         raise ValueError(f"canonical upload has magic {magic!r} and {len(payload)} bytes")
-    tags = dict(zip(texts[1::2], texts[2::2], strict=True))
+    mean_offset = offset + 4 * class_count * dimension
     return Upload(
-        texts[0], dimension, numbers[:class_count], numbers[class_count:], payload[offset:], tags
+        texts[0],
+        dimension,
+        numbers[:class_count],
+        numbers[class_count : 2 * class_count],
+        payload[offset:mean_offset],
+        dict(zip(texts[1::2], texts[2::2], strict=True)),
+        payload[mean_offset:],
+        numbers[-1] if has_mean else 0,
     )
 
 
@@ -202,6 +267,7 @@ def _decode_json(body: bytes) -> JsonUpload:
                 message = msgspec.convert(json.loads(body), JsonUpload)
                 class_count = len(message.classes)
                 _convert_prototypes(_parse_rows(message.prototypes, class_count), class_count)
+                _convert_floats("unlabelled_mean", np.array(message.unlabelled_mean or []))
         raise
 
 
@@ -223,6 +289,14 @@ def _parse_rows(rows: bytes | list[bytes] | list[list[float]], class_count: int)
     if binary_rows:
         return _parse_rows(b"".join(binary_rows), class_count)
     return np.array(rows, dtype=np.float64)
+
+
+def _parse_unlabelled_mean(values: bytes | list[float] | None) -> ArrayLike | None:
+    if not isinstance(values, bytes):
+        return values
+    if len(values) % 4:
+        _reject(f"unlabelled_mean has {len(values)} bytes, which is not a float32 row")
+    return np.frombuffer(values, "<f4")
 
 
 def _validate_classes(classes: Sequence[int], sample_counts: Sequence[int]) -> None:
@@ -261,10 +335,38 @@ def _convert_prototypes(prototypes: ArrayLike, class_count: int) -> NDArray[np.f
         _reject(f"prototypes has shape {values.shape}; expected {class_count} rows")
     if not 1 <= values.shape[1] <= limits.MAX_DIMENSION:
         _reject(f"prototypes has dimension {values.shape[1]}; expected 1 to {limits.MAX_DIMENSION}")
+    return _convert_floats("prototypes", values)
+
+
+def _convert_unlabelled_mean(
+    mean: ArrayLike | None, row_count: int | None, dimension: int
+) -> NDArray[np.float32]:
+    """`dimension` is that of the prototypes, or 0 if there are none."""
+    if mean is None and row_count is None:
+        return np.empty(0, "<f4")
+    if mean is None or row_count is None:
+        _reject("unlabelled_mean and unlabelled_count must both be present or both be absent")
+    if not limits.MIN_UNLABELLED_COUNT <= row_count <= limits.MAX_SAMPLE_COUNT:
+        _reject(
+            f"unlabelled_count is {row_count}; expected {limits.MIN_UNLABELLED_COUNT} to "
+            f"{limits.MAX_SAMPLE_COUNT}"
+        )
+    values = np.asarray(mean)
+    lengths = (dimension,) if dimension else range(1, limits.MAX_DIMENSION + 1)
+    if values.ndim != 1 or len(values) not in lengths:
+        _reject(
+            f"unlabelled_mean has shape {values.shape}; expected one row of dimension "
+            f"{dimension or f'1 to {limits.MAX_DIMENSION}'}"
+        )
+    return _convert_floats("unlabelled_mean", values)
+
+
+def _convert_floats(name: str, values: NDArray[np.generic]) -> NDArray[np.float32]:
     # Adding zero turns -0.0 into 0.0, which JSON encoders do not all preserve.
     with np.errstate(all="ignore"):
         rows: NDArray[np.float32] = values.astype("<f4", copy=False) + np.float32(0)
     if not np.isfinite(rows).all():
-        row, column = np.argwhere(~np.isfinite(rows))[0]
-        _reject(f"prototypes[{row}][{column}] is {values[row, column]}; expected a finite float32")
+        position = tuple(np.argwhere(~np.isfinite(rows))[0])
+        subscripts = "".join(f"[{index}]" for index in position)
+        _reject(f"{name}{subscripts} is {values[position]}; expected a finite float32")
     return rows

@@ -13,7 +13,7 @@ from protoblend.protocol.rounds import RoundRecord
 def test_other_bytes_are_rejected(monkeypatch):
     verify_golden_digest()
     monkeypatch.setattr(golden, "encode_blend", lambda blend: blend.prototypes)
-    with pytest.raises(RuntimeError, match=f"expected {golden.GOLDEN_DIGEST}"):
+    with pytest.raises(RuntimeError, match=f"expected {golden.GOLDEN_DIGESTS[1]}"):
         verify_golden_digest()
 
 
@@ -29,7 +29,7 @@ def test_digest_depends_on_parameter(monkeypatch, name):
         return RoundRecord(strategy=strategy, parameters=changes, **fields)
 
     monkeypatch.setattr(golden, "RoundRecord", create_record)
-    assert golden.compute_golden_digest() != golden.GOLDEN_DIGEST
+    assert golden.compute_golden_digest(2) != golden.GOLDEN_DIGESTS[2]
 
 
 @pytest.mark.parametrize(
@@ -49,4 +49,4 @@ def test_digest_depends_on_parameter(monkeypatch, name):
 )
 def test_digest_depends_on_branch(monkeypatch, module, name, replacement):
     monkeypatch.setattr(module, name, replacement)
-    assert golden.compute_golden_digest() != golden.GOLDEN_DIGEST
+    assert golden.compute_golden_digest(2) != golden.GOLDEN_DIGESTS[2]

@@ -17,6 +17,8 @@ BODY = {
     "prototypes": [[0.1, -0.0], [3, 4]],
     "tags": {"room_type": "bus", "hardware": "äp"},
 }
+NO_CLASSES = {"classes": [], "sample_counts": [], "prototypes": []}
+MEAN = {"unlabelled_mean": [0.25, -0.0], "unlabelled_count": 256}
 
 
 def decode_json(**changes):
@@ -34,7 +36,7 @@ def test_encoding_and_order_do_not_change_the_digest():
 
 
 @pytest.mark.parametrize("media_type", [JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE])
-@pytest.mark.parametrize("changes", [{}, {"classes": [], "sample_counts": [], "prototypes": []}])
+@pytest.mark.parametrize("changes", [{}, NO_CLASSES, MEAN, NO_CLASSES | MEAN])
 def test_an_upload_survives_every_encoding(media_type, changes):
     upload = decode_json(**changes)
     assert uploads.decode_upload(uploads.encode_upload(upload, media_type), media_type) == upload
@@ -59,12 +61,29 @@ def test_an_upload_survives_every_encoding(media_type, changes):
         ({"space": "a b"}, "space 'a b'"),
         ({"tags": {"room_type": "x" * 129}}, "129"),
         ({"weights": []}, "weights"),
+        ({"unlabelled_count": 256}, "both be present"),
+        ({"unlabelled_mean": [1, 2]}, "both be present"),
+        (MEAN | {"unlabelled_count": 255}, "unlabelled_count is 255; expected 256"),
+        (MEAN | {"unlabelled_mean": [1]}, r"shape \(1,\); expected one row of dimension 2"),
+        (MEAN | NO_CLASSES | {"unlabelled_mean": []}, "dimension 1 to 1024"),
+        (MEAN | {"unlabelled_mean": [1, float("nan")]}, r"unlabelled_mean\[1\] is nan"),
     ],
 )
 def test_an_invalid_upload_names_the_field_and_value(changes, expected):
     with pytest.raises(ProblemError, match=expected) as error:
         decode_json(**changes)
     assert error.value.code.status == 422
+
+
+@pytest.mark.parametrize("changes", [{}, NO_CLASSES])
+def test_a_round_of_algorithm_version_1_gets_no_unlabelled_mean(changes):
+    upload = decode_json(**changes, **MEAN)
+    assert uploads.downgrade_upload(upload, 2) == upload
+    assert uploads.downgrade_upload(upload, 1) == decode_json(**changes)
+    assert b"unlabelled" not in uploads.encode_upload(uploads.downgrade_upload(upload, 1))
+    uploads.validate_algorithm_version(upload, 2)
+    with pytest.raises(ProblemError, match="algorithm_version 2 or later; this round has 1"):
+        uploads.validate_algorithm_version(upload, 1)
 
 
 def test_commas_in_tags_do_not_make_the_largest_upload_invalid():
@@ -77,7 +96,7 @@ def test_commas_in_tags_do_not_make_the_largest_upload_invalid():
 @settings(derandomize=True, max_examples=600, deadline=None)
 @given(st.sampled_from([JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE]), st.data())
 def test_a_damaged_body_is_refused_or_valid(media_type, data):
-    body = bytearray(uploads.encode_upload(decode_json(), media_type))
+    body = bytearray(uploads.encode_upload(decode_json(**MEAN), media_type))
     start = data.draw(st.integers(0, len(body)))
     body[start : start + data.draw(st.integers(0, 4))] = data.draw(st.binary(max_size=4))
     try:

@@ -24,8 +24,9 @@ _Identifier = Annotated[str, Meta(pattern=f"^{IDENTIFIER_PATTERN}$")]
 _Integer = Annotated[int, Meta(ge=0, le=limits.MAX_INTEGER)]
 _TagText = Annotated[str, Meta(max_length=limits.MAX_TAG_LENGTH)]
 _FOR_EACH_CLASS = Meta(max_length=limits.CLASS_COUNT)
+_Row = Annotated[list[float], Meta(min_length=1, max_length=limits.MAX_DIMENSION)]
 _Rows = Annotated[
-    list[Annotated[list[float], Meta(min_length=1, max_length=limits.MAX_DIMENSION)]],
+    list[_Row],
     _FOR_EACH_CLASS,
     Meta(description="One row for each entry of `classes`. All rows have the same length."),
 ]
@@ -65,9 +66,15 @@ _UPLOAD_FIELDS: dict[str, object] = {
         Meta(description="One count for each entry of `classes`."),
     ],
     "tags": Annotated[dict[_TagText, _TagText], Meta(max_length=limits.MAX_TAG_COUNT)] | None,
+    "unlabelled_count": Annotated[
+        int,
+        Meta(ge=limits.MIN_UNLABELLED_COUNT, le=limits.MAX_SAMPLE_COUNT),
+        Meta(description="The number of rows behind `unlabelled_mean`. Send both or neither."),
+    ]
+    | None,
 }
 _FIELD_OVERRIDES: dict[str, dict[str, object]] = {
-    "JsonUpload": _UPLOAD_FIELDS | {"prototypes": _Rows},
+    "JsonUpload": _UPLOAD_FIELDS | {"prototypes": _Rows, "unlabelled_mean": _Row | None},
     "MsgpackUpload": _UPLOAD_FIELDS,
     "JsonBlend": {"prototypes": _Rows},
     "SiteChange": {

@@ -38,7 +38,9 @@ class RoundClock:
 
     def get_current_round(self) -> CurrentRound:
         record = self._follower.state.open_round.record
-        return CurrentRound(record.round, record.closes_at, self.get_seconds_until_close())
+        return CurrentRound(
+            record.round, record.closes_at, self.get_seconds_until_close(), record.algorithm_version
+        )
 
     async def close_round_when_due(self) -> None:
         if (remaining_seconds := self.get_seconds_until_close()) > 0:

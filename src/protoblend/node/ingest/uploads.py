@@ -19,7 +19,13 @@ from protoblend.node.monitoring.metrics import Metrics
 from protoblend.protocol import limits
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.messages import Receipt
-from protoblend.protocol.uploads import compute_digest, decode_upload, encode_canonical
+from protoblend.protocol.uploads import (
+    Upload,
+    compute_digest,
+    decode_upload,
+    encode_canonical,
+    validate_algorithm_version,
+)
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 
@@ -83,11 +89,13 @@ class Ingest:
                 receipts = await self._read_receipts(key)
                 if key.sequence not in receipts:
                     raise self._create_round_closed_error(key, receipts)
-                reference, _ = _prepare_upload(key, body, media_type)
+                reference, _ = _prepare_upload(key, decode_upload(body, media_type))
                 return self._acknowledge(key, reference.digest, receipts, is_new=False)
 
         start_time = time.monotonic()
-        reference, payload = _prepare_upload(key, body, media_type)
+        upload = decode_upload(body, media_type)
+        validate_algorithm_version(upload, self._follower.state.open_round.record.algorithm_version)
+        reference, payload = _prepare_upload(key, upload)
         outcome = self._follower.state.open_round.classify_upload(reference)
         if outcome is UploadOutcome.CREATED:
             outcome = await self._batcher.commit_upload(key.round, reference, payload)
@@ -162,8 +170,7 @@ class Ingest:
             self._replay_count -= 1
 
 
-def _prepare_upload(key: UploadKey, body: bytes, media_type: str) -> tuple[UploadReference, bytes]:
-    upload = decode_upload(body, media_type)
+def _prepare_upload(key: UploadKey, upload: Upload) -> tuple[UploadReference, bytes]:
     payload = encode_canonical(upload)
     space_key = f"{upload.space}/{upload.dimension}"
     return UploadReference(key.site_id, key.sequence, compute_digest(payload), space_key), payload

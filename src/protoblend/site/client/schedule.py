@@ -15,20 +15,22 @@ class RoundSchedule:
         self._state = state
         self._round = 0
         self._close_time = 0.0
+        self._algorithm_version = 1
 
     async def fetch_current_round(self, avoided_urls: Sequence[str] = ()) -> CurrentRound:
         request = build_round_request(self._state.blend_version)
         current = await self._dispatcher.send_request(request, avoided_urls=avoided_urls)
         if current.round >= self._round:
-            self._round = current.round
+            self._round, self._algorithm_version = current.round, current.algorithm_version
             self._close_time = time.monotonic() + current.seconds_until_close
         return current
 
-    async def get_open_round(self) -> int:
-        """Return the open round, without a request if nothing suggests that it has closed."""
+    async def get_open_round(self) -> tuple[int, int]:
+        """Return the open round and its algorithm version. Both are cached until its close."""
         if self._round > self._state.blend_version and time.monotonic() < self._close_time:
-            return self._round
-        return (await self.fetch_current_round()).round
+            return self._round, self._algorithm_version
+        current = await self.fetch_current_round()
+        return current.round, current.algorithm_version
 
     async def get_close_time(self, round_number: int) -> float:
         """Return the `time.monotonic()` of the round's scheduled close, or now if it is closed."""

@@ -12,7 +12,7 @@ import msgspec
 
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.messages import Receipt
-from protoblend.protocol.uploads import Upload, compute_upload_digest
+from protoblend.protocol.uploads import Upload, compute_upload_digest, downgrade_upload
 from protoblend.site.client import timing
 from protoblend.site.client.failover import Dispatcher
 from protoblend.site.client.outcomes import Acknowledged, Discarded
@@ -38,8 +38,8 @@ class Uploader:
             await self._request_receipt(is_lookup=True)
             refusal_counts: collections.Counter[int] = collections.Counter()
             while True:
-                round_number = await self._schedule.get_open_round()
-                upload = build_upload()
+                round_number, algorithm_version = await self._schedule.get_open_round()
+                upload = downgrade_upload(build_upload(), algorithm_version)
                 if receipt := self._get_effective_receipt(round_number, upload):
                     return receipt
                 await self._save_pending(round_number, upload)

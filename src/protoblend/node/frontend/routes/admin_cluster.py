@@ -47,7 +47,7 @@ async def update_settings(request: web.Request) -> web.Response:
         request_id = UNPIN_REQUEST_PREFIX + request_id
     try:
         settings = merge_settings((await node.follower.synchronize()).settings, changes)
-        validate_parameters(settings.strategy, settings.parameters)
+        validate_parameters(settings.strategy, settings.parameters, settings.algorithm_version)
     except (msgspec.ValidationError, ValueError) as error:
         raise ProblemError(ErrorCode.INVALID_PARAMETER, str(error)[:300]) from None
     if "algorithm_version" in changes:
