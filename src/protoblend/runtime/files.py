@@ -1,14 +1,16 @@
 """Atomic, durable file operations."""
 
+import fcntl
 import os
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO
 
 SECRET_MODE = 0o600
 PUBLIC_MODE = 0o644
+_TEMPORARY_SUFFIX = ".protoblend-tmp"
 
 
 def sync_path(path: Path) -> None:
@@ -28,20 +30,44 @@ def create_directory(path: Path) -> None:
         sync_path(path.parent)
 
 
+def remove_abandoned_files(directory: Path) -> None:
+    """Delete the temporary files of killed writers. A live writer holds a lock on its file."""
+    with suppress(OSError):
+        for path in directory.glob(f".*{_TEMPORARY_SUFFIX}"):
+            with suppress(OSError), path.open("rb") as file:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                path.unlink()
+
+
+def _create_temporary_file(path: Path) -> tuple[int, str]:
+    """Return the descriptor and name of a new, locked file beside `path`."""
+    while True:
+        try:
+            descriptor, name = tempfile.mkstemp(_TEMPORARY_SUFFIX, f".{path.name}.", path.parent)
+        except OSError as error:
+            raise OSError(error.errno, error.strerror, str(path)) from None
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        # Another process may have deleted the file as abandoned before it was locked.
+        if os.path.exists(name):
+            return descriptor, name
+        os.close(descriptor)
+
+
 @contextmanager
 def open_atomically(path: Path, mode: int = SECRET_MODE) -> Iterator[IO[bytes]]:
-    """Yield a file that replaces `path` once it is complete and on disk."""
-    try:
-        descriptor, temporary_name = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
-    except OSError as error:
-        raise OSError(error.errno, error.strerror, str(path)) from None
+    """Yield a file that replaces `path` once it is complete and on disk.
+
+    After a kill, the next write to any file of the same directory deletes the temporary file.
+    """
+    remove_abandoned_files(path.parent)
+    descriptor, temporary_name = _create_temporary_file(path)
     try:
         with open(descriptor, "w+b") as file:
             yield file
             file.flush()
             os.fchmod(descriptor, mode)
             os.fsync(descriptor)
-        os.replace(temporary_name, path)
+            os.replace(temporary_name, path)
     finally:
         Path(temporary_name).unlink(missing_ok=True)
     sync_path(path.parent)
