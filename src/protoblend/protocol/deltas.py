@@ -1,0 +1,36 @@
+"""An upload's body, compressed against an earlier upload of the same site.
+
+Most rounds change no prototype, so the delta is a few hundred bytes. The format is a zlib stream
+(RFC 1950) whose preset dictionary is the canonical form of the base upload. It carries checksums
+of both, so a wrong base is detected. See journal/site-traffic.md.
+"""
+
+import zlib
+
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES
+
+# On a PUT: `ROUND/SEQUENCE` of the base upload. The body is then a delta.
+BASE_UPLOAD_HEADER = "Protoblend-Base-Upload"
+# On `GET /v1/rounds/current`, with the value "1": the cluster accepts deltas.
+DELTA_UPLOADS_HEADER = "Protoblend-Delta-Uploads"
+
+
+def encode_delta(body: bytes, canonical_base: bytes) -> bytes:
+    compressor = zlib.compressobj(zdict=canonical_base)
+    return compressor.compress(body) + compressor.flush()
+
+
+def decode_delta(delta: bytes, canonical_base: bytes) -> bytes:
+    """Invert `encode_delta`. Raises `ProblemError`."""
+    decompressor = zlib.decompressobj(zdict=canonical_base)
+    try:
+        body = decompressor.decompress(delta, MAX_BODY_SIZE_BYTES + 1)
+    except zlib.error as error:
+        raise ProblemError(ErrorCode.MALFORMED_BODY, f"delta body: {error}") from None
+    if len(body) > MAX_BODY_SIZE_BYTES:
+        detail = f"the delta expands to more than {MAX_BODY_SIZE_BYTES} bytes"
+        raise ProblemError(ErrorCode.BODY_TOO_LARGE, detail)
+    if not decompressor.eof or decompressor.unused_data:
+        raise ProblemError(ErrorCode.MALFORMED_BODY, "delta body: expected one whole zlib stream")
+    return body
