@@ -55,6 +55,14 @@ class Problem(msgspec.Struct, omit_defaults=True):
     open_round: int | None = None
 
 
+def decode_problem(body: bytes) -> Problem | None:
+    """Return the problem document in `body`, or None if it holds none, as from a proxy."""
+    try:
+        return msgspec.json.decode(body, type=Problem)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return None
+
+
 class ProblemError(Exception):
     """A request failed for a reason that the client is told."""
 

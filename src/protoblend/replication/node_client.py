@@ -7,7 +7,7 @@ import aiohttp
 import msgspec
 
 from protoblend.protocol.admin import NodeAddress
-from protoblend.protocol.errors import ErrorCode, Problem, ProblemError, UnavailableError
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError, decode_problem
 
 _Response = TypeVar("_Response")
 
@@ -41,9 +41,10 @@ class NodeClient:
                 content = await reply.read()
             if reply.status == 200:
                 return msgspec.msgpack.decode(content, type=response_type)
-            problem = msgspec.json.decode(content, type=Problem)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise UnavailableError(f"node {address.name}: {type(error).__name__}") from None
+        if (problem := decode_problem(content)) is None:
+            raise UnavailableError(f"node {address.name}: HTTP {reply.status}")
         if problem.code == ErrorCode.DISK_FULL:
             raise ProblemError(ErrorCode.DISK_FULL, problem.detail)
         raise UnavailableError(f"node {address.name}: {problem.detail}")

@@ -11,7 +11,7 @@ import msgspec
 from protoblend.admin.client.tls import create_client_context
 from protoblend.config.cluster import Cluster
 from protoblend.protocol.admin import NodeAddress
-from protoblend.protocol.errors import ErrorCode, Problem, ProblemError, UnavailableError
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError, decode_problem
 from protoblend.protocol.messages import JSON_MEDIA_TYPE
 
 _CONNECT_TIMEOUT_SECONDS = 1.5
@@ -121,13 +121,12 @@ class AdminTransport:
         except aiohttp.ClientError as error:
             raise UnavailableError(f"the connection failed: {error}") from None
         if response.status >= 300:
-            raise _decode_problem(response.status, body)
+            raise _convert_refusal(response.status, body)
         return body
 
 
-def _decode_problem(status: int, body: bytes) -> ProblemError:
-    try:
-        problem = msgspec.json.decode(body, type=Problem)
-        return ProblemError(ErrorCode(problem.code), problem.detail, open_round=problem.open_round)
-    except (msgspec.DecodeError, ValueError):
+def _convert_refusal(status: int, body: bytes) -> ProblemError:
+    problem = decode_problem(body)
+    if problem is None or problem.code not in set(ErrorCode):
         return UnavailableError(f"HTTP {status} without a known problem document")
+    return ProblemError(ErrorCode(problem.code), problem.detail, open_round=problem.open_round)

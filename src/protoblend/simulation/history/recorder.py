@@ -11,7 +11,7 @@ from urllib.parse import parse_qs
 
 import msgspec
 
-from protoblend.protocol.errors import Problem
+from protoblend.protocol.errors import decode_problem
 from protoblend.protocol.messages import (
     JSON_MEDIA_TYPE,
     MSGPACK_MEDIA_TYPE,
@@ -134,7 +134,8 @@ def _read_answer(attempt: Attempt, exchange: Exchange) -> None:
     exchange.is_json = not attempt.headers.get("Content-Type", "").startswith(MSGPACK_MEDIA_TYPE)
     decode = msgspec.json.decode if exchange.is_json else msgspec.msgpack.decode
     if attempt.status not in (200, 201):
-        problem = msgspec.json.decode(attempt.body, type=Problem)
+        if (problem := decode_problem(attempt.body)) is None:
+            raise ValueError(f"status {attempt.status} without a problem document")
         exchange.code, exchange.answer_round = problem.code, problem.open_round or 0
     elif exchange.kind == "round":
         current = decode(attempt.body, type=CurrentRound)

@@ -11,7 +11,7 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
-from protoblend.protocol.errors import Problem
+from protoblend.protocol.errors import decode_problem
 from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
 from protoblend.site.client.transport import Attempt, Observer
 
@@ -142,7 +142,5 @@ def format_upload_path(site_id: str, round_number: int, sequence: int) -> str:
 
 def read_problem_code(attempt: Attempt) -> str:
     """Return the code of the attempt's problem document, or "" if it has none."""
-    try:
-        return msgspec.json.decode(attempt.body, type=Problem).code
-    except msgspec.DecodeError:
-        return ""
+    problem = decode_problem(attempt.body)
+    return problem.code if problem else ""

@@ -7,7 +7,7 @@ from typing import Generic, NamedTuple, TypeVar
 import msgspec
 
 from protoblend.protocol.blends import Blend
-from protoblend.protocol.errors import ErrorCode, Problem
+from protoblend.protocol.errors import ErrorCode, Problem, decode_problem
 from protoblend.protocol.messages import HIGHEST_SEQUENCE_HEADER, CurrentRound, Receipt
 from protoblend.protocol.uploads import Upload, compute_upload_digest, encode_upload
 from protoblend.site.client.transport import Attempt
@@ -131,12 +131,7 @@ def _validate_blend_shape(blend: Blend) -> None:
 
 
 def _decode_problem(attempt: Attempt) -> Problem | None:
-    if attempt.status is None or attempt.status < 400:
-        return None
-    try:
-        return msgspec.json.decode(attempt.body, type=Problem)
-    except (msgspec.DecodeError, UnicodeDecodeError):
-        return None
+    return decode_problem(attempt.body) if attempt.status and attempt.status >= 400 else None
 
 
 def _decode_body(attempt: Attempt, answer_type: type[Answer]) -> Answer:
