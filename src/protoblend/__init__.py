@@ -7,6 +7,8 @@ dependency. Only `aggregate` needs one (Numba).
 import importlib
 from typing import TYPE_CHECKING
 
+__version__ = "0.2.0"
+
 if TYPE_CHECKING:
     from protoblend.aggregation import aggregate as aggregate
     from protoblend.protocol.blends import Blend as Blend

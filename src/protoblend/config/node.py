@@ -6,6 +6,7 @@ from typing import Annotated, Literal, TypeVar
 
 import msgspec
 
+from protoblend.errors import ExpectedError
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.identifiers import validate_identifier
@@ -20,7 +21,7 @@ RESTORE_FILE = "restore.snapshot"
 _Config = TypeVar("_Config", bound=msgspec.Struct)
 
 
-class ConfigError(Exception):
+class ConfigError(ExpectedError):
     """A configuration file is missing or invalid."""
 
 

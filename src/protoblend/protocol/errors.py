@@ -4,6 +4,8 @@ import enum
 
 import msgspec
 
+from protoblend.errors import ExpectedError
+
 PROBLEM_MEDIA_TYPE = "application/problem+json"
 
 
@@ -63,7 +65,7 @@ def decode_problem(body: bytes) -> Problem | None:
         return None
 
 
-class ProblemError(Exception):
+class ProblemError(ExpectedError):
     """A request failed for a reason that the client is told."""
 
     def __init__(

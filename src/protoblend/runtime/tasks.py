@@ -5,8 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, NoReturn, TypeVar
 
-from protoblend.config.node import ConfigError
-from protoblend.protocol.errors import ProblemError
+from protoblend.errors import ExpectedError
 
 logger = logging.getLogger(__name__)
 
@@ -14,7 +13,7 @@ _Result = TypeVar("_Result")
 _background_tasks: set[asyncio.Task[Any]] = set()
 _MIN_RETRY_SECONDS = 0.05
 # Failures of the environment, as opposed to bugs.
-_EXPECTED_ERRORS = (ProblemError, OSError, ConfigError)
+_EXPECTED_ERRORS = (ExpectedError, OSError)
 
 
 class Signal:

@@ -2,13 +2,13 @@
 
 import functools
 import http
-import importlib.metadata
 import itertools
 import re
 from collections.abc import Iterable
 
 import msgspec
 
+from protoblend import __version__
 from protoblend.node.frontend.operations import OPERATIONS, Operation
 from protoblend.node.frontend.schemas import PARAMETERS, Schema, create_schemas, select_message_type
 from protoblend.protocol.errors import PROBLEM_MEDIA_TYPE, ErrorCode, Problem
@@ -84,7 +84,7 @@ def encode_openapi_document() -> bytes:
         "openapi": "3.1.0",
         "info": {
             "title": "protoblend",
-            "version": importlib.metadata.version("protoblend"),
+            "version": __version__,
             "description": _DESCRIPTION,
         },
         "paths": paths,
