@@ -72,7 +72,9 @@ def run_site(
     try:
         reader = RowReader(lines)
         encoder = (
-            Encoder.load(encoder_path) if encoder_path else create_encoder(reader.feature_count)
+            Encoder.load(encoder_path)
+            if encoder_path
+            else create_encoder(len(reader.feature_names))
         )
         with Site(
             site_id,

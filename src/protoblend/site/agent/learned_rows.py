@@ -19,7 +19,7 @@ class LearnedRows:
 
     def add_row(self, row: Row) -> bool:
         """Record `row` until the next `commit`. Returns whether it is new."""
-        content = f"{row.label} {row.time} ".encode() + row.features.tobytes()
+        content = f"{row.label} {row.time} ".encode() + row.features.astype("f4").tobytes()
         digest = hashlib.blake2b(content, digest_size=8).digest()
         cursor = self._database.execute("INSERT OR IGNORE INTO rows_v1 VALUES (?)", [digest])
         return cursor.rowcount == 1

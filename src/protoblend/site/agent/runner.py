@@ -26,9 +26,9 @@ _logger = logging.getLogger("protoblend.site")
 
 def run_agent(site: Site, reader: RowReader, output: TextIO, *, wait_for_blend: bool) -> int:
     """Process every row, then upload once more. Returns the number of invalid rows."""
-    if reader.feature_count != site.encoder.feature_count:
+    if len(reader.feature_names) != site.encoder.feature_count:
         raise ValueError(
-            f"the header names {reader.feature_count} features; "
+            f"the header names {len(reader.feature_names)} features; "
             f"the encoder takes {site.encoder.feature_count}"
         )
     with _tolerate_outage():

@@ -1,0 +1,131 @@
+"""Decides what each column of a CSV header holds: the label, the time, a feature or nothing."""
+
+import collections
+import re
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+# Noise is strictly increasing over this many rows with a probability of 1 / 32!.
+COUNTER_ROW_COUNT = 32
+
+
+def _create_word_set(words: str) -> frozenset[str]:
+    return frozenset(words.split())
+
+
+_TIME_WORDS = _create_word_set(
+    "time timestamp ts date datetime epoch unixtime utc millis micros created recorded captured"
+)
+_TIME_QUALIFIERS = _create_word_set(
+    "at unix stamp local real iso s sec secs seconds ms us ns nanos "
+    "sample capture event device host"
+)
+_IDENTIFIER_SUFFIXES = _create_word_set("id uid uuid mac seq seqno sequence serial counter uptime")
+# A name of only these words identifies a row or a device. `doppler_index` is a feature.
+_IDENTIFIER_WORDS = _IDENTIFIER_SUFFIXES | _create_word_set(
+    "row line record sample frame packet pkt device dev site sensor node room index idx no nr num "
+    "number name address addr deviceid siteid sensorid rowid bssid ssid note notes comment comments"
+)
+# What pandas calls an index that it wrote without a name.
+_PANDAS_INDEX = re.compile(r"unnamed: \d+(\.\d+)?|level_0")
+
+
+class ColumnOptions(NamedTuple):
+    """Column names that the user gave. Case makes no difference."""
+
+    label: str = "label"
+    # Default: a column with a usual name, if there is one.
+    time: str | None = None
+    time_format: str | None = None
+    # A column whose text each row carries, for a file of several sites.
+    site: str | None = None
+    # Default: every other numeric column that is no identifier.
+    features: Sequence[str] | None = None
+    ignored: Sequence[str] = ()
+
+
+class Header:
+    """The indices of a header's columns. Raises `ValueError` if it lacks one of `options`."""
+
+    def __init__(self, cells: Sequence[str], options: ColumnOptions) -> None:
+        self.names = [normalize_name(cell) for cell in cells]
+        counts = collections.Counter(filter(None, self.names))
+        if repeated := [name for name, count in counts.items() if count > 1]:
+            raise ValueError(f"the header repeats {format_names(repeated)}; name each column once")
+        self._indices = {name: index for index, name in enumerate(self.names) if name}
+        # A spreadsheet may add empty columns after these.
+        self.named_column_count = max(self._indices.values(), default=-1) + 1
+        (self.label_index,) = self.get_indices([options.label])
+        self.site_index = self.get_indices([options.site])[0] if options.site else None
+        reserved_names = [*(options.features or ()), *options.ignored]
+        reserved = {self.label_index, self.site_index, *self.get_indices(reserved_names)}
+        others = [index for index in self._indices.values() if index not in reserved]
+        time_indices = [index for index in others if is_time_name(cells[index])]
+        # Two indices are a date and a time of day.
+        self.time_indices = time_indices[:1]
+        if options.time:
+            self.time_indices = self.get_indices([options.time])
+        elif "time" in (time_names := [self.names[index] for index in time_indices]):
+            self.time_indices = self.get_indices([n for n in ("date", "time") if n in time_names])
+        # The columns that are features if they hold numbers.
+        self.candidate_indices = [
+            index
+            for index in others
+            if index not in (*time_indices, *self.time_indices)
+            and not is_identifier_name(cells[index])
+        ]
+
+    def get_indices(self, names: Sequence[str]) -> list[int]:
+        keys = [normalize_name(name) for name in names]
+        if missing := [key for key in keys if key not in self._indices]:
+            raise ValueError(f"the header lacks the column {format_names(missing)}")
+        return [self._indices[key] for key in keys]
+
+
+def normalize_name(name: str) -> str:
+    return " ".join(name.replace("\ufeff", "").split()).casefold()
+
+
+def split_name(name: str) -> list[str]:
+    """Return the lowercase words and numbers of a name such as `deviceId` or `Time (ms)`."""
+    return re.findall(r"[^\W\d_]+|\d+", re.sub(r"(?<=[a-z])(?=[A-Z])", " ", name).casefold())
+
+
+def is_time_name(name: str) -> bool:
+    words = set(split_name(name))
+    return bool(words & _TIME_WORDS) and words <= _TIME_WORDS | _TIME_QUALIFIERS
+
+
+def is_identifier_name(name: str) -> bool:
+    """Whether a column of this name holds a row number, a device identifier or a remark."""
+    words = split_name(name)
+    return (
+        set(words) <= _IDENTIFIER_WORDS
+        or words[-1] in _IDENTIFIER_SUFFIXES
+        or _PANDAS_INDEX.fullmatch(normalize_name(name)) is not None
+    )
+
+
+def find_counter_columns(rows: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Mark the columns that count rows or time in the first `COUNTER_ROW_COUNT` rows of a site.
+
+    Such a column always increases, and holds integers, has a constant step or is a Unix time.
+    """
+    rows = rows[:COUNTER_ROW_COUNT]
+    if len(rows) < COUNTER_ROW_COUNT:
+        return np.zeros(rows.shape[1], bool)
+    steps = np.diff(rows, axis=0)
+    is_regular = steps.max(axis=0) < 1.2 * steps.min(axis=0)
+    is_exact = (rows % 1 == 0).all(axis=0) | (rows > 1e9).all(axis=0)
+    is_counter = (steps > 0).all(axis=0) & (is_regular | is_exact)
+    # Without another feature, this is a test signal.
+    return np.asarray(is_counter & ~is_counter.all())
+
+
+def format_names(names: Sequence[str]) -> str:
+    """Return the first few names, for a message."""
+    rest = f" and {len(names) - 5} more" if len(names) > 5 else ""
+    return ", ".join(repr(name[:40]) for name in names[:5]) + rest
