@@ -15,6 +15,7 @@ import numpy as np
 
 from protoblend.commit_log import commands
 from protoblend.commit_log.initial_state import create_initial_state
+from protoblend.commit_log.outcomes import Period, Tally
 from protoblend.commit_log.state import decode_state, encode_state
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.protocol import limits, uploads
@@ -22,6 +23,7 @@ from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend, decode_blend, encode_blend
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
+from protoblend.protocol.reports import LabellingVisit
 from protoblend.protocol.rounds import Manifest, RoundSettings
 from protoblend.site.client.requests import AttemptFailedError, build_blend_request
 from protoblend.storage.records import encode_records, scan_records
@@ -44,6 +46,11 @@ COMMANDS = [
     commands.AdmitDisk(request_id=b"4", epoch=0, address=ADDRESS, disk_id="other"),
     commands.CloseRound(request_id=b"5", round=1, closed_at=600.0, is_scheduled=True),
     commands.SealRound(request_id=b"6", round=1, epoch=0, manifest_digest=bytes(32)),
+    commands.RecordOutcomes(
+        request_id=b"7",
+        period=Period(1, 1, 1, 600.0, 600.0, ((("bus", "ap1"), Tally(1, 2, 1)), (None, Tally()))),
+        visits=[LabellingVisit("bus-1", "bus", "ap1", (0, 1), 1.5, "It has no labels")],
+    ),
 ]
 
 

@@ -14,12 +14,14 @@ if TYPE_CHECKING:
 def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
     """Show the open round and the state of every node."""
     from protoblend.admin.client.status import collect_status
+    from protoblend.protocol.health import describe_health
 
     status = call_cluster(cluster, collect_status)
     if as_json:
         print_json(status)
         return
-    print_line(_describe_cluster(status))
+    health = describe_health(status.nodes, status.silent_aggregators, has_quorum=status.has_quorum)
+    print_line(_describe_round(status) + health.headline)
     print_table(
         ["NAME", "ROLE", "URL", "PID", "READY", "DETAIL"],
         (
@@ -31,11 +33,8 @@ def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
             for node in status.nodes
         ),
     )
-    if not status.has_quorum and status.silent_aggregators:
-        print_line(
-            "Start or reconnect the missing aggregators. Only if most of their disks are lost for "
-            "good, see `protoblend recover --help`."
-        )
+    for sentence in health.details:
+        print_line(sentence)
     _warn_of_expiry(cluster)
 
 
@@ -51,16 +50,9 @@ def _warn_of_expiry(directory: Path) -> None:
             )
 
 
-def _describe_cluster(status: "ClusterStatus") -> str:
-    ready_count = sum(node.ready for node in status.nodes)
-    readiness = f"{ready_count} of {len(status.nodes)} nodes are ready."
+def _describe_round(status: "ClusterStatus") -> str:
     if not status.has_quorum or status.closes_at is None:
-        return (
-            "No quorum: uploads are refused and sites keep their last blend until a majority of "
-            f"aggregators is ready. {readiness}"
-        )
+        return ""
     remaining_seconds = max(status.closes_at - time.time(), 0)
-    return (
-        f"Round {status.round} closes in {remaining_seconds:.0f} s "
-        f"({format_time(status.closes_at)}). {readiness}"
-    )
+    closes_at = format_time(status.closes_at)
+    return f"Round {status.round} closes in {remaining_seconds:.0f} s ({closes_at}). "

@@ -9,7 +9,9 @@ from typing import Any, ClassVar
 
 import msgspec
 
+from protoblend.commit_log.outcomes import Period
 from protoblend.protocol.admin import NodeAddress, SiteAction, Versions
+from protoblend.protocol.reports import LabellingVisit
 
 # The newest feature level that this release supports.
 FEATURE_LEVEL = 2
@@ -108,6 +110,14 @@ class RaiseVersions(_Command, frozen=True, tag="versions/1"):
     versions: Versions
 
 
+class RecordOutcomes(_Command, frozen=True, tag="outcomes/1"):
+    """The summary of one closed round, for the report."""
+
+    feature_level: ClassVar[int] = 2
+    period: Period
+    visits: list[LabellingVisit]
+
+
 Command = (
     CommitUploads
     | CloseRound
@@ -119,6 +129,7 @@ Command = (
     | RemoveVoter
     | ConfirmBackfill
     | RaiseVersions
+    | RecordOutcomes
 )
 
 _DECODER: "msgspec.msgpack.Decoder[Command]" = msgspec.msgpack.Decoder(Command)

@@ -10,6 +10,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from protoblend.commit_log import commands
+from protoblend.commit_log.outcomes import OutcomeHistory
 from protoblend.commit_log.receipts import RoundReceipts, UploadOutcome
 from protoblend.commit_log.voters import Membership
 from protoblend.protocol.admin import Versions
@@ -68,6 +69,7 @@ class ClusterState(msgspec.Struct, kw_only=True):
     admin_request_ids: list[bytes] = []
     # Level 2.
     has_algorithm_pin: bool = False
+    outcomes: OutcomeHistory = msgspec.field(default_factory=OutcomeHistory)
 
     @property
     def round(self) -> int:
@@ -97,6 +99,8 @@ class ClusterState(msgspec.Struct, kw_only=True):
                     self._close_round(command)
             case commands.ChangeSites() | commands.ChangeSettings():
                 return self._apply_once(command)
+            case commands.RecordOutcomes():
+                self.outcomes.add_round(command.period, command.visits)
             case _ if command.epoch != self.membership.epoch:
                 return STALE_EPOCH
             case commands.CommitUploads():

@@ -34,6 +34,8 @@ class Heartbeat(msgspec.Struct, kw_only=True):
     computed_round: int = 0
     is_etcd_leader: bool = False
     disk: DiskReport | None = None
+    # Why the node cannot store uploads.
+    disk_failure: str | None = None
     live_peers: list[NodeAddress] = []
     # The newest that the node supports. A node of level 1 omits the field.
     versions: Versions = Versions()

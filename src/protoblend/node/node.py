@@ -31,6 +31,7 @@ from protoblend.node.ingest.batcher import UploadBatcher
 from protoblend.node.ingest.round_clock import RoundClock
 from protoblend.node.ingest.uploads import Ingest
 from protoblend.node.monitoring.metrics import Metrics
+from protoblend.node.monitoring.report.recorder import OutcomeRecorder
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
@@ -131,7 +132,15 @@ class Node:
         ]
         if self.config.node.role == "aggregator":
             checkpointer = Checkpointer(self.follower, self.replicator, self._is_first_aggregator)
+            recorder = OutcomeRecorder(
+                self.follower,
+                self.replicator,
+                self.archive,
+                self.scheduler,
+                self._is_first_aggregator,
+            )
             steps += [
+                (recorder.record_outcomes, 0.1),
                 (self.clock.close_round_when_due, 0.001),
                 (checkpointer.maintain_log, 1.0),
                 (self.repairer.repair, 2.0),
@@ -169,6 +178,7 @@ class Node:
             address=self.config.node,
             pid=os.getpid(),
             ready=reason is None,
+            disk_failure=disk_failure,
             detail=reason or (f"serving, but {disk_failure}" if disk_failure else "serving"),
             unix_time=time.time(),
             computed_round=self.scheduler.computed_round,

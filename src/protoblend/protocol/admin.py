@@ -13,6 +13,7 @@ GET    /v1/admin/rounds/{round}/manifest       -> Manifest, as MessagePack
 POST   /v1/admin/rounds/{round}/uploads        SiteSelection -> MessagePack {site_id: canonical}
 POST   /v1/admin/rounds/{round}/blend-digests  SiteSelection -> {site_id: hex SHA-256 of the
                                                MessagePack blend that this node serves}
+GET    /v1/admin/report?since=SECONDS          -> Report
 GET    /v1/admin/snapshot                      -> the encoded state, for a backup
 POST   /v1/admin/records                       MessagePack [[kind, number], [digest, ...]] as the
                                                fields `key` and `digests` -> MessagePack payloads
@@ -71,6 +72,8 @@ class NodeSummary(msgspec.Struct, kw_only=True):
     detail: str
     is_voter: bool = False
     is_etcd_leader: bool = False
+    # Why the node cannot store uploads. It can be ready all the same, and serve blends.
+    disk_failure: str | None = None
 
 
 class NodeStatus(msgspec.Struct, kw_only=True):

@@ -1,17 +1,20 @@
 """Small asyncio building blocks that the node's background loops share."""
 
 import asyncio
+import itertools
 import logging
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from typing import Any, NoReturn, TypeVar
 
 from protoblend.errors import ExpectedError
 
 logger = logging.getLogger(__name__)
 
+_Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
 _background_tasks: set[asyncio.Task[Any]] = set()
 _MIN_RETRY_SECONDS = 0.05
+_BATCH_PAUSE_SECONDS = 0.001
 # Failures of the environment, as opposed to bugs.
 _EXPECTED_ERRORS = (ExpectedError, OSError)
 
@@ -78,3 +81,11 @@ async def run_periodically(
                 logger.warning("%s will be retried: %s", step.__qualname__, error, exc_info=is_bug)
             last_failure = str(error)
         await asyncio.sleep(delay_seconds)
+
+
+async def iterate_batches(items: Iterable[_Item], batch_size: int) -> AsyncIterator[list[_Item]]:
+    """Let other tasks run after each batch. `items` must not change meanwhile."""
+    iterator = iter(items)
+    while batch := list(itertools.islice(iterator, batch_size)):
+        yield batch
+        await asyncio.sleep(_BATCH_PAUSE_SECONDS)

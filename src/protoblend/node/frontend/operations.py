@@ -15,6 +15,7 @@ from protoblend.protocol.messages import (
     CurrentRound,
     Receipt,
 )
+from protoblend.protocol.reports import Report
 from protoblend.protocol.rounds import Manifest, RoundSettings
 from protoblend.protocol.uploads import JsonUpload
 from protoblend.replication.replica import ReadRequest
@@ -189,6 +190,12 @@ OPERATIONS = {
         {200: dict[str, str]},
         request=admin.SiteSelection,
         errors=_CLOSED_ROUND_ERRORS,
+    ),
+    "get_report": Operation(
+        "GET /v1/admin/report",
+        "Get the gain and participation by cohort, and the best labelling visits",
+        {200: Report},
+        query=("since",),
     ),
     "get_overview": Operation(
         "GET /v1/admin/dashboard/overview",

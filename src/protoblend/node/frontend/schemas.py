@@ -15,6 +15,7 @@ from protoblend.protocol import limits
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.identifiers import IDENTIFIER_PATTERN
 from protoblend.protocol.messages import JSON_MEDIA_TYPE
+from protoblend.protocol.reports import DEFAULT_REPORT_SECONDS
 from protoblend.protocol.uploads import JsonUpload, MsgpackUpload
 
 Schema = dict[str, Any]
@@ -44,6 +45,7 @@ PARAMETERS: dict[str, tuple[object, str]] = {
         Annotated[float, Meta(ge=0)],
         f"Seconds to wait for a newer blend, capped at {limits.MAX_WAIT_SECONDS:g}. Default: 0.",
     ),
+    "since": (_Integer, f"Seconds to look back. Default: {DEFAULT_REPORT_SECONDS}."),
     "category": (SiteCategory, "Why the sites need attention."),
     "offset": (_Integer, "Rows to skip. Default: 0."),
     "limit": (

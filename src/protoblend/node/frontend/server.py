@@ -23,6 +23,7 @@ from protoblend.node.frontend.routes.nodes import create_peer_routes
 from protoblend.node.monitoring.dashboard.activity import Activity
 from protoblend.node.monitoring.dashboard.fleet import Fleet
 from protoblend.node.monitoring.gauges import GaugeCollector
+from protoblend.node.monitoring.report.gauges import OutcomeCollector
 from protoblend.node.node import Node
 from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES, MAX_WAIT_SECONDS
 
@@ -44,6 +45,7 @@ _IDLE_TIMEOUT_SECONDS = 2 * MAX_WAIT_SECONDS
 async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None]]:
     """Listen on both ports, and return the function that does the servers' periodic work."""
     node.metrics.registry.register(GaugeCollector(node))
+    node.metrics.registry.register(OutcomeCollector(node.follower))
     activity, fleet = Activity(node), Fleet(node)
     peer_application = _create_application(node, create_peer_routes(node, activity, fleet))
     application = _create_application(node, [*API_ROUTES, *dashboard.page_routes])

@@ -26,6 +26,7 @@ def create_node_status(node: Node) -> NodeStatus:
                     ready=heartbeat is not None and heartbeat.ready,
                     detail=heartbeat.detail if heartbeat else f"does not answer {node.name}",
                     is_voter=name in voters,
+                    disk_failure=heartbeat.disk_failure if heartbeat else None,
                     is_etcd_leader=heartbeat is not None and heartbeat.is_etcd_leader,
                 )
             )

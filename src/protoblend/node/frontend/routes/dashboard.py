@@ -1,5 +1,6 @@
 """The dashboard's page, which holds no data and needs no token, and its data, which does."""
 
+import asyncio
 import functools
 from importlib import resources
 from pathlib import PurePath
@@ -15,7 +16,9 @@ from protoblend.node.monitoring.dashboard.messages import (
     MAX_PAGE_SIZE,
     SiteCategory,
 )
+from protoblend.node.monitoring.report.builder import build_report
 from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.reports import DEFAULT_REPORT_SECONDS
 
 ACTIVITY = web.AppKey("activity", Activity)
 FLEET = web.AppKey("fleet", Fleet)
@@ -41,6 +44,18 @@ _DATA_HEADERS: dict[str, str] = {hdrs.CACHE_CONTROL: "no-store"}
 
 routes = web.RouteTableDef()
 page_routes = web.RouteTableDef()
+
+
+@routes.get("/v1/admin/report")
+async def get_report(request: web.Request) -> web.Response:
+    node = await context.authorize_admin(request)
+    since = context.parse_integer("since", request.query.get("since", str(DEFAULT_REPORT_SECONDS)))
+    history = (await node.follower.synchronize()).outcomes
+    start_time = node.heartbeats.get_cluster_time() - since
+    report = await asyncio.to_thread(
+        build_report, history.list_periods(), history.visits, start_time
+    )
+    return context.create_response(request, report, headers=_DATA_HEADERS)
 
 
 @routes.get("/v1/admin/dashboard/overview")

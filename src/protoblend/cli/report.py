@@ -1,0 +1,172 @@
+"""`protoblend report`."""
+
+import re
+import sys
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from protoblend.cli.options import ClusterOption, JsonOption, call_cluster
+from protoblend.cli.output import (
+    escape_text,
+    format_count,
+    format_time,
+    print_json,
+    print_line,
+    print_table,
+)
+
+if TYPE_CHECKING:
+    from protoblend.protocol.reports import GroupOutcome, Report
+
+_UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400, "w": 7 * 86400}
+_LISTED_VISIT_COUNT = 10
+
+
+def show_report(
+    cluster: ClusterOption,
+    since: Annotated[
+        str,
+        typer.Option(metavar="DURATION", help="How far back to look, such as 30m, 12h or 90d."),
+    ] = "7d",
+    only_visits: Annotated[
+        bool, typer.Option("--visits", help="Show only the labelling visits, all of them.")
+    ] = False,
+    as_json: JsonOption = False,
+    as_csv: Annotated[
+        bool, typer.Option("--csv", help="Print CSV: one row for each cohort and period.")
+    ] = False,
+) -> None:
+    """Show whether sharing helps, for which cohorts, and where to label next."""
+    if as_json and as_csv:
+        raise typer.BadParameter("pass --json or --csv, not both")
+    since_seconds = _parse_duration(since)
+    report = call_cluster(cluster, lambda client: client.get_report(since_seconds))
+    if as_json:
+        print_json(report.labelling_visits if only_visits else report)
+    elif as_csv:
+        _print_csv(_list_visit_rows(report) if only_visits else _list_history_rows(report))
+    elif only_visits:
+        _print_visits(report, len(report.labelling_visits))
+    else:
+        _print_outcomes(report)
+        print_line()
+        _print_visits(report, _LISTED_VISIT_COUNT)
+
+
+def _parse_duration(text: str) -> int:
+    match = re.fullmatch(r"([0-9]{1,6}(?:\.[0-9]+)?) ?([smhdw])", text.strip().lower())
+    seconds = round(float(match[1]) * _UNIT_SECONDS[match[2]]) if match else 0
+    if seconds < 1:
+        raise typer.BadParameter(
+            f"{text[:40]!r} must be a positive number with the unit s, m, h, d or w, such as 7d",
+            param_hint="--since",
+        )
+    return seconds
+
+
+def _print_outcomes(report: "Report") -> None:
+    for sentence in report.summary:
+        print_line(sentence)
+    if not (history := report.fleet.history):
+        return
+    print_line()
+    print_line(
+        f"{format_count(report.round_count, 'round')}, closed from "
+        f"{format_time(history[0].first_closed_at)} to {format_time(history[-1].last_closed_at)}. "
+        "GAIN is the error that blends remove, in people."
+    )
+    print_table(
+        [
+            *("ROOM_TYPE", "HARDWARE", "SITES", "PARTICIPATION", "GAIN", "HELPED", "HURT"),
+            *("UNCHANGED", "UNMEASURED", "VERDICT", "TREND"),
+        ],
+        map(_format_group, [report.fleet, *report.cohorts]),
+    )
+
+
+def _format_group(group: "GroupOutcome") -> list[str | None]:
+    def format_share(share: float | None) -> str | None:
+        return None if share is None else f"{share:.0%}"
+
+    shares = group.helped_share, group.hurt_share, group.unchanged_share, group.unmeasured_share
+    return [
+        {"fleet": "(all)", "other": "(other)"}.get(group.scope, group.room_type or None),
+        group.hardware or None,
+        f"{group.enrolled_site_count:,.0f}",
+        format_share(group.participation),
+        None if group.gain is None else f"{group.gain:+.2f}",
+        *map(format_share, shares),
+        group.verdict,
+        group.trend + ("" if group.gain_change is None else f" ({group.gain_change:+.2f})"),
+    ]
+
+
+def _print_visits(report: "Report", visit_count: int) -> None:
+    from protoblend.protocol.reports import format_ranges
+
+    if not report.labelling_visits:
+        print_line("No labelling visit is suggested.")
+        return
+    print_line(f"Labelling visits that would help most, as of round {report.newest_round}:")
+    print_table(
+        ["RANK", "SITE_ID", "ROOM_TYPE", "HARDWARE", "COUNTS_TO_LABEL", "WHY"],
+        (
+            [
+                *(rank, visit.site_id, visit.room_type or None, visit.hardware or None),
+                *(format_ranges(visit.counts), visit.reason),
+            ]
+            for rank, visit in enumerate(report.labelling_visits[:visit_count], 1)
+        ),
+    )
+
+
+def _list_history_rows(report: "Report") -> list[list[object]]:
+    from protoblend.protocol.reports import Outcome
+
+    rounds = "first_round", "last_round", "round_count"
+    times = "first_closed_at", "last_closed_at"
+    names = [*rounds, *Outcome.__struct_fields__]
+    rows: list[list[object]] = [["scope", "room_type", "hardware", *times, *names]]
+    for group in [report.fleet, *report.cohorts]:
+        for period in group.history:
+            rows.append(
+                [
+                    *(group.scope, group.room_type, group.hardware),
+                    *(format_time(getattr(period, name)) for name in times),
+                    *(getattr(period, name) for name in names),
+                ]
+            )
+    return rows
+
+
+def _list_visit_rows(report: "Report") -> list[list[object]]:
+    rows: list[list[object]] = [
+        ["rank", "site_id", "room_type", "hardware", "counts", "score", "reason"]
+    ]
+    for rank, visit in enumerate(report.labelling_visits, 1):
+        counts = " ".join(map(str, visit.counts))
+        rows.append(
+            [
+                rank,
+                visit.site_id,
+                visit.room_type,
+                visit.hardware,
+                counts,
+                visit.score,
+                visit.reason,
+            ]
+        )
+    return rows
+
+
+def _print_csv(rows: list[list[object]]) -> None:
+    import csv
+
+    writer = csv.writer(sys.stdout, lineterminator="\n")
+    writer.writerows([_escape_cell(c) if isinstance(c, str) else c for c in row] for row in rows)
+
+
+def _escape_cell(text: str) -> str:
+    """A spreadsheet runs a cell that starts with one of `=+-@`, and may split cells at `;`."""
+    return re.sub(r"""(^|;)(?=[\s"]*[=+\-@])""", r"\1'", escape_text(text))

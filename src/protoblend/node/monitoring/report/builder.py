@@ -1,0 +1,212 @@
+"""Builds a report from the stored periods. Every node builds the same one from the same state."""
+
+import math
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from protoblend.commit_log.outcomes import (
+    DAY_SECONDS,
+    HOUR_SECONDS,
+    CohortKey,
+    Period,
+    Tally,
+    append_period,
+    merge_periods,
+)
+from protoblend.protocol.health import join_words
+from protoblend.protocol.reports import (
+    GroupOutcome,
+    LabellingVisit,
+    Outcome,
+    PeriodOutcome,
+    Report,
+    Trend,
+    Verdict,
+    format_cohort,
+)
+
+# Sites report their gain to two decimals.
+_MIN_GAIN = 0.005
+_NORMAL_QUANTILE = 1.96
+# Student's t at 97.5% for 1 to 4 degrees of freedom. Above, 1.96 + 3 / degrees is within 2%.
+_T_QUANTILES = (12.71, 4.30, 3.18, 2.78)
+_MAX_NAMED_COHORT_COUNT = 3
+_DECIMAL_COUNT = 4
+
+# The tallies of a period by cohort. The fleet's is under `_FLEET`.
+_Tallies = dict[CohortKey | str, Tally]
+_FLEET = "fleet"
+
+
+def build_report(history: list[Period], visits: list[LabellingVisit], start_time: float) -> Report:
+    """Report on the periods of `history` that end at or after Unix time `start_time`."""
+    periods = [period for period in history if period.last_closed_at >= start_time]
+    total = _merge_tallies(periods)
+    split_index = _find_middle_index(periods)
+    halves = _merge_tallies(periods[:split_index]), _merge_tallies(periods[split_index:])
+    points = [(period, _merge_tallies([period])) for period in _resample_periods(periods)]
+
+    def build_group(key: CohortKey | str) -> GroupOutcome:
+        outcome = compute_outcome(total[key])
+        change, trend = _compute_trend(*(compute_outcome(h.get(key, Tally())) for h in halves))
+        room_type, hardware = key if isinstance(key, tuple) else ("", "")
+        return GroupOutcome(
+            **msgspec.structs.asdict(outcome),
+            scope="fleet" if key == _FLEET else "cohort" if key else "other",
+            room_type=room_type,
+            hardware=hardware,
+            verdict=_judge_gain(outcome),
+            gain_change=change,
+            trend=trend,
+            history=[_build_point(p, tallies[key]) for p, tallies in points if key in tallies],
+        )
+
+    fleet, *cohorts = map(build_group, total)
+    return Report(
+        summary=_describe_outcomes(fleet, cohorts),
+        round_count=total[_FLEET].round_count,
+        newest_round=history[-1].last_round if history else None,
+        fleet=fleet,
+        cohorts=cohorts,
+        labelling_visits=visits,
+    )
+
+
+def compute_outcome(tally: Tally) -> Outcome:
+    participating_count, measured_count = tally.participating_count, tally.measured_count
+    unchanged_count = measured_count - tally.helped_count - tally.hurt_count
+    return Outcome(
+        enrolled_site_count=_divide(tally.enrolled_count, tally.round_count) or 0.0,
+        participating_site_count=_divide(participating_count, tally.round_count) or 0.0,
+        measured_site_count=_divide(measured_count, tally.round_count) or 0.0,
+        participation=_divide(participating_count, tally.enrolled_count),
+        gain=_divide(tally.gain_sum, measured_count),
+        gain_margin=_compute_margin(tally),
+        helped_share=_divide(tally.helped_count, participating_count),
+        hurt_share=_divide(tally.hurt_count, participating_count),
+        unchanged_share=_divide(unchanged_count, participating_count),
+        unmeasured_share=_divide(participating_count - measured_count, participating_count),
+        shadow_share=_divide(tally.shadow_count, participating_count),
+        fallback_share=_divide(tally.fallback_count, participating_count),
+    )
+
+
+def _divide(numerator: float, denominator: int) -> float | None:
+    return round(numerator / denominator, _DECIMAL_COUNT) + 0.0 if denominator else None
+
+
+def _compute_margin(tally: Tally) -> float | None:
+    """A site repeats its gain in every round, so the sample size is the sites in one round."""
+    site_count = math.ceil(tally.measured_count / max(tally.round_count, 1))
+    if site_count < 2:
+        return None
+    mean = tally.gain_sum / tally.measured_count
+    variance = max(tally.squared_gain_sum / tally.measured_count - mean**2, 0.0)
+    degrees = site_count - 1
+    is_listed = degrees <= len(_T_QUANTILES)
+    quantile = _T_QUANTILES[degrees - 1] if is_listed else _NORMAL_QUANTILE + 3 / degrees
+    return round(quantile * math.sqrt(variance / degrees), _DECIMAL_COUNT)
+
+
+def _judge_gain(outcome: Outcome) -> Verdict:
+    if outcome.gain is None:
+        return "unmeasured"
+    if outcome.gain_margin is None or abs(outcome.gain) <= max(outcome.gain_margin, _MIN_GAIN):
+        return "unclear"
+    return "helping" if outcome.gain > 0 else "hurting"
+
+
+def _compute_trend(earlier: Outcome, later: Outcome) -> tuple[float | None, Trend]:
+    if earlier.gain is None or later.gain is None:
+        return None, "unknown"
+    change = round(later.gain - earlier.gain, _DECIMAL_COUNT)
+    if earlier.gain_margin is None or later.gain_margin is None:
+        return change, "unknown"
+    if abs(change) <= max(math.hypot(earlier.gain_margin, later.gain_margin), _MIN_GAIN):
+        return change, "steady"
+    return change, "improving" if change > 0 else "worsening"
+
+
+def _merge_tallies(periods: Sequence[Period]) -> _Tallies:
+    if not periods:
+        return {_FLEET: Tally()}
+    period = periods[0] if len(periods) == 1 else merge_periods(periods)
+    tallies: _Tallies = {_FLEET: period.compute_total()}
+    tallies.update(period.cohorts)
+    return tallies
+
+
+def _find_middle_index(periods: Sequence[Period]) -> int:
+    """Return the index that splits `periods` into the most equal numbers of rounds."""
+    counts = [period.round_count for period in periods]
+    return min(range(len(counts) + 1), key=lambda i: abs(sum(counts[:i]) - sum(counts[i:])))
+
+
+def _resample_periods(periods: list[Period]) -> list[Period]:
+    """Return `periods` in one unit: rounds if all are rounds, else hours or days."""
+    span_seconds = periods[-1].last_closed_at - periods[0].first_closed_at if periods else 0
+    if span_seconds <= DAY_SECONDS and all(period.round_count == 1 for period in periods):
+        return periods
+    length_seconds = HOUR_SECONDS if span_seconds <= 2 * DAY_SECONDS else DAY_SECONDS
+    resampled: list[Period] = []
+    for period in periods:
+        append_period(resampled, period, length_seconds)
+    return resampled
+
+
+def _build_point(period: Period, tally: Tally) -> PeriodOutcome:
+    fields: dict[str, Any] = msgspec.structs.asdict(period)
+    del fields["cohorts"]
+    return PeriodOutcome(**fields, **msgspec.structs.asdict(compute_outcome(tally)))
+
+
+def _describe_outcomes(fleet: GroupOutcome, cohorts: list[GroupOutcome]) -> list[str]:
+    if not fleet.history:
+        return ["No round of this period has been summarized."]
+    if not fleet.participating_site_count:
+        return ["No site took part in this period."]
+    participation = f"On average, {fleet.participation:.0%} of the enrolled sites took part."
+    if fleet.gain is None:
+        return [
+            "Whether sharing helps is unknown: no site reports a gain.",
+            "A site measures its gain on held-out labels, once it has a blend.",
+            participation,
+        ]
+    opening = {"helping": "Sharing helps", "hurting": "Sharing hurts"}.get(
+        fleet.verdict, "Sharing has no clear effect"
+    )
+    margin = "" if fleet.gain_margin is None else f" ± {fleet.gain_margin:.2f}"
+    sentences = [
+        f"{opening}: at the sites that measure it, blends {'lower' if fleet.gain >= 0 else 'raise'}"
+        f" the counting error by {abs(fleet.gain):.2f}{margin} people.",
+        f"{fleet.helped_share:.0%} of the participating sites are helped, {fleet.hurt_share:.0%} "
+        f"are hurt and {fleet.unmeasured_share:.0%} are unmeasured.",
+        participation,
+    ]
+    if fleet.trend == "steady":
+        sentences.append("The gain is steady.")
+    elif fleet.trend != "unknown":
+        sentences.append(
+            f"The gain is {fleet.trend}: {fleet.gain_change:+.2f} from the earlier half of the "
+            "rounds to the later half."
+        )
+    ranked = sorted((c for c in cohorts if c.scope == "cohort"), key=lambda c: c.gain or 0)
+    for opening, selected in [
+        ("It helps", [cohort for cohort in reversed(ranked) if cohort.verdict == "helping"]),
+        ("It hurts", [cohort for cohort in ranked if cohort.verdict == "hurting"]),
+        ("The gain is falling for", [cohort for cohort in ranked if cohort.trend == "worsening"]),
+    ]:
+        if selected and len(cohorts) > 1:
+            sentences.append(f"{opening} {_join_cohorts(selected)}.")
+    return sentences
+
+
+def _join_cohorts(cohorts: list[GroupOutcome]) -> str:
+    names = [
+        f"{format_cohort(cohort.room_type, cohort.hardware)} ({cohort.gain:+.2f})"
+        for cohort in cohorts[:_MAX_NAMED_COHORT_COUNT]
+    ]
+    other_count = len(cohorts) - len(names)
+    return join_words([*names, f"{other_count} more"] if other_count else names)

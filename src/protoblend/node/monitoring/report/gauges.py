@@ -1,0 +1,79 @@
+"""The newest summarized round as Prometheus gauges, for the fleet and by cohort.
+
+Tags come from sites. So only the cohorts that are largest over the whole history get series: a
+site that changes its tags in every round cannot create series without limit.
+"""
+
+from collections.abc import Iterator
+
+from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from protoblend.commit_log.outcomes import CohortKey, OutcomeHistory, Tally, merge_periods
+from protoblend.replication.follower import LogFollower
+
+
+class OutcomeCollector(Collector):
+    def __init__(self, follower: LogFollower) -> None:
+        self._follower = follower
+        self._cached_round = 0
+        self._metrics = build_metrics(OutcomeHistory())
+
+    def collect(self) -> Iterator[Metric]:
+        if self._follower.failure is None:
+            history = self._follower.state.outcomes
+            if history.newest_round != self._cached_round:
+                self._cached_round, self._metrics = history.newest_round, build_metrics(history)
+            yield from self._metrics
+
+
+def build_metrics(history: OutcomeHistory) -> list[Metric]:
+    fleet: dict[tuple[str, ...], Tally] = {(): Tally()}
+    cohorts: dict[tuple[str, ...], Tally] = {}
+    if history.rounds:
+        fleet[()] = history.rounds[-1].compute_total()
+        largest: dict[CohortKey, Tally] = dict(merge_periods(history.list_periods()).cohorts)
+        for key, tally in history.rounds[-1].cohorts:
+            if key is not None and key in largest:
+                cohorts[tuple(map(_escape_label, key))] = tally
+    return [
+        GaugeMetricFamily(
+            "protoblend_summarized_round", "The newest round in the report.", history.newest_round
+        ),
+        *_build_families("fleet", [], fleet),
+        *_build_families("cohort", ["room_type", "hardware"], cohorts),
+    ]
+
+
+def _build_families(
+    scope: str, label_names: list[str], tallies: dict[tuple[str, ...], Tally]
+) -> list[Metric]:
+    sites = GaugeMetricFamily(
+        f"protoblend_{scope}_sites",
+        "Sites with a valid token, by their outcome in the newest summarized round.",
+        labels=[*label_names, "outcome"],
+    )
+    gains = GaugeMetricFamily(
+        f"protoblend_{scope}_gain",
+        "Mean held-out MAE without blends minus with them, over the sites that report it.",
+        labels=label_names,
+    )
+    for labels, tally in tallies.items():
+        for outcome, count in {
+            "helped": tally.helped_count,
+            "hurt": tally.hurt_count,
+            "unchanged": tally.measured_count - tally.helped_count - tally.hurt_count,
+            "unmeasured": tally.participating_count - tally.measured_count,
+            "silent": tally.enrolled_count - tally.participating_count,
+        }.items():
+            sites.add_metric([*labels, outcome], count)
+        if tally.measured_count:
+            gains.add_metric(labels, tally.gain_sum / tally.measured_count)
+    return [sites, gains]
+
+
+def _escape_label(tag: str) -> str:
+    """Escape backslashes too, so that distinct tags never become one series."""
+    return "".join(
+        c if c.isprintable() and c != "\\" else c.encode("unicode_escape").decode() for c in tag
+    )

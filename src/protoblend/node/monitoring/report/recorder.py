@@ -1,0 +1,86 @@
+"""Summarizes each closed round, and commits the summary to the replicated state.
+
+Overlap between nodes is safe, because the state keeps the first summary of a round. The work starts
+once this node has computed its blends, and takes the event loop for about a millisecond at a time.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+
+from protoblend.commit_log.commands import RecordOutcomes
+from protoblend.node.compute.scheduler import Scheduler
+from protoblend.node.monitoring.report.tallies import RoundTallies
+from protoblend.node.monitoring.report.visits import VisitPlanner
+from protoblend.node.monitoring.site_tags import get_cohort
+from protoblend.protocol.uploads import Upload, decode_canonical
+from protoblend.replication.archive import ReceiptArchive
+from protoblend.replication.follower import LogFollower
+from protoblend.replication.replicator import Replicator
+from protoblend.runtime.tasks import iterate_batches
+from protoblend.storage.segments import SegmentKey
+
+# A round before the newest is read from disk again, so a longer backlog is skipped.
+_MAX_BACKLOG_ROUND_COUNT = 16
+_UPLOADS_PER_BATCH = 256
+_SILENT_SITES_PER_BATCH = 4096
+
+
+class OutcomeRecorder:
+    def __init__(
+        self,
+        follower: LogFollower,
+        replicator: Replicator,
+        archive: ReceiptArchive,
+        scheduler: Scheduler,
+        is_responsible: Callable[[], bool],
+    ) -> None:
+        self._follower = follower
+        self._replicator = replicator
+        self._archive = archive
+        self._scheduler = scheduler
+        self._is_responsible = is_responsible
+
+    async def record_outcomes(self) -> None:
+        state = self._follower.state
+        if state.feature_level < RecordOutcomes.feature_level or not self._is_responsible():
+            return
+        first_round = max(state.outcomes.newest_round + 1, state.oldest_upload_round)
+        for number in range(max(first_round, state.round - _MAX_BACKLOG_ROUND_COUNT), state.round):
+            is_computing = number == state.newest_closed_round != self._scheduler.computed_round
+            if (closed := state.closed_rounds.get(number)) and not is_computing:
+                command = await self._summarize_round(number, closed.closed_at)
+                await self._follower.submit_or_raise(command)
+
+    async def _summarize_round(self, round_number: int, closed_at: float) -> RecordOutcomes:
+        state = self._follower.state
+        sites = state.sites.copy()
+        tallies, planner = RoundTallies(), VisitPlanner()
+        async for uploads in self._read_uploads(round_number):
+            for site_id, upload in uploads:
+                if (site := sites.pop(site_id, None)) is not None:
+                    cohort = get_cohort(upload.tags, site)
+                    is_shared = not site.revoked and site_id not in state.excluded_sites
+                    tallies.add_site(cohort, upload.tags)
+                    planner.add_site(site_id, cohort, upload, is_shared=is_shared)
+        async for silent_sites in iterate_batches(sites.values(), _SILENT_SITES_PER_BATCH):
+            for site in silent_sites:
+                if not site.revoked:
+                    tallies.add_silent_site(get_cohort({}, site))
+        return RecordOutcomes(
+            period=await asyncio.to_thread(tallies.build_period, round_number, closed_at),
+            visits=await asyncio.to_thread(planner.plan_visits),
+        )
+
+    async def _read_uploads(self, round_number: int) -> AsyncIterator[list[tuple[str, Upload]]]:
+        """Yield the round's effective uploads in batches, from memory if it is the live round."""
+        job = self._scheduler.get_live_job()
+        if job is not None and job.round == round_number and (data := job.data) is not None:
+            async for batch in iterate_batches(data.digests_by_site.items(), _UPLOADS_PER_BATCH):
+                yield [(site_id, data.uploads_by_digest[digest]) for site_id, digest in batch]
+            return
+        key = SegmentKey("uploads", round_number)
+        receipts = await self._archive.get_receipts(round_number)
+        digests = await asyncio.to_thread(receipts.get_effective_digests)
+        async for batch in iterate_batches(digests.items(), _UPLOADS_PER_BATCH):
+            records = await self._replicator.read(key, {digest for _, digest in batch})
+            yield [(site_id, decode_canonical(records[digest])) for site_id, digest in batch]

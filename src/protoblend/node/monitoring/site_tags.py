@@ -1,0 +1,29 @@
+"""Reads the cohort and the status of a site from its tags, which are untrusted."""
+
+import math
+
+from protoblend.commit_log.state import SiteRecord
+from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.uploads import GAIN_TAG, HARDWARE_TAG, ROOM_TYPE_TAG
+
+# Values of `MODE_TAG` with which a site reports a fault of its device, and their descriptions.
+DEVICE_FAULTS = {
+    "duplicate": "Two devices use this site ID and replace each other's uploads. "
+    "Enroll one under a new ID",
+    "moved": "Its measurements no longer come from the room that was labelled. Label it again",
+    "stuck": "Its sensor is stuck or dead",
+}
+
+
+def get_cohort(tags: dict[str, str], site: SiteRecord | None = None) -> tuple[str, str]:
+    """Return `room_type` and `hardware`. A missing one is the empty string."""
+    return tags.get(ROOM_TYPE_TAG, ""), tags.get(HARDWARE_TAG, "")
+
+
+def parse_gain(tags: dict[str, str]) -> float | None:
+    """Return None unless the tag is a number that a difference of two MAEs can be."""
+    try:
+        gain = float(tags.get(GAIN_TAG, math.nan))
+    except ValueError:
+        return None
+    return gain if abs(gain) < CLASS_COUNT else None

@@ -1,0 +1,97 @@
+"""The outcome report: whether sharing helps, for which cohorts, and whether that is changing.
+
+A gain is a site's held-out MAE without blends minus that with them, in people. Each site counts
+once for each round.
+"""
+
+from typing import Literal
+
+import msgspec
+
+DEFAULT_REPORT_SECONDS = 7 * 86400
+
+Verdict = Literal["helping", "hurting", "unclear", "unmeasured"]
+Trend = Literal["improving", "worsening", "steady", "unknown"]
+
+
+class Outcome(msgspec.Struct, kw_only=True):
+    """Some sites over some rounds. A ratio is None if its denominator is 0."""
+
+    # Means over the rounds: sites with a valid token, with an upload, and with a reported gain.
+    enrolled_site_count: float
+    participating_site_count: float
+    measured_site_count: float
+    participation: float | None
+    # The mean gain of the measured sites, and the half-width of its 95% confidence interval.
+    gain: float | None
+    gain_margin: float | None
+    # Shares of the participating sites. These four add up to 1.
+    helped_share: float | None
+    hurt_share: float | None
+    unchanged_share: float | None
+    unmeasured_share: float | None
+    # Shares of the participating sites that count without their blends.
+    shadow_share: float | None
+    fallback_share: float | None
+
+
+class PeriodOutcome(Outcome, kw_only=True):
+    """One round, or the rounds of one UTC hour or day."""
+
+    # When the first and the last round closed, in Unix seconds.
+    first_closed_at: float
+    last_closed_at: float
+    first_round: int
+    last_round: int
+    round_count: int
+
+
+class GroupOutcome(Outcome, kw_only=True):
+    """The fleet or one cohort over all rounds of the report."""
+
+    # `other` pools the smallest cohorts. The tags are empty unless a cohort's sites have them.
+    scope: Literal["fleet", "cohort", "other"]
+    room_type: str
+    hardware: str
+    verdict: Verdict
+    # The gain of the later half of the rounds minus that of the earlier half.
+    gain_change: float | None
+    trend: Trend
+    history: list[PeriodOutcome]
+
+
+class LabellingVisit(msgspec.Struct, frozen=True):
+    """A site to label, assuming that the visits before it in the list are made."""
+
+    site_id: str
+    room_type: str
+    hardware: str
+    # The occupancy counts to label, ascending.
+    counts: tuple[int, ...]
+    # The expected benefit to the fleet. Only the ratio of two scores has a meaning.
+    score: float
+    reason: str
+
+
+class Report(msgspec.Struct, kw_only=True):
+    # The answer in plain sentences. They can contain tags, which are untrusted text.
+    summary: list[str]
+    round_count: int
+    # The newest summarized round, which `labelling_visits` is for. It may precede the period.
+    newest_round: int | None
+    fleet: GroupOutcome
+    # By descending size.
+    cohorts: list[GroupOutcome]
+    labelling_visits: list[LabellingVisit]
+
+
+def format_cohort(room_type: str, hardware: str) -> str:
+    return " on ".join(filter(None, [room_type, hardware])) or "untagged sites"
+
+
+def format_ranges(numbers: tuple[int, ...]) -> str:
+    """Return ascending `numbers` with consecutive ones joined, such as `0 to 3, 7`."""
+    starts = [number for number in numbers if number - 1 not in numbers]
+    ends = [number for number in numbers if number + 1 not in numbers]
+    pairs = zip(starts, ends, strict=True)
+    return ", ".join(f"{start} to {end}" if start < end else str(start) for start, end in pairs)
