@@ -11,6 +11,7 @@ from protoblend.cli import (
     explain,
     node,
     nodes,
+    report,
     rounds,
     settings,
     simulate,
@@ -24,6 +25,7 @@ def add_cluster_commands(app: typer.Typer) -> None:
     app.add_typer(cluster.app, name="cluster")
     app.add_typer(node.app, name="node")
     app.command("status")(status.show_status)
+    app.command("report")(report.show_report)
     app.add_typer(sites.app, name="sites")
     app.add_typer(rounds.app, name="rounds")
     app.command("explain")(explain.explain_site)
