@@ -12,6 +12,7 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.accuracy import wical
 from benchmarks.accuracy.references import measure_references
+from benchmarks.accuracy.results import format_table
 from protoblend.aggregation import verify_golden_digest
 from protoblend.simulation.evaluation import run_evaluation
 from protoblend.simulation.evaluation.parallel import map_batches
@@ -90,13 +91,8 @@ def format_figures(figures: Figures, shows_every_model: bool = False) -> str:
     if not shows_every_model:
         is_hidden = ("local", "central")
         names = [n for n in names if not n.startswith(is_hidden) or n.endswith("boosted")]
-    rows = [["MAE", *(" ".join(case) for case in figures)]]
-    for name in sorted(names, key=lambda name: (name.startswith(("none", "peer")), name)):
-        cells = (column.get(name, np.nan) for column in figures.values())
-        rows.append([name, *("" if np.isnan(value) else f"{value:.2f}" for value in cells)])
-    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    rows.insert(1, ["-" * width for width in widths])
-    return "\n".join(f"| {' | '.join(map(str.ljust, row, widths))} |" for row in rows)
+    names.sort(key=lambda name: (name.startswith(("none", "peer")), name))
+    return format_table("MAE", {" ".join(case): column for case, column in figures.items()}, names)
 
 
 def main() -> None:

@@ -1,6 +1,6 @@
 """scikit-learn models to compare with: local ones, and central ones that see all raw rows.
 
-Results are cached by a hash of the fleet and of this file.
+Results are cached by a hash of the fleet.
 """
 
 import hashlib
@@ -10,11 +10,14 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
+from threadpoolctl import threadpool_limits
 
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.runtime.files import write_file
 from protoblend.simulation.evaluation.sources import SiteData
 
+# Increment this when a model changes.
+_CACHE_VERSION = 1
 LOCAL_MODELS = ("ridge", "kernel ridge", "svr", "neighbours", "extra trees", "boosted")
 CENTRAL_MODELS = ("ridge", "boosted", "ridge, centred", "boosted, centred")
 
@@ -26,8 +29,7 @@ def measure_references(
     central_models: Sequence[str] = CENTRAL_MODELS,
 ) -> dict[str, list[float]]:
     """Return the MAE of each site that has test rows, by `local MODEL` and `central MODEL`."""
-    digest = hashlib.sha256(Path(__file__).read_bytes())
-    digest.update(repr((local_models, central_models)).encode())
+    digest = hashlib.sha256(repr((_CACHE_VERSION, local_models, central_models)).encode())
     for site in sites:
         for values in (site.train_features, site.train_labels, *_list_unlabelled_rows(site)):
             digest.update(values.tobytes())
@@ -66,13 +68,14 @@ def _score_model(name: str, sites: Sequence[SiteData], targets: Sequence[SiteDat
 
     rows = np.concatenate([build_inputs(site, site.train_features) for site in sites])
     model = _create_model(name.removesuffix(", centred"), *rows.shape)
-    with warnings.catch_warnings(action="ignore"):
-        model.fit(rows, labels - labels.mean())
     maes = []
-    for site in targets:
-        estimates = model.predict(build_inputs(site, site.test_features)) + labels.mean()
-        counts = np.rint(estimates).clip(0, CLASS_COUNT - 1)
-        maes.append(float(np.abs(counts - site.test_labels).mean()))
+    # The limit covers only loaded libraries, and `_create_model` loads OpenMP.
+    with threadpool_limits(1), warnings.catch_warnings(action="ignore"):
+        model.fit(rows, labels - labels.mean())
+        for site in targets:
+            estimates = model.predict(build_inputs(site, site.test_features)) + labels.mean()
+            counts = np.rint(estimates).clip(0, CLASS_COUNT - 1)
+            maes.append(float(np.abs(counts - site.test_labels).mean()))
     return maes
 
 

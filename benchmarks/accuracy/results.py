@@ -1,5 +1,6 @@
 """One line of the report, and paired comparisons in which the site is the sampling unit."""
 
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -30,3 +31,16 @@ def format_ratio(comparison: Comparison) -> str:
         return text
     low, high = comparison.mae_reduction_interval
     return f"{text} [{-high:+.1%}, {-low:+.1%}]"
+
+
+def format_table(
+    title: str, columns: Mapping[str, Mapping[str, float]], row_names: Sequence[str]
+) -> str:
+    """Return a Markdown table. Missing and NaN values are empty cells."""
+    rows = [[title, *columns]]
+    for name in row_names:
+        values = (column.get(name, np.nan) for column in columns.values())
+        rows.append([name, *("" if np.isnan(value) else f"{value:.2f}" for value in values)])
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    rows.insert(1, ["-" * width for width in widths])
+    return "\n".join(f"| {' | '.join(map(str.ljust, row, widths))} |" for row in rows)

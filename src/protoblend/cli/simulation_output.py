@@ -48,7 +48,9 @@ def print_counting_errors(report: "Report") -> None:
         return
     has_fedapa = report.counting_errors[-1].with_fedapa is not None
     print_line()
-    print_line("Counting error (mean absolute error, in people):")
+    print_line(
+        "Mean absolute error, in people. Half of the sites have no labels, and count 0 alone:"
+    )
     print_table(
         ("ROOM TYPE", "NO SHARING", *["FEDAPA"] * has_fedapa, report.rounds[-1].strategy.upper()),
         [

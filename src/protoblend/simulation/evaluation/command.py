@@ -15,7 +15,12 @@ from protoblend.simulation.evaluation.results import METHODS, STRATEGIES, UNCALI
 from protoblend.simulation.evaluation.runner import run_evaluation
 from protoblend.simulation.evaluation.sources import FleetSource, SyntheticFleet
 from protoblend.simulation.evaluation.tables import print_report
-from protoblend.simulation.fleets.scenarios import get_generator, get_scenario
+from protoblend.simulation.fleets.scenarios import (
+    DEFAULT_GENERATOR,
+    DEFAULT_SCENARIO,
+    get_generator,
+    get_scenario,
+)
 from protoblend.site.archive import write_archive
 
 _DEFAULT_STRATEGY = "peer"
@@ -106,8 +111,10 @@ def _check_options(options: EvaluateOptions) -> None:
 def _open_fleet(options: EvaluateOptions, error_console: Console) -> tuple[FleetSource, bool]:
     """Return the fleet, and whether it has test labels."""
     if options.fleet_path is None:
-        generator = get_generator(options.generator or "latent")
-        scenario = get_scenario(options.scenario or "standard", options.site_count)
+        generator_name = options.generator or DEFAULT_GENERATOR
+        default_scenario = DEFAULT_SCENARIO if generator_name == DEFAULT_GENERATOR else "standard"
+        generator = get_generator(generator_name)
+        scenario = get_scenario(options.scenario or default_scenario, options.site_count)
         return SyntheticFleet(generator, scenario, options.seed or 0), True
     if {options.generator, options.scenario, options.site_count, options.seed} != {None}:
         raise ValueError(

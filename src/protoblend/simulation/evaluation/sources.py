@@ -114,4 +114,6 @@ class SyntheticFleet:
             test_labels=site.test.labels,
             test_row_indices=site_index * row_count + np.arange(row_count),
             compute_true_means=compute_true_means,
+            unlabelled_features=None if site.history is None else site.history.features,
+            is_stream=site.history is not None,
         )

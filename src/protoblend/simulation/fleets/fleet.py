@@ -34,6 +34,14 @@ class Scenario:
     time_correlation: float = 0.3
     # From 0 (none) to 1: how far a site's signal moves between training and test.
     drift: float = 0.2
+    # Of the labelled sites: those that labelled only the empty room, and those that kept only
+    # their first 3 to 30 labels.
+    empty_only_fraction: float = 0.0
+    short_visit_fraction: float = 0.0
+    # Each site's test rows are amplified or attenuated by this much.
+    gain_change_db: float = 0.0
+    # This share of the unlabelled and test rows becomes an empty room, which no site has labelled.
+    added_empty_fraction: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -43,6 +51,9 @@ class Samples:
     features: NDArray[np.float32]
     labels: NDArray[np.int64]
     times: NDArray[np.float64]
+
+    def select_rows(self, rows: slice | NDArray[np.bool_]) -> "Samples":
+        return Samples(self.features[rows], self.labels[rows], self.times[rows])
 
 
 @dataclass(frozen=True)
@@ -64,6 +75,8 @@ class SyntheticSite:
     draw_features: Callable[[NDArray[np.int64], float], NDArray[np.float32]]
     # (sample_count, time) -> further samples with the site's class skew, correlation and fault.
     draw_samples: Callable[[int, float], Samples]
+    # Rows that the site counted in the training period. The product never sees their labels.
+    history: Samples | None = None
 
 
 # (scenario, seed, site_index) -> that site. A site does not depend on which others are generated.

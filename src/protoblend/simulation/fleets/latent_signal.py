@@ -12,11 +12,10 @@ from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.simulation.fleets.fleet import HARDWARE_KINDS, ROOM_TYPES
+from protoblend.simulation.fleets.population import FloatArray
 
 FEATURE_COUNT = 64
 LATENT_DIMENSION = 24
-
-FloatArray = NDArray[np.float64]
 
 # The count at which the response of each room type reaches 63% of its limit.
 _SATURATION_COUNTS = np.array([11.0, 14.0, 6.0, 12.0])

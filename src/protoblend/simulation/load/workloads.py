@@ -9,7 +9,12 @@ import numpy as np
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.uploads import Upload
 from protoblend.simulation.fleets.fleet import SyntheticSite
-from protoblend.simulation.fleets.scenarios import get_generator, get_scenario
+from protoblend.simulation.fleets.scenarios import (
+    DEFAULT_GENERATOR,
+    DEFAULT_SCENARIO,
+    get_generator,
+    get_scenario,
+)
 from protoblend.simulation.history.recorder import Recorder
 from protoblend.simulation.history.records import CountingError
 from protoblend.simulation.load.clients import HeldBlend
@@ -21,10 +26,8 @@ from protoblend.simulation.synthetic_uploads import (
     generate_upload,
 )
 from protoblend.site.encoder import create_encoder
-from protoblend.site.model.estimator import SiteModel
+from protoblend.site.model.estimator import Mode, SiteModel
 
-# The default of `protoblend evaluate`, so that the two commands report on the same fleet.
-_GENERATOR_NAME = "latent"
 # The share of a site's samples that arrives during the run, so that its uploads change.
 _LATE_SAMPLE_FRACTION = 0.25
 
@@ -84,7 +87,7 @@ class ModelWorkload:
         self._tags = site.tags
         self._samples = site.train
         self._encoder = _get_encoder(site.train.features.shape[1], DIMENSION)
-        self._model = SiteModel(self._encoder)
+        self._model = self._create_model(site, "sharing")
         self._added_sample_count = 0
         self._upload_count = 0
         self._pending_blend: HeldBlend | None = None
@@ -121,13 +124,20 @@ class ModelWorkload:
         fedapa_blend = self._fedapa_blend
         return CountingError(
             site.room_type,
-            compute_error(self._create_reference_model(None)),
+            compute_error(self._create_reference_model(site, None)),
             compute_error(self._model),
-            fedapa_blend and compute_error(self._create_reference_model(fedapa_blend.decode())),
+            fedapa_blend
+            and compute_error(self._create_reference_model(site, fedapa_blend.decode())),
         )
 
-    def _create_reference_model(self, blend: Blend | None) -> SiteModel:
-        model = SiteModel(self._encoder, mode="sharing" if blend else "none")
+    def _create_model(self, site: SyntheticSite, mode: Mode) -> SiteModel:
+        model = SiteModel(self._encoder, mode=mode)
+        if site.history:
+            model.add_unlabelled_rows(site.history.features)
+        return model
+
+    def _create_reference_model(self, site: SyntheticSite, blend: Blend | None) -> SiteModel:
+        model = self._create_model(site, "sharing" if blend else "none")
         self._add_samples(model, 0, self._added_sample_count)
         if blend:
             model.build_upload(self._tags)
@@ -145,5 +155,5 @@ class ModelWorkload:
             self._pending_blend = None
 
     def _generate_site(self) -> SyntheticSite:
-        scenario = get_scenario("standard", self._options.site_count)
-        return get_generator(_GENERATOR_NAME)(scenario, self._options.seed, self._site_index)
+        scenario = get_scenario(DEFAULT_SCENARIO, self._options.site_count)
+        return get_generator(DEFAULT_GENERATOR)(scenario, self._options.seed, self._site_index)
