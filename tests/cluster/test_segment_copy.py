@@ -5,10 +5,10 @@ import aiohttp
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
 from protoblend.replication.node_client import NodeClient
-from protoblend.replication.replica import Replica
 from protoblend.replication.segment_copy import SegmentCopier
 from protoblend.storage.segments import SegmentKey, SegmentStore
 from tests.support.api_client import ApiClient, create_upload_body
+from tests.support.replicas import create_replica
 
 
 async def test_a_round_is_copied_from_a_running_node(embedded_cluster, tmp_path):
@@ -21,6 +21,6 @@ async def test_a_round_is_copied_from_a_running_node(embedded_cluster, tmp_path)
     context = NodeTls(load_node_bundle(cluster.get_bundle_directory("node1"))).peer_client
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context)) as session:
         peers = NodeClient(session, cluster.config.cluster_id)
-        copier = SegmentCopier(Replica("copy", store, 0), peers, lambda: cluster.nodes)
+        copier = SegmentCopier(create_replica("copy", store), peers, lambda: cluster.nodes)
         await copier.copy_segment(key, set(digests), len(digests))
     assert store.list_digests(key, rescan=True) == digests

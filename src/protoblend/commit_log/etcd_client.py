@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import logging
 import time
 from collections.abc import Callable, Mapping
 from typing import TypeVar
@@ -12,6 +13,8 @@ import msgspec
 from protoblend.commit_log.interface import CompactedError
 from protoblend.protocol.errors import UnavailableError
 from protoblend.runtime.hedging import call_hedged
+
+logger = logging.getLogger(__name__)
 
 _Response = TypeVar("_Response")
 
@@ -28,6 +31,10 @@ _TIMEOUT_SECONDS = 3.0
 _PREFERENCE_SECONDS = 10.0
 
 
+class _Versions(msgspec.Struct):
+    etcdcluster: str
+
+
 class EtcdClient:
     def __init__(self, session: aiohttp.ClientSession, get_urls: Callable[[], list[str]]) -> None:
         self._session = session
@@ -35,6 +42,7 @@ class EtcdClient:
         self._preferred_url = ""
         self._preference_expiry_time = 0.0
         self._mean_latency_seconds = 0.0
+        self._logged_causes: list[str] = []
 
     async def call(
         self,
@@ -73,10 +81,17 @@ class EtcdClient:
                     except UnavailableError:
                         await asyncio.sleep(_RETRY_DELAY_SECONDS)
         except TimeoutError:
-            raise UnavailableError(
-                f"a majority of aggregators did not answer within {_TIMEOUT_SECONDS:g} s "
-                f"({'; '.join(sorted(failures.values())) or 'timeout'})"
-            ) from None
+            raise self._create_timeout_error(sorted(set(failures.values()))) from None
+
+    async def get_cluster_version(self) -> str:
+        """Return the oldest version that may join, such as "3.5.0". Raises `UnavailableError`."""
+
+        async def get_version(url: str) -> str:
+            return (
+                await self._send(f"{url}/version", None, _Versions, _TIMEOUT_SECONDS)
+            ).etcdcluster
+
+        return await call_hedged(get_version, self._get_urls(), self._get_hedge_delay())
 
     async def call_member(
         self,
@@ -87,10 +102,16 @@ class EtcdClient:
         timeout_seconds: float = 2 * _TIMEOUT_SECONDS,
     ) -> _Response:
         """Send one request to one member."""
+        body = msgspec.json.encode(request)
+        return await self._send(f"{url}/v3/{path}", body, response_type, timeout_seconds)
+
+    async def _send(
+        self, url: str, data: bytes | None, response_type: type[_Response], timeout_seconds: float
+    ) -> _Response:
         try:
             async with (
                 asyncio.timeout(timeout_seconds),
-                self._session.post(f"{url}/v3/{path}", data=msgspec.json.encode(request)) as reply,
+                self._session.request("GET" if data is None else "POST", url, data=data) as reply,
             ):
                 body = await reply.read()
             if reply.status == 200:
@@ -101,6 +122,17 @@ class EtcdClient:
         if b"required revision has been compacted" in body:
             raise CompactedError
         raise UnavailableError(f"etcd at {url}: {body[:200].decode(errors='replace')}")
+
+    def _create_timeout_error(self, causes: list[str]) -> UnavailableError:
+        """`protoblend status` shows the message, so transport errors are only logged."""
+        if causes and causes != self._logged_causes:
+            self._logged_causes = causes
+            logger.warning("no etcd member completed a call: %s", "; ".join(causes))
+        if any("database space exceeded" in cause for cause in causes):
+            return UnavailableError("the commit log is full (etcd's NOSPACE alarm)")
+        summary = f"a majority of aggregators did not answer within {_TIMEOUT_SECONDS:g} s"
+        rejections = [cause for cause in causes if not cause.startswith("etcd at ")]
+        return UnavailableError("; ".join([summary, *rejections]))
 
     def _record_latency(self, seconds: float) -> None:
         error_seconds = min(seconds, _MAX_HEDGE_DELAY_SECONDS) - self._mean_latency_seconds

@@ -10,7 +10,7 @@ import contextlib
 import itertools
 import struct
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
@@ -60,6 +60,13 @@ def _append_checksum(key: bytes, data: bytes) -> bytes:
     return data + zlib.crc32(data, zlib.crc32(key)).to_bytes(_CHECKSUM_SIZE_BYTES)
 
 
+def _verify_items(items: Iterable[_KeyValue]) -> None:
+    """etcd's database has no checksums, so a member can serve a damaged item."""
+    for item in items:
+        if _append_checksum(item.key, item.value[:-_CHECKSUM_SIZE_BYTES]) != item.value:
+            raise UnavailableError(f"etcd revision {item.mod_revision} fails its checksum")
+
+
 def _create_put(key: bytes, data: bytes) -> dict[str, object]:
     return {"request_put": {"key": key, "value": _append_checksum(key, data)}}
 
@@ -93,16 +100,16 @@ class EtcdLog:
         return {key.split(b"/")[-2].decode() for key in keys if key.startswith(self._entry_prefix)}
 
     async def get_checkpoint(self) -> Checkpoint | None:
-        def validate(result: _Transaction) -> None:
-            # The checkpoint is the first key that a cluster writes.
-            if result.responses[-1].response_range.count and not result.get_items():
-                raise UnavailableError("an etcd member lacks the checkpoint")
-            self._verify_items(result)
+        """Not a transaction, which etcd 3.4 refuses while its database exceeds the quota."""
 
-        checkpoint_range = {"request_range": {"key": self._checkpoint_key}}
-        request = {"success": [checkpoint_range, self._create_range(count_only=True)]}
-        result = await self._client.call("kv/txn", request, _Transaction, validate)
-        for item in result.get_items().values():
+        def validate(result: _Range) -> None:
+            # The checkpoint is the first key that a cluster writes, and the first in byte order.
+            if result.count and [item.key for item in result.kvs] != [self._checkpoint_key]:
+                raise UnavailableError("an etcd member lacks the checkpoint")
+            _verify_items(result.kvs)
+
+        request = {**self._key_range, "limit": 1}
+        for item in (await self._client.call("kv/range", request, _Range, validate)).kvs:
             (index,) = _CHECKPOINT_INDEX.unpack_from(item.value)
             return Checkpoint(index, item.value[_CHECKPOINT_INDEX.size : -_CHECKSUM_SIZE_BYTES])
         return None
@@ -125,7 +132,12 @@ class EtcdLog:
     async def compact(self, index: int) -> None:
         if index > 0:
             with contextlib.suppress(CompactedError):
-                await self._client.call("kv/compaction", {"revision": index}, dict)
+                request = {"revision": index, "physical": True}
+                await self._client.call("kv/compaction", request, dict)
+
+    async def write_filler(self) -> None:
+        """Commit a revision that is not an entry."""
+        await self._client.call("kv/txn", {"success": [_create_put(self._filler_key, b"")]}, dict)
 
     async def _read_page(self, after_index: int, puts: Sequence[object]) -> LogPage:
         """The transaction is linearizable, with or without a put."""
@@ -136,7 +148,7 @@ class EtcdLog:
             has_checkpoint = result.responses[-1].response_range.count
             if not has_checkpoint or result.header.revision < after_index:
                 raise UnavailableError("the etcd member is damaged or belongs to another cluster")
-            self._verify_items(result)
+            _verify_items(result.get_items().values())
 
         result = await self._client.call("kv/txn", request, _Transaction, validate)
         items, head_index = result.get_items(), result.header.revision
@@ -155,7 +167,7 @@ class EtcdLog:
         """A revision without an item is skipped once two members agree: it is another program's."""
 
         def validate(result: _Transaction) -> None:
-            self._verify_items(result)
+            _verify_items(result.get_items().values())
             gaps = set(revisions).difference(result.get_items())
             for revision in gaps:
                 self._gap_witnesses.setdefault(revision, set()).add(result.header.member_id)
@@ -168,10 +180,3 @@ class EtcdLog:
 
     def _create_range(self, **options: int) -> dict[str, object]:
         return {"request_range": {**self._key_range, **options}}
-
-    @staticmethod
-    def _verify_items(result: _Transaction) -> None:
-        """etcd's database has no checksums, so a member can serve a damaged item."""
-        for revision, item in result.get_items().items():
-            if _append_checksum(item.key, item.value[:-_CHECKSUM_SIZE_BYTES]) != item.value:
-                raise UnavailableError(f"etcd revision {revision} fails its checksum")

@@ -11,6 +11,10 @@ from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION, RoundRecord, Ro
 _MIN_RESTORE_ROUND_GAP = 1 << 20
 
 
+def get_min_first_round(snapshot: ClusterState | None) -> int:
+    return 1 if snapshot is None else snapshot.round + _MIN_RESTORE_ROUND_GAP
+
+
 def create_initial_state(
     settings: RoundSettings, membership: Membership, now: float, snapshot: ClusterState | None
 ) -> ClusterState:
@@ -20,14 +24,14 @@ def create_initial_state(
     the snapshot's open round, serves no old blend, and opens a round numbered by Unix
     milliseconds, which rise faster than any cluster closes rounds.
     """
+    first_round = get_min_first_round(snapshot)
     if snapshot is None:
-        first_round = 1
         placeholder = RoundReceipts(RoundRecord(round=first_round))
         state = ClusterState(settings=settings, membership=membership, open_round=placeholder)
         state.raise_versions(Versions(FEATURE_LEVEL))
         state.has_algorithm_pin = settings.algorithm_version < NEWEST_ALGORITHM_VERSION
     else:
-        first_round = max(int(now * 1000), snapshot.round + _MIN_RESTORE_ROUND_GAP)
+        first_round = max(int(now * 1000), first_round)
         state = snapshot
         state.membership = membership
         state.latest_rounds = {}

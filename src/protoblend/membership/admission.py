@@ -6,7 +6,7 @@ import asyncio
 import logging
 
 from protoblend.commit_log.commands import AdmitDisk, ConfirmBackfill
-from protoblend.membership.etcd.members import EtcdMembers, MemberStatus
+from protoblend.membership.etcd.members import EtcdMembers
 from protoblend.membership.heartbeats import FailureDetector
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError, UnavailableError
@@ -16,7 +16,6 @@ from protoblend.replication.repair import Repairer
 logger = logging.getLogger(__name__)
 
 _BACKFILL_RETRY_SECONDS = 1.0
-_MIN_DEFRAGMENT_SIZE_BYTES = 128 << 20
 
 
 class Admission:
@@ -28,7 +27,6 @@ class Admission:
         repairer: Repairer,
         members: EtcdMembers,
     ) -> None:
-        self.is_etcd_leader = False
         self._address = address
         self._follower = follower
         self._heartbeats = heartbeats
@@ -67,12 +65,7 @@ class Admission:
 
     async def reconcile(self, disk_id: str) -> None:
         """Take the next step, if any, while the member runs on the trusted disk `disk_id`."""
-        try:
-            status = await self._members.get_own_status()
-        except ProblemError:
-            self.is_etcd_leader = False
-            raise
-        self.is_etcd_leader = status.is_leader
+        status = await self._members.get_own_status()
         if self._follower.failure is not None or self.is_removed():
             return
         if status.is_learner:
@@ -90,10 +83,3 @@ class Admission:
                 )
         elif membership.removed_names and status.is_leader:
             await self._members.remove_members(membership.removed_names)
-        if _needs_defragmentation(status):
-            await self._members.defragment_own_member(status)
-
-
-def _needs_defragmentation(status: MemberStatus) -> bool:
-    """Compaction frees pages for reuse, so the file is mostly empty only after a long burst."""
-    return status.db_size > max(_MIN_DEFRAGMENT_SIZE_BYTES, 4 * status.db_size_in_use)

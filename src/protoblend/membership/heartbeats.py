@@ -27,7 +27,10 @@ _FORGET_TIMEOUT_SECONDS = 600.0
 class Heartbeat(msgspec.Struct, kw_only=True):
     address: NodeAddress
     pid: int
+    # Whether the node can vote, commit and compute.
     ready: bool
+    # Whether it answers sites and computes, and so owns shards. A node of level 1 omits the field.
+    is_serving: bool = False
     detail: str
     unix_time: float
     # The newest round whose blends the node has computed for all of its own shards.

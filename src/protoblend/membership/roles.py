@@ -1,24 +1,38 @@
 """What differs between a worker, an embedded node and an aggregator with an etcd member."""
 
+import abc
 import time
 from collections.abc import Coroutine
 from typing import Any, NoReturn
 
 from protoblend.commit_log.etcd_client import EtcdClient
+from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.interface import Checkpoint
-from protoblend.commit_log.state import decode_state, encode_state
+from protoblend.commit_log.state import encode_state
 from protoblend.commit_log.voters import Membership, Voter
-from protoblend.config.node import RESTORE_FILE, NodeBundle
+from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.admission import Admission
 from protoblend.membership.disk.guard import DiskReport
+from protoblend.membership.disk.history import (
+    has_history,
+    has_segments_after,
+    read_restore_snapshot,
+)
 from protoblend.membership.disk.identity import Disk
+from protoblend.membership.disk.probe import PROBE_INTERVAL_SECONDS, DiskProbe
 from protoblend.membership.disk.progress import DiskStateRecorder
 from protoblend.membership.etcd.members import EtcdMembers
+from protoblend.membership.etcd.monitor import (
+    MONITOR_INTERVAL_SECONDS,
+    MemberMonitor,
+    describe_alarms,
+)
 from protoblend.membership.etcd.process import find_etcd_program
 from protoblend.membership.heartbeats import FailureDetector
 from protoblend.membership.supervisor import Supervisor
 from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.errors import UnavailableError
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.repair import Repairer
 from protoblend.replication.replicator import Replicator
@@ -31,19 +45,26 @@ _EMBEDDED_DISK_ID = "embedded"
 _PROGRESS_INTERVAL_SECONDS = 1.0
 _SUPERVISION_INTERVAL_SECONDS = 0.2
 _RECONCILE_INTERVAL_SECONDS = 0.5
+_ALARM_INTERVAL_SECONDS = 1.0
 
 
-class WorkerRole:
-    """Has no vote, so nothing to guard. The other roles add to it."""
-
+class Role(abc.ABC):
     def __init__(self, bundle: NodeBundle, follower: LogFollower, replicator: Replicator) -> None:
         self._bundle = bundle
         self._follower = follower
         self._replicator = replicator
 
+    @abc.abstractmethod
     async def start(self) -> list[Loop]:
         """Check the configuration and the disk, and return the role's background loops."""
-        return []
+
+    @abc.abstractmethod
+    def get_commit_failure(self) -> str | None:
+        """Return why this node cannot do its part in a commit, or None if it can."""
+
+    def get_disk_id(self) -> str | None:
+        """Return the identifier under which local writes count toward a quorum, if they do."""
+        return None
 
     def get_waiting_reason(self) -> str | None:
         """Return why this node must not answer sites, or None if it may."""
@@ -72,26 +93,72 @@ class WorkerRole:
         membership = Membership(
             voters={node.name: Voter(node, disk_ids[node.name]) for node in config.aggregators}
         )
-        restore_path = self._bundle.data_directory / RESTORE_FILE
-        snapshot = decode_state(restore_path.read_bytes()) if restore_path.exists() else None
+        snapshot = read_restore_snapshot(self._bundle.data_directory)
         state = create_initial_state(config.initial_settings, membership, now, snapshot)
         key = SegmentKey("checkpoint", 0)
         digest = await self._replicator.write_payload(key, encode_state(state), membership)
         await log.set_checkpoint(Checkpoint(0, digest))
 
 
-class EmbeddedRole(WorkerRole):
-    """The only aggregator, with the commit log in SQLite."""
+class WorkerRole(Role):
+    """Has no vote, so nothing to guard."""
+
+    def __init__(
+        self, bundle: NodeBundle, follower: LogFollower, replicator: Replicator, etcd: EtcdClient
+    ) -> None:
+        super().__init__(bundle, follower, replicator)
+        self._members = EtcdMembers(etcd, bundle.config.node)
+        self._alarm: str | None = None
 
     async def start(self) -> list[Loop]:
-        self._replicator.replica.disk_id = _EMBEDDED_DISK_ID
+        return [run_periodically(self._check_alarms, _ALARM_INTERVAL_SECONDS)]
+
+    def get_commit_failure(self) -> str | None:
+        return self._alarm
+
+    async def _check_alarms(self) -> None:
+        self._alarm = describe_alarms(await self._members.get_any_status())
+
+
+class EmbeddedRole(Role):
+    """The only aggregator, with the commit log in SQLite."""
+
+    def __init__(self, bundle: NodeBundle, follower: LogFollower, replicator: Replicator) -> None:
+        super().__init__(bundle, follower, replicator)
+        self._probe = DiskProbe(bundle.data_directory, bundle.config.min_free_disk_bytes)
+
+    async def start(self) -> list[Loop]:
+        try:
+            await self._verify_log()
+        except UnavailableError as error:
+            raise ConfigError(f"cannot read {self._bundle.data_directory}: {error}") from None
         await self._initialize_cluster(
             {self._bundle.config.node.name: _EMBEDDED_DISK_ID}, time.time()
         )
-        return []
+        return [run_periodically(self._probe.probe_disk, PROBE_INTERVAL_SECONDS)]
+
+    def get_commit_failure(self) -> str | None:
+        return self._probe.get_failure()
+
+    def get_disk_id(self) -> str | None:
+        return _EMBEDDED_DISK_ID
+
+    async def _verify_log(self) -> None:
+        """A lost or old log would reuse round numbers and accept revoked tokens."""
+        directory, follower = self._bundle.data_directory, self._follower
+        if await follower.log.get_checkpoint() is None:
+            is_behind = has_history(directory)
+        else:
+            await follower.read_to_head()
+            is_behind = has_segments_after(directory, follower.applied_index, follower.state.round)
+        if is_behind:
+            raise ConfigError(
+                f"the commit log in {directory} is missing or older than the segments beside it; "
+                "put commit-log.sqlite and its -wal file back, or run `protoblend recover`"
+            )
 
 
-class AggregatorRole(WorkerRole):
+class AggregatorRole(Role):
     def __init__(
         self,
         bundle: NodeBundle,
@@ -109,9 +176,12 @@ class AggregatorRole(WorkerRole):
         self._heartbeats = heartbeats
         self._keeper = DiskStateRecorder(disk, address.name, heartbeats, follower)
         self._admission = Admission(address, follower, heartbeats, repairer, members)
+        log = EtcdLog(etcd, bundle.config.cluster_id, address.name)
         self._supervisor = Supervisor(
-            bundle, self._keeper, heartbeats, replicator.replica, members, self._admission
+            bundle, self._keeper, heartbeats, log, members, self._admission
         )
+        self._monitor = MemberMonitor(members, log)
+        self._probe = DiskProbe(bundle.data_directory, bundle.config.min_free_disk_bytes)
 
     async def start(self) -> list[Loop]:
         find_etcd_program(self._bundle)
@@ -120,14 +190,22 @@ class AggregatorRole(WorkerRole):
             run_periodically(self._keeper.save_progress, _PROGRESS_INTERVAL_SECONDS),
             run_periodically(self._supervisor.supervise_member, _SUPERVISION_INTERVAL_SECONDS),
             run_periodically(self._reconcile_membership, _RECONCILE_INTERVAL_SECONDS),
+            run_periodically(self._monitor.check_member, MONITOR_INTERVAL_SECONDS),
+            run_periodically(self._probe.probe_disk, PROBE_INTERVAL_SECONDS),
         ]
+
+    def get_commit_failure(self) -> str | None:
+        return self._probe.get_failure() or self._monitor.get_failure()
+
+    def get_disk_id(self) -> str | None:
+        return self._keeper.get_disk_id()
 
     def get_waiting_reason(self) -> str | None:
         state = self._follower.current_state
         if self._supervisor.waiting_reason is not None or state is None:
             return self._supervisor.waiting_reason
         voter = state.membership.voters.get(self._name)
-        if voter is None or voter.disk_id != self._replicator.replica.disk_id:
+        if voter is None or voter.disk_id != self.get_disk_id():
             return "this node is not a voter yet, or no longer"
         return None
 
@@ -135,7 +213,7 @@ class AggregatorRole(WorkerRole):
         return self._keeper.get_report()
 
     def is_etcd_leader(self) -> bool:
-        return self._keeper.is_disk_trusted and self._admission.is_etcd_leader
+        return self._keeper.is_disk_trusted and self._monitor.is_leader
 
     def _list_known_aggregators(self) -> list[NodeAddress]:
         return self._supervisor.list_known_aggregators()

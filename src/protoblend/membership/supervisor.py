@@ -1,26 +1,28 @@
 """An aggregator's life cycle: guard the disk, rejoin if needed, run the etcd member, repeat."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Mapping
 
-from protoblend.config.node import NodeBundle
+from protoblend.commit_log.etcd_log import EtcdLog
+from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.admission import Admission
 from protoblend.membership.disk.guard import Action, Decision, decide_start
 from protoblend.membership.disk.identity import Progress, create_disk_id
 from protoblend.membership.disk.progress import DiskStateRecorder
+from protoblend.membership.etcd.exits import is_damage_message
 from protoblend.membership.etcd.members import EtcdMembers
-from protoblend.membership.etcd.process import EtcdProcess
+from protoblend.membership.etcd.process import EtcdProcess, find_etcd_program
 from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, FailureDetector
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError
-from protoblend.replication.replica import Replica
 
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 0.05
-# A member that exits by itself this often, and this soon after each start, has damaged files.
+# A member that blames its files this often, and this soon after each start, is replaced.
 _MAX_CRASH_COUNT = 3
 _CRASH_WINDOW_SECONDS = 30.0
 _ADMISSION_INTERVAL_SECONDS = 5.0
@@ -35,7 +37,7 @@ class Supervisor:
         bundle: NodeBundle,
         keeper: DiskStateRecorder,
         heartbeats: FailureDetector,
-        replica: Replica,
+        log: EtcdLog,
         members: EtcdMembers,
         admission: Admission,
     ) -> None:
@@ -44,7 +46,7 @@ class Supervisor:
         self._bundle = bundle
         self._keeper = keeper
         self._heartbeats = heartbeats
-        self._replica = replica
+        self._log = log
         self._members = members
         self._admission = admission
         self._crash_count = 0
@@ -56,13 +58,18 @@ class Supervisor:
     async def supervise_member(self) -> None:
         """Make one attempt to start the member, and return when it has stopped."""
         if self._keeper.status is None:
-            self._replica.disk_id = None
             await self._keeper.load_disk()
         # Let every reachable aggregator answer, not only the quickest majority.
         answer_time = self._keeper.loaded_time + 2 * HEARTBEAT_INTERVAL_SECONDS
         await asyncio.sleep(answer_time - time.monotonic())
         if self._admission.is_removed():
             self._set_waiting_reason("this node was removed from the cluster; stop it")
+            return
+        try:
+            await self._verify_program()
+        except ConfigError as error:
+            self._crash_count = 0
+            self._set_waiting_reason(str(error))
             return
         action, reason = self._decide()
         if action is Action.WAIT:
@@ -79,6 +86,17 @@ class Supervisor:
                 for address in [*self._bundle.config.aggregators, self._bundle.config.node]
             }
             await self._run_member(peer_urls, is_new=action is Action.BOOTSTRAP)
+
+    async def _verify_program(self) -> None:
+        """A program older than the cluster can neither read these files nor join with new ones."""
+        program = await asyncio.to_thread(find_etcd_program, self._bundle)
+        if self._admission.has_quorum():
+            version = await self._members.get_cluster_version()
+            if program.version < version:
+                raise ConfigError(
+                    f"etcd_program {program.path} is version {_format_version(program.version)}, "
+                    f"but the cluster runs etcd {_format_version(version)}; install that version"
+                )
 
     def _decide(self) -> Decision:
         own = self._keeper.get_report()
@@ -109,7 +127,6 @@ class Supervisor:
             return
         self._admission_time = time.monotonic()
         await self._keeper.invalidate_disk(Progress(disk_id, disk_epoch))
-        self._replica.disk_id = disk_id
         self._crash_count = 0
         self._set_waiting_reason(f"{reason}; rejoining: fetching the retained data")
         await self._admission.backfill()
@@ -129,6 +146,7 @@ class Supervisor:
         start_time = time.monotonic()
         process = EtcdProcess(self._bundle, keeper.disk.etcd_directory, peer_urls, is_new=is_new)
         watchdog = asyncio.create_task(self._wait_until_member_hangs())
+        filler = asyncio.create_task(self._write_while_learner(learner_id))
         try:
             while (exit_status := process.get_exit_status()) is None:
                 if keeper.status is None or watchdog.done():
@@ -136,17 +154,44 @@ class Supervisor:
                 if learner_id is not None and learner_id == await self._get_member_id():
                     learner_id = None
                 if learner_id is None and not keeper.is_disk_trusted and keeper.disk.has_wal():
-                    await self._start_counting()
+                    await keeper.trust_disk()
+                    self.waiting_reason = None
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-            # A negative status is a signal from outside, which says nothing about the files.
-            is_early = time.monotonic() - start_time < _CRASH_WINDOW_SECONDS
-            is_crash = exit_status is not None and exit_status >= 0 and is_early
-            self._crash_count = self._crash_count + 1 if is_crash else 0
-            self._set_waiting_reason(f"the etcd member stopped (exit status {exit_status})")
+            self.waiting_reason = "the etcd member is restarting"
         finally:
             watchdog.cancel()
-            keeper.status, keeper.is_disk_trusted = None, False
+            filler.cancel()
+            keeper.distrust_disk()
             await process.stop()
+        # A negative status is a signal from outside, which says nothing about the files.
+        if exit_status is None or exit_status < 0:
+            self._crash_count = 0
+            self._set_waiting_reason(f"the etcd member stopped (exit status {exit_status})")
+        else:
+            await self._record_exit(process, time.monotonic() - start_time)
+
+    async def _record_exit(self, process: EtcdProcess, uptime_seconds: float) -> None:
+        """Count the exit as a crash only if a new member could run where this one cannot."""
+        message = await process.read_exit_message()
+        self._set_waiting_reason(
+            f"the etcd member stopped (exit status {process.get_exit_status()}) {message}".rstrip()
+        )
+        is_crash = (
+            uptime_seconds < _CRASH_WINDOW_SECONDS
+            and self._admission.has_quorum()
+            # A removed member exits without a message.
+            and (is_damage_message(message) or not await self._members.has_own_member())
+        )
+        self._crash_count = self._crash_count + 1 if is_crash else 0
+
+    async def _write_while_learner(self, learner_id: int | None) -> None:
+        """With etcd 3.6, a learner of an idle cluster does not catch up until the next write."""
+        while learner_id is not None:
+            await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+            with contextlib.suppress(ProblemError):
+                await self._log.write_filler()
+                if not (await self._members.get_own_status()).is_learner:
+                    return
 
     async def _get_member_id(self) -> int | None:
         try:
@@ -166,12 +211,11 @@ class Supervisor:
                 failure_count += 1
         logger.error("restarting the etcd member: it failed %d status checks", failure_count)
 
-    async def _start_counting(self) -> None:
-        await self._keeper.start_counting()
-        self._replica.disk_id = self._keeper.disk.record.progress.disk_id
-        self.waiting_reason = None
-
     def _set_waiting_reason(self, reason: str) -> None:
         if reason != self.waiting_reason:
             logger.warning("%s", reason)
         self.waiting_reason = reason
+
+
+def _format_version(version: tuple[int, ...]) -> str:
+    return ".".join(map(str, version))

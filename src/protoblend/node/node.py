@@ -17,7 +17,7 @@ from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, FailureDetector, Heartbeat
-from protoblend.membership.roles import AggregatorRole, EmbeddedRole, Loop, WorkerRole
+from protoblend.membership.roles import AggregatorRole, EmbeddedRole, Loop, Role, WorkerRole
 from protoblend.membership.upgrades import NEWEST_VERSIONS, Upgrader
 from protoblend.node.compute.inputs import RoundInputs
 from protoblend.node.compute.owners import Owners
@@ -36,10 +36,12 @@ from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.node_client import NodeClient
+from protoblend.replication.reader import RecordReader
 from protoblend.replication.repair import Repairer, delete_expired_segments
 from protoblend.replication.replica import Replica
 from protoblend.replication.replicator import Replicator
 from protoblend.replication.segment_copy import SegmentCopier
+from protoblend.replication.upload_buffer import UploadBuffer
 from protoblend.runtime.tasks import run_periodically
 from protoblend.storage.blend_cache import BlendCache
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
@@ -48,6 +50,7 @@ logger = logging.getLogger(__name__)
 
 _LIVE_ROUND_NICENESS = 5
 _OLD_ROUND_NICENESS = 10
+_MAX_KERNEL_RETRY_SECONDS = 300
 
 
 class Node:
@@ -65,7 +68,14 @@ class Node:
             config.node, self.peers, self.create_heartbeat, lambda: self.role.list_aggregators()
         )
         self.store = SegmentStore(data_directory / SEGMENT_DIRECTORY)
-        replica = Replica(self.name, self.store, config.min_free_disk_bytes)
+        buffer = UploadBuffer()
+        replica = Replica(
+            self.name,
+            self.store,
+            config.min_free_disk_bytes,
+            buffer,
+            lambda: self.role.get_disk_id(),
+        )
         self.replicator = Replicator(replica, self.peers, self.heartbeats.list_live_nodes)
         etcd = EtcdClient(session, self._list_etcd_urls)
         self.follower = LogFollower(
@@ -74,12 +84,13 @@ class Node:
             else SqliteLog(data_directory / "commit-log.sqlite"),
             self.replicator,
         )
-        self.archive = ReceiptArchive(self.follower, self.replicator)
+        self.reader = RecordReader(self.follower, self.replicator)
+        self.archive = ReceiptArchive(self.follower, self.reader)
         copier = SegmentCopier(replica, self.peers, self.heartbeats.list_live_nodes)
-        self.repairer = Repairer(self.follower, self.replicator, self.archive, copier)
-        self.role: WorkerRole
+        self.repairer = Repairer(self.follower, self.replicator, self.reader, self.archive, copier)
+        self.role: Role
         if config.node.role == "worker":
-            self.role = WorkerRole(bundle, self.follower, self.replicator)
+            self.role = WorkerRole(bundle, self.follower, self.replicator, etcd)
         elif config.commit_log == "sqlite":
             self.role = EmbeddedRole(bundle, self.follower, self.replicator)
         else:
@@ -90,7 +101,7 @@ class Node:
         self.upgrader = Upgrader(self.follower, self.heartbeats, self.create_heartbeat)
         self.clock = RoundClock(self.follower, self.heartbeats)
         batcher = UploadBatcher(
-            self.follower, self.replicator, lambda: len(self.owners.ready_nodes) - 1
+            self.follower, self.replicator, lambda: len(self.owners.serving_nodes) - 1
         )
         self.ingest = Ingest(self.follower, self.archive, batcher, self.clock, self.metrics)
 
@@ -100,7 +111,7 @@ class Node:
         live_pool = ComputePool(thread_count, _LIVE_ROUND_NICENESS, self.is_kernel_verified)
         old_pool = ComputePool(1, _OLD_ROUND_NICENESS, self.is_kernel_verified)
         cache = BlendCache(data_directory / "blend-cache.sqlite")
-        self.inputs = RoundInputs(self.follower, self.replicator, self.archive)
+        self.inputs = RoundInputs(self.follower, self.reader, self.archive, buffer)
         self.owners = Owners(self.heartbeats, self.create_heartbeat)
         self.scheduler = Scheduler(
             self.name, self.follower, self.inputs, self.owners, live_pool, self.metrics
@@ -152,16 +163,24 @@ class Node:
         ]
 
     async def verify_kernel(self) -> None:
-        """A node whose kernel fails the check still stores and votes, but never computes."""
-        try:
-            await asyncio.to_thread(verify_golden_digest)
-        except Exception as error:
-            self._kernel_detail = f"this node refuses to compute: {error}"
-            logger.exception(self._kernel_detail)
-        else:
-            self.is_kernel_verified.set()
+        """Until its kernel passes the check, a node stores and votes, but never computes."""
+        delay_seconds = 1
+        while True:
+            try:
+                await asyncio.to_thread(verify_golden_digest)
+                self.is_kernel_verified.set()
+                return
+            except Exception as error:
+                self._kernel_detail = f"this node refuses to compute: {str(error) or repr(error)}"
+                logger.exception(self._kernel_detail)
+            await asyncio.sleep(delay_seconds)
+            delay_seconds = min(2 * delay_seconds, _MAX_KERNEL_RETRY_SECONDS)
 
     def get_unready_reason(self) -> str | None:
+        """Return why this node cannot vote, commit or compute, or None if it can."""
+        return self._get_serving_failure() or self.role.get_commit_failure()
+
+    def _get_serving_failure(self) -> str | None:
         if reason := self.role.get_waiting_reason() or self.follower.failure:
             return reason
         if not self.is_kernel_verified.is_set():
@@ -169,7 +188,7 @@ class Node:
         version = self.follower.state.open_round.record.algorithm_version
         if version not in SUPPORTED_ALGORITHM_VERSIONS:
             return f"this node lacks algorithm version {version}; upgrade it"
-        return None
+        return self.scheduler.get_kernel_failure()
 
     def create_heartbeat(self) -> Heartbeat:
         reason = self.get_unready_reason()
@@ -179,6 +198,7 @@ class Node:
             pid=os.getpid(),
             ready=reason is None,
             disk_failure=disk_failure,
+            is_serving=self._get_serving_failure() is None,
             detail=reason or (f"serving, but {disk_failure}" if disk_failure else "serving"),
             unix_time=time.time(),
             computed_round=self.scheduler.computed_round,
@@ -191,7 +211,7 @@ class Node:
         return self.follower.failure is None and self.role.get_waiting_reason() is None
 
     def _is_first_aggregator(self) -> bool:
-        nodes = self.owners.ready_nodes.values()
+        nodes = self.owners.serving_nodes.values()
         names = (node.address.name for node in nodes if node.address.role == "aggregator")
         return self.name <= min(names, default=self.name)
 

@@ -8,7 +8,7 @@ from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.rounds import Manifest
 from protoblend.replication.follower import LogFollower
-from protoblend.replication.replicator import Replicator
+from protoblend.replication.reader import RecordReader
 from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.segments import SegmentKey
 
@@ -17,9 +17,9 @@ _CACHED_MANIFEST_COUNT = 64
 
 
 class ReceiptArchive:
-    def __init__(self, follower: LogFollower, replicator: Replicator) -> None:
+    def __init__(self, follower: LogFollower, reader: RecordReader) -> None:
         self._follower = follower
-        self._replicator = replicator
+        self._reader = reader
         self._manifests: dict[int, asyncio.Task[Manifest]] = {}
 
     async def get_receipts(self, round_number: int) -> RoundReceipts | Manifest:
@@ -44,5 +44,5 @@ class ReceiptArchive:
 
     async def load_manifest(self, round_number: int, digest: bytes) -> Manifest:
         """Read a manifest without caching it."""
-        payload = await self._replicator.read_payload(SegmentKey("manifest", round_number), digest)
-        return msgspec.msgpack.decode(payload, type=Manifest)
+        records = await self._reader.read_records(SegmentKey("manifest", round_number), [digest])
+        return msgspec.msgpack.decode(records[digest], type=Manifest)

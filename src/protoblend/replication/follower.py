@@ -93,7 +93,7 @@ class LogFollower:
         while True:
             barriers, self._barriers = self._barriers, []
             try:
-                await self._read_to_head()
+                await self.read_to_head()
                 if self.failure is not None:
                     logger.info("following the commit log from index %d", self.applied_index)
                 self.failure = None
@@ -109,7 +109,8 @@ class LogFollower:
             if not self._barriers:
                 await self._read_signal.wait(POLL_INTERVAL_SECONDS)
 
-    async def _read_to_head(self) -> None:
+    async def read_to_head(self) -> None:
+        """Raises `UnavailableError`."""
         while True:
             if self.current_state is not None:
                 with contextlib.suppress(CompactedError):

@@ -10,6 +10,7 @@ from protoblend.commit_log.state import ClusterState
 from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
+from protoblend.replication.reader import LostRecordsError, RecordReader
 from protoblend.replication.replica import StoreRequest
 from protoblend.replication.replicator import MissingRecordsError, Replicator, split_digests
 from protoblend.replication.segment_copy import SegmentCopier
@@ -20,6 +21,8 @@ logger = logging.getLogger(__name__)
 
 # Every file is verified again at this interval, which finds damage that leaves no other trace.
 _SCRUB_INTERVAL_SECONDS = 24 * 3600.0
+# Each search for a lost record scans its segment on this node.
+_LOST_RETRY_SECONDS = 60.0
 # One fewer than the replica's writer threads, which leaves one for live uploads.
 _CONCURRENT_ROUND_COUNT = 3
 
@@ -29,6 +32,7 @@ class Repairer:
         self,
         follower: LogFollower,
         replicator: Replicator,
+        reader: RecordReader,
         archive: ReceiptArchive,
         copier: SegmentCopier,
     ) -> None:
@@ -37,9 +41,11 @@ class Repairer:
         self.lost_segments: set[SegmentKey] = set()
         self._follower = follower
         self._replicator = replicator
+        self._reader = reader
         self._archive = archive
         self._copier = copier
         self._store = replicator.replica.store
+        # The version at which each segment was verified, and when to verify it again.
         self._verified: dict[SegmentKey, tuple[FileVersion | None, float]] = {}
         self._lock = asyncio.Lock()
         # A node that serves sites verifies all of its files, which must take one core at most.
@@ -54,12 +60,12 @@ class Repairer:
             if include_open_round:
                 keys.insert(0, SegmentKey("uploads", state.round))
             versions = await asyncio.to_thread(lambda: list(map(self._store.get_version, keys)))
-            scrub_time = time.monotonic() - _SCRUB_INTERVAL_SECONDS
+            now = time.monotonic()
             self._verified = {
                 key: entry
                 for key, version in zip(keys, versions, strict=True)
                 if (entry := self._verified.get(key)) and entry[0] == version
-                if entry[1] > scrub_time
+                if entry[1] > now
             }
             self.lost_segments.intersection_update(keys)
             await self._repair_segments([key for key in keys if key not in self._verified])
@@ -99,11 +105,15 @@ class Repairer:
             if key.kind == "uploads":
                 await self._copy_segment(key, missing, len(expected))
             await self._fetch_records(key, [digest for digest in expected if digest in missing])
+        except LostRecordsError:
+            # The manifest is lost, so the uploads are unknown. Its own repair reports that.
+            return
         except MissingRecordsError as error:
             await self._handle_missing_records(key, error)
             return
-        if is_final and key not in self.lost_segments:
-            self._verified[key] = (self._store.get_version(key), time.monotonic())
+        if is_final:
+            seconds = _LOST_RETRY_SECONDS if key in self.lost_segments else _SCRUB_INTERVAL_SECONDS
+            self._verified[key] = (self._store.get_version(key), time.monotonic() + seconds)
 
     async def _copy_segment(
         self, key: SegmentKey, missing: set[bytes], expected_count: int
@@ -131,8 +141,7 @@ class Repairer:
         state = await self._follower.synchronize()
         if key not in _list_retained_segments(state) and key.number != state.round:
             return
-        other_names = state.membership.voters.keys() - {self._replicator.replica.node_name}
-        if not other_names <= error.answered_names:
+        if not await self._reader.is_lost(error):
             raise error
         if key not in self.lost_segments:
             logger.error("data is lost: %s", error.detail)

@@ -10,6 +10,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.replication.upload_buffer import UploadBuffer
 from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.records import Records
 from protoblend.storage.segments import SegmentKey, SegmentStore
@@ -43,13 +44,19 @@ class _Write(NamedTuple):
 
 
 class Replica:
-    def __init__(self, node_name: str, store: SegmentStore, min_free_bytes: int) -> None:
+    def __init__(
+        self,
+        node_name: str,
+        store: SegmentStore,
+        min_free_bytes: int,
+        buffer: UploadBuffer,
+        get_disk_id: Callable[[], str | None],
+    ) -> None:
+        """`get_disk_id` returns None while the disk must not count toward a quorum."""
         self.node_name = node_name
         self.store = store
-        # Set by the membership package while the disk is trusted or newly admitted.
-        self.disk_id: str | None = None
-        # Sees every record that arrives, even if the disk then refuses it.
-        self.on_records: Callable[[SegmentKey, Records], None] = lambda key, records: None
+        self._buffer = buffer
+        self._get_disk_id = get_disk_id
         self._min_free_bytes = min_free_bytes
         # Why the last write failed, or None if it succeeded.
         self.failure: str | None = None
@@ -65,12 +72,12 @@ class Replica:
 
     async def store_records(self, request: StoreRequest) -> StoreResponse:
         """Return after fsync. Raises `ProblemError`."""
-        self.on_records(request.key, request.records)
+        self._buffer.add_records(request.key, request.records)
         queued_count = sum(map(len, self._queues.values()))
         if self._queued_bytes > _MAX_QUEUED_BYTES or queued_count >= _MAX_QUEUED_WRITE_COUNT:
             self.failure = f"the disk of node {self.node_name} is too slow"
             raise UnavailableError(self.failure)
-        disk_id = self.disk_id
+        disk_id = self._get_disk_id()
         write = _Write(request, asyncio.get_running_loop().create_future())
         if request.key not in self._queues:
             spawn_task(self._drain_queue(request.key))
@@ -80,7 +87,7 @@ class Replica:
             is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
             code = ErrorCode.DISK_FULL if is_full else ErrorCode.UNAVAILABLE
             raise ProblemError(code, self._describe_error(error))
-        return StoreResponse(disk_id if disk_id == self.disk_id else None)
+        return StoreResponse(disk_id if disk_id == self._get_disk_id() else None)
 
     async def read_records(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         return await self.run_read(lambda: self.store.read(key, digests))

@@ -34,10 +34,11 @@ _WORKER_DELAY_SECONDS = 0.25
 class MissingRecordsError(UnavailableError):
     """No reachable node holds these records."""
 
-    def __init__(self, key: SegmentKey, record_count: int, answered_names: set[str]) -> None:
+    def __init__(self, key: SegmentKey, digests: set[bytes], answered_names: set[str]) -> None:
         super().__init__(
-            f"no reachable node holds {record_count} records of {key.kind} {key.number}"
+            f"no reachable node holds {len(digests)} records of {key.kind} {key.number}"
         )
+        self.digests = digests
         self.answered_names = answered_names
 
 
@@ -144,7 +145,7 @@ class Replicator:
         except UnavailableError:
             if records:
                 spawn_task(self.replica.store_records(StoreRequest(key, records)))
-            raise MissingRecordsError(key, len(missing), answered_names) from None
+            raise MissingRecordsError(key, set(missing), set(answered_names)) from None
         return records
 
     def _get_local_read_timeout(self) -> float | None:

@@ -9,8 +9,8 @@ from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.protocol.uploads import compute_digest
 from protoblend.replication import segment_copy
-from protoblend.replication.replica import Replica
 from protoblend.storage.segments import SegmentKey, SegmentStore
+from tests.support.replicas import create_replica
 
 KEY = SegmentKey("uploads", 7)
 PAYLOADS = [random.Random(index).randbytes(100 + 7 * index) for index in range(40)]
@@ -35,7 +35,7 @@ class Sources:
         self.called_names.append(address.name)
         if address.name in self.unreachable_names:
             raise UnavailableError("timeout")
-        replica = Replica(address.name, self.stores[address.name], 0)
+        replica = create_replica(address.name, self.stores[address.name])
         return await segment_copy.read_segment_range(replica, request)
 
 
@@ -51,7 +51,7 @@ def store(tmp_path):
 
 
 def create_copier(store, sources, min_free_bytes=0):
-    replica = Replica("own", store, min_free_bytes)
+    replica = create_replica("own", store, min_free_bytes)
     return segment_copy.SegmentCopier(replica, sources, sources.list_addresses)
 
 

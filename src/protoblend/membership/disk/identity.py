@@ -14,6 +14,7 @@ from typing import Literal, TypeVar
 import msgspec
 
 from protoblend.config.node import ConfigError
+from protoblend.membership.disk.history import has_history
 from protoblend.membership.etcd.wal import WalPosition, find_wal_position, verify_wal_position
 from protoblend.protocol.admin import NodeAddress
 from protoblend.runtime.files import create_directory, sync_path, write_file
@@ -85,7 +86,11 @@ class Disk:
         create_directory(self.directory / SEGMENT_DIRECTORY)
         record = _read_file(self.directory, DiskRecord)
         if record is None:
-            is_empty = not (self.etcd_directory.exists() or self._has_progress_file())
+            is_empty = not (
+                self.etcd_directory.exists()
+                or self._has_progress_file()
+                or has_history(self.directory)
+            )
             record = DiskRecord(
                 cluster_id=self._cluster_id,
                 phase="new" if is_empty else "lost",

@@ -16,7 +16,7 @@ logger = logging.getLogger(__name__)
 
 
 class DiskStateRecorder:
-    """The only user of `Disk`. Nothing is advertised before it is fsynced."""
+    """The only writer of `Disk` and its status. Nothing is advertised before it is fsynced."""
 
     def __init__(self, disk: Disk, name: str, heartbeats: FailureDetector, follower: LogFollower):
         self.disk = disk
@@ -25,6 +25,8 @@ class DiskStateRecorder:
         self.loaded_time = 0.0
         # True from the guard's approval until the member stops.
         self.is_disk_trusted = False
+        # True from the commit of an admission until the disk is read again.
+        self._is_admitted = False
         self._name = name
         self._heartbeats = heartbeats
         self._follower = follower
@@ -34,29 +36,38 @@ class DiskStateRecorder:
         record = self.disk.record
         return self.status and DiskReport(self.status, record.progress, record.peer_progress)
 
+    def get_disk_id(self) -> str | None:
+        """Return the identifier under which writes count toward a quorum, if they do."""
+        is_counted = self.is_disk_trusted or self._is_admitted
+        return self.disk.record.progress.disk_id if is_counted else None
+
+    def distrust_disk(self) -> None:
+        """Require `load_disk` and the guard's approval again."""
+        self.status, self.is_disk_trusted, self._is_admitted = None, False, False
+
     async def load_disk(self) -> None:
         async with self._lock:
-            self.is_disk_trusted = False
+            self.distrust_disk()
             self.status, reason = await asyncio.to_thread(self.disk.load)
             self.loaded_time = time.monotonic()
             logger.info("disk status is %s: %s", self.status, reason)
 
     async def invalidate_disk(self, progress: Progress | None = None) -> None:
-        """Record that the disk must rejoin, and optionally give it a new identity."""
+        """Record that the disk must rejoin, and with `progress` that it has been admitted."""
         async with self._lock:
             record = self.disk.record
             record = msgspec.structs.replace(
                 record, phase="lost", progress=progress or record.progress
             )
             await asyncio.to_thread(self.disk.save, record)
-            self.status = "lost"
+            self.status, self._is_admitted = "lost", progress is not None
 
     async def verify_writable(self) -> None:
         async with self._lock:
             if await asyncio.to_thread(self.disk.is_unchanged):
                 await asyncio.to_thread(self.disk.save, self.disk.record)
 
-    async def start_counting(self) -> None:
+    async def trust_disk(self) -> None:
         """Record that the disk is trusted. etcd's WAL must exist."""
         async with self._lock:
             await asyncio.to_thread(
@@ -70,7 +81,7 @@ class DiskStateRecorder:
                 return
             if not await asyncio.to_thread(self._verify_disk):
                 logger.error("the data directory was deleted or replaced while in use")
-                self.status, self.is_disk_trusted = None, False
+                self.distrust_disk()
             elif self.is_disk_trusted:
                 await asyncio.to_thread(self.disk.advance, self._merge_peer_progress())
             elif (record := self._merge_peer_progress()) != self.disk.record:

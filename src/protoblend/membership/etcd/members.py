@@ -1,5 +1,6 @@
 """etcd's membership and maintenance calls. Every method raises `UnavailableError` on failure."""
 
+import re
 from collections.abc import Collection
 
 import msgspec
@@ -34,12 +35,25 @@ class MemberStatus(msgspec.Struct, rename="camel"):
     is_learner: bool = False
     db_size: int = 0
     db_size_in_use: int = 0
-    # Active alarms.
     errors: list[str] = []
 
     @property
     def is_leader(self) -> bool:
         return self.leader == self.header.member_id
+
+    @property
+    def alarms(self) -> list[str]:
+        """The active alarms of all members."""
+        return re.findall(r"alarm:\s*(\w+)", " ".join(self.errors))
+
+
+class _Alarm(msgspec.Struct):
+    alarm: str = "NONE"
+    member_id: int = msgspec.field(name="memberID", default=0)
+
+
+class _AlarmList(msgspec.Struct):
+    alarms: list[_Alarm] = []
 
 
 class EtcdMembers:
@@ -52,6 +66,23 @@ class EtcdMembers:
         return await self._client.call_member(
             self._own_url, "maintenance/status", {}, MemberStatus, _STATUS_TIMEOUT_SECONDS
         )
+
+    async def get_any_status(self) -> MemberStatus:
+        return await self._client.call("maintenance/status", {}, MemberStatus)
+
+    async def get_cluster_version(self) -> tuple[int, ...]:
+        """Return (major, minor), or () while the members have not agreed on one."""
+        version = await self._client.get_cluster_version()
+        return tuple(map(int, re.findall(r"\d+", version)[:2]))
+
+    async def verify_own_vote(self, timeout_seconds: float) -> None:
+        """A linearizable read needs a voting member that exchanges messages with the leader."""
+        request = {"key": b"protoblend", "count_only": True}
+        await self._client.call_member(self._own_url, "kv/range", request, dict, timeout_seconds)
+
+    async def has_own_member(self) -> bool:
+        peer_url = self._own_address.format_url(self._own_address.etcd_peer_port)
+        return any(peer_url in member.peer_urls for member in await self._list_members())
 
     async def replace_own_member(self) -> tuple[int, dict[str, str]]:
         """Remove this node's old member and add a learner. Return the learner's identifier, and
@@ -81,17 +112,18 @@ class EtcdMembers:
             if member.name in names:
                 await self._change_members("remove", {"ID": member.member_id})
 
-    async def defragment_own_member(self, status: MemberStatus) -> None:
+    async def defragment_own_member(self) -> None:
         await self._client.call_member(
             self._own_url, "maintenance/defragment", {}, dict, _DEFRAGMENT_TIMEOUT_SECONDS
         )
-        if status.errors:
-            alarm = {
-                "action": "DEACTIVATE",
-                "memberID": status.header.member_id,
-                "alarm": "NOSPACE",
-            }
-            await self._client.call("maintenance/alarm", alarm, dict)
+
+    async def clear_space_alarms(self) -> None:
+        """Clear those of every member, because one that is down or removed cannot."""
+        result = await self._client.call("maintenance/alarm", {"action": "GET"}, _AlarmList)
+        for alarm in result.alarms:
+            if alarm.alarm == "NOSPACE":
+                request = {"action": "DEACTIVATE", "memberID": alarm.member_id, "alarm": "NOSPACE"}
+                await self._client.call("maintenance/alarm", request, dict)
 
     async def _list_members(self) -> list[_Member]:
         return (await self._client.call("cluster/member/list", {}, _MemberList)).members

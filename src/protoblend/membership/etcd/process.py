@@ -1,6 +1,7 @@
 """Runs this aggregator's etcd member as a child process that cannot outlive the node."""
 
 import asyncio
+import collections
 import functools
 import logging
 import os
@@ -17,6 +18,7 @@ from typing import NamedTuple
 import msgspec
 
 from protoblend.config.node import ConfigError, NodeBundle
+from protoblend.membership.etcd.exits import find_exit_message
 
 logger = logging.getLogger("protoblend.etcd")
 
@@ -30,6 +32,10 @@ sys.exit(1)
 _STOP_TIMEOUT_SECONDS = 2.0
 _POLL_INTERVAL_SECONDS = 0.02
 _MIN_VERSION = (3, 4)
+# The largest that etcd recommends. The log between two checkpoints stays far below it.
+_QUOTA_BYTES = 8 << 30
+# A Go panic prints a stack for each goroutine after its message.
+_MAX_KEPT_LINE_COUNT = 5000
 # Inherited ETCD_* and proxy variables would override or break the flags.
 _ENVIRONMENT = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {}
 
@@ -88,6 +94,7 @@ class EtcdProcess:
             # It would refuse a learner while any voter is down. A rejoin proves the quorum itself.
             "strict-reconfig-check": "false",
             "snapshot-count": 5000,
+            "quota-backend-bytes": _QUOTA_BYTES,
             "logger": "zap",
             "log-level": "debug" if config.log_level == "debug" else "error",
             # The source address of a connection differs from the host behind NAT.
@@ -109,7 +116,9 @@ class EtcdProcess:
             stderr=subprocess.STDOUT,
             env=_ENVIRONMENT,
         )
-        threading.Thread(target=self._forward_output, name="etcd-output", daemon=True).start()
+        self._lines: collections.deque[str] = collections.deque(maxlen=_MAX_KEPT_LINE_COUNT)
+        self._reader = threading.Thread(target=self._forward_output, name="etcd", daemon=True)
+        self._reader.start()
 
     def _forward_output(self) -> None:
         """etcd mixes JSON, gRPC's plain warnings about closed connections, and Go panics."""
@@ -117,7 +126,13 @@ class EtcdProcess:
         with self._process.stdout as output:
             for line in output:
                 level = logging.DEBUG if line.startswith(b"WARNING: ") else logging.WARNING
-                logger.log(level, "%s", line.decode(errors="replace").rstrip())
+                self._lines.append(line.decode(errors="replace").rstrip())
+                logger.log(level, "%s", self._lines[-1])
+
+    async def read_exit_message(self) -> str:
+        """Return why the member has exited, or "" if it did not say."""
+        await asyncio.to_thread(self._reader.join, _STOP_TIMEOUT_SECONDS)
+        return find_exit_message(self._lines.copy())
 
     def get_exit_status(self) -> int | None:
         return self._process.poll()

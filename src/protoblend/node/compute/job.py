@@ -2,22 +2,26 @@
 
 import asyncio
 import collections
-import itertools
+import functools
 import logging
 import math
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 
 from protoblend.aggregation import PreparedRound
 from protoblend.node.compute.inputs import RoundData, RoundInputs
 from protoblend.node.compute.pool import ComputePool
 from protoblend.node.monitoring.metrics import Metrics
 from protoblend.protocol.blends import Blend
-from protoblend.protocol.errors import ProblemError
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.replication.reader import LostRecordsError
 from protoblend.runtime.tasks import Signal, spawn_task
 
 logger = logging.getLogger(__name__)
 
-_LOAD_RETRY_SECONDS = 0.2
+_MIN_RETRY_SECONDS = 0.2
+# The delay doubles up to this, because each attempt may load and prepare the whole round.
+_MAX_RETRY_SECONDS = 2.0
+_LOST_RETRY_SECONDS = 30.0
 _IDLE_TIMEOUT_SECONDS = 60.0
 # Smaller tiles are limited by memory bandwidth, so splitting them further gains nothing.
 _MIN_TILE_SIZE = 16
@@ -32,8 +36,10 @@ class RoundJob:
         self.site_ids: list[str] = []
         self.data: RoundData | None = None
         self.prepared: PreparedRound | None = None
-        # Why the round could not be loaded yet.
-        self.failure: str | None = None
+        # Why the round has no blends, while one of its records is lost.
+        self._loss_detail: str | None = None
+        # Why the kernel failed, for each task that is retrying it.
+        self._kernel_failures: dict[object, str] = {}
         self._inputs = inputs
         self._pool = pool
         self._metrics = metrics
@@ -50,10 +56,19 @@ class RoundJob:
     def is_idle(self) -> bool:
         return not self._assigned and len(self._claimed) == len(self.blends)
 
+    @property
+    def is_lost(self) -> bool:
+        return self._loss_detail is not None
+
+    def get_kernel_failure(self) -> str | None:
+        return next(iter(self._kernel_failures.values()), None)
+
     async def get_blend(self, site_id: str, *, is_owner: bool) -> Blend:
         """`site_id` must have taken part in the round, and the job must not be retired."""
         if site_id in self.blends:
             return self.blends[site_id]
+        if self._loss_detail is not None:
+            raise ProblemError(ErrorCode.BLEND_EXPIRED, self._loss_detail)
         waiter: asyncio.Future[Blend] = asyncio.get_running_loop().create_future()
         waiters = self._waiters.setdefault(site_id, [])
         waiters.append(waiter)
@@ -87,20 +102,9 @@ class RoundJob:
         self._work_signal.notify()
 
     async def _run(self) -> None:
-        while self.prepared is None:
-            if self._is_retired and not self._waiters:
-                return
-            try:
-                await self._prepare()
-            except ProblemError as error:
-                if self.failure != error.detail:
-                    logger.warning("cannot compute round %d yet: %s", self.round, error.detail)
-                self.failure = error.detail
-                # Another node may have the round, so the waiting sites must hear of this.
-                for waiter in itertools.chain(*self._waiters.values()):
-                    if not waiter.done():
-                        waiter.set_exception(ProblemError(error.code, error.detail))
-                await asyncio.sleep(_LOAD_RETRY_SECONDS)
+        await self._retry(self._prepare, self._waiters)
+        if self.prepared is None:
+            return
         # Each thread has a second tile queued, so that it does not wait for a busy event loop.
         await asyncio.gather(
             *(
@@ -111,21 +115,60 @@ class RoundJob:
         )
         self.prepared = self.data = None
 
+    async def _retry(self, step: Callable[[], Awaitable[None]], site_ids: Collection[str]) -> None:
+        """Call `step` until it succeeds or the job is retired.
+
+        Each failure is passed to the waiters among `site_ids`, which can then ask another node.
+        """
+        delay_seconds, last_detail = _MIN_RETRY_SECONDS, None
+        while True:
+            try:
+                await step()
+                self._kernel_failures.pop(step, None)
+                return
+            except ProblemError as error:
+                code, detail = error.code, error.detail
+                if detail != last_detail:
+                    logger.warning("cannot compute round %d: %s", self.round, detail)
+            except Exception as error:
+                code = ErrorCode.UNAVAILABLE
+                detail = f"computing round {self.round} failed with {type(error).__name__}"
+                self._kernel_failures[step] = detail
+                if detail != last_detail:
+                    logger.exception("%s, and will be retried", detail)
+            last_detail = detail
+            for site_id in site_ids:
+                for waiter in self._waiters.get(site_id, ()):
+                    if not waiter.done():
+                        waiter.set_exception(ProblemError(code, detail))
+            if self._is_retired:
+                return
+            await asyncio.sleep(_LOST_RETRY_SECONDS if self.is_lost else delay_seconds)
+            delay_seconds = min(2 * delay_seconds, _MAX_RETRY_SECONDS)
+
     async def _prepare(self) -> None:
-        data = await self._inputs.load_round(self.round)
+        self._loss_detail = None
+        try:
+            data = await self._inputs.load_round(self.round)
+        except LostRecordsError as error:
+            self._loss_detail = error.detail
+            raise
         self.prepared = await self._pool.run(data.prepare, self._pool.thread_count)
-        self.data, self.site_ids, self.failure = data, list(data.digests_by_site), None
+        self.data, self.site_ids = data, list(data.digests_by_site)
+
+    async def _compute_tile(self, prepared: PreparedRound, tile: list[str]) -> None:
+        for blend in await self._pool.run(prepared.compute_blends, tile):
+            self.blends[blend.site_id] = blend
+            for waiter in self._waiters.get(blend.site_id, ()):
+                if not waiter.done():
+                    waiter.set_result(blend)
+        self._metrics.blends_computed.inc(len(tile))
 
     async def _compute_tiles(self, prepared: PreparedRound, *, takes_assigned: bool) -> None:
         while True:
             if tile := self._take_tile(prepared, takes_assigned):
                 self._claimed.update(tile)
-                for blend in await self._pool.run(prepared.compute_blends, tile):
-                    self.blends[blend.site_id] = blend
-                    for waiter in self._waiters.get(blend.site_id, ()):
-                        if not waiter.done():
-                            waiter.set_result(blend)
-                self._metrics.blends_computed.inc(len(tile))
+                await self._retry(functools.partial(self._compute_tile, prepared, tile), tile)
             elif self._is_retired:
                 return
             else:

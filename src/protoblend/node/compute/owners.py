@@ -1,4 +1,4 @@
-"""Which ready nodes own a site's shard, by this node's heartbeats."""
+"""Which serving nodes own a site's shard, by this node's heartbeats."""
 
 from collections.abc import Callable
 
@@ -12,16 +12,18 @@ class Owners:
     def __init__(
         self, heartbeats: FailureDetector, create_heartbeat: Callable[[], Heartbeat]
     ) -> None:
-        self.ready_nodes: dict[str, Heartbeat] = {}
+        self.serving_nodes: dict[str, Heartbeat] = {}
         self._heartbeats = heartbeats
         self._create_heartbeat = create_heartbeat
         self._shard_map = get_shard_map(frozenset())
 
     def refresh(self) -> None:
         nodes = [self._create_heartbeat(), *self._heartbeats.get_live_heartbeats().values()]
-        self.ready_nodes = {node.address.name: node for node in nodes if node.ready}
-        self._shard_map = get_shard_map(frozenset(self.ready_nodes))
+        self.serving_nodes = {
+            node.address.name: node for node in nodes if node.ready or node.is_serving
+        }
+        self._shard_map = get_shard_map(frozenset(self.serving_nodes))
 
     def get_owners(self, site_id: str) -> list[Heartbeat]:
         """Return the owner and then the standby, as far as nodes are ready."""
-        return [self.ready_nodes[name] for name in self._shard_map.get_owners(site_id)]
+        return [self.serving_nodes[name] for name in self._shard_map.get_owners(site_id)]

@@ -31,8 +31,6 @@ class Scheduler:
     ) -> None:
         # The newest round for which this node has finished its own shards.
         self.computed_round = 0
-        # The job before the live one, until its blends have been cached.
-        self.retired_job: RoundJob | None = None
         self._node_name = node_name
         self._follower = follower
         self._inputs = inputs
@@ -40,17 +38,32 @@ class Scheduler:
         self._pool = pool
         self._metrics = metrics
         self._job: RoundJob | None = None
+        # The job before the live one, until its blends have been cached.
+        self._retired_job: RoundJob | None = None
         self._start_time = 0.0
         self._takeover_time = 0.0
         self._assigned_nodes: frozenset[str] | None = None
 
     def get_live_job(self) -> RoundJob | None:
-        """Return the job of the newest closed round, starting it if needed."""
+        return self._job
+
+    def get_retired_job(self) -> RoundJob | None:
+        return self._retired_job
+
+    def release_retired_job(self, job: RoundJob) -> None:
+        if self._retired_job is job:
+            self._retired_job = None
+
+    def get_kernel_failure(self) -> str | None:
+        return self._job.get_kernel_failure() if self._job else None
+
+    def start_newest_job(self) -> RoundJob | None:
+        """Make the newest closed round the live one, unless it is already. Return its job."""
         newest_round = self._follower.state.newest_closed_round
         if newest_round is not None and (self._job is None or self._job.round != newest_round):
             if self._job is not None:
                 self._job.retire()
-            self.retired_job = self._job
+            self._retired_job = self._job
             self._job = RoundJob(newest_round, self._inputs, self._pool, self._metrics)
             self._start_time, self._assigned_nodes = time.monotonic(), None
         return self._job
@@ -58,7 +71,9 @@ class Scheduler:
     async def schedule_shards(self) -> None:
         await self._follower.round_signal.wait(_POLL_INTERVAL_SECONDS)
         self._owners.refresh()
-        job = self.get_live_job() if self._follower.current_state else None
+        job = self.start_newest_job() if self._follower.current_state else None
+        if job is not None and job.is_lost:
+            self.computed_round = job.round
         if job is None or job.prepared is None:
             return
         now = time.monotonic()
@@ -75,7 +90,7 @@ class Scheduler:
         is_taking_over = self.computed_round == job.round and now > self._takeover_time
         nodes = frozenset(
             name
-            for name, node in self._owners.ready_nodes.items()
+            for name, node in self._owners.serving_nodes.items()
             if name == self._node_name or node.computed_round >= job.round or not is_taking_over
         )
         if nodes != self._assigned_nodes:

@@ -64,19 +64,18 @@ class BlendSource:
             with contextlib.suppress(UnavailableError):
                 fetch_from = functools.partial(self._fetcher.fetch_blend, key)
                 return await call_hedged(fetch_from, holders, _OWNER_HEDGE_DELAY_SECONDS)
-        job = self._scheduler.get_live_job()
+        job = self._scheduler.start_newest_job()
         if job is not None and job.round == key.round:
             return await job.get_blend(key.site_id, is_owner=is_owner)
         return await self._old_rounds.get_blend(key.round, key.site_id)
 
     async def get_stored_blend(self, key: BlendKey) -> Blend | None:
         """Return the blend if this node need not compute it."""
-        live_job = self._scheduler.get_live_job()
-        if live_job is not None and live_job.round == key.round:
-            return live_job.blends.get(key.site_id)
-        job = self._scheduler.retired_job
-        if job is not None and job.round == key.round and key.site_id in job.blends:
-            return job.blends[key.site_id]
+        for job in (self._scheduler.get_live_job(), self._scheduler.get_retired_job()):
+            if job is not None and job.round == key.round and key.site_id in job.blends:
+                return job.blends[key.site_id]
+        if key.round == self._follower.state.newest_closed_round:
+            return None
         return await asyncio.to_thread(self._cache.get_blend, key.site_id, key.round)
 
     async def run_on_round(
@@ -93,7 +92,7 @@ class BlendSource:
 
     async def cache_absent_site_blends(self) -> None:
         """Give the previous round's blends of sites that missed the newest one to their owners."""
-        job = self._scheduler.retired_job
+        job = self._scheduler.get_retired_job()
         if job is None or self._scheduler.computed_round <= job.round:
             return
         state = self._follower.state
@@ -103,8 +102,7 @@ class BlendSource:
                 for node in self._owners.get_owners(site_id):
                     blends_by_node[node.address].append(blend)
         await asyncio.gather(*(self._send_blends(*item) for item in blends_by_node.items()))
-        if self._scheduler.retired_job is job:
-            self._scheduler.retired_job = None
+        self._scheduler.release_retired_job(job)
         await asyncio.to_thread(self._cache.delete_below, state.oldest_upload_round)
 
     async def _send_blends(self, address: NodeAddress, blends: list[Blend]) -> None:

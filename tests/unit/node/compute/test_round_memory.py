@@ -3,23 +3,23 @@
 import asyncio
 from types import SimpleNamespace
 
-from protoblend.node.compute.inputs import RoundData, RoundInputs
+from protoblend.node.compute.inputs import RoundData
 from protoblend.node.compute.job import RoundJob
 from protoblend.node.compute.pool import ComputePool
 from protoblend.node.monitoring.metrics import Metrics
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.protocol.uploads import create_upload, encode_canonical
+from protoblend.replication.upload_buffer import UploadBuffer
 from protoblend.storage.segments import SegmentKey
 
 
 def test_a_node_that_has_lost_the_log_keeps_only_the_newest_rounds():
-    replica = SimpleNamespace()
-    follower = SimpleNamespace(current_state=SimpleNamespace(round=1))
-    inputs = RoundInputs(follower, SimpleNamespace(replica=replica), None)
+    buffer = UploadBuffer()
+    buffer.discard_rounds_below(1)
     payload = encode_canonical(create_upload("test", [0], [3], [[1.0]]))
     for round_number in range(1, 21):
-        replica.on_records(SegmentKey("uploads", round_number), {b"digest": payload})
-    assert sorted(inputs._uploads) == [18, 19, 20]
+        buffer.add_records(SegmentKey("uploads", round_number), {b"digest": payload})
+    assert [number for number in range(21) if buffer.get_uploads(number)] == [18, 19, 20]
 
 
 async def test_a_retired_job_ends_although_the_kernel_failed_its_check():

@@ -83,7 +83,7 @@ async def remove_node(request: web.Request) -> web.Response:
     membership = (await node.follower.synchronize()).membership
     if name not in membership.removed_names:
         remaining = membership.voters.keys() - {name}
-        ready_count = len(remaining & node.owners.ready_nodes.keys())
+        ready_count = len(remaining & node.owners.serving_nodes.keys())
         if remaining and ready_count < get_majority_size(len(remaining)):
             raise ProblemError(
                 ErrorCode.CHANGE_REFUSED,

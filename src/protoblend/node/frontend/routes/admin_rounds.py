@@ -50,7 +50,7 @@ async def get_manifest(request: web.Request) -> web.Response:
 @routes.post("/v1/admin/rounds/{round}/uploads")
 async def get_uploads(request: web.Request) -> web.Response:
     node, round_number, digests = await _select_sites(request)
-    records = await node.replicator.read(SegmentKey("uploads", round_number), digests.values())
+    records = await node.reader.read_records(SegmentKey("uploads", round_number), digests.values())
     return context.create_msgpack_response({site: records[digests[site]] for site in digests})
 
 

@@ -1,0 +1,46 @@
+"""Tests whether the data directory can store an upload, also while no upload arrives."""
+
+import asyncio
+import os
+import shutil
+import time
+from pathlib import Path
+
+PROBE_INTERVAL_SECONDS = 1.0
+_PROBE_FILE = "probe"
+_STALL_SECONDS = 3.0
+
+
+class DiskProbe:
+    def __init__(self, data_directory: Path, min_free_bytes: int) -> None:
+        self._directory = data_directory
+        self._min_free_bytes = min_free_bytes
+        self._failure: str | None = None
+        # The monotonic start time of the write in progress.
+        self._start_time: float | None = None
+
+    def get_failure(self) -> str | None:
+        if self._start_time is not None and time.monotonic() - self._start_time > _STALL_SECONDS:
+            return f"a write to the data directory has taken over {_STALL_SECONDS:g} s"
+        return self._failure
+
+    async def probe_disk(self) -> None:
+        self._start_time = time.monotonic()
+        try:
+            self._failure = await asyncio.to_thread(self._write_file)
+        finally:
+            self._start_time = None
+
+    def _write_file(self) -> str | None:
+        try:
+            if shutil.disk_usage(self._directory).free < self._min_free_bytes:
+                return f"the data directory has fewer than {self._min_free_bytes} bytes free"
+            descriptor = os.open(self._directory / _PROBE_FILE, os.O_WRONLY | os.O_CREAT, 0o600)
+            try:
+                os.write(descriptor, b"\0")
+                os.fdatasync(descriptor)
+            finally:
+                os.close(descriptor)
+        except OSError as error:
+            return f"this node cannot write to its data directory: {error.strerror}"
+        return None

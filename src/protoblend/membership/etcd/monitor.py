@@ -1,0 +1,79 @@
+"""Checks that etcd accepts writes and that this node's member votes, and clears a NOSPACE alarm.
+
+Reads of the commit log fail over to other members, so they prove neither.
+"""
+
+import contextlib
+import logging
+import math
+import time
+
+from protoblend.commit_log.interface import CommitLog
+from protoblend.membership.etcd.members import EtcdMembers, MemberStatus
+from protoblend.protocol.errors import UnavailableError
+
+logger = logging.getLogger(__name__)
+
+MONITOR_INTERVAL_SECONDS = 0.5
+# Longer than an election.
+_VOTE_TIMEOUT_SECONDS = 3.0
+_MIN_DEFRAGMENT_SIZE_BYTES = 128 << 20
+# The alarm returns at the next write unless every member has had time to defragment.
+_RECLAIM_INTERVAL_SECONDS = 3.0
+
+
+def describe_alarms(status: MemberStatus) -> str | None:
+    if "NOSPACE" in status.alarms:
+        return "the commit log is full (etcd's NOSPACE alarm); the aggregators are freeing space"
+    if status.alarms:
+        return f"the commit log refuses writes (etcd's {status.alarms[0]} alarm)"
+    return None
+
+
+class MemberMonitor:
+    def __init__(self, members: EtcdMembers, log: CommitLog) -> None:
+        self._members = members
+        self._log = log
+        # None while the member does not answer.
+        self._status: MemberStatus | None = None
+        self._vote_time = -math.inf
+        self._reclaim_time = -math.inf
+
+    @property
+    def is_leader(self) -> bool:
+        return self._status is not None and self._status.is_leader
+
+    def get_failure(self) -> str | None:
+        """Return why the member cannot vote or commit."""
+        if self._status is not None and (alarm := describe_alarms(self._status)):
+            return alarm
+        if time.monotonic() - self._vote_time > _VOTE_TIMEOUT_SECONDS:
+            return "this node's etcd member cannot reach a leader; check the etcd peer ports"
+        return None
+
+    async def check_member(self) -> None:
+        try:
+            self._status = status = await self._members.get_own_status()
+        except UnavailableError:
+            self._status = None
+            return
+        with contextlib.suppress(UnavailableError):
+            await self._members.verify_own_vote(_VOTE_TIMEOUT_SECONDS)
+            self._vote_time = time.monotonic()
+        if "NOSPACE" in status.alarms:
+            await self._reclaim_space()
+        # Compaction frees pages for reuse, so the file is mostly empty only after a long burst.
+        elif status.db_size > max(_MIN_DEFRAGMENT_SIZE_BYTES, 4 * status.db_size_in_use):
+            await self._members.defragment_own_member()
+
+    async def _reclaim_space(self) -> None:
+        if time.monotonic() - self._reclaim_time < _RECLAIM_INTERVAL_SECONDS:
+            return
+        logger.warning("etcd has raised its NOSPACE alarm; compacting and defragmenting")
+        try:
+            if checkpoint := await self._log.get_checkpoint():
+                await self._log.compact(checkpoint.log_index)
+            await self._members.defragment_own_member()
+            await self._members.clear_space_alarms()
+        finally:
+            self._reclaim_time = time.monotonic()
