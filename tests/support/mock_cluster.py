@@ -11,6 +11,7 @@ from aiohttp import web
 
 from protoblend.admin.provisioning import certificates
 from protoblend.protocol.blends import Blend, encode_blend
+from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, DELTA_UPLOADS_HEADER, decode_delta
 from protoblend.protocol.errors import PROBLEM_MEDIA_TYPE, ErrorCode, Problem
 from protoblend.protocol.messages import (
     HIGHEST_SEQUENCE_HEADER,
@@ -20,7 +21,7 @@ from protoblend.protocol.messages import (
     CurrentRound,
     Receipt,
 )
-from protoblend.protocol.uploads import compute_upload_digest, decode_upload
+from protoblend.protocol.uploads import compute_upload_digest, decode_upload, encode_canonical
 
 SITE_ID = "bus-17"
 TOKEN = "token-of-bus-17"
@@ -110,6 +111,7 @@ class MockCluster:
         # By (round, sequence).
         self.uploads = {}
         self.bodies = []
+        self.extra_round_headers = {}
         self._closed = asyncio.Event()
 
     async def __aenter__(self):
@@ -152,11 +154,18 @@ class MockCluster:
         remaining_seconds = max(0.0, self.close_time - time.monotonic())
         current = CurrentRound(self.round, 1.8e9 + remaining_seconds, remaining_seconds)
         owners = ", ".join(node.url for node in self.owners)
-        return build_message_response(current, headers={OWNERS_HEADER: owners}, request=request)
+        headers = {OWNERS_HEADER: owners} | self.extra_round_headers
+        return build_message_response(current, headers=headers, request=request)
 
     async def put_upload(self, request):
         key = self._parse_key(request)
-        upload = decode_upload(await request.read(), request.content_type)
+        body = await request.read()
+        if base_key := request.headers.get(BASE_UPLOAD_HEADER):
+            assert DELTA_UPLOADS_HEADER in self.extra_round_headers
+            if not (base := self.uploads.get(tuple(map(int, base_key.split("/"))))):
+                return build_problem_response(ErrorCode.MALFORMED_BODY)
+            body = decode_delta(body, encode_canonical(base))
+        upload = decode_upload(body, request.content_type)
         if key not in self.uploads:
             if key[0] != self.round:
                 is_closed = key[0] < self.round

@@ -17,9 +17,11 @@ from protoblend.site.client.polling import BlendPoll
 from protoblend.site.client.requests import build_blend_request
 from protoblend.site.client.routing import NodeRanking
 from protoblend.site.client.schedule import RoundSchedule
-from protoblend.site.client.state import SiteState
+from protoblend.site.client.state import ClientStorage, SiteState
+from protoblend.site.client.state_file import StateFile
 from protoblend.site.client.timing import LatencyEstimate
 from protoblend.site.client.tls import CertificateAuthority
+from protoblend.site.client.tokens import TokenSource
 from protoblend.site.client.transport import Observer, Transport
 from protoblend.site.client.uploading import Uploader
 from protoblend.site.errors import BlendExpiredError, raise_problems_as_value_errors
@@ -37,6 +39,7 @@ create_upload = raise_problems_as_value_errors()(uploads.create_upload)
 class AsyncSiteClient:
     """Sends a site's uploads and receives its blends, through whichever node answers.
 
+    `token` may be a function that returns the current token. `proxy` is the URL of an HTTP proxy.
     `urls` lists some of the cluster's nodes. `ca` is the cluster's CA certificate, or a verifying
     `ssl.SSLContext` that many clients can share. `state_path` is the SQLite file for the outbox and
     the last blend; with None they last only as long as this object. `observer` is called with
@@ -48,20 +51,28 @@ class AsyncSiteClient:
     def __init__(
         self,
         site_id: str,
-        token: str,
+        token: TokenSource,
         urls: str | Sequence[str],
         *,
         ca: CertificateAuthority,
-        state_path: str | PathLike[str] | None,
+        state_path: str | PathLike[str] | ClientStorage | None,
         observer: Observer | None = None,
+        proxy: str | None = None,
     ) -> None:
         with raise_problems_as_value_errors():
             validate_identifier("site_id", site_id)
         self.site_id = site_id
-        self._dispatcher = Dispatcher(Transport(site_id, token, ca, observer), NodeRanking(urls))
-        self._state = SiteState(site_id, None if state_path is None else Path(state_path))
-        self._schedule = RoundSchedule(self._dispatcher, self._state)
-        self._uploader = Uploader(site_id, self._dispatcher, self._schedule, self._state)
+        transport = Transport(site_id, token, ca, observer, proxy)
+        self._dispatcher = Dispatcher(transport, NodeRanking(urls))
+        # `Site` passes its own storage. Its uploads mostly repeat, so it sends deltas.
+        sends_deltas = isinstance(state_path, ClientStorage)
+        if isinstance(state_path, str | PathLike):
+            state_path = StateFile(site_id, Path(state_path))
+        self._state = SiteState(state_path)
+        self.schedule = RoundSchedule(self._dispatcher, self._state)
+        self._uploader = Uploader(
+            site_id, self._dispatcher, self.schedule, self._state, sends_deltas=sends_deltas
+        )
         self._blend_latency = LatencyEstimate()
 
     @property
@@ -78,7 +89,7 @@ class AsyncSiteClient:
     ) -> CurrentRound:
         """Ask a node for the open round."""
         async with self._dispatcher.limit_duration("open round", timeout_seconds):
-            return await self._schedule.fetch_current_round()
+            return await self.schedule.fetch_current_round()
 
     async def send_upload(
         self, upload: UploadSource, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
@@ -86,7 +97,7 @@ class AsyncSiteClient:
         """Make `upload` the site's contribution to the open round, and return its receipt.
 
         If the round closes first, the upload goes to the next one; a callable is then called again
-        for the current prototypes. Repeating an acknowledged upload in its round sends nothing.
+        for the current prototypes. An upload that the open round already holds is not sent again.
         """
         async with self._dispatcher.limit_duration("receipt", timeout_seconds):
             return await self._uploader.send_upload(upload if callable(upload) else lambda: upload)
@@ -121,9 +132,9 @@ class AsyncSiteClient:
         subject = f"blend for round {receipt.round}"
         if timeout_seconds is None:
             async with self._dispatcher.limit_duration(subject, BLEND_TIMEOUT_SECONDS):
-                close_time = await self._schedule.get_close_time(receipt.round)
+                close_time = await self.schedule.get_close_time(receipt.round)
             timeout_seconds = max(0, close_time - time.monotonic()) + BLEND_TIMEOUT_SECONDS
-        poll = BlendPoll(self._dispatcher, self._schedule, self._blend_latency, receipt.round)
+        poll = BlendPoll(self._dispatcher, self.schedule, self._blend_latency, receipt.round)
         async with self._dispatcher.limit_duration(subject, timeout_seconds):
             blend = await poll.wait_for_blend(self.site_id)
         return await self._state.save_blend(blend)
@@ -137,7 +148,7 @@ class AsyncSiteClient:
 
     async def disconnect(self) -> None:
         """Close every connection, as after a change of network. Calls reconnect by themselves."""
-        self._schedule.forget_round()
+        self.schedule.forget_round()
         await self._dispatcher.disconnect()
 
     async def close(self) -> None:

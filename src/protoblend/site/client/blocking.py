@@ -12,6 +12,7 @@ from protoblend.protocol.blends import Blend
 from protoblend.protocol.messages import Receipt
 from protoblend.site.client.asynchronous import AsyncSiteClient
 from protoblend.site.client.tls import CertificateAuthority
+from protoblend.site.client.tokens import TokenSource
 from protoblend.site.client.transport import Observer
 
 _Parameters = ParamSpec("_Parameters")
@@ -75,16 +76,17 @@ class SiteClient:
     def __init__(
         self,
         site_id: str,
-        token: str,
+        token: TokenSource,
         urls: str | Sequence[str],
         *,
         ca: CertificateAuthority,
         state_path: str | PathLike[str] | None,
         observer: Observer | None = None,
+        proxy: str | None = None,
     ) -> None:
         self.site_id = site_id
         self._client = AsyncSiteClient(
-            site_id, token, urls, ca=ca, state_path=state_path, observer=observer
+            site_id, token, urls, ca=ca, state_path=state_path, observer=observer, proxy=proxy
         )
         self._loop = BackgroundLoop()
 

@@ -6,15 +6,23 @@ and new handshakes are the last thing that a slow cluster needs. See journal/hed
 
 import asyncio
 import contextlib
+import functools
 import math
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Sequence
 from typing import Any
 
+from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, DELTA_UPLOADS_HEADER
 from protoblend.protocol.messages import OWNERS_HEADER
 from protoblend.site.client import timing
-from protoblend.site.client.requests import Answer, AttemptFailedError, Request, get_integer_header
+from protoblend.site.client.requests import (
+    Answer,
+    AttemptFailedError,
+    Request,
+    get_integer_header,
+    is_delta_refused,
+)
 from protoblend.site.client.routing import NodeRanking
 from protoblend.site.client.transport import Attempt, Transport
 from protoblend.site.errors import ClusterUnavailableError
@@ -87,6 +95,7 @@ class Dispatcher:
         self._attempts: dict[asyncio.Task[Attempt], str] = {}
         self._latencies = defaultdict[str, timing.LatencyEstimate](timing.LatencyEstimate)
         self._last_failure: str | None = None
+        self._accepts_deltas = False
 
     @contextlib.asynccontextmanager
     async def limit_duration(self, subject: str, timeout_seconds: float) -> AsyncIterator[None]:
@@ -170,17 +179,26 @@ class Dispatcher:
     def _start_attempt(self, request: Request[Any], url: str) -> asyncio.Task[Attempt]:
         task = asyncio.create_task(self._run_attempt(request, url))
         self._attempts[task] = url
-        task.add_done_callback(self._attempts.pop)
+        task.add_done_callback(self._finish_attempt)
         return task
 
+    def _finish_attempt(self, task: asyncio.Task[Attempt]) -> None:
+        del self._attempts[task]
+        # Nothing awaits an attempt that lost a hedge, and asyncio would log its exception.
+        if not task.cancelled():
+            task.exception()
+
     async def _run_attempt(self, request: Request[Any], url: str) -> Attempt:
-        attempt = await self._transport.send_request(
-            url,
-            "PUT" if request.body else "GET",
-            request.path,
-            request.body,
-            request.timeout_seconds,
-        )
+        method, timeout_seconds = "PUT" if request.body else "GET", request.timeout_seconds
+        send_request = functools.partial(self._transport.send_request, url, method, request.path)
+        attempt = None
+        if request.delta and self._accepts_deltas:
+            headers = {BASE_UPLOAD_HEADER: request.delta.base_key}
+            attempt = await send_request(request.delta.body, timeout_seconds, headers)
+        if attempt is None or is_delta_refused(attempt):
+            attempt = await send_request(request.body, timeout_seconds)
+        if request.kind == "round" and attempt.status == 200:
+            self._accepts_deltas = DELTA_UPLOADS_HEADER in attempt.headers
         if attempt.status is None:
             self.ranking.record_failure(url)
         elif attempt.status < 500:

@@ -7,9 +7,15 @@ from typing import Generic, NamedTuple, TypeVar
 import msgspec
 
 from protoblend.protocol.blends import Blend
+from protoblend.protocol.deltas import encode_delta
 from protoblend.protocol.errors import ErrorCode, Problem, decode_problem
 from protoblend.protocol.messages import HIGHEST_SEQUENCE_HEADER, CurrentRound, Receipt
-from protoblend.protocol.uploads import Upload, compute_upload_digest, encode_upload
+from protoblend.protocol.uploads import (
+    Upload,
+    compute_upload_digest,
+    encode_canonical,
+    encode_upload,
+)
 from protoblend.site.client.transport import Attempt
 from protoblend.site.errors import AuthenticationError, BlendExpiredError, RequestRefusedError
 
@@ -33,6 +39,14 @@ class AttemptFailedError(Exception):
     """One attempt gave no valid answer. Another attempt may."""
 
 
+class Delta(NamedTuple):
+    """A shorter body for the same request."""
+
+    # `ROUND/SEQUENCE` of the base upload.
+    base_key: str
+    body: bytes
+
+
 @dataclass(frozen=True, slots=True)
 class Request(Generic[Answer]):
     # Requests of one kind share a latency estimate.
@@ -44,6 +58,7 @@ class Request(Generic[Answer]):
     # A request with a body is a PUT.
     body: bytes | None = None
     is_long_poll: bool = False
+    delta: Delta | None = None
 
 
 class ReceiptAnswer(NamedTuple):
@@ -54,23 +69,35 @@ class ReceiptAnswer(NamedTuple):
     highest_sequence: int
 
 
-def build_round_request(blend_version: int) -> Request[CurrentRound]:
-    def parse_response(attempt: Attempt) -> CurrentRound:
+def build_round_request(blend_version: int) -> Request[tuple[CurrentRound, int]]:
+    """Return the request for the open round and the site's highest sequence in it."""
+
+    def parse_response(attempt: Attempt) -> tuple[CurrentRound, int]:
         current = _decode_body(attempt, CurrentRound)
         if current.round <= blend_version:
             raise AttemptFailedError(
                 f"round {current.round} is open, but the site holds the blend of round "
-                f"{blend_version}; if this is a new cluster, delete the site's state"
+                f"{blend_version}; if this is a new cluster, run `protoblend site reset "
+                "--keep-labels`, or give a SiteClient a new state_path"
             )
-        return current
+        return current, get_integer_header(attempt, HIGHEST_SEQUENCE_HEADER)
 
     return Request("round", "/v1/rounds/current", 15.0, parse_response)
 
 
 def build_receipt_request(
-    site_id: str, round_number: int, sequence: int, upload: Upload, *, is_lookup: bool
+    site_id: str,
+    round_number: int,
+    sequence: int,
+    upload: Upload,
+    *,
+    is_lookup: bool,
+    base: tuple[Receipt, Upload] | None = None,
 ) -> Request[ReceiptAnswer]:
-    """Return the request that sends `upload` or, with `is_lookup`, only asks for its receipt."""
+    """Return the request that sends `upload` or, with `is_lookup`, only asks for its receipt.
+
+    `base` is an acknowledged upload, against which the body may be compressed.
+    """
     expected = Receipt(site_id, round_number, sequence, compute_upload_digest(upload))
 
     def parse_response(attempt: Attempt) -> ReceiptAnswer:
@@ -88,7 +115,12 @@ def build_receipt_request(
     path = f"/v1/sites/{site_id}/rounds/{round_number}/uploads/{sequence}"
     if is_lookup:
         return Request("lookup", path, 15.0, parse_response)
-    return Request("upload", path, 30.0, parse_response, encode_upload(upload))
+    body, delta = encode_upload(upload), None
+    if base:
+        receipt, base_upload = base
+        delta_body = encode_delta(body, encode_canonical(base_upload))
+        delta = Delta(f"{receipt.round}/{receipt.sequence}", delta_body)
+    return Request("upload", path, 30.0, parse_response, body, delta=delta)
 
 
 def build_blend_request(site_id: str, after: int, wait_seconds: int) -> Request[Blend | None]:
@@ -111,6 +143,12 @@ def build_blend_request(site_id: str, after: int, wait_seconds: int) -> Request[
     path = f"/v1/sites/{site_id}/blend?after={after}&wait={wait_seconds}"
     kind = "poll" if wait_seconds else "blend"
     return Request(kind, path, timeout_seconds, parse_response, is_long_poll=wait_seconds > 0)
+
+
+def is_delta_refused(attempt: Attempt) -> bool:
+    """Whether the node could not expand a delta, so that the whole body may still succeed."""
+    problem = _decode_problem(attempt)
+    return problem is not None and problem.status < 500 and problem.code not in _NO_RECEIPT_CODES
 
 
 def get_integer_header(attempt: Attempt, name: str) -> int:

@@ -17,9 +17,22 @@ class RoundSchedule:
         self._close_time = 0.0
         self._algorithm_version = 1
 
+    @property
+    def seconds_until_close(self) -> float:
+        """The time until the close of the latest known round."""
+        return max(0, self._close_time - time.monotonic())
+
+    @property
+    def has_foreign_upload(self) -> bool:
+        """Whether another sender has used the site id in the latest known round."""
+        return self._state.foreign_key[0] == self._round > 0
+
     async def fetch_current_round(self, avoided_urls: Sequence[str] = ()) -> CurrentRound:
         request = build_round_request(self._state.blend_version)
-        current = await self._dispatcher.send_request(request, avoided_urls=avoided_urls)
+        current, sequence = await self._dispatcher.send_request(request, avoided_urls=avoided_urls)
+        is_stale = current.round < self._state.outbox.round
+        if not is_stale and sequence > self._state.get_highest_sequence(current.round):
+            self._state.record_foreign_upload(current.round, sequence)
         if current.round >= self._round:
             self._round, self._algorithm_version = current.round, current.algorithm_version
             self._close_time = time.monotonic() + current.seconds_until_close

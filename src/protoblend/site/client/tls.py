@@ -3,7 +3,6 @@
 import ssl
 import time
 from os import PathLike
-from typing import Any
 
 CertificateAuthority = str | PathLike[str] | ssl.SSLContext
 
@@ -12,19 +11,8 @@ _NO_CHECK_TIME = 0x200000
 
 
 class _SiteContext(ssl.SSLContext):
-    """Ignores validity dates while the clock is earlier than the CA's own certificate.
-
-    Such a clock is provably wrong, and would reject every node. Signatures and host names are
-    always verified, and dates are verified again as soon as the clock is set.
-    """
-
+    # The start of the CA's own certificate.
     earliest_time = 0.0
-
-    def wrap_bio(self, *args: Any, **kwargs: Any) -> ssl.SSLObject:
-        flags = int(self.verify_flags) & ~_NO_CHECK_TIME
-        is_clock_wrong = time.time() < self.earliest_time
-        self.verify_flags = ssl.VerifyFlags(flags | _NO_CHECK_TIME if is_clock_wrong else flags)
-        return super().wrap_bio(*args, **kwargs)
 
 
 def create_ssl_context(ca_path: str | PathLike[str]) -> ssl.SSLContext:
@@ -37,6 +25,19 @@ def create_ssl_context(ca_path: str | PathLike[str]) -> ssl.SSLContext:
     start_times = [ssl.cert_time_to_seconds(str(ca["notBefore"])) for ca in context.get_ca_certs()]
     context.earliest_time = max(start_times, default=0)
     return context
+
+
+def update_date_check(context: ssl.SSLContext) -> None:
+    """Ignore validity dates while the clock is earlier than the CA's own certificate.
+
+    Such a clock is provably wrong, and would reject every node. Signatures and host names are
+    always verified. Call this before each request: a TLS transport such as aiofastnet uses the
+    context's OpenSSL object directly, and calls no method that a subclass could override.
+    """
+    if isinstance(context, _SiteContext):
+        flags = int(context.verify_flags)
+        if (time.time() < context.earliest_time) != bool(flags & _NO_CHECK_TIME):
+            context.verify_flags = ssl.VerifyFlags(flags ^ _NO_CHECK_TIME)
 
 
 def resolve_ssl_context(ca: CertificateAuthority) -> ssl.SSLContext:

@@ -1,18 +1,21 @@
 """Single HTTP requests over kept-alive TLS connections.
 
 Invariant: the token only travels over a connection whose certificate and host name were verified.
-URLs must be HTTPS, the context must verify, and neither redirects nor proxy settings are followed.
+URLs must be HTTPS, the context must verify, and neither redirects nor proxy variables are followed.
+An explicit proxy only tunnels that connection.
 """
 
-import re
+import contextlib
 import time
 from collections.abc import Callable, Collection, Mapping
+from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
 
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
-from protoblend.site.client.tls import CertificateAuthority, resolve_ssl_context
+from protoblend.site.client.tls import CertificateAuthority, resolve_ssl_context, update_date_check
+from protoblend.site.client.tokens import TokenSource, parse_token, read_token
 
 # Covers the TLS handshake, which queues at a node when many sites reconnect at once.
 CONNECT_TIMEOUT_SECONDS = 10.0
@@ -49,24 +52,51 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True):
 Observer = Callable[[Attempt], None]
 
 
+def _parse_proxy_url(url: str) -> str:
+    with contextlib.suppress(ValueError):
+        parts = urlsplit(url.strip())
+        if parts.scheme == "http" and parts.hostname and parts.port != 0:
+            return parts.geturl()
+    # The URL may hold a password, so the message does not repeat it.
+    raise ValueError("proxy must have the form http://[USER:PASSWORD@]HOST[:PORT]")
+
+
 class Transport:
     """One site's connections. Each node has its own pool, so it can be closed separately."""
 
     def __init__(
-        self, site_id: str, token: str, ca: CertificateAuthority, observer: Observer | None
+        self,
+        site_id: str,
+        token: TokenSource,
+        ca: CertificateAuthority,
+        observer: Observer | None,
+        proxy: str | None,
     ) -> None:
-        if not re.fullmatch(r"[!-~]+", token.strip()):
-            raise ValueError("token must be one non-empty string of printable ASCII characters")
+        self._token = token if callable(token) else parse_token(token)
+        self._proxy = _parse_proxy_url(proxy) if proxy else None
         self._ssl_context = resolve_ssl_context(ca)
         self._site_id = site_id
-        self._headers = {"Authorization": f"Bearer {token.strip()}", "Accept": MSGPACK_MEDIA_TYPE}
         self._observer = observer
         self._sessions: dict[str, aiohttp.ClientSession] = {}
 
     async def send_request(
-        self, node_url: str, method: str, path: str, body: bytes | None, timeout_seconds: float
+        self,
+        node_url: str,
+        method: str,
+        path: str,
+        body: bytes | None,
+        timeout_seconds: float,
+        extra_headers: Mapping[str, str] | None = None,
     ) -> Attempt:
         """Make one request and report it to the observer. A network failure is not raised."""
+        # Not among the session's headers, which aiohttp also sends to a proxy in plain text.
+        request_headers = {
+            "Authorization": f"Bearer {read_token(self._token)}",
+            "Accept": MSGPACK_MEDIA_TYPE,
+            **({"Content-Type": MSGPACK_MEDIA_TYPE} if body else {}),
+            **(extra_headers or {}),
+        }
+        update_date_check(self._ssl_context)
         started_at, started_monotonic = time.time(), time.monotonic()
         status, content = None, b""
         headers: Mapping[str, str] = {}
@@ -76,7 +106,8 @@ class Transport:
                 method,
                 node_url + path,
                 data=body,
-                headers={"Content-Type": MSGPACK_MEDIA_TYPE} if body else None,
+                headers=request_headers,
+                proxy=self._proxy,
                 allow_redirects=False,
                 timeout=aiohttp.ClientTimeout(timeout_seconds, connect=CONNECT_TIMEOUT_SECONDS),
             ) as response:
@@ -84,6 +115,8 @@ class Transport:
                 status, headers, error = response.status, response.headers, None
         except TimeoutError:
             error = "timeout"
+        except aiohttp.ClientHttpProxyError as exception:
+            error = f"the proxy answered {exception.status} {exception.message}"
         except aiohttp.ClientResponseError as exception:
             # The repr of this exception includes the request headers.
             error = f"invalid HTTP response: {exception.message}"
@@ -121,7 +154,6 @@ class Transport:
                 connector=aiohttp.TCPConnector(
                     ssl=self._ssl_context, keepalive_timeout=KEEPALIVE_SECONDS
                 ),
-                headers=self._headers,
                 skip_auto_headers=("User-Agent", "Accept-Encoding"),
                 cookie_jar=aiohttp.DummyCookieJar(),
             )

@@ -24,13 +24,21 @@ from protoblend.site.errors import AuthenticationError, RequestRefusedError
 
 class Uploader:
     def __init__(
-        self, site_id: str, dispatcher: Dispatcher, schedule: RoundSchedule, state: SiteState
+        self,
+        site_id: str,
+        dispatcher: Dispatcher,
+        schedule: RoundSchedule,
+        state: SiteState,
+        *,
+        sends_deltas: bool,
     ) -> None:
         self._site_id = site_id
         self._dispatcher = dispatcher
         self._schedule = schedule
         self._state = state
         self._lock = asyncio.Lock()
+        self._sends_deltas = sends_deltas
+        self._delta_base: tuple[Receipt, Upload] | None = None
 
     async def send_upload(self, build_upload: Callable[[], Upload]) -> Receipt:
         """Return once an upload is the site's highest sequence in the round that accepted it."""
@@ -40,8 +48,12 @@ class Uploader:
             while True:
                 round_number, algorithm_version = await self._schedule.get_open_round()
                 upload = downgrade_upload(build_upload(), algorithm_version)
-                if receipt := self._get_effective_receipt(round_number, upload):
-                    return receipt
+                if self._get_effective_receipt(round_number, upload):
+                    # The cached round may have been closed early.
+                    current = await self._schedule.fetch_current_round()
+                    if receipt := self._get_effective_receipt(current.round, upload):
+                        return receipt
+                    continue
                 await self._save_pending(round_number, upload)
                 await self._request_receipt(is_lookup=False)
                 if receipt := self._get_effective_receipt(round_number, upload):
@@ -58,20 +70,15 @@ class Uploader:
             return outcome or await self._request_receipt(is_lookup=False)
 
     def _get_effective_receipt(self, round_number: int, upload: Upload) -> Receipt | None:
-        outbox = self._state.outbox
-        if outbox.round != round_number:
-            return None
-        receipt = Receipt(
-            self._site_id, round_number, outbox.sequence, compute_upload_digest(upload)
-        )
-        return receipt if receipt == outbox.last_receipt else None
+        sequence = self._state.get_highest_sequence(round_number)
+        receipt = Receipt(self._site_id, round_number, sequence, compute_upload_digest(upload))
+        return receipt if receipt == self._state.outbox.last_receipt else None
 
     async def _save_pending(self, round_number: int, upload: Upload) -> None:
         outbox = self._state.outbox
-        if outbox.round != round_number:
-            sequence = 1
-        else:
-            sequence = outbox.sequence if outbox.pending == upload else outbox.sequence + 1
+        sequence = self._state.get_highest_sequence(round_number)
+        if (outbox.round, outbox.sequence, outbox.pending) != (round_number, sequence, upload):
+            sequence += 1
         await self._state.save_outbox(Outbox(round_number, sequence, upload, outbox.last_receipt))
 
     async def _request_receipt(self, *, is_lookup: bool) -> Acknowledged | Discarded | None:
@@ -80,7 +87,12 @@ class Uploader:
         if outbox.pending is None:
             return None
         request = build_receipt_request(
-            self._site_id, outbox.round, outbox.sequence, outbox.pending, is_lookup=is_lookup
+            self._site_id,
+            outbox.round,
+            outbox.sequence,
+            outbox.pending,
+            is_lookup=is_lookup,
+            base=self._delta_base,
         )
         try:
             answer = await self._dispatcher.send_request(request)
@@ -93,9 +105,13 @@ class Uploader:
             # An earlier attempt may still be committing, so the key stays taken.
             return None
         sequence = max(outbox.sequence, answer.highest_sequence)
+        if answer.code == ErrorCode.SEQUENCE_CONFLICT or sequence > outbox.sequence:
+            self._state.record_foreign_upload(outbox.round, sequence)
         receipt = answer.receipt or outbox.last_receipt
         await self._state.save_outbox(Outbox(outbox.round, sequence, None, receipt))
         if answer.receipt:
+            if self._sends_deltas:
+                self._delta_base = answer.receipt, outbox.pending
             return Acknowledged(answer.receipt)
         if answer.code != ErrorCode.SEQUENCE_CONFLICT:
             self._schedule.forget_round()

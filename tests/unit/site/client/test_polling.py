@@ -150,7 +150,7 @@ async def test_older_or_foreign_blend_is_rejected_after_a_restart(
 async def test_recreated_cluster_is_explained(cluster, client, create_client, uploads):
     await run_round(cluster, client, uploads[0])
     cluster.round = 1
-    with pytest.raises(ClusterUnavailableError, match="delete the site's state"):
+    with pytest.raises(ClusterUnavailableError, match="site reset --keep-labels"):
         await create_client().send_upload(uploads[1], timeout_seconds=0.5)
 
 

@@ -5,6 +5,11 @@ import pytest
 
 from protoblend import Blend, StateError
 from protoblend.site.client.state import Outbox, SiteState
+from protoblend.site.client.state_file import StateFile
+
+
+def load_state(site_id, path):
+    return SiteState(StateFile(site_id, path))
 
 
 def create_blend(round_number):
@@ -17,49 +22,49 @@ def path(tmp_path):
 
 
 async def test_state_is_private_and_survives_a_restart(path, uploads):
-    state = SiteState("bus-17", path)
+    state = load_state("bus-17", path)
     await state.save_outbox(Outbox(7, 2, uploads[0]))
     await state.save_blend(create_blend(6))
-    restarted = SiteState("bus-17", path)
+    restarted = load_state("bus-17", path)
     assert (restarted.outbox, restarted.blend) == (Outbox(7, 2, uploads[0]), create_blend(6))
     assert path.stat().st_mode & 0o777 == 0o600
 
 
 async def test_blend_version_never_decreases_with_two_writers(path):
-    first, second = SiteState("bus-17", path), SiteState("bus-17", path)
+    first, second = load_state("bus-17", path), load_state("bus-17", path)
     await first.save_blend(create_blend(6))
     await second.save_blend(create_blend(5))
     assert await first.save_blend(create_blend(4)) == create_blend(6)
-    assert SiteState("bus-17", path).blend_version == 6
+    assert load_state("bus-17", path).blend_version == 6
 
 
 def test_file_of_another_site_is_refused(path):
-    SiteState("bus-17", path)
+    load_state("bus-17", path)
     with pytest.raises(StateError, match="belongs to site 'bus-17', not 'bus-18'"):
-        SiteState("bus-18", path)
+        load_state("bus-18", path)
 
 
 def test_unknown_format_version_is_refused(path):
-    SiteState("bus-17", path)
+    load_state("bus-17", path)
     with contextlib.closing(sqlite3.connect(path)) as database:
         database.execute("PRAGMA user_version = 2")
     with pytest.raises(StateError, match="format version 2; expected 1"):
-        SiteState("bus-17", path)
+        load_state("bus-17", path)
 
 
 def test_corrupt_file_is_refused_and_kept(tmp_path):
     path = tmp_path / "notes.txt"
     path.write_text("not a database" * 100)
     with pytest.raises(StateError, match=r"notes\.txt: file is not a database"):
-        SiteState("bus-17", path)
+        load_state("bus-17", path)
     assert path.read_text() == "not a database" * 100
 
 
 def test_file_whose_schema_is_not_utf_8_is_refused(path):
-    SiteState("bus-17", path)
+    load_state("bus-17", path)
     path.write_bytes(path.read_bytes().replace(b"CREATE TABLE", b"CREATE \xffABLE"))
     with pytest.raises(StateError, match="cannot use state file"):
-        SiteState("bus-17", path)
+        load_state("bus-17", path)
 
 
 async def test_nothing_is_sent_if_the_outbox_cannot_be_written(cluster, client, uploads, tmp_path):

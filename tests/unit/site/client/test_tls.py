@@ -1,6 +1,9 @@
+import asyncio
+import functools
 import ssl
 from datetime import timedelta
 
+import aiofastnet
 import pytest
 from aiohttp import web
 
@@ -47,9 +50,14 @@ async def test_redirect_and_proxy_settings_are_not_followed(cluster, create_clie
     assert cluster.nodes[1].requests == cluster.nodes[2].requests == []
 
 
+@pytest.mark.parametrize("uses_aiofastnet", [False, True])
 async def test_clock_before_the_ca_still_connects_only_to_that_ca(
-    create_client, cluster, tmp_path, monkeypatch
+    create_client, cluster, tmp_path, monkeypatch, uses_aiofastnet
 ):
+    if uses_aiofastnet:
+        loop = asyncio.get_running_loop()
+        create_connection = functools.partial(aiofastnet.create_connection, loop)
+        monkeypatch.setattr(loop, "create_connection", create_connection)
     # Certificates that start in 50 years are what a site sees when it boots in 1970.
     monkeypatch.setattr(certificates, "CLOCK_SKEW_ALLOWANCE", timedelta(days=-50 * 365))
     monkeypatch.setattr(certificates, "AUTHORITY_LIFETIME", timedelta(days=70 * 365))
@@ -57,7 +65,7 @@ async def test_clock_before_the_ca_still_connects_only_to_that_ca(
     async with MockCluster(write_server_certificates(tmp_path)) as future:
         context = create_ssl_context(future.ca_path)
         assert (await create_client(urls=future.urls, ca=context).get_current_round()).round == 1
-        with pytest.raises(ClusterUnavailableError, match="certificate verify failed"):
+        with pytest.raises(ClusterUnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
             await create_client(urls=cluster.urls, ca=context).get_current_round(0.5)
         strict_context = ssl.create_default_context(cafile=future.ca_path)
         with pytest.raises(ClusterUnavailableError, match="not yet valid"):
@@ -94,6 +102,7 @@ def create_unverified_context():
         ({"ca": create_unverified_context()}, "verifies certificates"),
         ({"ca": "missing.pem"}, "cannot load the CA certificate missing.pem"),
         ({"token": "first\nsecond"}, "token must be"),
+        ({"proxy": "socks5://127.0.0.1:1"}, "proxy must have the form"),
         ({"token": ""}, "token must be"),
         ({"site_id": "../bus"}, "site_id '../bus' must be"),
     ],

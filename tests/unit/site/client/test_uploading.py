@@ -13,10 +13,12 @@ from protoblend import (
     RequestRefusedError,
 )
 from protoblend.protocol.errors import ErrorCode
+from protoblend.protocol.messages import HIGHEST_SEQUENCE_HEADER
 from protoblend.protocol.uploads import compute_upload_digest
 from protoblend.site.client import timing
 from tests.support.mock_cluster import (
     SITE_ID,
+    TOKEN,
     answer_with,
     build_message_response,
     build_problem_response,
@@ -190,3 +192,30 @@ async def test_upload_survives_a_token_rotation(cluster, client, create_client, 
         await client.send_upload(uploads[0])
     cluster.set_fault(None)
     assert isinstance(await create_client().flush_outbox(), Acknowledged)
+
+
+async def test_unchanged_upload_follows_an_early_close(cluster, client, uploads):
+    await client.send_upload(uploads[0])
+    cluster.close_round()
+    assert (await client.send_upload(uploads[0])).round == 2
+
+
+async def test_replaced_upload_is_reported_and_sent_again(cluster, client, uploads, caplog):
+    await client.send_upload(uploads[0])
+    assert not caplog.text
+    cluster.uploads[1, 2] = uploads[1]
+    cluster.extra_round_headers = {HIGHEST_SEQUENCE_HEADER: "2"}
+    assert (await client.send_upload(uploads[0])).sequence == 3
+    assert caplog.text.count("another device has uploaded with this site id") == 1
+
+
+async def test_token_function_is_called_for_every_request(create_client, uploads, tmp_path):
+    path = tmp_path / "token"
+    client = create_client(token=path.read_text)
+    with pytest.raises(AuthenticationError, match="cannot read the token"):
+        await client.send_upload(uploads[0])
+    path.write_text("rotated")
+    with pytest.raises(AuthenticationError, match="mock unauthorized"):
+        await client.send_upload(uploads[0])
+    path.write_text(TOKEN + "\n")
+    assert (await client.send_upload(uploads[0])).sequence == 1

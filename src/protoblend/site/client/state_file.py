@@ -1,0 +1,92 @@
+"""The SQLite file of a client that is used without `Site`.
+
+Invariants: a write returns only after fsync, and the saved blend's round never decreases, even if
+two processes use one file. No file descriptor stays open between writes.
+"""
+
+import contextlib
+import sqlite3
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from protoblend.protocol.blends import Blend
+from protoblend.site.client.state import Outbox
+from protoblend.site.errors import StateError
+
+FORMAT_VERSION = 1
+_SCHEMA = """
+CREATE TABLE site (
+    site_id TEXT NOT NULL, outbox BLOB NOT NULL, blend_round INTEGER NOT NULL, blend BLOB
+)
+"""
+
+
+class StateFile:
+    def __init__(self, site_id: str, path: Path) -> None:
+        self._site_id = site_id
+        self._path = path
+
+    def read_state(self) -> tuple[Outbox, Blend | None]:
+        with self._open_transaction():
+            pass
+        owner, outbox, blend = read_state_file(self._path)
+        if owner != self._site_id:
+            raise StateError(
+                f"state file {self._path} belongs to site {owner!r}, not {self._site_id!r}"
+            )
+        return outbox, blend
+
+    def write_outbox(self, outbox: Outbox) -> None:
+        with self._open_transaction() as database:
+            database.execute("UPDATE site SET outbox = ?", [msgspec.msgpack.encode(outbox)])
+
+    def write_blend(self, blend: Blend) -> None:
+        with self._open_transaction() as database:
+            database.execute(
+                "UPDATE site SET blend_round = :round, blend = :blend WHERE blend_round < :round",
+                {"round": blend.round, "blend": msgspec.msgpack.encode(blend)},
+            )
+
+    @contextlib.contextmanager
+    def _open_transaction(self) -> Iterator[sqlite3.Connection]:
+        with open_database(self._path) as database:
+            # EXTRA also syncs the directory, without which power loss can undo a commit.
+            database.execute("PRAGMA synchronous = EXTRA")
+            database.execute("BEGIN IMMEDIATE")
+            if not database.execute("SELECT 1 FROM sqlite_master").fetchone():
+                database.execute(_SCHEMA)
+                database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+                outbox = msgspec.msgpack.encode(Outbox())
+                database.execute("INSERT INTO site VALUES (?, ?, 0, NULL)", [self._site_id, outbox])
+            yield database
+
+
+def read_state_file(path: Path) -> tuple[str, Outbox, Blend | None]:
+    """Return the site id, the outbox and the blend. Raises `StateError`."""
+    with open_database(path) as database:
+        (format_version,) = database.execute("PRAGMA user_version").fetchone()
+        if format_version != FORMAT_VERSION:
+            raise StateError(
+                f"state file {path} has format version {format_version}; expected {FORMAT_VERSION}"
+            )
+        site_id, outbox, _, blend = database.execute("SELECT * FROM site").fetchone()
+        return (
+            site_id,
+            msgspec.msgpack.decode(outbox, type=Outbox),
+            msgspec.msgpack.decode(blend, type=Blend) if blend else None,
+        )
+
+
+@contextlib.contextmanager
+def open_database(path: Path) -> Iterator[sqlite3.Connection]:
+    """Commit when the block ends. Every failure to use the file is a `StateError`."""
+    try:
+        if not path.exists():
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.touch(mode=0o600)
+        with contextlib.closing(sqlite3.connect(path)) as database, database:
+            yield database
+    except (OSError, sqlite3.Error, msgspec.DecodeError, UnicodeDecodeError, TypeError) as error:
+        raise StateError(f"cannot use state file {path}: {error}") from error
