@@ -20,6 +20,7 @@ from tests.support.api_client import MSGPACK, ApiClient, create_upload_body
 API_PAGE = Path(__file__).parents[2] / "docs/api.md"
 EXAMPLE_COUNT = 15
 SITE_ID = "site-0"
+DISRUPTIVE_OPERATIONS = {"remove_node"}
 CHECKS = [
     checks.status_code_conformance,
     checks.content_type_conformance,
@@ -88,7 +89,7 @@ def test_the_api_page_has_every_route_error_code_and_limit():
     assert [name for name, value in values.items() if f"{value:,.0f}" not in numbers] == []
 
 
-@pytest.mark.parametrize("name", [name for name in OPERATIONS if name != "remove_node"])
+@pytest.mark.parametrize("name", [name for name in OPERATIONS if name not in DISRUPTIVE_OPERATIONS])
 def test_a_successful_response_conforms(api, schema, name):
     operation = schema.find_operation_by_id(name)
     round_number = api.get_open_round() if name == "put_upload" else 1
@@ -96,13 +97,19 @@ def test_a_successful_response_conforms(api, schema, name):
     bodies = {
         "put_upload": create_upload_body(),
         "update_settings": {"strategy": "peer"},
+        "add_operator": {"name": "analyst", "role": "viewer"},
+        "delete_sites": {"site_ids": [api.enroll_site()]},
+        "rotate_admin_token": {"token": api.cluster.admin_token},
         "read_records": {"key": ["uploads", 1], "digests": []},
     }
+    if name == "remove_operator":
+        values["name"] = "leaver"
+        api.call_admin("POST", "/v1/admin/operators", {"name": "leaver", "role": "viewer"})
     fields = {"path_parameters": {k: v for k, v in values.items() if f"{{{k}}}" in operation.path}}
     if OPERATIONS[name].request is not None:
         fields["body"] = bodies.get(name, {"site_ids": [SITE_ID]})
         fields["media_type"] = "application/json"
-    assert send_case(api, name, operation.Case(**fields)).status_code in (200, 201)
+    assert send_case(api, name, operation.Case(**fields)).status_code in (200, 201, 204)
 
 
 @pytest.mark.parametrize("mode", schemathesis.GenerationMode, ids=lambda mode: mode.value)
@@ -127,6 +134,8 @@ def test_generated_requests_get_documented_responses(api, schema, name, mode):
             parameters["site_id"] = SITE_ID
         if name == "put_upload" and re.fullmatch("[0-9]{1,15}", str(parameters["round"])):
             parameters["round"] = api.get_open_round()
+        if name == "rotate_admin_token" and mode.is_positive:
+            case.body["token"] = api.cluster.admin_token
         if name == "get_blend" and mode.is_positive and "wait" in (case.query or {}):
             case.query["wait"] = min(case.query["wait"], 0.01)
         statuses.append(send_case(api, name, case).status_code)

@@ -19,7 +19,7 @@ from protoblend.commit_log.outcomes import Period, Tally
 from protoblend.commit_log.state import decode_state, encode_state
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.protocol import limits, uploads
-from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.admin import AuditEntry, Cohort, NodeAddress
 from protoblend.protocol.blends import Blend, decode_blend, encode_blend
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
@@ -42,6 +42,20 @@ REFERENCES = [commands.UploadReference("bus-1", index, bytes(32), "a-1/2") for i
 COMMANDS = [
     commands.CommitUploads(request_id=b"1", round=1, epoch=0, uploads=REFERENCES),
     commands.ChangeSites(request_id=b"2", action="enroll", site_ids=["bus-1"]),
+    commands.IssueTokens(
+        request_id=b"7",
+        key_index=-1,
+        tokens=[commands.TokenRecord("bus-1", 1, bytes(16))],
+        cohorts={"bus-1": Cohort("bus", "ax200")},
+        audit=AuditEntry(0.0, "admin", "sites enroll", "bus-1"),
+    ),
+    commands.DeleteSites(request_id=b"8", site_ids=["bus-2"]),
+    commands.ChangeOperators(
+        request_id=b"9",
+        previous_revision=0,
+        operators={"admin": commands.Operator("admin", 0.0, bytes(16), bytes(32))},
+        site_key_count=1,
+    ),
     commands.ChangeSettings(request_id=b"3", changes={"strategy": "fedapa"}),
     commands.AdmitDisk(request_id=b"4", epoch=0, address=ADDRESS, disk_id="other"),
     commands.CloseRound(request_id=b"5", round=1, closed_at=600.0, is_scheduled=True),

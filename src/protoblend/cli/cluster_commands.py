@@ -11,8 +11,10 @@ from protoblend.cli import (
     explain,
     node,
     nodes,
+    operators,
     report,
     rounds,
+    secrets,
     settings,
     simulate,
     sites,
@@ -32,6 +34,9 @@ def add_cluster_commands(app: typer.Typer) -> None:
     app.add_typer(settings.app, name="settings")
     app.add_typer(nodes.app, name="nodes")
     app.add_typer(certificates.app, name="certificates")
+    app.add_typer(operators.app, name="operators")
+    app.command("audit")(operators.show_audit_log)
+    app.add_typer(secrets.app, name="secrets")
     app.command("backup")(backup.back_up_cluster)
     app.command("restore")(backup.restore_cluster)
     app.command("recover")(backup.recover_cluster)

@@ -18,6 +18,11 @@ app = create_group("Show and change round interval, strategy and retention.")
 def show_settings(cluster: ClusterOption, as_json: JsonOption = False) -> None:
     """Show the settings with which the next round opens."""
     _print_settings(call_cluster(cluster, lambda client: client.get_settings()), as_json)
+    if not as_json:
+        from protoblend.admin.client.settings import describe_versions
+
+        for line in call_cluster(cluster, describe_versions):
+            print_line(line)
 
 
 @app.command("set")
@@ -39,7 +44,10 @@ def change_settings(
         ),
     ] = None,
     algorithm_version: Annotated[
-        int | None, typer.Option(metavar="N", help="Upgrade every node before raising it.")
+        str | None,
+        typer.Option(
+            metavar="N|auto", help="Pin version N, or follow the newest that all nodes have."
+        ),
     ] = None,
     upload_retention: Annotated[
         int | None, typer.Option(metavar="ROUNDS", help="Older uploads and blends are deleted.")
@@ -55,7 +63,9 @@ def change_settings(
     values = {
         "round_interval_seconds": round_interval,
         "strategy": strategy,
-        "algorithm_version": algorithm_version,
+        "algorithm_version": int(algorithm_version)
+        if algorithm_version and algorithm_version.isdecimal()
+        else algorithm_version,
         "upload_retention_rounds": upload_retention,
         "receipt_retention_rounds": receipt_retention,
     }

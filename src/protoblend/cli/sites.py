@@ -7,16 +7,28 @@ import typer
 
 from protoblend.admin.errors import AdminError
 from protoblend.cli.options import ClusterOption, JsonOption, call_cluster, create_group
-from protoblend.cli.output import format_count, print_json, print_line, print_table
+from protoblend.cli.output import (
+    format_count,
+    format_time,
+    print_json,
+    print_line,
+    print_notice,
+    print_table,
+)
 
 if TYPE_CHECKING:
-    from protoblend.protocol.admin import SiteAction
+    from protoblend.admin.client.api import AdminClient
+    from protoblend.protocol.admin import Cohort, SiteAction
 
 app = create_group("Enroll sites and manage their tokens.")
 
+SitesArgument = Annotated[list[str] | None, typer.Argument(metavar="[SITE_ID]...")]
+FileOption = Annotated[
+    Path | None, typer.Option(metavar="SITES.csv", help="A CSV file with a site_id column.")
+]
+
 # The help text of each action and, if it returns no tokens, its past participle.
 _ACTIONS: "dict[SiteAction, tuple[str, str | None]]" = {
-    "enroll": ("Enroll sites and print their tokens. An enrolled site keeps its token.", None),
     "rotate": ("Print new tokens for sites. Their old tokens stop working.", None),
     "revoke": ("Make sites' tokens stop working. `enroll` gives them new ones.", "revoked"),
     "exclude": ("From the next round on, make sites nobody's peer.", "excluded"),
@@ -25,41 +37,134 @@ _ACTIONS: "dict[SiteAction, tuple[str, str | None]]" = {
 
 
 @app.command("list")
-def list_sites(cluster: ClusterOption, as_json: JsonOption = False) -> None:
-    """List the enrolled sites."""
-    sites = call_cluster(cluster, lambda client: client.list_sites())
+def list_sites(
+    cluster: ClusterOption,
+    prefix: Annotated[str, typer.Option(metavar="TEXT", help="How the identifier starts.")] = "",
+    room_type: Annotated[str | None, typer.Option(metavar="TAG", help="As enrolled.")] = None,
+    hardware: Annotated[str | None, typer.Option(metavar="TAG", help="As enrolled.")] = None,
+    revoked: Annotated[bool | None, typer.Option(help="Its token is revoked.")] = None,
+    excluded: Annotated[bool | None, typer.Option(help="It is nobody's peer.")] = None,
+    silent: Annotated[
+        bool | None, typer.Option(help="It is in neither the open nor the newest closed round.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """List the enrolled sites that match every given filter."""
+    from protoblend.protocol.admin import SiteFilter
+
+    site_filter = SiteFilter(
+        prefix=prefix,
+        room_type=room_type,
+        hardware=hardware,
+        revoked=revoked,
+        excluded=excluded,
+        silent=silent,
+    )
+    sites = call_cluster(cluster, lambda client: client.list_sites(site_filter))
     if as_json:
         print_json(sites)
         return
     print_table(
-        ["SITE_ID", "REVOKED", "EXCLUDED", "LATEST_ROUND"],
-        ([site.site_id, site.revoked, site.excluded, site.latest_round] for site in sites),
+        ["SITE_ID", "REVOKED", "EXCLUDED", "LATEST_ROUND", "ROOM_TYPE", "HARDWARE"],
+        (
+            [
+                *(site.site_id, site.revoked, site.excluded, site.latest_round),
+                *(site.room_type or None, site.hardware or None),
+            ]
+            for site in sites
+        ),
     )
+
+
+@app.command("enroll")
+def enroll_sites(
+    cluster: ClusterOption,
+    site_ids: SitesArgument = None,
+    file: FileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Enroll sites and print their tokens. An enrolled site keeps its token.
+
+    The file's room_type and hardware columns are kept in the inventory.
+    """
+    sites = _collect_sites(site_ids, file)
+
+    async def enroll(client: "AdminClient") -> dict[str, str]:
+        cohorts = {
+            site_id: tags for site_id, tags in sites.items() if tags.room_type or tags.hardware
+        }
+        if cohorts and await client.get_feature_level() == 1:
+            print_notice(
+                "To keep room_type and hardware, enroll again once every node is upgraded."
+            )
+            cohorts = {}
+        tokens = await client.change_sites(sites, "enroll", cohorts)
+        await client.save_registry()
+        return tokens
+
+    _print_tokens(call_cluster(cluster, enroll), as_json)
+
+
+@app.command("delete")
+def delete_sites(
+    cluster: ClusterOption,
+    site_ids: SitesArgument = None,
+    file: FileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Delete sites from the inventory. Their tokens stop working, and no later blend uses them."""
+    import msgspec
+
+    all_ids = list(_collect_sites(site_ids, file))
+    deletion = call_cluster(cluster, lambda client: client.delete_sites(all_ids))
+    if as_json:
+        print_json({"deleted": all_ids, **msgspec.structs.asdict(deletion)})
+        return
+    print_line(f"Deleted {format_count(len(all_ids), 'site')}.")
+    for noun, expiry_time in (
+        ("uploads", deletion.uploads_expire_at),
+        ("receipts", deletion.receipts_expire_at),
+    ):
+        if expiry_time is None:
+            print_line(f"The nodes retain none of their {noun}.")
+        else:
+            print_line(f"Retention ends their {noun} by {format_time(expiry_time)}.")
+    print_line("Earlier backups and exports keep what they hold.")
 
 
 def _register_action(action: "SiteAction", help_text: str, participle: str | None) -> None:
     @app.command(action, help=help_text)
     def change_sites(
         cluster: ClusterOption,
-        site_ids: Annotated[list[str] | None, typer.Argument(metavar="[SITE_ID]...")] = None,
-        file: Annotated[
-            Path | None,
-            typer.Option(metavar="SITES.csv", help="A CSV file with a site_id column."),
-        ] = None,
+        site_ids: SitesArgument = None,
+        file: FileOption = None,
         as_json: JsonOption = False,
     ) -> None:
-        from protoblend.admin.provisioning.site_list import read_site_ids
-
-        all_ids = list(dict.fromkeys([*(site_ids or []), *(read_site_ids(file) if file else [])]))
-        if not all_ids:
-            raise AdminError("no site was given; pass SITE_ID arguments or --file SITES.csv")
+        all_ids = list(_collect_sites(site_ids, file))
         tokens = call_cluster(cluster, lambda client: client.change_sites(all_ids, action))
-        if as_json:
-            print_json({participle: all_ids} if participle else tokens)
-        elif participle:
-            print_line(f"{participle.capitalize()} {format_count(len(all_ids), 'site')}.")
+        if participle is None:
+            _print_tokens(tokens, as_json)
+        elif as_json:
+            print_json({participle: all_ids})
         else:
-            print("\n".join(map(",".join, [("site_id", "token"), *tokens.items()])))
+            print_line(f"{participle.capitalize()} {format_count(len(all_ids), 'site')}.")
+
+
+def _collect_sites(site_ids: list[str] | None, file: Path | None) -> "dict[str, Cohort]":
+    from protoblend.admin.provisioning.site_list import read_sites
+    from protoblend.protocol.admin import Cohort
+
+    sites = dict.fromkeys(site_ids or [], Cohort()) | (read_sites(file) if file else {})
+    if not sites:
+        raise AdminError("no site was given; pass SITE_ID arguments or --file SITES.csv")
+    return sites
+
+
+def _print_tokens(tokens: dict[str, str], as_json: bool) -> None:
+    if as_json:
+        print_json(tokens)
+    else:
+        print("\n".join(map(",".join, [("site_id", "token"), *tokens.items()])))
 
 
 for _action, _description in _ACTIONS.items():

@@ -10,11 +10,20 @@ from typing import Any, ClassVar
 import msgspec
 
 from protoblend.commit_log.outcomes import Period
-from protoblend.protocol.admin import NodeAddress, SiteAction, Versions
+from protoblend.protocol.admin import (
+    AuditEntry,
+    Cohort,
+    NodeAddress,
+    OperatorRole,
+    SiteAction,
+    Versions,
+)
 from protoblend.protocol.reports import LabellingVisit
+from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION
 
 # The newest feature level that this release supports.
 FEATURE_LEVEL = 2
+NEWEST_VERSIONS = Versions(FEATURE_LEVEL, NEWEST_ALGORITHM_VERSION)
 # Level 1 has no field for a pinned algorithm version, but its state retains request identifiers.
 PIN_REQUEST_PREFIX = b"pin-algorithm:"
 UNPIN_REQUEST_PREFIX = b"unpin-algorithm:"
@@ -28,6 +37,27 @@ class _Command(msgspec.Struct, frozen=True, kw_only=True):
     # The command may be submitted only once the cluster has reached this feature level.
     feature_level: ClassVar[int] = 1
     request_id: bytes = msgspec.field(default_factory=create_request_id)
+
+
+class _AdminCommand(_Command, frozen=True, kw_only=True):
+    # From level 2 on, it enters the audit log if the command takes effect.
+    audit: AuditEntry | None = None
+
+
+class TokenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    site_id: str
+    generation: int
+    verifier: bytes
+
+
+class Operator(msgspec.Struct, frozen=True):
+    role: OperatorRole
+    created_at: float
+    # Both are derived from the operator's token.
+    verifier: bytes
+    public_key: bytes
+    # For an admin: every site key, encrypted to `public_key`.
+    sealed_site_keys: bytes = b""
 
 
 class UploadReference(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -46,7 +76,7 @@ class CommitUploads(_Command, frozen=True, tag="uploads/1"):
     uploads: list[UploadReference]
 
 
-class CloseRound(_Command, frozen=True, tag="close/1"):
+class CloseRound(_AdminCommand, frozen=True, tag="close/1"):
     """Close `round`, open the next one and apply retention."""
 
     round: int
@@ -72,12 +102,14 @@ class RecordCheckpoint(_Command, frozen=True, tag="checkpoint/1"):
     oldest_index: int
 
 
-class ChangeSites(_Command, frozen=True, tag="sites/1"):
+class ChangeSites(_AdminCommand, frozen=True, tag="sites/1"):
+    """From level 2 on, `IssueTokens` replaces the actions `enroll` and `rotate`."""
+
     action: SiteAction
     site_ids: list[str]
 
 
-class ChangeSettings(_Command, frozen=True, tag="settings/1"):
+class ChangeSettings(_AdminCommand, frozen=True, tag="settings/1"):
     changes: dict[str, Any]
 
 
@@ -89,7 +121,7 @@ class AdmitDisk(_Command, frozen=True, tag="admit/1"):
     disk_id: str
 
 
-class RemoveVoter(_Command, frozen=True, tag="remove/1"):
+class RemoveVoter(_AdminCommand, frozen=True, tag="remove/1"):
     """Begin to remove an aggregator. Supersedes an unfinished change."""
 
     epoch: int
@@ -118,13 +150,61 @@ class RecordOutcomes(_Command, frozen=True, tag="outcomes/1"):
     visits: list[LabellingVisit]
 
 
+class _RegistryCommand(_AdminCommand, frozen=True):
+    feature_level: ClassVar[int] = 2
+
+
+class IssueTokens(_RegistryCommand, frozen=True, tag="issue/1"):
+    """Give each site its next token, from the newest site key, and update `cohorts`."""
+
+    key_index: int
+    tokens: list[TokenRecord]
+    cohorts: dict[str, Cohort]
+
+
+class ImportTokens(_RegistryCommand, frozen=True, tag="import/1"):
+    """Store the verifiers of tokens that were issued at level 1."""
+
+    tokens: list[TokenRecord]
+
+
+class DeleteSites(_RegistryCommand, frozen=True, tag="delete/1"):
+    site_ids: list[str]
+
+
+class ChangeOperators(_RegistryCommand, frozen=True, tag="operators/1"):
+    """Replace all operators, unless they have changed since `previous_revision`."""
+
+    previous_revision: int
+    operators: dict[str, Operator]
+    site_key_count: int
+
+
+class RemoveWorker(_RegistryCommand, frozen=True, tag="remove-worker/1"):
+    name: str
+
+
+class RecordAudit(_RegistryCommand, frozen=True, tag="audit/1"):
+    """Record a change that an operator made outside the log."""
+
+
+# Deduplicated by `request_id`.
+AdminChange = (
+    ChangeSites
+    | ChangeSettings
+    | IssueTokens
+    | ImportTokens
+    | DeleteSites
+    | ChangeOperators
+    | RemoveWorker
+    | RecordAudit
+)
 Command = (
     CommitUploads
     | CloseRound
     | SealRound
     | RecordCheckpoint
-    | ChangeSites
-    | ChangeSettings
+    | AdminChange
     | AdmitDisk
     | RemoveVoter
     | ConfirmBackfill

@@ -1,6 +1,6 @@
 """The state that a new or restored cluster starts from."""
 
-from protoblend.commit_log.commands import FEATURE_LEVEL
+from protoblend.commit_log.commands import FEATURE_LEVEL, NEWEST_VERSIONS
 from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.commit_log.state import ClusterState
 from protoblend.commit_log.voters import Membership
@@ -35,7 +35,9 @@ def create_initial_state(
         state = snapshot
         state.membership = membership
         state.latest_rounds = {}
+        # The old cluster may have issued tokens that the snapshot does not know.
+        state.min_token_generation = first_round
         state.checkpoint_digests = {}
-        state.raise_versions(Versions(FEATURE_LEVEL, NEWEST_ALGORITHM_VERSION))
+        state.raise_versions(NEWEST_VERSIONS)
     state.start_round(first_round, now, now + state.settings.round_interval_seconds)
     return state

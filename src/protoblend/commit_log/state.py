@@ -5,15 +5,16 @@ conflicts, limits, closes, retention and membership.
 """
 
 import math
-from typing import Literal, NamedTuple
+from typing import Literal
 
 import msgspec
 
 from protoblend.commit_log import commands
 from protoblend.commit_log.outcomes import OutcomeHistory
 from protoblend.commit_log.receipts import RoundReceipts, UploadOutcome
+from protoblend.commit_log.registry import CONCURRENT_CHANGE, Refusal, Registry
 from protoblend.commit_log.voters import Membership
-from protoblend.protocol.admin import Versions
+from protoblend.protocol.admin import AuditEntry, Versions
 from protoblend.protocol.rounds import RoundRecord, RoundSettings, Strategy
 
 MIN_VOTER_COUNT = 2
@@ -23,20 +24,8 @@ _REMEMBERED_REQUEST_COUNT = 1024
 _MIN_ROUND_FRACTION = 0.25
 
 
-class Refusal(NamedTuple):
-    """The command changed nothing."""
-
-    reason: str
-
-
 STALE_EPOCH = Refusal("the membership changed meanwhile")
 Outcome = list[UploadOutcome] | Refusal | None
-
-
-class SiteRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    # Only the token of this generation is valid.
-    token_generation: int
-    revoked: bool = False
 
 
 class ClosedRound(msgspec.Struct, kw_only=True):
@@ -49,7 +38,7 @@ class ClosedRound(msgspec.Struct, kw_only=True):
     manifest_digest: bytes | None = None
 
 
-class ClusterState(msgspec.Struct, kw_only=True):
+class ClusterState(Registry, kw_only=True):
     # Stored as the format version, so that a node refuses the checkpoint of a level that it lacks.
     # A field of a later level keeps its default until then, because older nodes drop it.
     feature_level: Literal[1, 2] = msgspec.field(default=1, name="format_version")
@@ -57,16 +46,14 @@ class ClusterState(msgspec.Struct, kw_only=True):
     membership: Membership
     open_round: RoundReceipts
     # The rounds whose receipts are retained, in ascending order.
-    closed_rounds: dict[int, ClosedRound] = {}
-    unsealed_rounds: dict[int, RoundReceipts] = {}
+    closed_rounds: dict[int, ClosedRound] = msgspec.field(default_factory=dict)
+    unsealed_rounds: dict[int, RoundReceipts] = msgspec.field(default_factory=dict)
     # Uploads and blends of earlier rounds have expired.
     oldest_upload_round: int = 0
-    sites: dict[str, SiteRecord] = {}
-    excluded_sites: set[str] = set()
     # The latest closed round that each site took part in.
-    latest_rounds: dict[str, int] = {}
-    checkpoint_digests: dict[int, bytes] = {}
-    admin_request_ids: list[bytes] = []
+    latest_rounds: dict[str, int] = msgspec.field(default_factory=dict)
+    checkpoint_digests: dict[int, bytes] = msgspec.field(default_factory=dict)
+    admin_request_ids: list[bytes] = msgspec.field(default_factory=list)
     # Level 2.
     has_algorithm_pin: bool = False
     outcomes: OutcomeHistory = msgspec.field(default_factory=OutcomeHistory)
@@ -97,7 +84,8 @@ class ClusterState(msgspec.Struct, kw_only=True):
             case commands.CloseRound():
                 if command.round == self.round:
                     self._close_round(command)
-            case commands.ChangeSites() | commands.ChangeSettings():
+                    self._audit_change(command.audit)
+            case _ if isinstance(command, commands.AdminChange):
                 return self._apply_once(command)
             case commands.RecordOutcomes():
                 self.outcomes.add_round(command.period, command.visits)
@@ -115,7 +103,7 @@ class ClusterState(msgspec.Struct, kw_only=True):
             case commands.AdmitDisk():
                 return self._admit_disk(command)
             case commands.RemoveVoter():
-                return self._remove_voter(command.name)
+                return self._remove_voter(command)
             case commands.ConfirmBackfill():
                 self.membership = self.membership.confirm_backfill(command.disk_id)
             case commands.RaiseVersions():
@@ -158,6 +146,9 @@ class ClusterState(msgspec.Struct, kw_only=True):
             upload_count=receipts.upload_count,
         )
         self.latest_rounds.update(dict.fromkeys(receipts.digests, record.round))
+        for site_id in record.excluded_sites:
+            if site_id not in self.sites:
+                self.latest_rounds.pop(site_id, None)
         self._apply_retention()
         interval = self.settings.round_interval_seconds
         origin = record.closes_at if command.is_scheduled else command.closed_at
@@ -180,13 +171,44 @@ class ClusterState(msgspec.Struct, kw_only=True):
                 index: digest for index, digest in digests.items() if index >= command.oldest_index
             }
 
-    def _apply_once(self, command: commands.ChangeSites | commands.ChangeSettings) -> Outcome:
+    def _apply_once(self, command: commands.AdminChange) -> Outcome:
         if command.request_id in self.admin_request_ids:
             return None
         self.admin_request_ids.append(command.request_id)
         del self.admin_request_ids[:-_REMEMBERED_REQUEST_COUNT]
-        if isinstance(command, commands.ChangeSites):
-            return self._change_sites(command)
+        refusal = self._apply_change(command)
+        if refusal is None:
+            self._audit_change(command.audit)
+        return refusal
+
+    def _apply_change(self, command: commands.AdminChange) -> Refusal | None:
+        match command:
+            case commands.ChangeSettings():
+                return self._change_settings(command)
+            case commands.ChangeSites(action="enroll" | "rotate") if self.feature_level > 1:
+                return CONCURRENT_CHANGE
+            case commands.ChangeSites():
+                return self._change_sites(command)
+            case commands.IssueTokens():
+                return self._issue_tokens(command)
+            case commands.ImportTokens():
+                self._import_tokens(command)
+            case commands.DeleteSites():
+                if refusal := self.refuse_unknown_sites(command.site_ids):
+                    return refusal
+                self._delete_sites(command.site_ids)
+                self._withdraw_from_rounds(command.site_ids)
+            case commands.ChangeOperators():
+                return self._change_operators(command)
+            case commands.RemoveWorker():
+                return self._remove_worker(command.name)
+        return None
+
+    def _audit_change(self, entry: AuditEntry | None) -> None:
+        if self.feature_level > 1 and entry is not None:
+            self._append_audit_entry(entry)
+
+    def _change_settings(self, command: commands.ChangeSettings) -> Refusal | None:
         try:
             self.settings = merge_settings(self.settings, command.changes)
         except msgspec.ValidationError as error:
@@ -195,23 +217,21 @@ class ClusterState(msgspec.Struct, kw_only=True):
             self.has_algorithm_pin = pin
         return None
 
-    def _change_sites(self, command: commands.ChangeSites) -> Outcome:
-        unknown = [site_id for site_id in command.site_ids if site_id not in self.sites]
-        if unknown and command.action != "enroll":
-            return Refusal(f"site {unknown[0]!r} is not enrolled")
-        for site_id in dict.fromkeys(command.site_ids):
-            site = self.sites.get(site_id, SiteRecord(0, revoked=True))
-            match command.action:
-                case "rotate":
-                    self.sites[site_id] = SiteRecord(site.token_generation + 1)
-                case "enroll" if site.revoked:
-                    self.sites[site_id] = SiteRecord(site.token_generation + 1)
-                case "revoke":
-                    self.sites[site_id] = SiteRecord(site.token_generation, revoked=True)
-                case "exclude":
-                    self.excluded_sites.add(site_id)
-                case "include":
-                    self.excluded_sites.discard(site_id)
+    def _withdraw_from_rounds(self, site_ids: list[str]) -> None:
+        """An acknowledged upload stays in the open round, but no other blend will contain it."""
+        for site_id in site_ids:
+            self.latest_rounds.pop(site_id, None)
+        record = self.open_round.record
+        excluded_sites = tuple(
+            sorted([*record.excluded_sites, *set(site_ids).difference(record.excluded_sites)])
+        )
+        self.open_round.record = msgspec.structs.replace(record, excluded_sites=excluded_sites)
+
+    def _remove_worker(self, name: str) -> Refusal | None:
+        if name in self.membership.all_voters:
+            return Refusal(f"node {name!r} is an aggregator")
+        removed_names = tuple(dict.fromkeys((*self.membership.removed_names, name)))
+        self.membership = msgspec.structs.replace(self.membership, removed_names=removed_names)
         return None
 
     def _admit_disk(self, command: commands.AdmitDisk) -> Outcome:
@@ -223,12 +243,14 @@ class ClusterState(msgspec.Struct, kw_only=True):
         self.membership = self.membership.admit_disk(command.address, command.disk_id)
         return None
 
-    def _remove_voter(self, name: str) -> Outcome:
+    def _remove_voter(self, command: commands.RemoveVoter) -> Outcome:
+        name = command.name
         if name not in self.membership.all_voters:
             return Refusal(f"node {name!r} is not an aggregator")
         if len(self.membership.voters.keys() - {name}) < MIN_VOTER_COUNT:
             return Refusal(f"at least {MIN_VOTER_COUNT} aggregators must remain")
         self.membership = self.membership.remove_voter(name)
+        self._audit_change(command.audit)
         return None
 
 

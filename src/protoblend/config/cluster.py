@@ -1,5 +1,6 @@
 """A cluster directory: `cluster.toml`, the CA, the secrets and one bundle for each node."""
 
+import os
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal
@@ -11,6 +12,8 @@ from protoblend.protocol.admin import NodeAddress
 
 CLUSTER_CONFIG_FILE = "cluster.toml"
 CA_KEY_FILE = "ca.key"
+# An operator's own token, which takes precedence over `admin.token`.
+TOKEN_VARIABLE = "PROTOBLEND_OPERATOR_TOKEN"
 # The cluster directory holds the originals of the CA certificate and secrets under these names.
 DEFAULT_FILES = NodeFiles()
 
@@ -80,9 +83,12 @@ def load_cluster(directory: Path | str) -> Cluster:
             "`protoblend cluster up` or `protoblend cluster init` created"
         )
     config = load_toml(directory / CLUSTER_CONFIG_FILE, ClusterConfig)
-    token_path = directory / DEFAULT_FILES.admin_token
+    token = os.environ.get(TOKEN_VARIABLE, "").strip()
+    return Cluster(directory, config, token or read_token(directory / DEFAULT_FILES.admin_token))
+
+
+def read_token(path: Path) -> str:
     try:
-        admin_token = token_path.read_text(encoding="utf-8-sig").strip()
+        return path.read_text(encoding="utf-8-sig").strip()
     except (OSError, UnicodeDecodeError) as error:
-        raise ConfigError(f"cannot read the admin token in {token_path}: {error}") from None
-    return Cluster(directory, config, admin_token)
+        raise ConfigError(f"cannot read the admin token in {path}: {error}") from None

@@ -17,6 +17,8 @@ NODE_CONFIG_FILE = "node.toml"
 PID_FILE = "node.pid"
 # In the data directory of each initial aggregator of a restored cluster: the encoded state.
 RESTORE_FILE = "restore.snapshot"
+# In the bundle. It identifies the admin until the node has read the operators from the commit log.
+ADMIN_VERIFIER_FILE = "admin.verifier"
 
 _Config = TypeVar("_Config", bound=msgspec.Struct)
 
@@ -50,7 +52,7 @@ class NodeFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Shown to sites and operators. It may come from any CA that they trust.
     server_certificate: str = "server.pem"
     server_key: str = "server.key"
-    # The same on every node. Site tokens are derived from `token_secret`.
+    # Only a bundle for feature level 1 has these two. At level 2, the node deletes them.
     token_secret: str = "token.secret"
     admin_token: str = "admin.token"
     data_directory: str = "data"

@@ -6,15 +6,12 @@ See journal/feature-levels.md.
 import logging
 from collections.abc import Callable
 
-from protoblend.commit_log.commands import FEATURE_LEVEL, RaiseVersions
+from protoblend.commit_log.commands import NEWEST_VERSIONS, RaiseVersions
 from protoblend.membership.heartbeats import FailureDetector, Heartbeat
 from protoblend.protocol.admin import ClusterVersions, Versions
-from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION
 from protoblend.replication.follower import LogFollower
 
 logger = logging.getLogger(__name__)
-
-NEWEST_VERSIONS = Versions(FEATURE_LEVEL, NEWEST_ALGORITHM_VERSION)
 
 
 class Upgrader:

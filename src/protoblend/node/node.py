@@ -12,13 +12,17 @@ from protoblend.aggregation import (
     validate_parameters,
     verify_golden_digest,
 )
+from protoblend.commit_log.commands import NEWEST_VERSIONS
 from protoblend.commit_log.etcd_client import EtcdClient
 from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, FailureDetector, Heartbeat
 from protoblend.membership.roles import AggregatorRole, EmbeddedRole, Loop, Role, WorkerRole
-from protoblend.membership.upgrades import NEWEST_VERSIONS, Upgrader
+from protoblend.membership.upgrades import Upgrader
+from protoblend.node.access.authentication import Authenticator
+from protoblend.node.access.bundle_secrets import BundleSecrets
+from protoblend.node.access.issuer import Issuer
 from protoblend.node.compute.inputs import RoundInputs
 from protoblend.node.compute.owners import Owners
 from protoblend.node.compute.pool import ComputePool
@@ -26,7 +30,6 @@ from protoblend.node.compute.recomputer import BlendRecomputer
 from protoblend.node.compute.scheduler import Scheduler
 from protoblend.node.delivery.blend_source import BlendSource
 from protoblend.node.delivery.long_poll import Delivery
-from protoblend.node.frontend.authentication import RateLimiter, Tokens
 from protoblend.node.ingest.batcher import UploadBatcher
 from protoblend.node.ingest.round_clock import RoundClock
 from protoblend.node.ingest.uploads import Ingest
@@ -59,8 +62,6 @@ class Node:
         self.bundle = bundle
         self.config = config
         self.name = config.node.name
-        self.tokens = Tokens(bundle)
-        self.rate_limiter = RateLimiter()
         self.metrics = Metrics()
 
         self.peers = NodeClient(session, config.cluster_id)
@@ -98,6 +99,11 @@ class Node:
                 bundle, self.follower, self.replicator, self.heartbeats, self.repairer, etcd
             )
 
+        secrets = BundleSecrets(bundle)
+        self.authenticator = Authenticator(
+            bundle, secrets, self.follower, self.role.get_waiting_reason
+        )
+        self.issuer = Issuer(secrets, self.follower, self.authenticator)
         self.upgrader = Upgrader(self.follower, self.heartbeats, self.create_heartbeat)
         self.clock = RoundClock(self.follower, self.heartbeats)
         batcher = UploadBatcher(
@@ -140,6 +146,8 @@ class Node:
             (self.inputs.prefetch_uploads, 0.5),
             (self.blends.cache_absent_site_blends, 0.5),
             (self._delete_expired_segments, 5.0),
+            (self.authenticator.save_operators, 0.1),
+            (self.issuer.import_secrets, 1.0),
         ]
         if self.config.node.role == "aggregator":
             checkpointer = Checkpointer(self.follower, self.replicator, self._is_first_aggregator)

@@ -1,10 +1,11 @@
-"""Messages of the admin API. Every route needs the admin token; bodies are JSON unless stated.
+"""Messages of the admin API. Bodies are JSON unless stated.
 
 GET    /v1/admin/status                        -> NodeStatus (answers without a quorum too)
 GET    /v1/admin/settings                      -> RoundSettings
 PATCH  /v1/admin/settings                      some RoundSettings fields -> RoundSettings
 GET    /v1/admin/versions                      -> ClusterVersions
-GET    /v1/admin/sites                         -> list[SiteSummary]
+GET    /v1/admin/sites                         SiteFilter as the query -> list[SiteSummary]
+POST   /v1/admin/site-deletions                SiteSelection -> SiteDeletion
 POST   /v1/admin/sites                         SiteChange -> {site_id: token}
 GET    /v1/admin/sites/{site_id}/explanation   -> SiteExplanation
 GET    /v1/admin/rounds                        -> list[RoundSummary], ascending, the open one last
@@ -18,6 +19,12 @@ GET    /v1/admin/snapshot                      -> the encoded state, for a backu
 POST   /v1/admin/records                       MessagePack [[kind, number], [digest, ...]] as the
                                                fields `key` and `digests` -> MessagePack payloads
 DELETE /v1/admin/nodes/{name}                  -> 202; the removal shows in NodeStatus
+GET    /v1/admin/operators                     -> list[OperatorSummary]
+POST   /v1/admin/operators                     NewOperator -> OperatorToken
+DELETE /v1/admin/operators/{name}              -> 204
+PUT    /v1/admin/secrets/admin                 OperatorToken -> 204
+POST   /v1/admin/secrets/sites                 -> 204
+GET    /v1/admin/audit                         -> list[AuditEntry], oldest first
 """
 
 from typing import Annotated, Literal
@@ -25,11 +32,15 @@ from typing import Annotated, Literal
 import msgspec
 
 from protoblend.protocol.explanations import ClassExplanation
-from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST
+from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST, MAX_TAG_LENGTH
 from protoblend.protocol.messages import Receipt
 from protoblend.protocol.rounds import Strategy
+from protoblend.protocol.tokens import OPERATOR_TOKEN_PATTERN
 
 Role = Literal["aggregator", "worker"]
+OperatorRole = Literal["viewer", "admin"]
+_Tag = Annotated[str, msgspec.Meta(max_length=MAX_TAG_LENGTH)]
+_OperatorToken = Annotated[str, msgspec.Meta(pattern=OPERATOR_TOKEN_PATTERN)]
 # `enroll` is idempotent, and gives a revoked site a new token. Only `enroll` and `rotate`
 # return tokens.
 SiteAction = Literal["enroll", "rotate", "revoke", "exclude", "include"]
@@ -108,16 +119,73 @@ class SiteSelection(msgspec.Struct, forbid_unknown_fields=True):
     site_ids: Annotated[list[str], msgspec.Meta(max_length=MAX_SITES_PER_ADMIN_REQUEST)]
 
 
-class SiteChange(SiteSelection):
+class Cohort(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False):
+    """A site's inventory tags. An empty one is unknown."""
+
+    room_type: _Tag = ""
+    hardware: _Tag = ""
+
+
+class SiteChange(SiteSelection, omit_defaults=True):
     action: SiteAction = "enroll"
+    # By site, for `enroll` and `rotate`. An empty tag keeps the site's earlier one.
+    cohorts: dict[str, Cohort] = {}
 
 
-class SiteSummary(msgspec.Struct):
+class SiteFilter(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
+    """A site must match every field that is given."""
+
+    prefix: str = ""
+    room_type: str | None = None
+    hardware: str | None = None
+    revoked: bool | None = None
+    excluded: bool | None = None
+    # In neither the open round nor the newest closed one.
+    silent: bool | None = None
+
+
+class SiteDeletion(msgspec.Struct):
+    """When retention ends the deleted sites' data, in Unix seconds. None if none is stored."""
+
+    uploads_expire_at: float | None = None
+    receipts_expire_at: float | None = None
+
+
+class SiteSummary(msgspec.Struct, gc=False):
     site_id: str
     revoked: bool
     excluded: bool
     # The latest closed round that the site took part in.
     latest_round: int | None
+    room_type: str = ""
+    hardware: str = ""
+
+
+class NewOperator(msgspec.Struct, forbid_unknown_fields=True):
+    name: str
+    role: OperatorRole
+    # A random token of the caller's makes the request safe to repeat. By default, a new one.
+    token: _OperatorToken | None = None
+
+
+class OperatorToken(msgspec.Struct, forbid_unknown_fields=True):
+    token: _OperatorToken
+
+
+class OperatorSummary(msgspec.Struct):
+    name: str
+    role: OperatorRole
+    # When its token was issued, in Unix seconds.
+    created_at: float | None = None
+
+
+class AuditEntry(msgspec.Struct, frozen=True, gc=False):
+    # Unix seconds, by the clock of the node that handled the request.
+    time: float
+    operator: str
+    # The command, such as "sites revoke".
+    action: str
+    detail: str
 
 
 class RoundSummary(msgspec.Struct, kw_only=True):

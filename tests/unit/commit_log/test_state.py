@@ -7,7 +7,8 @@ from hypothesis import strategies as st
 from protoblend.commit_log import commands
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.receipts import UploadOutcome
-from protoblend.commit_log.state import STALE_EPOCH, Refusal, decode_state, encode_state
+from protoblend.commit_log.registry import Refusal
+from protoblend.commit_log.state import STALE_EPOCH, decode_state, encode_state
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.protocol import limits
 from protoblend.protocol.admin import NodeAddress
@@ -30,6 +31,11 @@ def create_commit(round_number=1, site_id="s", sequence=1, content=0, epoch=0, s
 
 def create_close(round_number, closed_at=0.0, is_scheduled=False):
     return commands.CloseRound(round=round_number, closed_at=closed_at, is_scheduled=is_scheduled)
+
+
+def create_enrollment(site_id, generation=1, cohorts=None):
+    token = commands.TokenRecord(site_id, generation, b"verifier")
+    return commands.IssueTokens(key_index=-1, tokens=[token], cohorts=cohorts or {})
 
 
 def test_resend_against_original():
@@ -82,7 +88,7 @@ def test_removal_waits_for_a_majority_of_the_remaining_disks():
 
 def test_delayed_copy_of_an_enrolment_against_revocation():
     state = create_state()
-    enrolment = commands.ChangeSites(action="enroll", site_ids=["s"])
+    enrolment = create_enrollment("s")
     state.apply(enrolment)
     state.apply(commands.ChangeSites(action="revoke", site_ids=["s"]))
     state.apply(enrolment)
@@ -118,7 +124,7 @@ def test_longer_retention_does_not_revive_expired_uploads():
 
 def test_settings_and_exclusions_apply_from_the_next_round():
     state = create_state()
-    state.apply(commands.ChangeSites(action="enroll", site_ids=["s"]))
+    state.apply(create_enrollment("s"))
     state.apply(commands.ChangeSites(action="exclude", site_ids=["s"]))
     state.apply(commands.ChangeSettings(changes={"strategy": "fedapa"}))
     state.apply(create_close(1))

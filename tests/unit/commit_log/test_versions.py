@@ -6,8 +6,9 @@ import msgspec
 import pytest
 
 from protoblend.commit_log import commands
+from protoblend.commit_log.commands import NEWEST_VERSIONS
 from protoblend.commit_log.state import STALE_EPOCH, decode_state, encode_state
-from protoblend.membership.upgrades import NEWEST_VERSIONS, Upgrader
+from protoblend.membership.upgrades import Upgrader
 from protoblend.protocol.admin import Versions
 from tests.unit.commit_log.test_state import create_address, create_close, create_state
 

@@ -14,7 +14,7 @@ import msgspec
 from protoblend.admin import archives
 from protoblend.admin.backup.restoration import RecordBatch, Restoration, create_restored_cluster
 from protoblend.admin.client.api import AdminClient
-from protoblend.admin.provisioning.bundles import IDENTITY_FILES
+from protoblend.admin.provisioning.bundles import list_identity_files
 from protoblend.config.cluster import (
     CLUSTER_CONFIG_FILE,
     DEFAULT_FILES,
@@ -75,7 +75,11 @@ def _list_cluster_files(cluster: Cluster) -> list[str]:
         for node in cluster.nodes
         for name in (NODE_CONFIG_FILE, DEFAULT_FILES.server_certificate, DEFAULT_FILES.server_key)
     ]
-    names = [CLUSTER_CONFIG_FILE, *IDENTITY_FILES, cluster.config.trusted_certificates]
+    names = [
+        CLUSTER_CONFIG_FILE,
+        *list_identity_files(cluster),
+        cluster.config.trusted_certificates,
+    ]
     names += [name for name in bundle_files if (cluster.directory / name).exists()]
     return list(dict.fromkeys(names))
 

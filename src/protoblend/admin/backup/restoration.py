@@ -117,7 +117,7 @@ def _expire_incomplete_rounds(state: ClusterState, store: SegmentStore) -> list[
 
 
 def _write_bundles(old_cluster: Cluster, directory: Path, config: ClusterConfig) -> Cluster:
-    for name in bundles.IDENTITY_FILES:
+    for name in bundles.list_identity_files(old_cluster):
         mode = PUBLIC_MODE if name == DEFAULT_FILES.ca_certificate else SECRET_MODE
         write_file(directory / name, (old_cluster.directory / name).read_bytes(), mode)
     write_file(

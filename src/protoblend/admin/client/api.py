@@ -1,30 +1,48 @@
 """The admin API, one method for each route."""
 
+import asyncio
+import logging
 from collections.abc import Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Self, TypeVar
+from urllib.parse import urlencode
 
 import msgspec
 
+from protoblend.admin.client.saved_registry import REGISTRY_FILE, save_registry
 from protoblend.admin.client.transport import AdminTransport
+from protoblend.admin.errors import AdminError
 from protoblend.config.cluster import Cluster
 from protoblend.protocol.admin import (
+    AuditEntry,
     ClusterVersions,
+    Cohort,
+    NewOperator,
+    NodeAddress,
     NodeStatus,
+    OperatorRole,
+    OperatorSummary,
+    OperatorToken,
     RoundSummary,
     SiteAction,
     SiteChange,
+    SiteDeletion,
     SiteExplanation,
+    SiteFilter,
     SiteSelection,
     SiteSummary,
 )
+from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.identifiers import validate_identifier
-from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST
+from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES, MAX_SITES_PER_ADMIN_REQUEST
 from protoblend.protocol.messages import CurrentRound
 from protoblend.protocol.reports import DEFAULT_REPORT_SECONDS, Report
 from protoblend.protocol.rounds import Manifest, RoundSettings
+from protoblend.protocol.tokens import create_operator_token
 
 if TYPE_CHECKING:
     from protoblend.protocol.uploads import Upload
+
+logger = logging.getLogger(__name__)
 
 _Item = TypeVar("_Item")
 
@@ -73,32 +91,124 @@ class AdminClient:
     ) -> RoundSettings:
         """Change some fields of `RoundSettings` from the next round on."""
         message = {**(changes or {}), **more_changes}
-        body = await self._transport.request("PATCH", "/v1/admin/settings", message)
+        nodes = await self._find_upgraded_nodes() if "algorithm_version" in message else None
+        body = await self._transport.request("PATCH", "/v1/admin/settings", message, nodes=nodes)
         return msgspec.json.decode(body, type=RoundSettings)
 
-    async def get_versions(self) -> ClusterVersions:
-        body = await self._transport.request("GET", "/v1/admin/versions")
+    async def _find_upgraded_nodes(self) -> list[NodeAddress]:
+        """A node of feature level 1 would set the algorithm version without pinning it."""
+        nodes = self.cluster.nodes
+        results = await asyncio.gather(
+            *(self._transport.request_once(node, "GET", "/v1/admin/versions") for node in nodes),
+            return_exceptions=True,
+        )
+        upgraded_nodes = [
+            n for n, result in zip(nodes, results, strict=True) if isinstance(result, bytes)
+        ]
+        if not upgraded_nodes:
+            raise AdminError(
+                "no running node can pin the algorithm version; upgrade one node first"
+            )
+        return upgraded_nodes
+
+    async def get_versions(self) -> ClusterVersions | None:
+        """Return None if the node that answers supports only feature level 1."""
+        try:
+            body = await self._transport.request("GET", "/v1/admin/versions")
+        except ProblemError as error:
+            if error.code != ErrorCode.NOT_FOUND:
+                raise
+            return None
         return msgspec.json.decode(body, type=ClusterVersions)
 
-    async def list_sites(self) -> list[SiteSummary]:
-        body = await self._transport.request("GET", "/v1/admin/sites")
+    async def get_feature_level(self) -> int:
+        versions = await self.get_versions()
+        return 1 if versions is None else versions.current.feature_level
+
+    async def list_sites(self, site_filter: SiteFilter | None = None) -> list[SiteSummary]:
+        query = urlencode(msgspec.to_builtins(site_filter or SiteFilter()))
+        if query and await self.get_feature_level() == 1:
+            raise AdminError("sites can be filtered once every node is upgraded")
+        path = f"/v1/admin/sites?{query}".removesuffix("?")
+        body = await self._transport.request("GET", path, timeout_seconds=_COMPUTE_TIMEOUT_SECONDS)
         return msgspec.json.decode(body, type=list[SiteSummary])
 
     async def change_sites(
-        self, site_ids: Iterable[str], action: SiteAction = "enroll"
+        self,
+        site_ids: Iterable[str],
+        action: SiteAction = "enroll",
+        cohorts: Mapping[str, Cohort] = {},
     ) -> dict[str, str]:
         """Apply `action` once to each site. `enroll` and `rotate` return tokens by site."""
-        unique_ids = list(dict.fromkeys(site_ids))
-        for site_id in unique_ids:
-            validate_identifier("site_id", site_id)
-        tokens: dict[str, str] = {}
-        for batch in split_batches(unique_ids, MAX_SITES_PER_ADMIN_REQUEST):
-            message = SiteChange(batch, action)
+
+        async def change_batch(batch: list[str]) -> dict[str, str]:
+            message = SiteChange(
+                batch, action, {key: cohorts[key] for key in batch if key in cohorts}
+            )
+            if len(msgspec.json.encode(message)) > MAX_BODY_SIZE_BYTES:
+                middle = len(batch) // 2
+                return await change_batch(batch[:middle]) | await change_batch(batch[middle:])
             body = await self._transport.request(
                 "POST", "/v1/admin/sites", message, is_idempotent=action != "rotate"
             )
-            tokens |= msgspec.json.decode(body, type=dict[str, str])
+            return msgspec.json.decode(body, type=dict[str, str])
+
+        tokens: dict[str, str] = {}
+        for batch in _split_site_ids(site_ids):
+            tokens |= await change_batch(batch)
+        if action in ("revoke", "rotate"):
+            await self.save_registry()
         return tokens
+
+    async def delete_sites(self, site_ids: Iterable[str]) -> SiteDeletion:
+        """Delete sites, and return when retention ends the last of their data."""
+        deletions = []
+        for batch in _split_site_ids(site_ids):
+            body = await self._transport.request(
+                "POST", "/v1/admin/site-deletions", SiteSelection(batch), is_idempotent=False
+            )
+            deletions.append(msgspec.json.decode(body, type=SiteDeletion))
+        await self.save_registry()
+        return max(deletions, key=lambda item: item.receipts_expire_at or 0, default=SiteDeletion())
+
+    async def list_operators(self) -> list[OperatorSummary]:
+        body = await self._transport.request("GET", "/v1/admin/operators")
+        return msgspec.json.decode(body, type=list[OperatorSummary])
+
+    async def add_operator(self, name: str, role: OperatorRole) -> str:
+        """Add an operator, and return its token."""
+        token = create_operator_token()
+        await self._transport.request("POST", "/v1/admin/operators", NewOperator(name, role, token))
+        await self.save_registry()
+        return token
+
+    async def remove_operator(self, name: str) -> None:
+        validate_identifier("name", name)
+        await self._transport.request("DELETE", f"/v1/admin/operators/{name}", is_idempotent=False)
+        await self.save_registry()
+
+    async def set_admin_token(self, token: str) -> None:
+        await self._transport.request("PUT", "/v1/admin/secrets/admin", OperatorToken(token))
+
+    async def rotate_site_key(self) -> None:
+        await self._transport.request("POST", "/v1/admin/secrets/sites")
+        await self.save_registry()
+
+    async def list_audit_entries(self) -> list[AuditEntry]:
+        body = await self._transport.request("GET", "/v1/admin/audit")
+        return msgspec.json.decode(body, type=list[AuditEntry])
+
+    async def save_registry(self) -> None:
+        """Copy the registry into the cluster directory, for a restore.
+
+        A failure is only logged, because the caller must still deliver the tokens of its change.
+        """
+        try:
+            await asyncio.to_thread(
+                save_registry, self.cluster.directory, await self.get_snapshot()
+            )
+        except (ProblemError, OSError) as error:
+            logger.warning("The change is made, but %s is out of date: %s", REGISTRY_FILE, error)
 
     async def explain_site(self, site_id: str) -> SiteExplanation:
         validate_identifier("site_id", site_id)
@@ -177,10 +287,18 @@ class AdminClient:
         return msgspec.msgpack.decode(body, type=list[bytes])
 
     async def remove_node(self, name: str) -> None:
-        """Request the removal of an aggregator. It is complete once `NodeStatus` shows it."""
+        """Request the removal of a node. It is complete once `NodeStatus` shows it."""
         validate_identifier("node name", name)
         other_nodes = [node for node in self.cluster.aggregators if node.name != name]
         await self._transport.request("DELETE", f"/v1/admin/nodes/{name}", nodes=other_nodes)
+
+
+def _split_site_ids(site_ids: Iterable[str]) -> Iterator[list[str]]:
+    """Raise `ProblemError` for an invalid identifier, before any batch is sent."""
+    unique_ids = list(dict.fromkeys(site_ids))
+    for site_id in unique_ids:
+        validate_identifier("site_id", site_id)
+    return split_batches(unique_ids, MAX_SITES_PER_ADMIN_REQUEST)
 
 
 def split_batches(items: list[_Item], batch_size: int) -> Iterator[list[_Item]]:

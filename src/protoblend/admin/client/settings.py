@@ -7,6 +7,7 @@ import msgspec
 
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
+from protoblend.commit_log.commands import FEATURE_LEVEL, NEWEST_VERSIONS
 from protoblend.protocol.rounds import RoundSettings
 
 
@@ -35,8 +36,28 @@ async def update_settings(
             parameters[name] = _parse_number(assignment, value)
     if assignments or not is_same_strategy:
         changes = {**changes, "parameters": parameters}
-    parse_settings(msgspec.structs.asdict(current) | dict(changes))
+    fields = msgspec.structs.asdict(current) | dict(changes)
+    if fields["algorithm_version"] == "auto":
+        del fields["algorithm_version"]
+    parse_settings(fields)
     return await client.update_settings(changes)
+
+
+async def describe_versions(client: AdminClient) -> list[str]:
+    """Return sentences on the versions in use, and on the nodes that hold them back."""
+    versions = await client.get_versions()
+    if versions is None:
+        return ["Feature level 1. The node that answered has not been upgraded."]
+    pin = "is pinned" if versions.is_algorithm_pinned else "follows the nodes' newest"
+    lines = [f"Feature level {versions.current.feature_level}. The algorithm version {pin}."]
+    is_final = versions.is_algorithm_pinned or versions.current == NEWEST_VERSIONS
+    if versions.current.feature_level < FEATURE_LEVEL or not is_final:
+        for name, supported in versions.nodes.items():
+            if supported is None:
+                lines.append(f"Waiting for {name}: start it, or run `protoblend nodes remove`.")
+            elif supported != NEWEST_VERSIONS:
+                lines.append(f"Waiting for {name}: upgrade it.")
+    return lines
 
 
 def _parse_number(assignment: str, text: str) -> float:

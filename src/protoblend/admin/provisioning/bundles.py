@@ -20,16 +20,24 @@ from protoblend.config.cluster import (
     Cluster,
     ClusterConfig,
     load_cluster,
+    read_token,
 )
-from protoblend.config.node import NODE_CONFIG_FILE, NodeConfig, load_node_bundle
+from protoblend.config.node import (
+    ADMIN_VERIFIER_FILE,
+    NODE_CONFIG_FILE,
+    NodeBundle,
+    NodeConfig,
+    load_node_bundle,
+)
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.rounds import RoundSettings
+from protoblend.protocol.tokens import compute_verifier, create_operator_token
 from protoblend.runtime.files import write_file
 
 AGGREGATOR_COUNTS = (1, 3, 5, 7)
-SECRET_FILES = (DEFAULT_FILES.token_secret, DEFAULT_FILES.admin_token)
-# What sites and operators know a cluster by. A restore keeps these files.
-IDENTITY_FILES = (DEFAULT_FILES.ca_certificate, CA_KEY_FILE, *SECRET_FILES)
+# A cluster directory has `token.secret` only if it was created for feature level 1.
+_LEVEL_1_SECRET_FILES = (DEFAULT_FILES.token_secret, DEFAULT_FILES.admin_token)
+_IDENTITY_FILES = (DEFAULT_FILES.ca_certificate, CA_KEY_FILE, DEFAULT_FILES.admin_token)
 _NODE_SPECIFIC_FIELDS = {"cluster_id", "node", "aggregators", "commit_log", "listen_host", "files"}
 
 
@@ -49,13 +57,12 @@ def create_cluster(
     config = plan_cluster(aggregator_hosts, worker_hosts, public_urls)
     options = {"initial_settings": settings or RoundSettings(), **(node_options or {})}
     node_configs = [create_node_config(config, node, options) for node in config.nodes]
-    for name in [CLUSTER_CONFIG_FILE, *IDENTITY_FILES, *(node.name for node in config.nodes)]:
+    for name in [CLUSTER_CONFIG_FILE, *_IDENTITY_FILES, *(node.name for node in config.nodes)]:
         if (directory / name).exists():
             raise AdminError(f"{directory / name} already exists; choose a new cluster directory")
     directory.mkdir(parents=True, exist_ok=True)
     certificates.create_authority(directory)
-    for name in SECRET_FILES:
-        write_file(directory / name, secrets.token_hex(32).encode())
+    write_file(directory / DEFAULT_FILES.admin_token, create_operator_token().encode())
     for node_config in node_configs:
         write_bundle(directory, node_config)
     write_toml(directory / CLUSTER_CONFIG_FILE, config)
@@ -111,11 +118,9 @@ def create_node_config(
 
 def read_node_options(cluster: Cluster) -> dict[str, Any]:
     """Return the `node.toml` options that a new node takes over from an existing one."""
-    for node in cluster.nodes:
-        directory = cluster.get_bundle_directory(node.name)
-        if (directory / NODE_CONFIG_FILE).exists():
-            fields = msgspec.structs.asdict(load_node_bundle(directory).config)
-            return {key: fields[key] for key in fields.keys() - _NODE_SPECIFIC_FIELDS}
+    for bundle in list_bundles(cluster):
+        fields = msgspec.structs.asdict(bundle.config)
+        return {key: fields[key] for key in fields.keys() - _NODE_SPECIFIC_FIELDS}
     return {}
 
 
@@ -143,9 +148,40 @@ def write_bundle(cluster_directory: Path, config: NodeConfig) -> None:
             key, config.node.name, get_hosts(config.node), usages
         )
         certificates.write_certificates(directory / certificate_name, [certificate])
-    for name in SECRET_FILES:
-        write_file(directory / name, (cluster_directory / name).read_bytes())
+    if (cluster_directory / DEFAULT_FILES.token_secret).exists():
+        for name in _LEVEL_1_SECRET_FILES:
+            write_file(directory / name, (cluster_directory / name).read_bytes())
+    else:
+        _write_admin_verifier(cluster_directory, directory)
     write_toml(directory / NODE_CONFIG_FILE, config)
+
+
+def _write_admin_verifier(cluster_directory: Path, bundle_directory: Path) -> None:
+    token = read_token(cluster_directory / DEFAULT_FILES.admin_token)
+    write_file(
+        bundle_directory / ADMIN_VERIFIER_FILE, compute_verifier(token.encode()).hex().encode()
+    )
+
+
+def withdraw_bundle_secrets(cluster: Cluster) -> None:
+    """Leave only the admin's verifier in each bundle, once the cluster has imported the secrets."""
+    for bundle in list_bundles(cluster):
+        _write_admin_verifier(cluster.directory, bundle.directory)
+        for name in _LEVEL_1_SECRET_FILES:
+            (bundle.directory / name).unlink(missing_ok=True)
+    (cluster.directory / DEFAULT_FILES.token_secret).unlink(missing_ok=True)
+
+
+def list_identity_files(cluster: Cluster) -> list[str]:
+    """Return the files that sites and operators know the cluster by, which a restore keeps."""
+    has_secret = (cluster.directory / DEFAULT_FILES.token_secret).exists()
+    return [*_IDENTITY_FILES, *([DEFAULT_FILES.token_secret] if has_secret else [])]
+
+
+def list_bundles(cluster: Cluster) -> list[NodeBundle]:
+    """Return the bundles that the cluster directory holds."""
+    directories = (cluster.get_bundle_directory(node.name) for node in cluster.nodes)
+    return [load_node_bundle(path) for path in directories if (path / NODE_CONFIG_FILE).exists()]
 
 
 def get_hosts(node: NodeAddress) -> list[str]:

@@ -84,10 +84,16 @@ async def remove_node(client: AdminClient, name: str) -> list[Path]:
     Return the `node.toml` files that changed.
     """
     cluster = client.cluster
+    if name in cluster.config.removed_node_names:
+        # A worker that was removed at feature level 1 is unknown to the log, and delays upgrades.
+        await client.remove_node(name)
+        return []
     node = cluster.get_node(name)
     if node.role == "aggregator":
         await _remove_voter(client, name)
     LocalCluster(cluster.directory).stop([name])
+    if node.role == "worker" and await client.get_versions() is not None:
+        await client.remove_node(name)
     cluster = update_cluster(
         cluster,
         nodes=[other for other in cluster.nodes if other != node],

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import time
 import zlib
 from collections.abc import Mapping
 from typing import TypeVar
@@ -10,57 +11,72 @@ import msgspec
 from aiohttp import StreamReader, hdrs, web
 from aiohttp.http import HttpProcessingError
 
-from protoblend.node.frontend.authentication import SiteCredential
+from protoblend.node.access.authentication import Credential, OperatorCredential, SiteCredential
 from protoblend.node.node import Node
-from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.protocol.admin import AuditEntry
+from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES, MAX_INTEGER
 from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
+from protoblend.replication.follower import POLL_INTERVAL_SECONDS
 
 _Message = TypeVar("_Message")
 
 NODE = web.AppKey("node", Node)
 AUTHENTICATED_CONNECTIONS = web.AppKey("authenticated_connections", set[web.RequestHandler])
+OPERATOR = web.RequestKey("operator", OperatorCredential)
 
 _BODY_TIMEOUT_SECONDS = 30.0
 _GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
 _INTEGER = re.compile(r"-?[0-9]{1,16}")
 
 
-async def authenticate(request: web.Request) -> SiteCredential | None:
-    """Return a site's current credential, or None for the admin. Raises `ProblemError`."""
-    node = request.app[NODE]
-    credential = node.tokens.verify_token(request.headers.get(hdrs.AUTHORIZATION, ""))
-    if credential is not None:
-        node.rate_limiter.admit_request(credential)
-        if reason := node.role.get_waiting_reason():
-            raise UnavailableError(reason)
-        if not credential.is_current(node.follower.state):
-            await node.follower.synchronize()
-            require_current_token(node, credential)
+async def authenticate(request: web.Request) -> Credential:
+    """Return the caller's current credential. Raises `ProblemError`."""
+    authorization = request.headers.get(hdrs.AUTHORIZATION, "")
+    credential = await request.app[NODE].authenticator.authenticate(authorization)
     request.app[AUTHENTICATED_CONNECTIONS].add(request.protocol)
     return credential
-
-
-def require_current_token(node: Node, credential: SiteCredential) -> None:
-    if not credential.is_current(node.follower.state):
-        raise ProblemError(
-            ErrorCode.UNAUTHORIZED,
-            f"the token of site {credential.site_id} is revoked, replaced or not enrolled",
-        )
 
 
 async def authorize_site(request: web.Request) -> SiteCredential:
     """Require the token of the site in the path."""
     credential = await authenticate(request)
-    if credential is None or credential.site_id != request.match_info["site_id"]:
+    site_id = request.match_info["site_id"]
+    if not isinstance(credential, SiteCredential) or credential.site_id != site_id:
         raise ProblemError(ErrorCode.FORBIDDEN, "this path needs the token of its own site")
     return credential
 
 
-async def authorize_admin(request: web.Request) -> Node:
-    if await authenticate(request) is not None:
-        raise ProblemError(ErrorCode.FORBIDDEN, "this path needs the admin token")
+async def authorize_viewer(request: web.Request) -> Node:
+    """Require any operator's token. A node without a quorum goes by what it last knew."""
+    credential = await authenticate(request)
+    if not isinstance(credential, OperatorCredential):
+        raise ProblemError(ErrorCode.FORBIDDEN, "this path needs an operator's token")
+    request[OPERATOR] = credential
     return request.app[NODE]
+
+
+async def authorize_admin(request: web.Request, *, needs_quorum: bool = True) -> Node:
+    """Require an admin's token that is valid at the head of the commit log."""
+    node = await authorize_viewer(request)
+    operator = request[OPERATOR]
+    if operator.role != "admin":
+        raise ProblemError(
+            ErrorCode.FORBIDDEN, f"this path needs an admin; {operator.name} is a {operator.role}"
+        )
+    if needs_quorum:
+        await node.follower.synchronize()
+        node.authenticator.require_current(operator)
+    return node
+
+
+def create_audit_entry(request: web.Request, action: str, detail: str = "") -> AuditEntry:
+    return AuditEntry(time.time(), request[OPERATOR].name, action, detail)
+
+
+async def wait_for_other_nodes() -> None:
+    """Return when every healthy node has polled the log, and so refuses a withdrawn token."""
+    await asyncio.sleep(2 * POLL_INTERVAL_SECONDS)
 
 
 def parse_integer(name: str, text: str, minimum: int = 0) -> int:

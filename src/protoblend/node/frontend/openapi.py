@@ -28,15 +28,23 @@ _DESCRIPTION = (
 )
 _SECURITY_SCHEMES = {
     "site_token": "From `protoblend sites enroll`. It opens only that site's paths.",
-    "admin_token": "The contents of `admin.token` in the cluster directory.",
+    "admin_token": "`admin.token` in the cluster directory, or another admin's token.",
+    "viewer_token": "From `protoblend operators add NAME --role viewer`.",
 }
 _SCHEMES_BY_TOKEN = {
     "site": ["site_token"],
     "admin": ["admin_token"],
-    "any": ["site_token", "admin_token"],
+    "viewer": ["viewer_token", "admin_token"],
+    "any": ["site_token", "viewer_token", "admin_token"],
     "none": [],
 }
-_TAGS_BY_TOKEN = {"site": "site", "any": "site", "admin": "admin", "none": "health"}
+_TAGS_BY_TOKEN = {
+    "site": "site",
+    "any": "site",
+    "viewer": "admin",
+    "admin": "admin",
+    "none": "health",
+}
 _HEADERS: dict[str, Schema] = {
     HIGHEST_SEQUENCE_HEADER: {
         "description": "The site's highest committed sequence in the round, if it has one.",

@@ -31,7 +31,7 @@ class Operation(NamedTuple):
     summary: str
     # The type of the body for each successful status, or None if there is no body.
     responses: Mapping[int, object]
-    token: Literal["site", "admin", "any", "none"] = "admin"
+    token: Literal["site", "viewer", "admin", "any", "none"] = "admin"
     request: object = None
     query: tuple[str, ...] = ()
     headers: tuple[str, ...] = ()
@@ -110,9 +110,14 @@ OPERATIONS = {
         media_types=(JSON_MEDIA_TYPE,),
     ),
     "get_status": Operation(
-        "GET /v1/admin/status", "Get this node's view of the cluster", {200: admin.NodeStatus}
+        "GET /v1/admin/status",
+        "Get this node's view of the cluster",
+        {200: admin.NodeStatus},
+        token="viewer",
     ),
-    "get_settings": Operation("GET /v1/admin/settings", "Get the settings", {200: RoundSettings}),
+    "get_settings": Operation(
+        "GET /v1/admin/settings", "Get the settings", {200: RoundSettings}, token="viewer"
+    ),
     "update_settings": Operation(
         "PATCH /v1/admin/settings",
         "Change the given settings from the next round on; omitted fields keep their values",
@@ -124,10 +129,11 @@ OPERATIONS = {
         "GET /v1/admin/versions",
         "Get the feature level and algorithm version in use, and those that each node supports",
         {200: admin.ClusterVersions},
+        token="viewer",
     ),
     "remove_node": Operation(
         "DELETE /v1/admin/nodes/{name}",
-        "Start to remove an aggregator",
+        "Start to remove a node",
         {202: None},
         errors=(ErrorCode.CHANGE_REFUSED,),
     ),
@@ -145,7 +151,12 @@ OPERATIONS = {
         media_types=_MSGPACK_ONLY,
     ),
     "list_sites": Operation(
-        "GET /v1/admin/sites", "List the enrolled sites", {200: list[admin.SiteSummary]}
+        "GET /v1/admin/sites",
+        "List the enrolled sites that match every given filter",
+        {200: list[admin.SiteSummary]},
+        token="viewer",
+        query=admin.SiteFilter.__struct_fields__,
+        errors=(ErrorCode.INVALID_PARAMETER,),
     ),
     "change_sites": Operation(
         "POST /v1/admin/sites",
@@ -154,14 +165,57 @@ OPERATIONS = {
         request=admin.SiteChange,
         errors=(ErrorCode.CHANGE_REFUSED,),
     ),
+    "delete_sites": Operation(
+        "POST /v1/admin/site-deletions",
+        "Delete sites from the inventory, and get when retention ends their uploads",
+        {200: admin.SiteDeletion},
+        request=admin.SiteSelection,
+        errors=(ErrorCode.CHANGE_REFUSED,),
+    ),
+    "list_operators": Operation(
+        "GET /v1/admin/operators", "List the operators", {200: list[admin.OperatorSummary]}
+    ),
+    "add_operator": Operation(
+        "POST /v1/admin/operators",
+        "Add an operator, and get its token",
+        {200: admin.OperatorToken},
+        request=admin.NewOperator,
+        errors=(ErrorCode.CHANGE_REFUSED,),
+    ),
+    "remove_operator": Operation(
+        "DELETE /v1/admin/operators/{name}",
+        "Remove an operator",
+        {204: None},
+        errors=(ErrorCode.CHANGE_REFUSED,),
+    ),
+    "rotate_admin_token": Operation(
+        "PUT /v1/admin/secrets/admin",
+        "Replace the token of the operator `admin` by the given one",
+        {204: None},
+        request=admin.OperatorToken,
+        errors=(ErrorCode.CHANGE_REFUSED,),
+    ),
+    "rotate_site_key": Operation(
+        "POST /v1/admin/secrets/sites",
+        "Derive later site tokens from a new key; earlier tokens stay valid",
+        {204: None},
+        errors=(ErrorCode.CHANGE_REFUSED,),
+    ),
+    "list_audit_entries": Operation(
+        "GET /v1/admin/audit", "List who changed what and when", {200: list[admin.AuditEntry]}
+    ),
     "get_explanation": Operation(
         "GET /v1/admin/sites/{site_id}/explanation",
         "Get a site's receipts and the peers behind its latest blend",
         {200: admin.SiteExplanation},
+        token="viewer",
         errors=_CLOSED_ROUND_ERRORS,
     ),
     "list_rounds": Operation(
-        "GET /v1/admin/rounds", "List the retained rounds", {200: list[admin.RoundSummary]}
+        "GET /v1/admin/rounds",
+        "List the retained rounds",
+        {200: list[admin.RoundSummary]},
+        token="viewer",
     ),
     "close_round": Operation(
         "POST /v1/admin/rounds/{round}/close",
@@ -195,22 +249,26 @@ OPERATIONS = {
         "GET /v1/admin/report",
         "Get the gain and participation by cohort, and the best labelling visits",
         {200: Report},
+        token="viewer",
         query=("since",),
     ),
     "get_overview": Operation(
         "GET /v1/admin/dashboard/overview",
         "Get nodes, rounds, latencies and the last hour's counts for the whole cluster",
         {200: Overview},
+        token="viewer",
     ),
     "get_fleet": Operation(
         "GET /v1/admin/dashboard/fleet",
         "Get the newest finished fleet view, and start to build a newer one if a round has closed",
         {200: FleetStatus},
+        token="viewer",
     ),
     "list_category_sites": Operation(
         "GET /v1/admin/dashboard/sites/{category}",
         "Get one page of the fleet view's sites in a category",
         {200: SitePage},
+        token="viewer",
         query=("offset", "limit"),
     ),
 }

@@ -34,7 +34,7 @@ _Rows = Annotated[
 
 PARAMETERS: dict[str, tuple[object, str]] = {
     "site_id": (_Identifier, "The site."),
-    "name": (_Identifier, "The node."),
+    "name": (_Identifier, "The node or the operator."),
     "round": (_Integer, "The round."),
     "sequence": (_Integer, "Chosen by the site. Its highest sequence in a round counts."),
     "after": (
@@ -46,6 +46,12 @@ PARAMETERS: dict[str, tuple[object, str]] = {
         f"Seconds to wait for a newer blend, capped at {limits.MAX_WAIT_SECONDS:g}. Default: 0.",
     ),
     "since": (_Integer, f"Seconds to look back. Default: {DEFAULT_REPORT_SECONDS}."),
+    "prefix": (str, "How the site's identifier starts."),
+    "room_type": (str, "The site's enrolled room type."),
+    "hardware": (str, "The site's enrolled hardware."),
+    "revoked": (bool, "Whether the site's token is revoked."),
+    "excluded": (bool, "Whether the site is nobody's peer."),
+    "silent": (bool, "Whether the site is in neither the open nor the newest closed round."),
     "category": (SiteCategory, "Why the sites need attention."),
     "offset": (_Integer, "Rows to skip. Default: 0."),
     "limit": (

@@ -12,6 +12,7 @@ from protoblend.node.frontend.context import AUTHENTICATED_CONNECTIONS, NODE
 from protoblend.node.frontend.listener import ConnectionLimits, Listener
 from protoblend.node.frontend.problems import report_problems
 from protoblend.node.frontend.routes import (
+    admin_access,
     admin_cluster,
     admin_rounds,
     admin_sites,
@@ -31,6 +32,7 @@ API_ROUTES = [
     *sites.routes,
     *health.routes,
     *admin_cluster.routes,
+    *admin_access.routes,
     *admin_sites.routes,
     *admin_rounds.routes,
     *dashboard.routes,

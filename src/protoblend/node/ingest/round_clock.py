@@ -8,6 +8,7 @@ import time
 
 from protoblend.commit_log.commands import CloseRound
 from protoblend.membership.heartbeats import FailureDetector
+from protoblend.protocol.admin import AuditEntry
 from protoblend.protocol.messages import CurrentRound
 from protoblend.replication.follower import LogFollower
 
@@ -48,12 +49,14 @@ class RoundClock:
         if self.get_seconds_until_close() == 0:
             await self.close_round(self._follower.state.round, is_scheduled=True)
 
-    async def close_round(self, round_number: int, *, is_scheduled: bool) -> None:
+    async def close_round(
+        self, round_number: int, *, is_scheduled: bool, audit: AuditEntry | None = None
+    ) -> None:
         now = self._heartbeats.get_cluster_time()
         if is_scheduled:
             # Later deadlines move back only if a majority of clocks says that they must.
             closes_at = self._follower.state.open_round.record.closes_at
             now = max(now, min(closes_at, self._heartbeats.get_cluster_time(is_upper_bound=True)))
         await self._follower.submit(
-            CloseRound(round=round_number, closed_at=now, is_scheduled=is_scheduled)
+            CloseRound(round=round_number, closed_at=now, is_scheduled=is_scheduled, audit=audit)
         )

@@ -1,21 +1,12 @@
 """One site's receipts, and the peers behind its latest blend."""
 
-from protoblend.commit_log.state import ClusterState
+from protoblend.node.monitoring.inventory import summarize_site
 from protoblend.node.node import Node
-from protoblend.protocol.admin import SiteExplanation, SiteSummary
+from protoblend.protocol.admin import SiteExplanation
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.messages import Receipt
 from protoblend.protocol.uploads import decode_canonical
 from protoblend.storage.segments import SegmentKey
-
-
-def summarize_site(state: ClusterState, site_id: str) -> SiteSummary:
-    return SiteSummary(
-        site_id,
-        revoked=state.sites[site_id].revoked,
-        excluded=site_id in state.excluded_sites,
-        latest_round=state.latest_rounds.get(site_id),
-    )
 
 
 async def explain_site(node: Node, site_id: str) -> SiteExplanation:

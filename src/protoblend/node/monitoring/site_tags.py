@@ -2,7 +2,7 @@
 
 import math
 
-from protoblend.commit_log.state import SiteRecord
+from protoblend.commit_log.registry import SiteRecord
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.uploads import GAIN_TAG, HARDWARE_TAG, ROOM_TYPE_TAG
 

@@ -1,7 +1,8 @@
 import pytest
 
 from protoblend.admin.errors import AdminError
-from protoblend.admin.provisioning.site_list import read_site_ids
+from protoblend.admin.provisioning.site_list import read_sites
+from protoblend.protocol.admin import Cohort
 
 
 @pytest.mark.parametrize(
@@ -17,7 +18,7 @@ from protoblend.admin.provisioning.site_list import read_site_ids
 )
 def test_spreadsheet_forms_give_the_same_sites(tmp_path, content):
     (tmp_path / "sites.csv").write_bytes(content)
-    assert read_site_ids(tmp_path / "sites.csv") == ["bus-1", "007"]
+    assert list(read_sites(tmp_path / "sites.csv")) == ["bus-1", "007"]
 
 
 @pytest.mark.parametrize(
@@ -27,6 +28,9 @@ def test_spreadsheet_forms_give_the_same_sites(tmp_path, content):
         (b"name\nbus-1\n", "no site_id column"),
         ("site_id\nbus-1\n".encode("utf-16"), "CSV UTF-8"),
         (b"site_id\n\n", "no site under"),
+        (b"site_id,hardware\na,x\na,y\n", "line 3: hardware is 'y', but 'x'"),
+        (b"site_id,room_type\na,h\xf4tel\n", "line 2: room_type .* CSV UTF-8"),
+        (b"site_id,room_type\na," + b"x" * 129, "129 characters"),
         (b"site_id,site_id\na,b\n", "more than one"),
         (b"site_id\nbus-1\n1.23E+11\n", r"line 3: site_id '1.23E\+11'"),
         (b"room,site_id\nbus\n", "line 2: site_id ''"),
@@ -37,4 +41,11 @@ def test_spreadsheet_forms_give_the_same_sites(tmp_path, content):
 def test_invalid_file_names_the_cause(tmp_path, content, message):
     (tmp_path / "sites.csv").write_bytes(content)
     with pytest.raises(AdminError, match=message):
-        read_site_ids(tmp_path / "sites.csv")
+        read_sites(tmp_path / "sites.csv")
+
+
+def test_room_type_and_hardware_are_kept(tmp_path):
+    content = "Hardware;Site ID;Room Type\nax200;a; hôtel \n;b\n;c;bus\nax210;c;\n"
+    (tmp_path / "sites.csv").write_text(content, encoding="utf-8")
+    expected = {"a": Cohort("hôtel", "ax200"), "b": Cohort(), "c": Cohort("bus", "ax210")}
+    assert read_sites(tmp_path / "sites.csv") == expected

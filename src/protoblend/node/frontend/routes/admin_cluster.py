@@ -11,6 +11,7 @@ from protoblend.commit_log.commands import (
     UNPIN_REQUEST_PREFIX,
     ChangeSettings,
     RemoveVoter,
+    RemoveWorker,
     create_request_id,
 )
 from protoblend.commit_log.state import encode_state, merge_settings
@@ -19,6 +20,7 @@ from protoblend.node.frontend import context
 from protoblend.node.monitoring.status import create_node_status
 from protoblend.protocol.admin import ClusterVersions
 from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
 from protoblend.replication.replica import ReadRequest
 
@@ -27,13 +29,13 @@ routes = web.RouteTableDef()
 
 @routes.get("/v1/admin/status")
 async def get_status(request: web.Request) -> web.Response:
-    node = await context.authorize_admin(request)
+    node = await context.authorize_viewer(request)
     return context.create_response(request, create_node_status(node))
 
 
 @routes.get("/v1/admin/settings")
 async def get_settings(request: web.Request) -> web.Response:
-    node = await context.authorize_admin(request)
+    node = await context.authorize_viewer(request)
     return context.create_response(request, (await node.follower.synchronize()).settings)
 
 
@@ -41,6 +43,8 @@ async def get_settings(request: web.Request) -> web.Response:
 async def update_settings(request: web.Request) -> web.Response:
     node = await context.authorize_admin(request)
     changes = await context.read_message(request, dict[str, Any])
+    detail = ", ".join(f"{name}={value}" for name, value in changes.items())
+    audit = context.create_audit_entry(request, "settings set", detail)
     request_id = create_request_id()
     if changes.get("algorithm_version") == "auto":
         del changes["algorithm_version"]
@@ -56,7 +60,9 @@ async def update_settings(request: web.Request) -> web.Response:
     if "parameters" in changes:
         # They are valid for this strategy only, which a concurrent request may change.
         changes["strategy"] = settings.strategy
-    await node.follower.submit_or_raise(ChangeSettings(changes=changes, request_id=request_id))
+    await node.follower.submit_or_raise(
+        ChangeSettings(changes=changes, request_id=request_id, audit=audit)
+    )
     return context.create_response(request, node.follower.state.settings)
 
 
@@ -71,7 +77,7 @@ def _require_algorithm_version(versions: ClusterVersions, version: int) -> None:
 
 @routes.get("/v1/admin/versions")
 async def get_versions(request: web.Request) -> web.Response:
-    node = await context.authorize_admin(request)
+    node = await context.authorize_viewer(request)
     await node.follower.synchronize()
     return context.create_response(request, await node.upgrader.get_versions())
 
@@ -80,8 +86,11 @@ async def get_versions(request: web.Request) -> web.Response:
 async def remove_node(request: web.Request) -> web.Response:
     node = await context.authorize_admin(request)
     name = request.match_info["name"]
-    membership = (await node.follower.synchronize()).membership
-    if name not in membership.removed_names:
+    validate_identifier("name", name)
+    state = node.follower.state
+    membership = state.membership
+    audit = context.create_audit_entry(request, "nodes remove", name)
+    if name in membership.all_voters:
         remaining = membership.voters.keys() - {name}
         ready_count = len(remaining & node.owners.serving_nodes.keys())
         if remaining and ready_count < get_majority_size(len(remaining)):
@@ -89,7 +98,13 @@ async def remove_node(request: web.Request) -> web.Response:
                 ErrorCode.CHANGE_REFUSED,
                 f"only {ready_count} of the {len(remaining)} remaining aggregators are ready",
             )
-        await node.follower.submit_or_raise(RemoveVoter(epoch=membership.epoch, name=name))
+        await node.follower.submit_or_raise(
+            RemoveVoter(epoch=membership.epoch, name=name, audit=audit)
+        )
+    elif state.feature_level == 1:
+        node.upgrader.forget_node(name)
+    elif name not in membership.removed_names:
+        await node.follower.submit_or_raise(RemoveWorker(name=name, audit=audit))
     return web.Response(status=202)
 
 

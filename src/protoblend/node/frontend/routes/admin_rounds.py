@@ -22,7 +22,7 @@ routes = web.RouteTableDef()
 
 @routes.get("/v1/admin/rounds")
 async def list_rounds(request: web.Request) -> web.Response:
-    node = await context.authorize_admin(request)
+    node = await context.authorize_viewer(request)
     return context.create_response(request, list_round_summaries(await node.follower.synchronize()))
 
 
@@ -35,7 +35,8 @@ async def close_round(request: web.Request) -> web.Response:
         raise ProblemError(
             ErrorCode.ROUND_NOT_OPEN, f"round {round_number} is not open yet", open_round=open_round
         )
-    await node.clock.close_round(round_number, is_scheduled=False)
+    audit = context.create_audit_entry(request, "rounds close", str(round_number))
+    await node.clock.close_round(round_number, is_scheduled=False, audit=audit)
     return context.create_response(request, node.clock.get_current_round())
 
 

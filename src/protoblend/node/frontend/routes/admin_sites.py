@@ -1,25 +1,29 @@
 """Admin routes for sites. `protocol/admin.py` lists them."""
 
-import asyncio
-
+import msgspec
 from aiohttp import web
 
-from protoblend.commit_log.commands import ChangeSites
+from protoblend.commit_log.commands import ChangeSites, DeleteSites
 from protoblend.node.frontend import context
-from protoblend.node.frontend.authentication import SiteCredential
-from protoblend.node.monitoring.explanation import explain_site, summarize_site
-from protoblend.protocol.admin import SiteChange
+from protoblend.node.monitoring import inventory
+from protoblend.node.monitoring.explanation import explain_site
+from protoblend.protocol.admin import AuditEntry, SiteChange, SiteFilter, SiteSelection
+from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.identifiers import validate_identifier
-from protoblend.replication.follower import POLL_INTERVAL_SECONDS
 
 routes = web.RouteTableDef()
+
+_MAX_AUDITED_SITE_COUNT = 50
 
 
 @routes.get("/v1/admin/sites")
 async def list_sites(request: web.Request) -> web.Response:
-    node = await context.authorize_admin(request)
-    state = await node.follower.synchronize()
-    summaries = [summarize_site(state, site_id) for site_id in sorted(state.sites)]
+    node = await context.authorize_viewer(request)
+    try:
+        site_filter = msgspec.convert(dict(request.query), SiteFilter, strict=False)
+    except msgspec.ValidationError as error:
+        raise ProblemError(ErrorCode.INVALID_PARAMETER, str(error)[:300]) from None
+    summaries = await inventory.list_sites(await node.follower.synchronize(), site_filter)
     return context.create_response(request, summaries)
 
 
@@ -27,23 +31,42 @@ async def list_sites(request: web.Request) -> web.Response:
 async def change_sites(request: web.Request) -> web.Response:
     node = await context.authorize_admin(request)
     change = await context.read_message(request, SiteChange)
-    for site_id in change.site_ids:
-        validate_identifier("site_id", site_id)
-    await node.follower.submit_or_raise(ChangeSites(action=change.action, site_ids=change.site_ids))
+    audit = _create_audit_entry(request, change.action, change.site_ids)
     tokens = {}
     if change.action in ("enroll", "rotate"):
-        sites = node.follower.state.sites
-        for site_id in change.site_ids:
-            credential = SiteCredential(site_id, sites[site_id].token_generation)
-            tokens[site_id] = node.tokens.create_site_token(credential)
+        tokens = await node.issuer.issue_site_tokens(request[context.OPERATOR], change, audit)
+    else:
+        await node.follower.submit_or_raise(
+            ChangeSites(action=change.action, site_ids=change.site_ids, audit=audit)
+        )
     if change.action in ("revoke", "rotate"):
-        # Answer only when every healthy node has polled the log and refuses the old token.
-        await asyncio.sleep(2 * POLL_INTERVAL_SECONDS)
+        await context.wait_for_other_nodes()
     return context.create_response(request, tokens)
+
+
+@routes.post("/v1/admin/site-deletions")
+async def delete_sites(request: web.Request) -> web.Response:
+    node = await context.authorize_admin(request)
+    site_ids = (await context.read_message(request, SiteSelection)).site_ids
+    audit = _create_audit_entry(request, "delete", site_ids)
+    deletion = inventory.forecast_expiry(node.follower.state, site_ids)
+    await node.follower.submit_or_raise(DeleteSites(site_ids=site_ids, audit=audit))
+    await context.wait_for_other_nodes()
+    return context.create_response(request, deletion)
 
 
 @routes.get("/v1/admin/sites/{site_id}/explanation")
 async def get_explanation(request: web.Request) -> web.Response:
-    node = await context.authorize_admin(request)
+    node = await context.authorize_viewer(request)
     explanation = await explain_site(node, request.match_info["site_id"])
     return context.create_response(request, explanation)
+
+
+def _create_audit_entry(request: web.Request, action: str, site_ids: list[str]) -> AuditEntry:
+    """Raises `ProblemError` for an invalid identifier."""
+    for site_id in site_ids:
+        validate_identifier("site_id", site_id)
+    detail = ", ".join(site_ids[:_MAX_AUDITED_SITE_COUNT])
+    if len(site_ids) > _MAX_AUDITED_SITE_COUNT:
+        detail += f" and {len(site_ids) - _MAX_AUDITED_SITE_COUNT} more"
+    return context.create_audit_entry(request, f"sites {action}", detail)

@@ -48,7 +48,7 @@ page_routes = web.RouteTableDef()
 
 @routes.get("/v1/admin/report")
 async def get_report(request: web.Request) -> web.Response:
-    node = await context.authorize_admin(request)
+    node = await context.authorize_viewer(request)
     since = context.parse_integer("since", request.query.get("since", str(DEFAULT_REPORT_SECONDS)))
     history = (await node.follower.synchronize()).outcomes
     start_time = node.heartbeats.get_cluster_time() - since
@@ -60,20 +60,20 @@ async def get_report(request: web.Request) -> web.Response:
 
 @routes.get("/v1/admin/dashboard/overview")
 async def get_overview(request: web.Request) -> web.Response:
-    await context.authorize_admin(request)
+    await context.authorize_viewer(request)
     overview = await request.app[ACTIVITY].create_overview()
     return context.create_response(request, overview, headers=_DATA_HEADERS)
 
 
 @routes.get("/v1/admin/dashboard/fleet")
 async def get_fleet(request: web.Request) -> web.Response:
-    await context.authorize_admin(request)
+    await context.authorize_viewer(request)
     return context.create_response(request, request.app[FLEET].get_status(), headers=_DATA_HEADERS)
 
 
 @routes.get("/v1/admin/dashboard/sites/{category}")
 async def list_category_sites(request: web.Request) -> web.Response:
-    await context.authorize_admin(request)
+    await context.authorize_viewer(request)
     category, categories = request.match_info["category"], get_args(SiteCategory)
     if category not in categories:
         raise ProblemError(

@@ -4,6 +4,7 @@ import math
 
 from aiohttp import hdrs, web
 
+from protoblend.node.access.authentication import SiteCredential
 from protoblend.node.frontend import context
 from protoblend.node.ingest.uploads import Acknowledgement, UploadKey
 from protoblend.node.node import Node
@@ -31,7 +32,7 @@ async def get_current_round(request: web.Request) -> web.Response:
     credential = await context.authenticate(request)
     state = await node.follower.synchronize()
     headers = {}
-    if credential is not None:
+    if isinstance(credential, SiteCredential):
         headers = _create_owner_headers(node, credential.site_id)
         if receipts := state.open_round.get_site_receipts(credential.site_id):
             headers[HIGHEST_SEQUENCE_HEADER] = str(max(receipts))
@@ -61,7 +62,7 @@ async def get_blend(request: web.Request) -> web.Response:
     after = context.parse_integer("after", request.query.get("after", "0"), minimum=-1)
     wait_seconds = _parse_wait(request.query.get("wait", "0"))
     blend = await node.delivery.wait_for_blend(credential.site_id, after, wait_seconds)
-    context.require_current_token(node, credential)
+    node.authenticator.require_current(credential)
     headers = _create_owner_headers(node, credential.site_id)
     if blend is None:
         return web.Response(status=204, headers=headers)

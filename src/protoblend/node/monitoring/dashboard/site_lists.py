@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from protoblend.commit_log.state import SiteRecord
+from protoblend.commit_log.registry import SiteRecord
 from protoblend.node.monitoring.dashboard.heat_map import get_cohort_tags
 from protoblend.node.monitoring.dashboard.messages import SiteCategory, SiteRow
 from protoblend.node.monitoring.dashboard.site_checks import SiteMeasures, find_suspects

@@ -1,7 +1,7 @@
 import pytest
 
-from protoblend.node.frontend import authentication
-from protoblend.node.frontend.authentication import RateLimiter, SiteCredential
+from protoblend.node.access import authentication
+from protoblend.node.access.authentication import RateLimiter, SiteCredential
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.limits import SITE_REQUEST_BURST
 

@@ -1,0 +1,32 @@
+"""A copy of the registry in the cluster directory, for a restore after every disk is lost."""
+
+from pathlib import Path
+
+import msgspec
+
+from protoblend.admin.errors import AdminError
+from protoblend.commit_log.registry import Registry
+from protoblend.runtime.files import write_file
+
+REGISTRY_FILE = "registry.snapshot"
+
+
+class _SavedRegistry(Registry):
+    format_version: int = 1
+
+
+def save_registry(directory: Path, snapshot: bytes) -> None:
+    """Save the registry of the encoded `ClusterState`, whose format version it keeps."""
+    registry = msgspec.msgpack.decode(snapshot, type=_SavedRegistry)
+    write_file(directory / REGISTRY_FILE, msgspec.msgpack.encode(registry))
+
+
+def load_saved_registry(directory: Path) -> Registry | None:
+    """Return the registry as of the last change of credentials that was made from `directory`."""
+    path = directory / REGISTRY_FILE
+    if not path.exists():
+        return None
+    try:
+        return msgspec.msgpack.decode(path.read_bytes(), type=_SavedRegistry)
+    except ValueError as error:
+        raise AdminError(f"cannot read {path}: {error}") from None

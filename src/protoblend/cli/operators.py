@@ -1,0 +1,65 @@
+"""`protoblend operators` and `protoblend audit`."""
+
+from typing import Annotated, Literal
+
+import typer
+
+from protoblend.cli.options import ClusterOption, JsonOption, call_cluster, create_group
+from protoblend.cli.output import format_time, print_json, print_line, print_table
+
+app = create_group("Give people and programs their own tokens.")
+
+NameArgument = Annotated[str, typer.Argument(metavar="NAME", help="The name in the audit log.")]
+
+
+@app.command("add")
+def add_operator(
+    name: NameArgument,
+    cluster: ClusterOption,
+    role: Annotated[
+        Literal["viewer", "admin"],
+        typer.Option(help="A viewer reads reports and the dashboard. An admin may do everything."),
+    ],
+    as_json: JsonOption = False,
+) -> None:
+    """Add an operator and print its token, which cannot be shown again."""
+    token = call_cluster(cluster, lambda client: client.add_operator(name, role))
+    if as_json:
+        print_json({"name": name, "role": role, "token": token})
+    else:
+        print_line(token)
+
+
+@app.command("list")
+def list_operators(cluster: ClusterOption, as_json: JsonOption = False) -> None:
+    """List the operators."""
+    operators = call_cluster(cluster, lambda client: client.list_operators())
+    if as_json:
+        print_json(operators)
+        return
+    print_table(
+        ["NAME", "ROLE", "TOKEN_ISSUED_AT"],
+        ([item.name, item.role, format_time(item.created_at)] for item in operators),
+    )
+
+
+@app.command("remove")
+def remove_operator(name: NameArgument, cluster: ClusterOption) -> None:
+    """Remove an operator. Its token stops working."""
+    call_cluster(cluster, lambda client: client.remove_operator(name))
+    print_line(f"Removed {name}.")
+
+
+def show_audit_log(cluster: ClusterOption, as_json: JsonOption = False) -> None:
+    """List who changed what and when, oldest first."""
+    entries = call_cluster(cluster, lambda client: client.list_audit_entries())
+    if as_json:
+        print_json(entries)
+        return
+    print_table(
+        ["TIME", "OPERATOR", "ACTION", "DETAIL"],
+        (
+            [format_time(entry.time), entry.operator, entry.action, entry.detail]
+            for entry in entries
+        ),
+    )

@@ -1,0 +1,152 @@
+"""The part of the state that operators change: sites, operators and the audit log.
+
+It holds no secret in the clear. See journal/credentials.md.
+"""
+
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from protoblend.commit_log import commands
+from protoblend.commit_log.commands import Operator
+from protoblend.protocol.admin import AuditEntry, Cohort
+from protoblend.protocol.tokens import ADMIN_NAME
+
+MAX_AUDIT_ENTRY_COUNT = 20_000
+MAX_OPERATOR_COUNT = 1000
+
+
+class Refusal(NamedTuple):
+    """The command changed nothing."""
+
+    reason: str
+
+
+# The command was prepared from a state that has changed since. Its sender may prepare it again.
+CONCURRENT_CHANGE = Refusal("another operator changed the same credentials meanwhile")
+
+
+class SiteRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    token_generation: int
+    revoked: bool = False
+    # Level 2. Empty if the token is revoked, or if it dates from level 1 and is not imported yet.
+    verifier: bytes = b""
+    # The site key that the token is derived from.
+    key_index: int = 0
+    cohort_index: int = 0
+
+    @property
+    def needs_import(self) -> bool:
+        return not self.verifier and not self.revoked
+
+
+_UNKNOWN_SITE = SiteRecord(0, revoked=True)
+
+
+class Registry(msgspec.Struct, kw_only=True):
+    sites: dict[str, SiteRecord] = {}
+    excluded_sites: set[str] = set()
+    # Level 2 from here on. The revision rises with each change by an operator.
+    revision: int = 0
+    cohorts: list[Cohort] = msgspec.field(default_factory=lambda: [Cohort()])
+    # Above the generation of every deleted site, so that no token is ever issued twice.
+    min_token_generation: int = 1
+    # Empty until the first `ChangeOperators`. Until then, each node's bundle identifies the admin.
+    operators: dict[str, Operator] = {}
+    operators_revision: int = 0
+    site_key_count: int = 0
+    audit_log: list[AuditEntry] = []
+
+    def get_cohort(self, site_id: str) -> Cohort:
+        return self.cohorts[self.sites.get(site_id, _UNKNOWN_SITE).cohort_index]
+
+    def has_token(self, site_id: str) -> bool:
+        return not self.sites.get(site_id, _UNKNOWN_SITE).revoked
+
+    def get_next_generation(self, site_id: str) -> int:
+        generation = self.sites.get(site_id, _UNKNOWN_SITE).token_generation
+        return max(generation + 1, self.min_token_generation)
+
+    def get_age_order(self) -> tuple[int, int]:
+        """Return a key that is higher for a later registry of the same cluster."""
+        # Level 1 has no revision, but each of its token changes raises this sum.
+        sites = self.sites.values()
+        return self.revision, sum(2 * site.token_generation + site.revoked for site in sites)
+
+    def adopt_registry(self, other: "Registry") -> None:
+        """Take over every field of the registry, as a restore does from a later state."""
+        for name in Registry.__struct_fields__:
+            setattr(self, name, getattr(other, name))
+
+    def _append_audit_entry(self, entry: AuditEntry) -> None:
+        self.revision += 1
+        self.audit_log.append(entry)
+        del self.audit_log[:-MAX_AUDIT_ENTRY_COUNT]
+
+    def refuse_unknown_sites(self, site_ids: list[str]) -> Refusal | None:
+        unknown_id = next((site_id for site_id in site_ids if site_id not in self.sites), None)
+        return None if unknown_id is None else Refusal(f"site {unknown_id!r} is not enrolled")
+
+    def _change_sites(self, command: commands.ChangeSites) -> Refusal | None:
+        if command.action != "enroll" and (refusal := self.refuse_unknown_sites(command.site_ids)):
+            return refusal
+        for site_id in dict.fromkeys(command.site_ids):
+            site = self.sites.get(site_id, _UNKNOWN_SITE)
+            match command.action:
+                case "enroll" | "rotate" if command.action == "rotate" or site.revoked:
+                    self.sites[site_id] = SiteRecord(site.token_generation + 1)
+                case "revoke":
+                    self.sites[site_id] = replace(site, revoked=True, verifier=b"")
+                case "exclude":
+                    self.excluded_sites.add(site_id)
+                case "include":
+                    self.excluded_sites.discard(site_id)
+        return None
+
+    def _issue_tokens(self, command: commands.IssueTokens) -> Refusal | None:
+        if command.key_index != self.site_key_count - 1 or any(
+            token.generation != self.get_next_generation(token.site_id) for token in command.tokens
+        ):
+            return CONCURRENT_CHANGE
+        for token in command.tokens:
+            cohort_index = self.sites.get(token.site_id, _UNKNOWN_SITE).cohort_index
+            self.sites[token.site_id] = SiteRecord(
+                token.generation, False, token.verifier, command.key_index, cohort_index
+            )
+        indexes = {cohort: index for index, cohort in enumerate(self.cohorts)}
+        for site_id, change in command.cohorts.items():
+            if (site := self.sites.get(site_id)) is not None:
+                old = self.cohorts[site.cohort_index]
+                cohort = Cohort(change.room_type or old.room_type, change.hardware or old.hardware)
+                index = indexes.setdefault(cohort, len(self.cohorts))
+                if index == len(self.cohorts):
+                    self.cohorts.append(cohort)
+                self.sites[site_id] = replace(site, cohort_index=index)
+        return None
+
+    def _import_tokens(self, command: commands.ImportTokens) -> None:
+        for token in command.tokens:
+            site = self.sites.get(token.site_id, _UNKNOWN_SITE)
+            if site.needs_import and site.token_generation == token.generation:
+                self.sites[token.site_id] = replace(site, verifier=token.verifier)
+
+    def _delete_sites(self, site_ids: list[str]) -> None:
+        for site_id in site_ids:
+            generation = self.sites.pop(site_id, _UNKNOWN_SITE).token_generation
+            self.min_token_generation = max(self.min_token_generation, generation + 1)
+            self.excluded_sites.discard(site_id)
+
+    def _change_operators(self, command: commands.ChangeOperators) -> Refusal | None:
+        if command.previous_revision != self.operators_revision:
+            return CONCURRENT_CHANGE
+        if ADMIN_NAME not in command.operators or command.operators[ADMIN_NAME].role != "admin":
+            return Refusal(
+                f"operator {ADMIN_NAME!r} must remain an admin; `protoblend secrets rotate admin` "
+                "replaces its token"
+            )
+        if len(command.operators) > MAX_OPERATOR_COUNT:
+            return Refusal(f"a cluster has at most {MAX_OPERATOR_COUNT} operators")
+        self.operators, self.site_key_count = command.operators, command.site_key_count
+        self.operators_revision += 1
+        return None

@@ -1,0 +1,1 @@
+"""Who may call a node: authentication, and the issuing of tokens."""

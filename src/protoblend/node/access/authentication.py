@@ -1,0 +1,175 @@
+"""Checks bearer tokens against the registry's verifiers, and limits each site's request rate."""
+
+import asyncio
+import hmac
+import math
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+
+from protoblend.config.node import NodeBundle
+from protoblend.node.access.bundle_secrets import BundleSecrets
+from protoblend.protocol import tokens
+from protoblend.protocol.admin import OperatorRole
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.protocol.limits import SITE_REQUEST_BURST, SITE_REQUESTS_PER_SECOND
+from protoblend.replication.follower import LogFollower
+from protoblend.runtime.files import write_file
+
+_OPERATORS_FILE = "operators.msgpack"
+
+
+class SiteCredential(NamedTuple):
+    site_id: str
+    generation: int
+
+
+class OperatorCredential(NamedTuple):
+    name: str
+    role: OperatorRole
+    token: bytes
+
+    def __repr__(self) -> str:
+        return f"OperatorCredential({self.name!r}, {self.role!r})"
+
+
+Credential = SiteCredential | OperatorCredential
+
+
+class _KnownOperators(msgspec.Struct):
+    """Saved on disk, so that a node that starts without a quorum can show its status."""
+
+    revision: int
+    by_verifier: dict[bytes, tuple[str, OperatorRole]]
+    format_version: int = 1
+
+
+class Authenticator:
+    def __init__(
+        self,
+        bundle: NodeBundle,
+        bundle_secrets: BundleSecrets,
+        follower: LogFollower,
+        get_waiting_reason: Callable[[], str | None],
+    ) -> None:
+        self._secrets = bundle_secrets
+        self._follower = follower
+        self._get_waiting_reason = get_waiting_reason
+        self._rate_limiter = RateLimiter()
+        self._path = bundle.data_directory / _OPERATORS_FILE
+        try:
+            self._operators = msgspec.msgpack.decode(self._path.read_bytes(), type=_KnownOperators)
+        except (OSError, ValueError):
+            admin: tuple[str, OperatorRole] = (tokens.ADMIN_NAME, "admin")
+            self._operators = _KnownOperators(0, {bundle_secrets.admin_verifier: admin})
+        self._saved_operators = self._operators.by_verifier
+
+    def try_authenticate(self, authorization: str) -> Credential | None:
+        """Decide from the applied state, or return None if the token may be newer than it.
+
+        Raises `ProblemError`.
+        """
+        scheme, _, text = authorization.partition(" ")
+        token = text.strip().encode(errors="replace")
+        if not token or scheme.lower() != "bearer":
+            raise _create_token_error()
+        if token.startswith(tokens.SITE_TOKEN_PREFIX):
+            return self._authenticate_site(token)
+        return self._authenticate_operator(token)
+
+    async def authenticate(self, authorization: str) -> Credential:
+        """Raises `ProblemError`: `UnavailableError` if only the unreachable log could decide."""
+        credential = self.try_authenticate(authorization)
+        if credential is None:
+            await self._follower.synchronize()
+            credential = self.try_authenticate(authorization)
+        if credential is None:
+            raise _create_token_error()
+        return credential
+
+    def require_current(self, credential: Credential) -> None:
+        """Raise `ProblemError` if the applied state has withdrawn `credential` meanwhile."""
+        if isinstance(credential, OperatorCredential):
+            is_current = self._authenticate_operator(credential.token) == credential
+        else:
+            site = self._follower.state.sites.get(credential.site_id)
+            is_current = (
+                site is not None
+                and not site.revoked
+                and site.token_generation == credential.generation
+            )
+        if not is_current:
+            raise _create_token_error()
+
+    async def save_operators(self) -> None:
+        operators = self._get_operators()
+        if operators.by_verifier != self._saved_operators:
+            await asyncio.to_thread(write_file, self._path, msgspec.msgpack.encode(operators))
+            self._saved_operators = operators.by_verifier
+
+    def _authenticate_site(self, token: bytes) -> SiteCredential | None:
+        try:
+            site_id, generation = tokens.parse_site_token(token)
+        except ValueError:
+            raise _create_token_error() from None
+        if reason := self._get_waiting_reason():
+            raise UnavailableError(reason)
+        site = self._follower.state.sites.get(site_id)
+        if site is None or generation > site.token_generation:
+            return None
+        verifier = site.verifier
+        if not verifier and not site.revoked:
+            if (key := self._secrets.site_key) is None:
+                return None
+            expected_token = tokens.create_site_token(key, site_id, site.token_generation)
+            verifier = tokens.compute_verifier(expected_token)
+        if not hmac.compare_digest(tokens.compute_verifier(token), verifier):
+            raise _create_token_error()
+        credential = SiteCredential(site_id, generation)
+        self._rate_limiter.admit_request(credential)
+        return credential
+
+    def _authenticate_operator(self, token: bytes) -> OperatorCredential | None:
+        operator = self._get_operators().by_verifier.get(tokens.compute_verifier(token))
+        return None if operator is None else OperatorCredential(*operator, token)
+
+    def _get_operators(self) -> _KnownOperators:
+        """While the node replays the log, the saved operators are newer than the state's."""
+        state = self._follower.current_state
+        if state is not None and state.operators_revision > self._operators.revision:
+            by_verifier = {
+                item.verifier: (name, item.role) for name, item in state.operators.items()
+            }
+            self._operators = _KnownOperators(state.operators_revision, by_verifier)
+        return self._operators
+
+
+def _create_token_error() -> ProblemError:
+    return ProblemError(
+        ErrorCode.UNAUTHORIZED,
+        "the token in `Authorization: Bearer TOKEN` is missing, invalid, revoked or replaced",
+    )
+
+
+class RateLimiter:
+    """A token bucket for each credential, stored as the time at which it is full.
+
+    Only a current token gets this far, so nobody else can use up a site's requests.
+    """
+
+    def __init__(self) -> None:
+        self._full_times: dict[SiteCredential, float] = {}
+
+    def admit_request(self, credential: SiteCredential) -> None:
+        now = time.monotonic()
+        full_time = max(self._full_times.get(credential, now), now) + 1 / SITE_REQUESTS_PER_SECOND
+        excess_seconds = full_time - now - SITE_REQUEST_BURST / SITE_REQUESTS_PER_SECOND
+        if excess_seconds > 0:
+            raise ProblemError(
+                ErrorCode.RATE_LIMITED,
+                f"site {credential.site_id} exceeds {SITE_REQUESTS_PER_SECOND:g} requests a second",
+                retry_after_seconds=math.ceil(excess_seconds),
+            )
+        self._full_times[credential] = full_time

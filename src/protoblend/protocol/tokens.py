@@ -1,0 +1,40 @@
+"""Token formats. Nodes store only a token's verifier, from which the token cannot be computed.
+
+A site token is `pb1.<site_id in base64url>.<generation>.<HMAC-SHA-256 under a site key>`. An
+operator token is a random string without a dot.
+"""
+
+import base64
+import hashlib
+import hmac
+import secrets
+
+SITE_TOKEN_PREFIX = b"pb1."
+OPERATOR_TOKEN_PATTERN = r"^[A-Za-z0-9_-]{32,256}$"
+# The operator whose token is `admin.token` in the cluster directory.
+ADMIN_NAME = "admin"
+_VERIFIER_SIZE_BYTES = 16
+
+
+def compute_verifier(token: bytes) -> bytes:
+    """Tokens have 256 bits of entropy, so a fast hash without a salt is enough."""
+    return hashlib.sha256(token).digest()[:_VERIFIER_SIZE_BYTES]
+
+
+def create_operator_token() -> str:
+    return secrets.token_hex(32)
+
+
+def create_site_token(key: bytes, site_id: str, generation: int) -> bytes:
+    claim = b"%s%s.%d" % (SITE_TOKEN_PREFIX, _encode_base64(site_id.encode()), generation)
+    return claim + b"." + _encode_base64(hmac.digest(key, claim, "sha256"))
+
+
+def parse_site_token(token: bytes) -> tuple[str, int]:
+    """Return the site and the generation that `token` claims. Raises `ValueError`."""
+    _, site_id, generation, _ = token.split(b".")
+    return base64.urlsafe_b64decode(site_id + b"==").decode(), int(generation)
+
+
+def _encode_base64(data: bytes) -> bytes:
+    return base64.urlsafe_b64encode(data).rstrip(b"=")
