@@ -31,7 +31,8 @@ def measure_references(
     """Return the MAE of each site that has test rows, by `local MODEL` and `central MODEL`."""
     digest = hashlib.sha256(repr((_CACHE_VERSION, local_models, central_models)).encode())
     for site in sites:
-        for values in (site.train_features, site.train_labels, *_list_unlabelled_rows(site)):
+        labels = site.train_labels, site.test_labels
+        for values in (site.train_features, *labels, *_list_unlabelled_rows(site)):
             digest.update(values.tobytes())
     path = cache_directory / f"{digest.hexdigest()[:32]}.json"
     if not path.exists():

@@ -8,6 +8,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
+
 # Noise is strictly increasing over this many rows with a probability of 1 / 32!.
 COUNTER_ROW_COUNT = 32
 
@@ -40,7 +42,8 @@ class ColumnOptions(NamedTuple):
     # Default: a column with a usual name, if there is one.
     time: str | None = None
     time_format: str | None = None
-    # A column whose text each row carries, for a file of several sites.
+    # For a file of several sites: the column of each row's site, which may also end in `_id`.
+    # Such a file may have tags too, in the columns `room_type`, `hardware` and `tag_NAME`.
     site: str | None = None
     # Default: every other numeric column that is no identifier.
     features: Sequence[str] | None = None
@@ -59,9 +62,18 @@ class Header:
         # A spreadsheet may add empty columns after these.
         self.named_column_count = max(self._indices.values(), default=-1) + 1
         (self.label_index,) = self.get_indices([options.label])
-        self.site_index = self.get_indices([options.site])[0] if options.site else None
+        self.site_index, self.tag_indices = None, {}
+        if site := options.site and normalize_name(options.site):
+            has_suffix = site not in self._indices and f"{site}_id" in self._indices
+            (self.site_index,) = self.get_indices([f"{site}_id" if has_suffix else site])
+            self.tag_indices = {
+                name.removeprefix("tag_"): index
+                for name, index in self._indices.items()
+                if name in (ROOM_TYPE_TAG, HARDWARE_TAG) or name.startswith("tag_")
+            }
         reserved_names = [*(options.features or ()), *options.ignored]
         reserved = {self.label_index, self.site_index, *self.get_indices(reserved_names)}
+        reserved.update(self.tag_indices.values())
         others = [index for index in self._indices.values() if index not in reserved]
         time_indices = [index for index in others if is_time_name(cells[index])]
         # Two indices are a date and a time of day.

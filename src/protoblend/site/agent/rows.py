@@ -39,6 +39,8 @@ class Row(NamedTuple):
     # Unix seconds.
     time: float | None
     site: str | None = None
+    # (name, value) of each tag column that is not empty.
+    tags: tuple[tuple[str, str], ...] = ()
 
 
 class InvalidRow(NamedTuple):
@@ -185,6 +187,11 @@ class RowReader:
             self._parse_label(cells[header.label_index].strip()),
             self._time_parser.parse_time(time_text) if header.time_indices else None,
             None if header.site_index is None else cells[header.site_index].strip(),
+            tuple(
+                (name, value)
+                for name, i in header.tag_indices.items()
+                if (value := cells[i].strip())
+            ),
         )
 
     def _parse_features(self, cells: Sequence[str]) -> NDArray[np.float64]:
