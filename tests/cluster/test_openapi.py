@@ -19,6 +19,8 @@ from tests.support.api_client import MSGPACK, ApiClient, create_upload_body
 
 API_PAGE = Path(__file__).parents[2] / "docs/api.md"
 EXAMPLE_COUNT = 15
+# The front ends serve these operations.
+SITE_TOKENS = ("site", "any")
 SITE_ID = "site-0"
 DISRUPTIVE_OPERATIONS = {"remove_node"}
 CHECKS = [
@@ -76,7 +78,8 @@ def test_the_document_is_valid_and_has_every_route(schema):
         for path, methods in schema.raw_schema["paths"].items()
         for method, operation in methods.items()
     }
-    assert described == {(route.handler.__name__, route.method, route.path) for route in API_ROUTES}
+    routes = {(route.handler.__name__, route.method, route.path) for route in API_ROUTES}
+    assert routes == {route for route in described if OPERATIONS[route[0]].token not in SITE_TOKENS}
 
 
 def test_the_api_page_has_every_route_error_code_and_limit():

@@ -12,7 +12,7 @@ from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.protocol.rounds import RoundSettings
 
 # Many clusters share a few cores and a small disk.
-NODE_OPTIONS = {"compute_thread_count": 2, "min_free_disk_bytes": 16 << 20}
+NODE_OPTIONS = {"compute_thread_count": 2, "front_end_count": 1, "min_free_disk_bytes": 16 << 20}
 # Long enough that only the test closes rounds.
 MANUAL_ROUND_SECONDS = 86_400.0
 

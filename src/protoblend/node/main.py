@@ -78,6 +78,7 @@ async def _serve(bundle: NodeBundle) -> None:
             tasks = [group.create_task(loop) for loop in (*loops, verify_kernel())]
             await stop_event.wait()
             logger.info("stopping")
+            await node.sites.drain_sites()
             for task in tasks:
                 task.cancel()
         # Requests in flight now fail on the closed session, which is no news.

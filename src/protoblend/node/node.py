@@ -30,6 +30,9 @@ from protoblend.node.compute.recomputer import BlendRecomputer
 from protoblend.node.compute.scheduler import Scheduler
 from protoblend.node.delivery.blend_source import BlendSource
 from protoblend.node.delivery.long_poll import Delivery
+from protoblend.node.gateway.dispatcher import Dispatcher
+from protoblend.node.gateway.lifecycle import SiteLifecycle
+from protoblend.node.gateway.supervisor import FrontEndPool
 from protoblend.node.ingest.batcher import UploadBatcher
 from protoblend.node.ingest.round_clock import RoundClock
 from protoblend.node.ingest.uploads import Ingest
@@ -109,7 +112,7 @@ class Node:
         batcher = UploadBatcher(
             self.follower, self.replicator, lambda: len(self.owners.serving_nodes) - 1
         )
-        self.ingest = Ingest(self.follower, self.archive, batcher, self.clock, self.metrics)
+        ingest = Ingest(self.follower, self.archive, replica, batcher, self.clock, self.metrics)
 
         self.is_kernel_verified = asyncio.Event()
         self._kernel_detail = "compiling and checking the aggregation kernel"
@@ -126,7 +129,21 @@ class Node:
         self.blends = BlendSource(
             self.name, self.follower, self.scheduler, old_rounds, self.owners, cache, self.peers
         )
-        self.delivery = Delivery(self.follower, self.blends, self.clock, self.metrics)
+        self._delivery = Delivery(
+            self.follower, self.authenticator, self.blends, self.owners, self.clock, self.metrics
+        )
+        dispatcher = Dispatcher(
+            self.authenticator,
+            self.follower,
+            self.clock,
+            self.owners,
+            ingest,
+            self._delivery,
+        )
+        self.front_ends = FrontEndPool(bundle, dispatcher.handle_call, self.metrics)
+        self.sites = SiteLifecycle(
+            self.front_ends, self.follower, self._delivery, self.role.get_waiting_reason
+        )
 
     async def start(self) -> list[Loop]:
         """Check the disk, and return the loops to run. Raises `ConfigError`."""
@@ -136,8 +153,10 @@ class Node:
             validate_parameters(settings.strategy, settings.parameters)
         except ValueError as error:
             raise ConfigError(f"initial_settings.parameters: {error}") from None
-        loops = await self.role.start()
+        loops = [*await self.front_ends.start(), *await self.role.start()]
         loops += [
+            run_periodically(self.sites.publish_status, 0),
+            run_periodically(self._delivery.release_polls, 0),
             self.follower.run(),
             run_periodically(self.heartbeats.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS),
             run_periodically(self.scheduler.schedule_shards, 0),
@@ -196,7 +215,7 @@ class Node:
         version = self.follower.state.open_round.record.algorithm_version
         if version not in SUPPORTED_ALGORITHM_VERSIONS:
             return f"this node lacks algorithm version {version}; upgrade it"
-        return self.scheduler.get_kernel_failure()
+        return self.scheduler.get_kernel_failure() or self.front_ends.get_unready_reason()
 
     def create_heartbeat(self) -> Heartbeat:
         reason = self.get_unready_reason()

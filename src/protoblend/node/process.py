@@ -4,6 +4,7 @@ import ctypes
 import gc
 import os
 import resource
+import signal
 import sys
 
 # A thread that leaves the kernel or a system call waits this long for the GIL (default 5 ms).
@@ -16,6 +17,14 @@ _MALLOC_OPTIONS = {
     -3: 32 << 20,  # M_MMAP_THRESHOLD
     -8: 1,  # M_ARENA_MAX: one thread reuses what another has freed.
 }
+_PR_SET_PDEATHSIG = 1
+
+
+def end_with_parent(parent_pid: int) -> None:
+    """Have the kernel kill this process, also while it is paused, when its parent ends."""
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent_pid:
+        sys.exit(1)
 
 
 def configure_process() -> None:

@@ -29,6 +29,7 @@ class ErrorCode(enum.StrEnum):
     REQUEST_TIMEOUT = "request_timeout", 408
     SEQUENCE_CONFLICT = "sequence_conflict", 409
     ROUND_NOT_OPEN = "round_not_open", 409
+    BASE_UPLOAD_MISSING = "base_upload_missing", 409
     CHANGE_REFUSED = "change_refused", 409
     ROUND_CLOSED = "round_closed", 410
     RECEIPT_EXPIRED = "receipt_expired", 410

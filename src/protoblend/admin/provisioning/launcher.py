@@ -15,7 +15,11 @@ from protoblend.admin.client.tls import create_client_context
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.bundles import create_cluster
 from protoblend.admin.provisioning.ports import is_listening
-from protoblend.admin.provisioning.processes import find_node_pid, is_process_alive
+from protoblend.admin.provisioning.processes import (
+    find_node_pid,
+    is_process_alive,
+    list_front_end_pids,
+)
 from protoblend.config.cluster import Cluster, load_cluster
 from protoblend.protocol.rounds import RoundSettings
 
@@ -144,11 +148,11 @@ class LocalCluster:
             connection.close()
 
     def signal_node(self, name: str, signal_number: int) -> None:
-        """Send a signal, such as SIGSTOP or SIGCONT, to the node if it is running."""
-        pid = self.get_pid(name)
-        if pid is not None:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal_number)
+        """Send a signal, such as SIGSTOP or SIGCONT, to a running node and its front ends."""
+        if (node_pid := self.get_pid(name)) is not None:
+            for pid in (node_pid, *list_front_end_pids(node_pid)):
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal_number)
 
     def kill_node(self, name: str) -> None:
         """End the node with SIGKILL and wait until it is gone."""

@@ -1,5 +1,6 @@
 """Finds the process of a node on this machine."""
 
+import contextlib
 import fcntl
 import os
 from pathlib import Path
@@ -26,6 +27,18 @@ def find_node_pid(bundle_directory: Path) -> int | None:
     except (FileNotFoundError, ProcessLookupError, PermissionError, ValueError):
         return None
     return None
+
+
+def list_front_end_pids(node_pid: int) -> list[int]:
+    """Return the node's children except etcd, which is the only child of its main thread."""
+    pids: list[int] = []
+    with contextlib.suppress(OSError):
+        for path in Path(f"/proc/{node_pid}/task").glob("*/children"):
+            # A thread may have ended meanwhile.
+            with contextlib.suppress(OSError):
+                if path.parent.name != str(node_pid):
+                    pids += map(int, path.read_text().split())
+    return pids
 
 
 def is_process_alive(pid: int) -> bool:

@@ -66,17 +66,20 @@ class Authenticator:
             self._operators = _KnownOperators(0, {bundle_secrets.admin_verifier: admin})
         self._saved_operators = self._operators.by_verifier
 
-    def try_authenticate(self, authorization: str) -> Credential | None:
+    def try_authenticate(self, authorization: str, *, is_counted: bool = True) -> Credential | None:
         """Decide from the applied state, or return None if the token may be newer than it.
 
-        Raises `ProblemError`.
+        Raises `ProblemError`. With `is_counted`, a site's request counts toward its rate limit.
         """
         scheme, _, text = authorization.partition(" ")
         token = text.strip().encode(errors="replace")
         if not token or scheme.lower() != "bearer":
-            raise _create_token_error()
+            raise create_token_error()
         if token.startswith(tokens.SITE_TOKEN_PREFIX):
-            return self._authenticate_site(token)
+            credential = self._authenticate_site(token)
+            if credential is not None and is_counted:
+                self._rate_limiter.admit_request(credential)
+            return credential
         return self._authenticate_operator(token)
 
     async def authenticate(self, authorization: str) -> Credential:
@@ -86,7 +89,7 @@ class Authenticator:
             await self._follower.synchronize()
             credential = self.try_authenticate(authorization)
         if credential is None:
-            raise _create_token_error()
+            raise create_token_error()
         return credential
 
     def require_current(self, credential: Credential) -> None:
@@ -101,7 +104,7 @@ class Authenticator:
                 and site.token_generation == credential.generation
             )
         if not is_current:
-            raise _create_token_error()
+            raise create_token_error()
 
     async def save_operators(self) -> None:
         operators = self._get_operators()
@@ -113,7 +116,7 @@ class Authenticator:
         try:
             site_id, generation = tokens.parse_site_token(token)
         except ValueError:
-            raise _create_token_error() from None
+            raise create_token_error() from None
         if reason := self._get_waiting_reason():
             raise UnavailableError(reason)
         site = self._follower.state.sites.get(site_id)
@@ -126,10 +129,8 @@ class Authenticator:
             expected_token = tokens.create_site_token(key, site_id, site.token_generation)
             verifier = tokens.compute_verifier(expected_token)
         if not hmac.compare_digest(tokens.compute_verifier(token), verifier):
-            raise _create_token_error()
-        credential = SiteCredential(site_id, generation)
-        self._rate_limiter.admit_request(credential)
-        return credential
+            raise create_token_error()
+        return SiteCredential(site_id, generation)
 
     def _authenticate_operator(self, token: bytes) -> OperatorCredential | None:
         operator = self._get_operators().by_verifier.get(tokens.compute_verifier(token))
@@ -146,7 +147,7 @@ class Authenticator:
         return self._operators
 
 
-def _create_token_error() -> ProblemError:
+def create_token_error() -> ProblemError:
     return ProblemError(
         ErrorCode.UNAUTHORIZED,
         "the token in `Authorization: Bearer TOKEN` is missing, invalid, revoked or replaced",

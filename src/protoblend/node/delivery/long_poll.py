@@ -5,56 +5,171 @@ below a version that any node had served before.
 """
 
 import asyncio
+import functools
+import math
 import time
 
+from protoblend.commit_log.state import ClusterState
+from protoblend.node.access.authentication import Authenticator
 from protoblend.node.compute.inputs import create_blend_expired_error
+from protoblend.node.compute.owners import Owners
 from protoblend.node.delivery.blend_fetcher import BlendKey
 from protoblend.node.delivery.blend_source import BlendSource
+from protoblend.node.gateway import messages
+from protoblend.node.gateway.calls import SharedWaits, SiteCall
 from protoblend.node.ingest.round_clock import RoundClock
 from protoblend.node.monitoring.metrics import Metrics
-from protoblend.protocol.blends import Blend
-from protoblend.protocol.errors import UnavailableError
+from protoblend.protocol.blends import Blend, encode_blend
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.follower import LogFollower
 
 # A blend that exists is awaited for at least this long, whatever `wait_seconds` is.
 _COMPUTE_TIMEOUT_SECONDS = 30.0
+# Heartbeats run between these groups, however many sites wait.
+_POLLS_PER_ITERATION = 512
+_IDLE_SECONDS = 1.0
+
+
+def format_owners(owners: Owners, site_id: str) -> str:
+    return ", ".join([owner.address.url for owner in owners.get_owners(site_id)])
+
+
+class _Poll:
+    __slots__ = ("after", "arrival_round", "call", "deadline", "lost_round", "task", "timer")
+
+    def __init__(self, call: SiteCall, query: messages.GetBlend) -> None:
+        self.call = call
+        self.after = max(query.after, 0)
+        self.deadline = time.monotonic() + query.wait_seconds
+        self.arrival_round = 0
+        # A retained round that has no blends, because one of its uploads is lost.
+        self.lost_round = 0
+        self.timer: asyncio.TimerHandle | None = None
+        self.task: asyncio.Task[None] | None = None
 
 
 class Delivery:
     def __init__(
-        self, follower: LogFollower, source: BlendSource, clock: RoundClock, metrics: Metrics
+        self,
+        follower: LogFollower,
+        authenticator: Authenticator,
+        source: BlendSource,
+        owners: Owners,
+        clock: RoundClock,
+        metrics: Metrics,
     ) -> None:
         self._follower = follower
+        self._authenticator = authenticator
         self._source = source
+        self._owners = owners
         self._clock = clock
         self._metrics = metrics
+        self._waits = SharedWaits()
+        # The polls that wait for a close, oldest first.
+        self._waiting: dict[_Poll, None] = {}
+        self._released_round = 0
 
-    async def wait_for_blend(self, site_id: str, after: int, wait_seconds: float) -> Blend | None:
-        """Return the blend of the site's latest closed round, if that is above `after`."""
-        deadline = time.monotonic() + wait_seconds
-        state = await self._follower.synchronize()
-        arrival_round = state.round
-        while True:
-            latest_round = state.latest_rounds.get(site_id, 0)
-            is_newer = latest_round > max(after, 0)
-            if is_newer and latest_round >= state.oldest_upload_round:
-                break
-            remaining_seconds = deadline - time.monotonic()
-            # An expired blend is not reported while the site waits for that of the open round.
-            if is_newer and (remaining_seconds <= 0 or site_id not in state.open_round.digests):
-                raise create_blend_expired_error(latest_round)
-            if remaining_seconds <= 0:
-                return None
-            await self._follower.round_signal.wait(remaining_seconds)
-            self._follower.require_quorum()
-            state = self._follower.state
+    def start_poll(self, call: SiteCall, query: messages.GetBlend) -> None:
+        """Answer with the blend of the site's latest closed round, once that is above `after`."""
+        poll = _Poll(call, query)
+        call.on_end = functools.partial(self._end_poll, poll)
+
+        def check_first(state: ClusterState) -> None:
+            poll.arrival_round = state.round
+            self._check_poll(poll)
+
+        self._waits.run_after(self._follower.synchronize, (), call, check_first)
+
+    async def release_polls(self) -> None:
+        """Wait for a close or a loss of the commit log, and check every waiting poll."""
+        follower = self._follower
+        if follower.failure is not None or follower.state.round == self._released_round:
+            await follower.round_signal.wait(_IDLE_SECONDS)
+        if follower.failure is None:
+            if follower.state.round == self._released_round:
+                return
+            self._released_round = follower.state.round
+        for index, poll in enumerate(list(self._waiting), 1):
+            if poll in self._waiting:
+                poll.call.run_step(self._check_poll, poll)
+            if index % _POLLS_PER_ITERATION == 0:
+                await asyncio.sleep(0)
+
+    def refuse_waiting_polls(self, fraction: float, reason: str) -> None:
+        """Send that `fraction` of the waiting sites to other nodes."""
+        for poll in list(self._waiting)[: math.ceil(fraction * len(self._waiting))]:
+            poll.call.fail(UnavailableError(reason))
+
+    def _check_poll(self, poll: _Poll, lost_error: ProblemError | None = None) -> None:
+        self._follower.require_quorum()
+        state, site_id = self._follower.state, poll.call.site_id
+        latest_round = state.latest_rounds.get(site_id, 0)
+        is_newer = latest_round > poll.after
+        remaining_seconds = poll.deadline - time.monotonic()
+        is_expired = latest_round < state.oldest_upload_round or latest_round == poll.lost_round
+        if is_newer and not is_expired:
+            self._stop_waiting(poll)
+            poll.task = asyncio.create_task(self._deliver_blend(poll, latest_round))
+        # An expired blend is not reported while the site waits for that of the open round.
+        elif is_newer and (
+            remaining_seconds <= 0 or not state.open_round.get_site_receipts(site_id)
+        ):
+            raise lost_error or create_blend_expired_error(latest_round)
+        elif remaining_seconds <= 0:
+            self._send_reply(poll.call, None)
+        elif poll.timer is None:
+            self._waiting[poll] = None
+            loop = asyncio.get_running_loop()
+            poll.timer = loop.call_later(remaining_seconds, self._expire_poll, poll)
+
+    def _expire_poll(self, poll: _Poll) -> None:
+        poll.deadline = 0.0
+        poll.call.run_step(self._check_poll, poll)
+
+    async def _deliver_blend(self, poll: _Poll, round_number: int) -> None:
+        timeout_seconds = max(_COMPUTE_TIMEOUT_SECONDS, poll.deadline - time.monotonic())
+        poll.timer = asyncio.get_running_loop().call_later(
+            timeout_seconds, _fail_unready_poll, poll, round_number
+        )
         try:
-            async with asyncio.timeout(max(_COMPUTE_TIMEOUT_SECONDS, deadline - time.monotonic())):
-                blend = await self._source.get_blend(BlendKey(latest_round, site_id))
-        except TimeoutError:
-            raise UnavailableError(f"the blend of round {latest_round} is not ready yet") from None
+            blend = await self._source.get_blend(BlendKey(round_number, poll.call.site_id))
+        except Exception as error:
+            poll.task = None
+            if isinstance(error, ProblemError) and error.code is ErrorCode.BLEND_EXPIRED:
+                self._stop_waiting(poll)
+                poll.lost_round = round_number
+                poll.call.run_step(self._check_poll, poll, error)
+            else:
+                poll.call.fail(error)
+        else:
+            poll.task = None
+            poll.call.run_step(self._send_blend, poll, blend)
+
+    def _send_blend(self, poll: _Poll, blend: Blend) -> None:
+        self._send_reply(poll.call, encode_blend(blend))
         self._metrics.blends_served.inc()
-        if latest_round >= arrival_round and latest_round in self._follower.state.closed_rounds:
-            latency_seconds = self._clock.get_seconds_since_close(latest_round)
-            self._metrics.observe_close_to_blend(latest_round, latency_seconds)
-        return blend
+        if blend.round >= poll.arrival_round and blend.round in self._follower.state.closed_rounds:
+            latency_seconds = self._clock.get_seconds_since_close(blend.round)
+            self._metrics.observe_close_to_blend(blend.round, latency_seconds)
+
+    def _send_reply(self, call: SiteCall, blend: bytes | None) -> None:
+        # The token may have been revoked during the wait.
+        assert call.credential is not None
+        self._authenticator.require_current(call.credential)
+        call.send_reply(messages.BlendReply(blend, format_owners(self._owners, call.site_id)))
+
+    def _stop_waiting(self, poll: _Poll) -> None:
+        self._waiting.pop(poll, None)
+        if poll.timer is not None:
+            poll.timer.cancel()
+            poll.timer = None
+
+    def _end_poll(self, poll: _Poll) -> None:
+        self._stop_waiting(poll)
+        if poll.task is not None:
+            poll.task.cancel()
+            poll.task = None
+
+
+def _fail_unready_poll(poll: _Poll, round_number: int) -> None:
+    poll.call.fail(UnavailableError(f"the blend of round {round_number} is not ready yet"))

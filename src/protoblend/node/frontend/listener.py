@@ -1,82 +1,126 @@
 """Accepts TLS connections at a pace that neither starves them nor the established ones.
 
-libuv accepts one connection for each iteration of the event loop, so a busy node accepted almost
+libuv accepts one connection for each iteration of the event loop, so a busy process accepts almost
 none, and accepting all at once stalls the loop for seconds. See journal/node-speed.md.
 """
 
 import asyncio
 import contextlib
+import errno
 import logging
-import math
+import resource
 import socket
 import ssl
 from collections.abc import Callable
-from typing import NamedTuple
 
 import aiofastnet
 
+from protoblend.config.node import ConfigError
 from protoblend.runtime.tasks import spawn_task
 
 logger = logging.getLogger(__name__)
 
 _BACKLOG = 4096
-# A handshake takes 0.5 ms with X25519, and 5 ms where the system's OpenSSL prefers P-384.
+# A handshake takes 0.5 ms with X25519, and 5 ms where the client prefers P-384.
 _MAX_ACCEPTS_PER_ITERATION = 8
 _HANDSHAKE_TIMEOUT_SECONDS = 20.0
 _RETRY_SECONDS = 0.5
+# Descriptors that stay free for files and for connections to other processes.
+_RESERVED_FILE_COUNT = 128
+# The front ends of a killed node hold its port for a moment.
+_BIND_ATTEMPT_COUNT = 20
+_BIND_RETRY_SECONDS = 0.05
 # The first byte of Linux's `tcp_info` once the client has hung up.
 _TCP_CLOSE_WAIT = b"\x08"
 
 
-class ConnectionLimits(NamedTuple):
-    # Each connection has two buffers.
-    buffer_size_bytes: int
-    # A connection that gets a higher file descriptor is closed at once.
-    max_descriptor: float = math.inf
+def get_max_connection_count() -> int:
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[0] - _RESERVED_FILE_COUNT
+
+
+async def bind_socket(host: str, port: int) -> socket.socket:
+    """Return a listening socket. Raises `ConfigError`."""
+    attempt_count = 0
+    while True:
+        try:
+            family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+            return socket.create_server(
+                address, family=family, backlog=_BACKLOG, dualstack_ipv6=family == socket.AF_INET6
+            )
+        except OSError as error:
+            attempt_count += 1
+            if error.errno != errno.EADDRINUSE or attempt_count == _BIND_ATTEMPT_COUNT:
+                raise ConfigError(
+                    f"cannot listen on {host} port {port}: {error.strerror}"
+                ) from None
+        await asyncio.sleep(_BIND_RETRY_SECONDS)
 
 
 class Listener:
-    """Raises `OSError` if the port cannot be bound."""
+    """Several processes may share `server`. One that is busy, paused or full accepts less."""
 
     def __init__(
         self,
-        host: str,
-        port: int,
+        server: socket.socket,
         create_protocol: Callable[[], asyncio.Protocol],
         context: ssl.SSLContext,
-        limits: ConnectionLimits,
+        buffer_size_bytes: int,
     ) -> None:
-        family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-        self._socket = socket.create_server(
-            address, family=family, backlog=_BACKLOG, dualstack_ipv6=family == socket.AF_INET6
-        )
-        self._socket.setblocking(False)
+        # Seconds to leave each new connection to the other processes.
+        self.delay_seconds = 0.0
+        self._server = server
+        self._server.setblocking(False)
         self._create_protocol = create_protocol
         self._context = context
-        self._limits = limits
+        self._buffer_size_bytes = buffer_size_bytes
+        self._max_descriptor = get_max_connection_count()
         self._loop = asyncio.get_running_loop()
-        self._start_accepting()
+        self._watch_socket()
 
-    def _start_accepting(self) -> None:
-        self._loop.add_reader(self._socket.fileno(), self._accept_connections)
+    def close(self) -> None:
+        if self._server.fileno() >= 0:
+            self._loop.remove_reader(self._server.fileno())
+            self._server.close()
+
+    def _watch_socket(self) -> None:
+        if self._server.fileno() >= 0:
+            self._loop.add_reader(self._server.fileno(), self._handle_readable)
+
+    def _handle_readable(self) -> None:
+        if self.delay_seconds:
+            self._loop.remove_reader(self._server.fileno())
+            self._loop.call_later(self.delay_seconds, self._resume_accepting)
+        else:
+            self._accept_connections()
+
+    def _resume_accepting(self) -> None:
+        if self._server.fileno() >= 0:
+            self._watch_socket()
+            self._accept_connections()
 
     def _accept_connections(self) -> None:
         for _ in range(_MAX_ACCEPTS_PER_ITERATION):
             try:
-                connection = self._socket.accept()[0]
+                connection = self._server.accept()[0]
             except (BlockingIOError, ConnectionAbortedError):
                 return
             except OSError as error:
                 logger.warning("cannot accept a connection: %s", error.strerror)
-                self._loop.remove_reader(self._socket.fileno())
-                self._loop.call_later(_RETRY_SECONDS, self._start_accepting)
+                self._pause_accepting()
                 return
             # Handshakes with clients that gave up in the backlog would keep the backlog full.
-            state = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
-            if state == _TCP_CLOSE_WAIT or connection.fileno() > self._limits.max_descriptor:
+            if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _TCP_CLOSE_WAIT:
                 connection.close()
-            else:
-                spawn_task(self._start_connection(connection))
+                continue
+            is_full = connection.fileno() >= self._max_descriptor
+            spawn_task(self._start_connection(connection))
+            if is_full:
+                self._pause_accepting()
+                return
+
+    def _pause_accepting(self) -> None:
+        self._loop.remove_reader(self._server.fileno())
+        self._loop.call_later(_RETRY_SECONDS, self._watch_socket)
 
     async def _start_connection(self, connection: socket.socket) -> None:
         with contextlib.suppress(OSError):
@@ -86,6 +130,6 @@ class Listener:
                 connection,
                 ssl=self._context,
                 ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS,
-                ssl_incoming_bio_size=self._limits.buffer_size_bytes,
-                ssl_outgoing_bio_size=self._limits.buffer_size_bytes,
+                ssl_incoming_bio_size=self._buffer_size_bytes,
+                ssl_outgoing_bio_size=self._buffer_size_bytes,
             )

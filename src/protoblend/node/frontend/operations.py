@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from typing import Literal, NamedTuple
 
+from protoblend.node.frontend.site_api import BLEND_PATH, ROUND_PATH, UPLOAD_PATH
 from protoblend.node.monitoring.dashboard.messages import FleetStatus, Overview, SitePage
 from protoblend.protocol import admin
 from protoblend.protocol.blends import Blend
@@ -21,7 +22,6 @@ from protoblend.protocol.uploads import JsonUpload
 from protoblend.replication.replica import ReadRequest
 
 _MSGPACK_ONLY = (MSGPACK_MEDIA_TYPE,)
-_UPLOAD = "/v1/sites/{site_id}/rounds/{round}/uploads/{sequence}"
 _CLOSED_ROUND_ERRORS = (ErrorCode.NOT_FOUND, ErrorCode.RECEIPT_EXPIRED, ErrorCode.BLEND_EXPIRED)
 
 
@@ -42,14 +42,14 @@ class Operation(NamedTuple):
 
 OPERATIONS = {
     "get_current_round": Operation(
-        "GET /v1/rounds/current",
+        f"GET {ROUND_PATH}",
         "Get the open round",
         {200: CurrentRound},
         token="any",
         headers=(HIGHEST_SEQUENCE_HEADER, OWNERS_HEADER),
     ),
     "put_upload": Operation(
-        f"PUT {_UPLOAD}",
+        f"PUT {UPLOAD_PATH}",
         "Upload prototypes: 201 for a new upload, 200 for a duplicate",
         {200: Receipt, 201: Receipt},
         token="site",
@@ -57,6 +57,7 @@ OPERATIONS = {
         headers=(HIGHEST_SEQUENCE_HEADER,),
         errors=(
             ErrorCode.SEQUENCE_CONFLICT,
+            ErrorCode.BASE_UPLOAD_MISSING,
             ErrorCode.ROUND_NOT_OPEN,
             ErrorCode.ROUND_CLOSED,
             ErrorCode.RECEIPT_EXPIRED,
@@ -69,7 +70,7 @@ OPERATIONS = {
         ),
     ),
     "get_receipt": Operation(
-        f"GET {_UPLOAD}",
+        f"GET {UPLOAD_PATH}",
         "Look up an upload's receipt",
         {200: Receipt},
         token="site",
@@ -77,7 +78,7 @@ OPERATIONS = {
         errors=(ErrorCode.RECEIPT_NOT_FOUND, ErrorCode.RECEIPT_EXPIRED, ErrorCode.OVERLOADED),
     ),
     "get_blend": Operation(
-        "GET /v1/sites/{site_id}/blend",
+        f"GET {BLEND_PATH}",
         "Get the blend of the site's latest closed round, or 204 if none is newer than `after`",
         {200: Blend, 204: None},
         token="site",

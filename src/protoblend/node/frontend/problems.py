@@ -2,13 +2,13 @@
 
 import logging
 
-import msgspec
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
 from protoblend.node.frontend.context import NODE
-from protoblend.protocol.errors import PROBLEM_MEDIA_TYPE, ErrorCode, Problem, ProblemError
-from protoblend.protocol.messages import HIGHEST_SEQUENCE_HEADER
+from protoblend.node.frontend.responses import encode_problem
+from protoblend.node.gateway.messages import Failure
+from protoblend.protocol.errors import ErrorCode, ProblemError
 
 logger = logging.getLogger(__name__)
 
@@ -37,14 +37,5 @@ def _create_problem_response(
     code = error.code
     if request.path.startswith("/v1/") or code is ErrorCode.INTERNAL_ERROR:
         request.app[NODE].metrics.refusals.labels(code.value).inc()
-    if code.status in (429, 503):
-        headers[hdrs.RETRY_AFTER] = str(error.retry_after_seconds)
-    if code is ErrorCode.UNAUTHORIZED:
-        headers[hdrs.WWW_AUTHENTICATE] = "Bearer"
-    if error.highest_sequence is not None:
-        headers[HIGHEST_SEQUENCE_HEADER] = str(error.highest_sequence)
-    title = code.replace("_", " ").capitalize()
-    body = msgspec.json.encode(Problem(title, code.status, code, error.detail, error.open_round))
-    return web.Response(
-        body=body, status=code.status, content_type=PROBLEM_MEDIA_TYPE, headers=headers
-    )
+    problem_headers, body = encode_problem(Failure.from_error(error))
+    return web.Response(body=body, status=code.status, headers=problem_headers | headers)

@@ -1,15 +1,14 @@
-"""The two HTTPS servers of a node: the public one and the one for other nodes."""
+"""The state process's two servers: one for other nodes, and one behind the front ends."""
 
-import ssl
+import asyncio
+import socket
 from collections.abc import Awaitable, Callable, Iterable
 
 from aiohttp import web
 
-from protoblend.config.node import ConfigError
 from protoblend.config.tls import NodeTls
-from protoblend.node.frontend.connections import ConnectionReaper, get_max_site_descriptor
-from protoblend.node.frontend.context import AUTHENTICATED_CONNECTIONS, NODE
-from protoblend.node.frontend.listener import ConnectionLimits, Listener
+from protoblend.node.frontend.context import NODE
+from protoblend.node.frontend.listener import Listener, bind_socket
 from protoblend.node.frontend.problems import report_problems
 from protoblend.node.frontend.routes import (
     admin_access,
@@ -18,7 +17,6 @@ from protoblend.node.frontend.routes import (
     admin_sites,
     dashboard,
     health,
-    sites,
 )
 from protoblend.node.frontend.routes.nodes import create_peer_routes
 from protoblend.node.monitoring.dashboard.activity import Activity
@@ -29,7 +27,6 @@ from protoblend.node.node import Node
 from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES, MAX_WAIT_SECONDS
 
 API_ROUTES = [
-    *sites.routes,
     *health.routes,
     *admin_cluster.routes,
     *admin_access.routes,
@@ -38,14 +35,13 @@ API_ROUTES = [
     *dashboard.routes,
 ]
 
-# Enough for a full upload or blend. Thousands of these connections are idle.
-_SITE_BUFFER_SIZE_BYTES = 24 << 10
-_PEER_LIMITS = ConnectionLimits(buffer_size_bytes=256 << 10)
+_PEER_BUFFER_SIZE_BYTES = 256 << 10
+_API_BACKLOG = 1024
 _IDLE_TIMEOUT_SECONDS = 2 * MAX_WAIT_SECONDS
 
 
 async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None]]:
-    """Listen on both ports, and return the function that does the servers' periodic work."""
+    """Start both servers, and return the function that does the servers' periodic work."""
     node.metrics.registry.register(GaugeCollector(node))
     node.metrics.registry.register(OutcomeCollector(node.follower))
     activity, fleet = Activity(node), Fleet(node)
@@ -53,14 +49,18 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     application = _create_application(node, [*API_ROUTES, *dashboard.page_routes])
     application[dashboard.ACTIVITY] = activity
     application[dashboard.FLEET] = fleet
-    address = node.config.node
-    await _listen(peer_application, address.peer_port, tls.peer_server, _PEER_LIMITS)
-    site_limits = ConnectionLimits(_SITE_BUFFER_SIZE_BYTES, get_max_site_descriptor())
-    reaper = await _listen(application, address.port, tls.public_server, site_limits)
+    config = node.config
+    peer_socket = await bind_socket(config.listen_host, config.node.peer_port)
+    peer_server = await _create_server(peer_application)
+    Listener(peer_socket, peer_server, tls.peer_server, _PEER_BUFFER_SIZE_BYTES)
+    api_socket = socket.socket(socket.AF_UNIX)
+    api_socket.bind(node.front_ends.api_socket_name)
+    await asyncio.get_running_loop().create_unix_server(
+        await _create_server(application), sock=api_socket, backlog=_API_BACKLOG
+    )
 
     async def maintain_servers() -> None:
         activity.sample_counters()
-        await reaper.close_stalled_connections()
 
     return maintain_servers
 
@@ -68,18 +68,14 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
 def _create_application(node: Node, routes: Iterable[web.AbstractRouteDef]) -> web.Application:
     application = web.Application(middlewares=[report_problems])
     application[NODE] = node
-    application[AUTHENTICATED_CONNECTIONS] = set()
     application.add_routes(routes)
     return application
 
 
-async def _listen(
-    application: web.Application, port: int, context: ssl.SSLContext, limits: ConnectionLimits
-) -> ConnectionReaper:
+async def _create_server(application: web.Application) -> web.Server:
     runner = web.AppRunner(
         application,
         access_log=None,
-        # A site that hangs up must stop counting as a waiting one.
         handler_cancellation=True,
         keepalive_timeout=_IDLE_TIMEOUT_SECONDS,
         read_bufsize=MAX_BODY_SIZE_BYTES,
@@ -88,9 +84,4 @@ async def _listen(
     )
     await runner.setup()
     assert runner.server is not None
-    host = application[NODE].config.listen_host
-    try:
-        Listener(host, port, runner.server, context, limits)
-    except OSError as error:
-        raise ConfigError(f"cannot listen on {host} port {port}: {error.strerror}") from None
-    return ConnectionReaper(runner.server, application[AUTHENTICATED_CONNECTIONS])
+    return runner.server

@@ -8,93 +8,110 @@ from typing import NamedTuple
 
 from protoblend.commit_log.commands import CommitUploads, UploadReference
 from protoblend.commit_log.receipts import UploadOutcome
-from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.node.gateway.calls import SiteCall
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.replicator import Replicator
 from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.segments import SegmentKey
 
-_MAX_BATCHES_IN_FLIGHT = 2
 _MAX_BATCH_UPLOAD_COUNT = 256
-_MAX_QUEUED_UPLOAD_COUNT = 4096
-_COMMIT_TIMEOUT_SECONDS = 8.0
-_TIMER_RESOLUTION_SECONDS = 0.001
+_MAX_BATCHES_IN_FLIGHT = 8
+# With this many batches in flight, the next one waits longer, and grows meanwhile. It does not
+# wait for their end, which takes several round trips on a slow link.
+_BUSY_BATCH_COUNT = 2
+_BUSY_SPACING_SECONDS = 0.04
 # Every aggregator handles every node's batches. Unpaced, they shrink until its loop is saturated.
-_BATCH_SPACING_SECONDS_PER_PEER = 0.003
+_SPACING_SECONDS_PER_NODE = 0.003
+_TIMER_RESOLUTION_SECONDS = 0.001
 
 
-class _PendingUpload(NamedTuple):
+class PendingUpload(NamedTuple):
     round: int
     reference: UploadReference
     payload: bytes
-    outcome: asyncio.Future[UploadOutcome]
+    # Fails if the outcome is unknown. Its upload is dropped if the client has gone.
+    call: SiteCall
+    # Gets the state machine's decision.
+    on_outcome: Callable[[UploadOutcome], None]
 
 
 class UploadBatcher:
+    """The front ends bound the queue."""
+
     def __init__(
-        self, follower: LogFollower, replicator: Replicator, count_peers: Callable[[], int]
+        self, follower: LogFollower, replicator: Replicator, count_other_nodes: Callable[[], int]
     ) -> None:
-        self._count_peers = count_peers
-        self._next_batch_time = 0.0
         self._follower = follower
         self._replicator = replicator
-        self._queue: collections.deque[_PendingUpload] = collections.deque()
-        self._drain_task_count = 0
+        self._count_other_nodes = count_other_nodes
+        self._queue: collections.deque[PendingUpload] = collections.deque()
+        self._in_flight_count = 0
+        self._start_time = float("-inf")
+        self._timer: asyncio.Handle | None = None
 
-    async def commit_upload(
-        self, round_number: int, reference: UploadReference, payload: bytes
-    ) -> UploadOutcome:
-        """Return the state machine's decision. After a `ProblemError` the outcome is unknown."""
-        if len(self._queue) >= _MAX_QUEUED_UPLOAD_COUNT:
-            raise ProblemError(ErrorCode.OVERLOADED, f"{len(self._queue)} uploads are queued")
-        outcome: asyncio.Future[UploadOutcome] = asyncio.get_running_loop().create_future()
-        self._queue.append(_PendingUpload(round_number, reference, payload, outcome))
-        if self._drain_task_count < _MAX_BATCHES_IN_FLIGHT:
-            self._drain_task_count += 1
-            spawn_task(self._drain_queue())
-        try:
-            async with asyncio.timeout(_COMMIT_TIMEOUT_SECONDS):
-                return await outcome
-        except TimeoutError:
-            raise UnavailableError("the upload was not committed in time; resend it") from None
+    def add_upload(self, upload: PendingUpload) -> None:
+        self._queue.append(upload)
+        if self._timer is None or len(self._queue) == _MAX_BATCH_UPLOAD_COUNT:
+            # Uploads that arrive in this iteration of the loop join the batch.
+            self._schedule_batches(0)
 
-    async def _drain_queue(self) -> None:
-        try:
-            while batch := await self._take_batch():
-                try:
-                    outcomes = await self._commit_batch(batch)
-                except ProblemError as error:
-                    for upload in batch:
-                        if not upload.outcome.done():
-                            upload.outcome.set_exception(ProblemError(error.code, error.detail))
-                    continue
-                for upload, outcome in zip(batch, outcomes, strict=True):
-                    if not upload.outcome.done():
-                        upload.outcome.set_result(outcome)
-        finally:
-            self._drain_task_count -= 1
+    def _schedule_batches(self, delay_seconds: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer = asyncio.get_running_loop().call_later(delay_seconds, self._start_batches)
 
-    async def _take_batch(self) -> list[_PendingUpload]:
+    def _start_batches(self) -> None:
+        self._timer = None
+        while self._queue and self._in_flight_count < _MAX_BATCHES_IN_FLIGHT:
+            delay_seconds = self._start_time + self._get_spacing_seconds() - time.monotonic()
+            if delay_seconds > 0:
+                self._schedule_batches(max(delay_seconds, _TIMER_RESOLUTION_SECONDS))
+                return
+            if batch := self._take_batch():
+                self._in_flight_count += 1
+                self._start_time = time.monotonic()
+                spawn_task(self._run_batch(batch))
+        # Uploads of clients that have gone must not pile up behind a stalled commit.
+        while self._queue and not self._queue[0].call.is_pending:
+            self._queue.popleft()
+
+    def _get_spacing_seconds(self) -> float:
+        if len(self._queue) >= _MAX_BATCH_UPLOAD_COUNT:
+            return 0.0
+        spacing_seconds = _SPACING_SECONDS_PER_NODE * self._count_other_nodes()
+        if self._in_flight_count >= _BUSY_BATCH_COUNT:
+            return max(spacing_seconds, _BUSY_SPACING_SECONDS)
+        return spacing_seconds
+
+    def _take_batch(self) -> list[PendingUpload]:
         """Take uploads of one round whose clients still wait."""
-        while 0 < len(self._queue) < _MAX_BATCH_UPLOAD_COUNT:
-            now = time.monotonic()
-            if now >= self._next_batch_time:
-                self._next_batch_time = now + _BATCH_SPACING_SECONDS_PER_PEER * self._count_peers()
-                break
-            await asyncio.sleep(max(self._next_batch_time - now, _TIMER_RESOLUTION_SECONDS))
-        batch: list[_PendingUpload] = []
+        batch: list[PendingUpload] = []
         while self._queue and len(batch) < _MAX_BATCH_UPLOAD_COUNT:
             if batch and self._queue[0].round != batch[0].round:
                 break
-            if not (upload := self._queue.popleft()).outcome.done():
+            if (upload := self._queue.popleft()).call.is_pending:
                 batch.append(upload)
         return batch
 
-    async def _commit_batch(self, batch: list[_PendingUpload]) -> list[UploadOutcome]:
+    async def _run_batch(self, batch: list[PendingUpload]) -> None:
+        try:
+            outcomes = await self._commit_batch(batch)
+        except Exception as error:
+            for upload in batch:
+                upload.call.fail(error)
+        else:
+            for upload, outcome in zip(batch, outcomes, strict=True):
+                upload.call.run_step(upload.on_outcome, outcome)
+        finally:
+            self._in_flight_count -= 1
+            if self._queue:
+                self._schedule_batches(0)
+
+    async def _commit_batch(self, batch: list[PendingUpload]) -> list[UploadOutcome]:
         round_number = batch[0].round
         records = {upload.reference.digest: upload.payload for upload in batch}
         references = [upload.reference for upload in batch]
-        while True:
+        while round_number == self._follower.state.round:
             self._follower.require_quorum()
             membership = self._follower.state.membership
             await self._replicator.write(SegmentKey("uploads", round_number), records, membership)
@@ -104,3 +121,4 @@ class UploadBatcher:
             # Otherwise the membership changed, and the copies may be on a disk that is gone.
             if isinstance(outcomes, list):
                 return outcomes
+        return [UploadOutcome.ROUND_CLOSED] * len(batch)

@@ -1,37 +1,31 @@
 """Answers uploads and receipt lookups.
 
-A committed receipt never changes, so a duplicate is answered from any view. Every negative answer
-follows a read of the log that started after the request arrived.
+A committed receipt never changes, and a closed round gains none. So a duplicate, and any upload
+to a closed round, is answered from the local state. Every other negative answer follows a read
+of the log that started after the request arrived.
 """
 
-import asyncio
+import functools
 import math
 import time
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
-from typing import NamedTuple
+from collections.abc import Callable
 
 from protoblend.commit_log.commands import UploadReference
 from protoblend.commit_log.receipts import UploadOutcome, classify_resend
-from protoblend.node.ingest.batcher import UploadBatcher
+from protoblend.node.gateway import messages
+from protoblend.node.gateway.calls import SharedWaits, SiteCall
+from protoblend.node.ingest.batcher import PendingUpload, UploadBatcher
 from protoblend.node.ingest.round_clock import RoundClock
 from protoblend.node.monitoring.metrics import Metrics
 from protoblend.protocol import limits
 from protoblend.protocol.errors import ErrorCode, ProblemError
-from protoblend.protocol.messages import Receipt
-from protoblend.protocol.uploads import (
-    Upload,
-    compute_digest,
-    decode_upload,
-    encode_canonical,
-    validate_algorithm_version,
-)
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
+from protoblend.replication.replica import Replica
+from protoblend.storage.segments import SegmentKey
 
-# Few requests about closed rounds run at a time, so that they cannot crowd out live uploads.
-_MAX_ACTIVE_REPLAY_COUNT = 96
-_MAX_QUEUED_REPLAY_COUNT = 2048
+# The segment of an older round has no index in memory, and a scan costs more than a delta saves.
+_MAX_BASE_AGE_ROUNDS = 2
 
 _LIMIT_PROBLEMS = {
     UploadOutcome.TOO_MANY_UPLOADS: (
@@ -44,133 +38,185 @@ _LIMIT_PROBLEMS = {
     ),
 }
 
-
-class UploadKey(NamedTuple):
-    site_id: str
-    round: int
-    sequence: int
-
-
-class Acknowledgement(NamedTuple):
-    receipt: Receipt
-    highest_sequence: int
-    is_new: bool = False
+# A site's upload digests in one round, by sequence.
+_Receipts = dict[int, bytes]
 
 
 class Ingest:
+    """Each public method answers `call`, now or later, or raises `ProblemError`."""
+
     def __init__(
         self,
         follower: LogFollower,
         archive: ReceiptArchive,
+        replica: Replica,
         batcher: UploadBatcher,
         clock: RoundClock,
         metrics: Metrics,
     ) -> None:
         self._follower = follower
         self._archive = archive
+        self._replica = replica
         self._batcher = batcher
         self._clock = clock
-        self._metrics = metrics
-        self._replay_slots = asyncio.Semaphore(_MAX_ACTIVE_REPLAY_COUNT)
-        self._replay_count = 0
+        self._acknowledgement_seconds = metrics.acknowledgement_seconds
+        self._created_uploads = metrics.uploads.labels("created")
+        self._duplicate_uploads = metrics.uploads.labels("duplicate")
+        self._waits = SharedWaits()
 
-    async def put_upload(self, key: UploadKey, body: bytes, media_type: str) -> Acknowledgement:
-        """Return the receipt once it is committed. Raises `ProblemError`."""
-        if key.round > self._follower.state.round:
-            open_round = (await self._follower.synchronize()).round
-            if key.round > open_round:
+    def probe_upload(self, call: SiteCall, query: messages.ProbeUpload) -> None:
+        """Refuse an upload whose content cannot change the answer, or else ask for its content."""
+
+        def probe_closed_round(receipts: _Receipts) -> None:
+            if query.sequence not in receipts:
+                raise self._create_round_closed_error(query.round, receipts)
+            self._request_content(call, query, None)
+
+        def probe_known_round() -> None:
+            record = self._follower.state.open_round.record
+            if query.round > record.round:
                 raise ProblemError(
                     ErrorCode.ROUND_NOT_OPEN,
-                    f"round {key.round} is not open yet; the open round is {open_round}",
-                    open_round=open_round,
+                    f"round {query.round} is not open yet; the open round is {record.round}",
+                    open_round=record.round,
                 )
-        if key.round < self._follower.state.round:
-            async with self._admit_replay():
-                receipts = await self._read_receipts(key)
-                if key.sequence not in receipts:
-                    raise self._create_round_closed_error(key, receipts)
-                reference, _ = _prepare_upload(key, decode_upload(body, media_type))
-                return self._acknowledge(key, reference.digest, receipts, is_new=False)
+            if query.round < record.round:
+                self._read_receipts(call, query.round, probe_closed_round)
+            else:
+                self._request_content(call, query, record.algorithm_version)
 
-        start_time = time.monotonic()
-        upload = decode_upload(body, media_type)
-        validate_algorithm_version(upload, self._follower.state.open_round.record.algorithm_version)
-        reference, payload = _prepare_upload(key, upload)
-        outcome = self._follower.state.open_round.classify_upload(reference)
+        if query.round > self._follower.state.round:
+            self._read_log(call, probe_known_round)
+        else:
+            self._follower.require_quorum()
+            probe_known_round()
+
+    def put_upload(self, call: SiteCall, query: messages.PutUpload) -> None:
+        """`query.round` must not be above the open round."""
+        state, content = self._follower.state, query.content
+        if query.round != state.round:
+            self._answer_upload(call, query, UploadOutcome.ROUND_CLOSED)
+            return
+        reference = UploadReference(call.site_id, query.sequence, content.digest, content.space_key)
+        outcome = state.open_round.classify_upload(reference)
         if outcome is UploadOutcome.CREATED:
-            outcome = await self._batcher.commit_upload(key.round, reference, payload)
-            self._metrics.acknowledgement_seconds.observe(time.monotonic() - start_time)
-        elif outcome is not UploadOutcome.DUPLICATE:
-            await self._follower.synchronize()
-        receipts = await self._get_site_receipts(key)
-        if key.sequence in receipts:
-            is_new = outcome is UploadOutcome.CREATED
-            return self._acknowledge(key, reference.digest, receipts, is_new=is_new)
-        if key.round < self._follower.state.round:
-            raise self._create_round_closed_error(key, receipts)
-        raise ProblemError(
-            *_LIMIT_PROBLEMS[outcome],
-            highest_sequence=max(receipts, default=None),
-            retry_after_seconds=math.ceil(self._clock.get_seconds_until_close()) or 1,
+            self._follower.require_quorum()
+            on_outcome = functools.partial(self._answer_new_upload, call, query, time.monotonic())
+            self._batcher.add_upload(
+                PendingUpload(query.round, reference, content.payload, call, on_outcome)
+            )
+        elif outcome is UploadOutcome.DUPLICATE:
+            self._answer_upload(call, query, outcome)
+        else:
+            self._read_log(call, lambda: self._answer_upload(call, query, outcome))
+
+    def get_receipt(self, call: SiteCall, query: messages.GetReceipt) -> None:
+        """Fails if the upload was not committed when the request arrived."""
+
+        def send_receipt(receipts: _Receipts) -> None:
+            if query.sequence not in receipts:
+                raise ProblemError(
+                    ErrorCode.RECEIPT_NOT_FOUND,
+                    f"site {call.site_id} has no receipt for sequence {query.sequence} of round "
+                    f"{query.round}",
+                    highest_sequence=max(receipts, default=None),
+                )
+            call.send_reply(messages.ReceiptReply(receipts[query.sequence], max(receipts), False))
+
+        self._read_log(call, lambda: self._read_receipts(call, query.round, send_receipt))
+
+    def _read_log(self, call: SiteCall, step: Callable[[], None]) -> None:
+        self._waits.run_after(self._follower.synchronize, (), call, lambda state: step())
+
+    def _read_receipts(
+        self, call: SiteCall, round_number: int, step: Callable[[_Receipts], None]
+    ) -> None:
+        state = self._follower.state
+        if (receipts := state.get_unsealed_receipts(round_number)) is not None:
+            step(receipts.get_site_receipts(call.site_id))
+        elif not 1 <= round_number <= state.round:
+            step({})
+        else:
+            self._waits.run_after(
+                self._archive.get_receipts,
+                (round_number,),
+                call,
+                lambda manifest: step(manifest.get_site_receipts(call.site_id)),
+            )
+
+    def _request_content(
+        self, call: SiteCall, query: messages.ProbeUpload, algorithm_version: int | None
+    ) -> None:
+        if query.base is None:
+            call.send_reply(messages.ContentRequest(algorithm_version, None))
+            return
+        base_round, base_sequence = query.base
+        error = ProblemError(
+            ErrorCode.BASE_UPLOAD_MISSING,
+            f"this node lacks the base upload, sequence {base_sequence} of round {base_round}",
         )
 
-    async def get_receipt(self, key: UploadKey) -> Acknowledgement:
-        """Raises `ProblemError` if the upload was not committed when this call began."""
-        async with self._admit_replay():
-            receipts = await self._read_receipts(key)
-        if key.sequence not in receipts:
-            raise ProblemError(
-                ErrorCode.RECEIPT_NOT_FOUND,
-                f"site {key.site_id} has no receipt for sequence {key.sequence} of round "
-                f"{key.round}",
-                highest_sequence=max(receipts, default=None),
-            )
-        return Acknowledgement(Receipt(*key, receipts[key.sequence].hex()), max(receipts))
+        def send_base(records: dict[bytes, bytes]) -> None:
+            if not records:
+                raise error
+            call.send_reply(messages.ContentRequest(algorithm_version, *records.values()))
 
-    async def _read_receipts(self, key: UploadKey) -> dict[int, bytes]:
-        await self._follower.synchronize()
-        return await self._get_site_receipts(key)
+        def read_base(receipts: _Receipts) -> None:
+            if base_sequence not in receipts:
+                raise error
+            arguments = SegmentKey("uploads", base_round), (receipts[base_sequence],)
+            self._waits.run_after(self._replica.read_records, arguments, call, send_base)
 
-    async def _get_site_receipts(self, key: UploadKey) -> dict[int, bytes]:
-        if not 1 <= key.round <= self._follower.state.round:
-            return {}
-        return (await self._archive.get_receipts(key.round)).get_site_receipts(key.site_id)
+        state = self._follower.state
+        is_retained = base_round == state.round or base_round in state.closed_rounds
+        if not is_retained or base_round < state.round - _MAX_BASE_AGE_ROUNDS:
+            raise error
+        self._read_receipts(call, base_round, read_base)
+
+    def _answer_new_upload(
+        self, call: SiteCall, query: messages.PutUpload, start_time: float, outcome: UploadOutcome
+    ) -> None:
+        self._acknowledgement_seconds.observe(time.monotonic() - start_time)
+        self._answer_upload(call, query, outcome)
+
+    def _answer_upload(
+        self, call: SiteCall, query: messages.PutUpload, outcome: UploadOutcome
+    ) -> None:
+        """The receipts decide, because another request may have committed the same key."""
+
+        def send_answer(receipts: _Receipts) -> None:
+            if query.sequence in receipts:
+                self._acknowledge(call, query, receipts, is_new=outcome is UploadOutcome.CREATED)
+            elif query.round < self._follower.state.round:
+                raise self._create_round_closed_error(query.round, receipts)
+            else:
+                raise ProblemError(
+                    *_LIMIT_PROBLEMS[outcome],
+                    highest_sequence=max(receipts, default=None),
+                    retry_after_seconds=math.ceil(self._clock.get_seconds_until_close()) or 1,
+                )
+
+        self._read_receipts(call, query.round, send_answer)
 
     def _acknowledge(
-        self, key: UploadKey, digest: bytes, receipts: dict[int, bytes], *, is_new: bool
-    ) -> Acknowledgement:
-        if classify_resend(receipts[key.sequence], digest) is UploadOutcome.CONFLICT:
+        self, call: SiteCall, query: messages.PutUpload, receipts: _Receipts, *, is_new: bool
+    ) -> None:
+        digest, highest_sequence = receipts[query.sequence], max(receipts)
+        if classify_resend(digest, query.content.digest) is UploadOutcome.CONFLICT:
             raise ProblemError(
                 ErrorCode.SEQUENCE_CONFLICT,
-                f"sequence {key.sequence} of round {key.round} is committed with other content "
-                f"(digest {receipts[key.sequence].hex()}); use a sequence above {max(receipts)}",
-                highest_sequence=max(receipts),
+                f"sequence {query.sequence} of round {query.round} is committed with other content "
+                f"(digest {digest.hex()}); use a sequence above {highest_sequence}",
+                highest_sequence=highest_sequence,
             )
-        self._metrics.uploads.labels("created" if is_new else "duplicate").inc()
-        return Acknowledgement(Receipt(*key, digest.hex()), max(receipts), is_new)
+        (self._created_uploads if is_new else self._duplicate_uploads).inc()
+        call.send_reply(messages.ReceiptReply(digest, highest_sequence, is_new))
 
-    def _create_round_closed_error(self, key: UploadKey, receipts: dict[int, bytes]) -> Exception:
+    def _create_round_closed_error(self, round_number: int, receipts: _Receipts) -> ProblemError:
         open_round = self._follower.state.round
         return ProblemError(
             ErrorCode.ROUND_CLOSED,
-            f"round {key.round} is closed; send current prototypes to round {open_round}",
+            f"round {round_number} is closed; send current prototypes to round {open_round}",
             open_round=open_round,
             highest_sequence=max(receipts, default=None),
         )
-
-    @asynccontextmanager
-    async def _admit_replay(self) -> AsyncIterator[None]:
-        if self._replay_count >= _MAX_QUEUED_REPLAY_COUNT:
-            raise ProblemError(ErrorCode.OVERLOADED, f"{self._replay_count} replays are queued")
-        self._replay_count += 1
-        try:
-            async with self._replay_slots:
-                yield
-        finally:
-            self._replay_count -= 1
-
-
-def _prepare_upload(key: UploadKey, upload: Upload) -> tuple[UploadReference, bytes]:
-    payload = encode_canonical(upload)
-    space_key = f"{upload.space}/{upload.dimension}"
-    return UploadReference(key.site_id, key.sequence, compute_digest(payload), space_key), payload

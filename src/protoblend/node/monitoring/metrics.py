@@ -29,6 +29,9 @@ class Metrics:
         self.refusals = self._create_counter("refusals", "Error responses.", "code")
         self.blends_served = self._create_counter("blends_served", "Blends sent to sites.")
         self.blends_computed = self._create_counter("blends_computed", "Blends computed here.")
+        self.front_end_restarts = self._create_counter(
+            "front_end_restarts", "Front-end processes that exited or hung, and were replaced."
+        )
         self.acknowledgement_seconds = self._create_histogram(
             "acknowledgement_seconds", "From a new upload's arrival to its committed receipt."
         )

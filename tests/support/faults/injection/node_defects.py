@@ -4,6 +4,7 @@ Each installer patches the node's code. The bug is in effect while `is_active()`
 """
 
 import asyncio
+from types import SimpleNamespace
 
 import msgspec
 
@@ -12,10 +13,11 @@ from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.interface import LogPage
 from protoblend.membership import supervisor
 from protoblend.membership.disk import guard
-from protoblend.node.ingest.uploads import Acknowledgement, Ingest
-from protoblend.protocol.messages import Receipt
+from protoblend.node.gateway.calls import SiteCall
+from protoblend.node.gateway.messages import ReceiptReply
+from protoblend.node.ingest.uploads import Ingest
 from protoblend.protocol.rounds import compute_input_digest
-from protoblend.protocol.uploads import compute_upload_digest, decode_upload
+from protoblend.protocol.uploads import compute_upload_digest
 from protoblend.runtime.tasks import spawn_task
 
 
@@ -26,14 +28,14 @@ def install_early_acknowledgement(is_active):
     async def put_upload_later(*arguments):
         while is_active():
             await asyncio.sleep(0.1)
-        await put_upload(*arguments)
+        put_upload(*arguments)
 
-    async def acknowledge_early(self, key, body, media_type):
+    def acknowledge_early(self, call, query):
         if not is_active():
-            return await put_upload(self, key, body, media_type)
-        spawn_task(put_upload_later(self, key, body, media_type))
-        digest = compute_upload_digest(decode_upload(body, media_type))
-        return Acknowledgement(Receipt(*key, digest), key.sequence, True)
+            return put_upload(self, call, query)
+        unheard = SiteCall(SimpleNamespace(send_reply=lambda *reply: None), 0, call.site_id)
+        spawn_task(put_upload_later(self, unheard, query))
+        return call.send_reply(ReceiptReply(query.content.digest, query.sequence, True))
 
     Ingest.put_upload = acknowledge_early
 

@@ -5,26 +5,26 @@ import ssl
 
 import pytest
 
-from protoblend.node.frontend.listener import ConnectionLimits, Listener
+from protoblend.node.frontend import listener
 
 
 @pytest.fixture
-async def connect_clients():
+async def connect_clients(monkeypatch):
     """Yield a function that fills a new listener's backlog, and returns clients and protocols."""
     with contextlib.ExitStack() as stack:
 
-        def connect(client_count, **limits):
+        def connect(client_count, max_descriptor=None):
             protocols = []
 
             def create_protocol():
                 protocols.append(asyncio.Protocol())
                 return protocols[-1]
 
+            if max_descriptor is not None:
+                monkeypatch.setattr(listener, "get_max_connection_count", lambda: max_descriptor)
             context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-            limits = ConnectionLimits(1 << 14, **limits)
-            server = Listener("127.0.0.1", 0, create_protocol, context, limits)._socket
-            stack.enter_context(server)
-            stack.callback(asyncio.get_running_loop().remove_reader, server.fileno())
+            server = socket.create_server(("127.0.0.1", 0))
+            stack.callback(listener.Listener(server, create_protocol, context, 1 << 14).close)
             clients = [
                 stack.enter_context(socket.create_connection(server.getsockname(), 10))
                 for _ in range(client_count)
@@ -56,7 +56,7 @@ async def test_a_client_that_gave_up_in_the_backlog_gets_no_handshake(connect_cl
     assert len(protocols) == 3
 
 
-async def test_a_connection_past_the_descriptor_limit_is_closed(connect_clients):
-    (client,), protocols = connect_clients(1, max_descriptor=2)
+async def test_a_process_at_its_descriptor_limit_leaves_the_backlog_to_others(connect_clients):
+    _, protocols = connect_clients(5, max_descriptor=2)
     await run_iterations(10)
-    assert (client.recv(1), protocols) == (b"", [])
+    assert len(protocols) == 1

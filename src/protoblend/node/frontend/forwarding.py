@@ -1,0 +1,121 @@
+"""Proxies the admin, dashboard and health routes to the state process, which has their data."""
+
+import asyncio
+import contextlib
+import socket
+
+from protoblend.node.frontend.http import Request
+from protoblend.node.frontend.state_client import StateClient
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.runtime.tasks import spawn_task
+
+CLIENT_HOST_HEADER = "X-Forwarded-For"
+
+# These bound the work that any client can put into one iteration of the state process's loop.
+_MAX_ACTIVE_ADMIN_COUNT = 32
+_MAX_ACTIVE_PUBLIC_COUNT = 2
+_MAX_REQUEST_COUNT = 256
+_READ_SIZE_BYTES = 1 << 20
+_REPLACED_HEADERS = {b"connection", b"expect", b"upgrade", CLIENT_HOST_HEADER.lower().encode()}
+
+
+class Forwarder:
+    def __init__(self, state: StateClient, socket_name: str) -> None:
+        self._state = state
+        self._socket_name = socket_name
+        self._admin_slots = asyncio.Semaphore(_MAX_ACTIVE_ADMIN_COUNT)
+        self._public_slots = asyncio.Semaphore(_MAX_ACTIVE_PUBLIC_COUNT)
+        self._request_count = 0
+
+    def forward_request(self, request: Request) -> None:
+        """Raises `ProblemError` if the request cannot be queued."""
+        self._state.require_answering()
+        if self._request_count >= _MAX_REQUEST_COUNT:
+            raise ProblemError(ErrorCode.OVERLOADED, f"{self._request_count} requests are queued")
+        self._request_count += 1
+        task = spawn_task(self._relay_exchange(request))
+        task.add_done_callback(self._end_request)
+        request.on_abort = task.cancel
+
+    def _end_request(self, task: asyncio.Task[None]) -> None:
+        self._request_count -= 1
+
+    async def _relay_exchange(self, request: Request) -> None:
+        slots = self._admin_slots if request.path.startswith("/v1/admin/") else self._public_slots
+        with contextlib.ExitStack() as stack:
+            try:
+                async with slots:
+                    reader, writer = await self._connect()
+                    stack.callback(writer.close)
+                    _send_request(request, writer)
+                    head = await reader.readuntil(b"\r\n\r\n")
+            except (OSError, asyncio.IncompleteReadError):
+                error = UnavailableError("the state process of this node closed the connection")
+                self._state.refuse_request(request, error)
+                return
+            request.discard_body()
+            await _relay_response(request, head, reader)
+
+    async def _connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        connection = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+        try:
+            # Connecting to a Unix socket succeeds or fails at once.
+            connection.connect(self._socket_name)
+        except OSError:
+            connection.close()
+            raise
+        return await asyncio.open_unix_connection(sock=connection, limit=_READ_SIZE_BYTES)
+
+
+def _send_request(request: Request, writer: asyncio.StreamWriter) -> None:
+    """Send the head now and the body as it arrives, so that a refusal need not wait for it."""
+    headers = {
+        name: value for name, value in request.headers.items() if name not in _REPLACED_HEADERS
+    }
+    headers[CLIENT_HOST_HEADER.encode()] = request.connection.get_client_host().encode()
+    headers.setdefault(b"host", b"node")
+    lines = b"".join(b"%b: %b\r\n" % header for header in headers.items())
+    writer.write(
+        b"%b %b HTTP/1.1\r\n%bConnection: close\r\n\r\n" % (request.method, request.url, lines)
+    )
+    is_chunked = b"transfer-encoding" in headers
+
+    def send_chunks() -> None:
+        chunks, request.chunks = request.chunks, []
+        if request.is_body_complete:
+            request.on_body_progress = None
+            chunks.append(b"")
+        for chunk in chunks:
+            if not writer.is_closing():
+                writer.write(b"%x\r\n%b\r\n" % (len(chunk), chunk) if is_chunked else chunk)
+
+    request.on_body_progress = send_chunks
+    request.send_continue()
+    send_chunks()
+
+
+async def _relay_response(request: Request, head: bytes, reader: asyncio.StreamReader) -> None:
+    """The state process frames the body, and closes the connection after it."""
+    connection = request.connection
+    status_line, *lines = head.splitlines(keepends=True)[:-1]
+    if request.path.startswith("/v1/") and status_line.split()[1].startswith(b"2"):
+        connection.is_authenticated = True
+    headers = {line.partition(b":")[0].lower(): line for line in lines}
+    length_line = headers.get(b"content-length")
+    request.send_head(status_line + b"".join(x for x in lines if x != headers.get(b"connection")))
+    # Without a length, only the end of the connection shows where the body ends.
+    remaining_bytes = int(length_line.partition(b":")[2]) if length_line else None
+    if request.method == b"HEAD":
+        remaining_bytes = 0
+    writable = asyncio.Event()
+    connection.on_writable = writable.set
+    with contextlib.suppress(OSError):
+        while remaining_bytes != 0 and (data := await reader.read(_READ_SIZE_BYTES)):
+            remaining_bytes = remaining_bytes and remaining_bytes - len(data)
+            writable.clear()
+            connection.write(data)
+            if connection.is_writing_paused:
+                await writable.wait()
+    if remaining_bytes:
+        request.keeps_alive = False
+    request.finish()

@@ -1,0 +1,76 @@
+"""Parses a request's parameters and body. Each function raises `ProblemError`."""
+
+import math
+import re
+import zlib
+
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.limits import (
+    BODY_TIMEOUT_SECONDS,
+    MAX_BODY_SIZE_BYTES,
+    MAX_INTEGER,
+    MAX_WAIT_SECONDS,
+)
+
+_GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
+_INTEGER = re.compile(r"-?[0-9]{1,16}")
+
+
+def parse_integer(name: str, text: str, minimum: int = 0) -> int:
+    if not _INTEGER.fullmatch(text) or not minimum <= (value := int(text)) <= MAX_INTEGER:
+        raise ProblemError(
+            ErrorCode.INVALID_PARAMETER,
+            f"{name} is {text[:40]!r}; expected an integer from {minimum} to {MAX_INTEGER}",
+        )
+    return value
+
+
+def parse_wait(text: str) -> float:
+    try:
+        wait_seconds = float(text)
+    except ValueError:
+        wait_seconds = math.nan
+    if not 0 <= wait_seconds < math.inf:
+        raise ProblemError(
+            ErrorCode.INVALID_PARAMETER, f"wait is {text[:40]!r}; expected 0 or more seconds"
+        )
+    return min(wait_seconds, MAX_WAIT_SECONDS)
+
+
+def validate_body_size(size_bytes: int) -> None:
+    if size_bytes > MAX_BODY_SIZE_BYTES:
+        raise ProblemError(
+            ErrorCode.BODY_TOO_LARGE, f"the body exceeds the limit of {MAX_BODY_SIZE_BYTES} bytes"
+        )
+
+
+def create_body_timeout_error() -> ProblemError:
+    return ProblemError(
+        ErrorCode.REQUEST_TIMEOUT, f"the body did not arrive in {BODY_TIMEOUT_SECONDS:g} s"
+    )
+
+
+def create_broken_body_error() -> ProblemError:
+    return ProblemError(
+        ErrorCode.MALFORMED_BODY, "the body is truncated, or its encoding is invalid"
+    )
+
+
+def decode_body(body: bytes, content_encoding: str) -> bytes:
+    """Undo the Content-Encoding, and enforce the size limit before and after."""
+    validate_body_size(len(body))
+    if (encoding := content_encoding.strip().lower()) == "identity":
+        return body
+    if encoding != "gzip":
+        raise ProblemError(
+            ErrorCode.UNSUPPORTED_MEDIA_TYPE, f"Content-Encoding {encoding[:40]!r} must be gzip"
+        )
+    decompressor = zlib.decompressobj(_GZIP_WINDOW_BITS)
+    try:
+        body = decompressor.decompress(body, MAX_BODY_SIZE_BYTES + 1)
+    except zlib.error:
+        raise create_broken_body_error() from None
+    validate_body_size(len(body))
+    if not decompressor.eof or decompressor.unused_data:
+        raise create_broken_body_error()
+    return body

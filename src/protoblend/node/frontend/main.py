@@ -1,0 +1,124 @@
+"""A front-end process: `python -m protoblend.node.frontend.main SETTINGS`, run by the node.
+
+It holds site connections and no cluster state, so losing it costs its clients only a retry.
+"""
+
+import asyncio
+import contextlib
+import gc
+import itertools
+import os
+import signal
+import socket
+import sys
+import time
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+import uvloop
+
+from protoblend.config.node import ConfigError, NodeBundle
+from protoblend.config.tls import NodeTls
+from protoblend.node.frontend.admission import UploadAdmission
+from protoblend.node.frontend.forwarding import Forwarder
+from protoblend.node.frontend.http import HttpConnection, Request
+from protoblend.node.frontend.listener import Listener, get_max_connection_count
+from protoblend.node.frontend.site_api import SiteApi
+from protoblend.node.frontend.state_client import StateClient
+from protoblend.node.gateway import messages
+from protoblend.node.monitoring.logs import configure_logging, log_loop_error
+from protoblend.node.process import configure_process, end_with_parent
+
+# That of the kernel's threads, so that sites outrank neither them, the state process nor etcd.
+_NICENESS = 5
+# Enough for a full upload or blend. Thousands of these connections are idle.
+_BUFFER_SIZE_BYTES = 24 << 10
+_MAINTENANCE_INTERVAL_SECONDS = 2.0
+# Connections without a valid token are closed until this many descriptors are free.
+_SPARE_CONNECTION_COUNT = 256
+# A front end with this much more than its share of the connections accepts only those that the
+# others have left for a moment.
+_MAX_CONNECTION_SHARE = 1.1
+_ACCEPT_DELAY_SECONDS = 0.002
+
+
+class FrontEndServer:
+    def __init__(self, bundle: NodeBundle, settings: messages.FrontEndSettings) -> None:
+        self._tls = NodeTls(bundle)
+        self._settings = settings
+        self._connections: dict[HttpConnection, None] = {}
+        self._state = StateClient(self._handle_status)
+        self._site_api = SiteApi(self._state, UploadAdmission())
+        self._forwarder = Forwarder(self._state, settings.api_socket_name)
+        self._listener = Listener(
+            socket.socket(fileno=settings.listener_descriptor),
+            lambda: HttpConnection(self._handle_request, self._connections),
+            self._tls.public_server,
+            _BUFFER_SIZE_BYTES,
+        )
+
+    async def serve(self) -> None:
+        """Return when the state process has closed the channel."""
+        channel = self._state.channel
+        await channel.connect(socket.socket(fileno=self._settings.channel_descriptor))
+        maintenance_time = 0.0
+        while not channel.closed.done():
+            await asyncio.wait([channel.closed], timeout=messages.STATUS_INTERVAL_SECONDS)
+            self._state.expire_calls()
+            if (now := time.monotonic()) > maintenance_time:
+                maintenance_time = now + _MAINTENANCE_INTERVAL_SECONDS
+                self._close_stalled_connections(now)
+                # The state process logs an unusable file.
+                with contextlib.suppress(ConfigError):
+                    self._tls.reload_changed_files()
+
+    def _handle_request(self, request: Request) -> None:
+        self._state.run_step(request, self._route_request, request)
+
+    def _route_request(self, request: Request) -> None:
+        if not self._site_api.route_request(request):
+            self._forwarder.forward_request(request)
+
+    def _handle_status(self, status: messages.Status) -> None:
+        if status.is_draining:
+            self._listener.close()
+            for connection in list(self._connections):
+                connection.drain()
+        else:
+            max_count = _MAX_CONNECTION_SHARE * status.mean_connection_count + 2
+            is_ahead = len(self._connections) > max_count
+            self._listener.delay_seconds = _ACCEPT_DELAY_SECONDS if is_ahead else 0.0
+        self._state.send_report(len(self._connections))
+
+    def _close_stalled_connections(self, now: float) -> None:
+        for connection in list(self._connections):
+            connection.enforce_timeouts(now)
+        excess_count = len(self._connections) + _SPARE_CONNECTION_COUNT - get_max_connection_count()
+        anonymous = (each for each in self._connections if not each.is_authenticated)
+        for connection in list(itertools.islice(anonymous, max(excess_count, 0))):
+            connection.abort()
+
+
+def run_front_end(settings: messages.FrontEndSettings) -> NoReturn:
+    end_with_parent(settings.state_pid)
+    # A terminal signals the whole process group, but the state process decides when this one ends.
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.SIG_IGN)
+    os.nice(_NICENESS)
+    bundle = NodeBundle(Path(settings.bundle_directory), settings.config)
+    configure_logging(bundle.config.node.name, bundle.config.log_level)
+    configure_process()
+
+    async def serve() -> None:
+        asyncio.get_running_loop().set_exception_handler(log_loop_error)
+        server = FrontEndServer(bundle, settings)
+        gc.freeze()
+        await server.serve()
+
+    uvloop.new_event_loop().run_until_complete(serve())
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    run_front_end(msgspec.json.decode(sys.argv[1], type=messages.FrontEndSettings))

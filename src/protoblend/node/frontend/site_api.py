@@ -1,0 +1,225 @@
+"""The routes that sites call, as a front end serves them.
+
+The front end parses, validates and encodes. The state process authenticates every request and
+decides its answer.
+"""
+
+import functools
+import re
+from collections.abc import Callable
+from typing import NamedTuple
+from urllib.parse import parse_qsl, unquote
+
+from protoblend.node.frontend import inputs
+from protoblend.node.frontend.admission import UploadAdmission
+from protoblend.node.frontend.http import Request
+from protoblend.node.frontend.responses import choose_media_type, encode_message, send_failure
+from protoblend.node.frontend.state_client import StateClient
+from protoblend.node.gateway import messages
+from protoblend.protocol.blends import decode_blend, encode_blend
+from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, DELTA_UPLOADS_HEADER, decode_delta
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.messages import (
+    HIGHEST_SEQUENCE_HEADER,
+    MSGPACK_MEDIA_TYPE,
+    OWNERS_HEADER,
+    Receipt,
+)
+from protoblend.protocol.uploads import (
+    compute_digest,
+    decode_upload,
+    encode_canonical,
+    validate_algorithm_version,
+)
+
+ROUND_PATH = "/v1/rounds/current"
+UPLOAD_PATH = "/v1/sites/{site_id}/rounds/{round}/uploads/{sequence}"
+BLEND_PATH = "/v1/sites/{site_id}/blend"
+
+_BASE_UPLOAD_HEADER = BASE_UPLOAD_HEADER.lower().encode()
+
+
+class _UploadKey(NamedTuple):
+    site_id: str
+    round: int
+    sequence: int
+
+
+class SiteApi:
+    def __init__(self, state: StateClient, admission: UploadAdmission) -> None:
+        self._state = state
+        self._admission = admission
+        handlers: dict[str, dict[bytes, Callable[..., None]]] = {
+            UPLOAD_PATH: {b"PUT": self._put_upload, b"GET": self._get_receipt},
+            BLEND_PATH: {b"GET": self._get_blend},
+            ROUND_PATH: {b"GET": self._get_current_round},
+        }
+        self._routes = [
+            (re.compile(re.sub(r"{\w+}", "([^/]+)", path)), methods | {b"HEAD": methods[b"GET"]})
+            for path, methods in handlers.items()
+        ]
+
+    def route_request(self, request: Request) -> bool:
+        """Start to answer `request`. Return False if its path is not a site route."""
+        for pattern, handlers in self._routes:
+            if match := pattern.fullmatch(request.path):
+                if handler := handlers.get(request.method):
+                    self._state.admit_request()
+                    parameters = match.groups()
+                    handler(request, *(map(unquote, parameters) if "%" in match[0] else parameters))
+                else:
+                    allowed = b",".join(sorted(handlers)).decode()
+                    error = ProblemError(
+                        ErrorCode.METHOD_NOT_ALLOWED, f"this path allows {allowed}"
+                    )
+                    send_failure(request, messages.Failure.from_error(error), {"Allow": allowed})
+                return True
+        return False
+
+    def _get_current_round(self, request: Request) -> None:
+        def send_round(reply: messages.RoundReply) -> None:
+            headers = {} if reply.owners is None else _create_owner_headers(reply.owners)
+            if reply.highest_sequence is not None:
+                headers[HIGHEST_SEQUENCE_HEADER] = str(reply.highest_sequence)
+            if reply.accepts_deltas:
+                headers[DELTA_UPLOADS_HEADER] = "1"
+            _send_message(request, 200, headers, reply.current_round)
+
+        self._state.send_call(request, None, messages.GetRound(), send_round)
+
+    def _get_blend(self, request: Request, site_id: str) -> None:
+        # The first of a repeated parameter counts.
+        parameters = dict(reversed(parse_qsl(request.query, keep_blank_values=True)))
+        try:
+            after = inputs.parse_integer("after", parameters.get("after", "0"), minimum=-1)
+            query = messages.GetBlend(after, inputs.parse_wait(parameters.get("wait", "0")))
+        except ProblemError as error:
+            self._refuse_request(request, site_id, error)
+        else:
+            self._state.send_call(request, site_id, query, functools.partial(_send_blend, request))
+
+    def _get_receipt(self, request: Request, site_id: str, *texts: str) -> None:
+        self._admission.admit_replay()
+        if key := self._parse_upload_key(request, site_id, *texts):
+            query = messages.GetReceipt(key.round, key.sequence)
+            send_receipt = functools.partial(_send_receipt, request, key)
+            self._state.send_call(request, site_id, query, send_receipt)
+
+    def _put_upload(self, request: Request, site_id: str, *texts: str) -> None:
+        if not (key := self._parse_upload_key(request, site_id, *texts)):
+            return
+        status = self._state.status
+        if key.round < status.open_round:
+            self._admission.admit_replay()
+        else:
+            self._admission.admit_upload()
+        try:
+            inputs.validate_body_size(int(request.headers.get(b"content-length", 0)))
+            base = _parse_base_upload(request)
+        except ProblemError as error:
+            self._refuse_request(request, site_id, error)
+            return
+        # A body is read and decoded at once only if it is likely to be accepted.
+        if key.round == status.open_round and request.connection.is_trusted and base is None:
+            self._read_upload(request, key, messages.ContentRequest(status.algorithm_version, None))
+        else:
+            probe = messages.ProbeUpload(key.round, key.sequence, base)
+            read_upload = functools.partial(self._read_upload, request, key)
+            self._state.send_call(request, site_id, probe, read_upload)
+
+    def _read_upload(
+        self, request: Request, key: _UploadKey, expected: messages.ContentRequest
+    ) -> None:
+        """Send the upload if its body is complete, or else when it is."""
+        try:
+            inputs.validate_body_size(request.body_size_bytes)
+            if not request.is_body_complete:
+                if request.is_body_late:
+                    raise inputs.create_body_timeout_error()
+                request.send_continue()
+                request.on_body_progress = functools.partial(
+                    self._state.run_step, request, self._read_upload, request, key, expected
+                )
+                return
+            content = _decode_content(request, expected)
+        except ProblemError as error:
+            request.discard_body()
+            self._refuse_request(request, key.site_id, error)
+            return
+        request.discard_body()
+        self._admission.start_upload()
+        self._state.send_call(
+            request,
+            key.site_id,
+            messages.PutUpload(key.round, key.sequence, content),
+            functools.partial(_send_receipt, request, key),
+            self._admission.end_upload,
+        )
+
+    def _parse_upload_key(
+        self, request: Request, site_id: str, round_text: str, sequence_text: str
+    ) -> _UploadKey | None:
+        """Return None after refusing the request."""
+        try:
+            round_number = inputs.parse_integer("round", round_text)
+            return _UploadKey(
+                site_id, round_number, inputs.parse_integer("sequence", sequence_text)
+            )
+        except ProblemError as error:
+            self._refuse_request(request, site_id, error)
+            return None
+
+    def _refuse_request(self, request: Request, site_id: str, error: ProblemError) -> None:
+        """Answer with `error` once the token has been accepted and the request counted."""
+        query = messages.Refuse(messages.Failure.from_error(error))
+        self._state.send_call(request, site_id, query, lambda reply: None)
+
+
+def _parse_base_upload(request: Request) -> tuple[int, int] | None:
+    if _BASE_UPLOAD_HEADER not in request.headers:
+        return None
+    round_text, _, sequence_text = request.get_header(_BASE_UPLOAD_HEADER).partition("/")
+    return (
+        inputs.parse_integer(f"the round in {BASE_UPLOAD_HEADER}", round_text),
+        inputs.parse_integer(f"the sequence in {BASE_UPLOAD_HEADER}", sequence_text),
+    )
+
+
+def _decode_content(request: Request, expected: messages.ContentRequest) -> messages.UploadContent:
+    encoding = request.get_header(b"content-encoding", "identity")
+    body = inputs.decode_body(b"".join(request.chunks), encoding)
+    if expected.base_payload is not None:
+        body = decode_delta(body, expected.base_payload)
+    content_type = request.get_header(b"content-type", "application/octet-stream")
+    upload = decode_upload(body, content_type.partition(";")[0].strip().lower())
+    payload = encode_canonical(upload)
+    digest, space_key = compute_digest(payload), f"{upload.space}/{upload.dimension}"
+    if expected.algorithm_version is None:
+        return messages.UploadContent(digest, space_key, b"")
+    validate_algorithm_version(upload, expected.algorithm_version)
+    return messages.UploadContent(digest, space_key, payload)
+
+
+def _send_receipt(request: Request, key: _UploadKey, reply: messages.ReceiptReply) -> None:
+    headers = {HIGHEST_SEQUENCE_HEADER: str(reply.highest_sequence)}
+    _send_message(request, 201 if reply.is_new else 200, headers, Receipt(*key, reply.digest.hex()))
+
+
+def _send_blend(request: Request, reply: messages.BlendReply) -> None:
+    headers, body = _create_owner_headers(reply.owners), reply.blend
+    if body is None:
+        request.send_response(204, headers)
+        return
+    media_type = headers["Content-Type"] = choose_media_type(request.get_header(b"accept"))
+    if media_type != MSGPACK_MEDIA_TYPE:
+        body = encode_blend(decode_blend(body), media_type)
+    request.send_response(200, headers, body)
+
+
+def _send_message(request: Request, status: int, headers: dict[str, str], message: object) -> None:
+    media_type = headers["Content-Type"] = choose_media_type(request.get_header(b"accept"))
+    request.send_response(status, headers, encode_message(message, media_type))
+
+
+def _create_owner_headers(owners: str) -> dict[str, str]:
+    return {OWNERS_HEADER: owners, "Cache-Control": "no-store"}

@@ -1,0 +1,151 @@
+"""A front end's calls to its state process, and what it knows of that process's status."""
+
+import collections
+import functools
+import itertools
+import logging
+import time
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from protoblend.node.frontend.http import Request
+from protoblend.node.frontend.responses import send_failure
+from protoblend.node.gateway import messages
+from protoblend.node.gateway.channel import Channel
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+
+logger = logging.getLogger(__name__)
+
+# For every call but a long poll, which the state process times.
+_CALL_TIMEOUT_SECONDS = 8.0
+# The other nodes have taken over this node's sites by then.
+_MAX_MISSED_STATUS_COUNT = round(3.0 / messages.STATUS_INTERVAL_SECONDS)
+# The status may be out of date, so a few requests reach a state process that is catching up.
+_MAX_PROBES_PER_STATUS = 32
+_SILENT_REASON = "the state process of this node does not answer"
+# These failures do not prove that the token is valid.
+_UNAUTHENTICATED_CODES = (ErrorCode.UNAUTHORIZED, ErrorCode.RATE_LIMITED, ErrorCode.UNAVAILABLE)
+
+
+class _PendingCall(NamedTuple):
+    request: Request
+    handle_reply: Callable[[Any], None]
+    on_end: Callable[[], None] | None
+
+
+class StateClient:
+    def __init__(self, on_status: Callable[[messages.Status], None]) -> None:
+        self.channel: Channel[messages.FrontEndMessage, messages.StateMessage] = Channel(
+            messages.StateMessage, self._handle_message
+        )
+        self.status = messages.Status(-1, 0, "this node is starting", False, 0.0)
+        self._on_status = on_status
+        self._call_ids = itertools.count()
+        self._calls: dict[int, _PendingCall] = {}
+        # Ascending.
+        self._deadlines: dict[int, float] = {}
+        self._missed_status_count = 0
+        self._probe_count = 0
+        self._refusal_counts: collections.Counter[ErrorCode] = collections.Counter()
+
+    @property
+    def is_silent(self) -> bool:
+        return self._missed_status_count > _MAX_MISSED_STATUS_COUNT
+
+    def require_answering(self) -> None:
+        if self.is_silent:
+            raise UnavailableError(_SILENT_REASON)
+
+    def admit_request(self) -> None:
+        """Raises `UnavailableError` instead of asking a state process that serves no sites."""
+        self.require_answering()
+        if self.status.unavailable_reason is not None:
+            if self._probe_count >= _MAX_PROBES_PER_STATUS:
+                raise UnavailableError(self.status.unavailable_reason)
+            self._probe_count += 1
+
+    def send_call(
+        self,
+        request: Request,
+        site_id: str | None,
+        query: messages.Query,
+        handle_reply: Callable[[Any], None],
+        on_end: Callable[[], None] | None = None,
+    ) -> None:
+        """Pass the reply to `handle_reply`, or answer `request` with the failure.
+
+        `on_end` is called first, and also if the client hangs up.
+        """
+        call_id = next(self._call_ids)
+        self._calls[call_id] = _PendingCall(request, handle_reply, on_end)
+        if not isinstance(query, messages.GetBlend):
+            self._deadlines[call_id] = time.monotonic() + _CALL_TIMEOUT_SECONDS
+        request.on_abort = functools.partial(self._cancel_call, call_id)
+        authorization, is_first = request.get_header(b"authorization"), request.call_count == 0
+        request.call_count += 1
+        self.channel.send_message(messages.Call(call_id, authorization, site_id, is_first, query))
+
+    def refuse_request(self, request: Request, error: ProblemError) -> None:
+        """Answer without a call. The next report counts the refusal."""
+        if request.path.startswith("/v1/"):
+            self._refusal_counts[error.code] += 1
+        send_failure(request, messages.Failure.from_error(error))
+
+    def send_report(self, connection_count: int) -> None:
+        counts, self._refusal_counts = self._refusal_counts, collections.Counter()
+        self.channel.send_message(messages.Report(connection_count, dict(counts)))
+
+    def expire_calls(self) -> None:
+        """Call this once in each status interval."""
+        self._missed_status_count += 1
+        now = time.monotonic()
+        if self.is_silent:
+            call_ids, detail = list(self._calls), _SILENT_REASON
+        else:
+            expired = itertools.takewhile(lambda item: item[1] < now, self._deadlines.items())
+            call_ids = [call_id for call_id, _ in expired]
+            detail = f"the request took over {_CALL_TIMEOUT_SECONDS:g} s; resend it"
+        for call_id in call_ids:
+            if (call := self._cancel_call(call_id)) is not None:
+                self.refuse_request(call.request, UnavailableError(detail))
+
+    def _cancel_call(self, call_id: int) -> _PendingCall | None:
+        self.channel.send_message(messages.Cancellation(call_id))
+        return self._end_call(call_id)
+
+    def _end_call(self, call_id: int) -> _PendingCall | None:
+        self._deadlines.pop(call_id, None)
+        if (call := self._calls.pop(call_id, None)) is not None:
+            call.request.on_abort = None
+            if call.on_end is not None:
+                call.on_end()
+        return call
+
+    def _handle_message(self, message: messages.StateMessage) -> None:
+        self._missed_status_count = 0
+        if isinstance(message, messages.Status):
+            self.status, self._probe_count = message, 0
+            self._on_status(message)
+        elif (call := self._end_call(message.call_id)) is not None:
+            request, reply = call.request, message.reply
+            code = reply.code if isinstance(reply, messages.Failure) else None
+            connection = request.connection
+            connection.is_trusted = code not in _UNAUTHENTICATED_CODES
+            connection.is_authenticated |= connection.is_trusted
+            if isinstance(reply, messages.Failure):
+                send_failure(request, reply)
+            else:
+                self.run_step(request, call.handle_reply, reply)
+
+    def run_step(self, request: Request, step: Callable[..., None], *arguments: object) -> None:
+        """Call `step`. An exception in it becomes the response."""
+        try:
+            step(*arguments)
+        except ProblemError as error:
+            self.refuse_request(request, error)
+        except Exception:
+            logger.exception("%s failed", request.method.decode())
+            if not request.is_finished:
+                self.refuse_request(
+                    request, ProblemError(ErrorCode.INTERNAL_ERROR, "see this node's log")
+                )

@@ -1,0 +1,1 @@
+"""The state process's side of its front ends: their processes, channels and calls."""

@@ -1,0 +1,83 @@
+"""Ordered messages over a socket pair, in length-prefixed MessagePack frames.
+
+The messages of one event loop iteration share a frame, so the cost of a system call and a wakeup
+falls as the load rises.
+"""
+
+import asyncio
+import socket
+import struct
+from collections.abc import Callable
+from typing import Any, Generic, TypeVar, cast
+
+import msgspec
+
+_Sent = TypeVar("_Sent")
+_Received = TypeVar("_Received")
+
+_FRAME_HEADER = struct.Struct("<I")
+# The receiver starts on a full frame while the sender's iteration goes on.
+_MAX_FRAME_MESSAGE_COUNT = 32
+# Grows to the largest frame. It also bounds what one read adds to an iteration of the loop.
+_INITIAL_BUFFER_SIZE_BYTES = 256 << 10
+_SOCKET_BUFFER_SIZE_BYTES = 2 << 20
+
+
+class Channel(asyncio.BufferedProtocol, Generic[_Sent, _Received]):
+    def __init__(self, received_type: Any, handle_message: Callable[[_Received], None]) -> None:
+        self._loop = asyncio.get_running_loop()
+        self.closed: asyncio.Future[None] = self._loop.create_future()
+        self._decode = msgspec.msgpack.Decoder(list[received_type]).decode
+        self._handle_message = handle_message
+        self._transport: asyncio.Transport | None = None
+        self._outbox: list[_Sent] = []
+        self._buffer = memoryview(bytearray(_INITIAL_BUFFER_SIZE_BYTES))
+        self._filled_size_bytes = 0
+
+    async def connect(self, connection: socket.socket) -> None:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SOCKET_BUFFER_SIZE_BYTES)
+        await self._loop.create_unix_connection(lambda: self, sock=connection)
+
+    def send_message(self, message: _Sent) -> None:
+        """Messages on a closed channel are dropped."""
+        self._outbox.append(message)
+        if len(self._outbox) == 1:
+            self._loop.call_soon(self._flush_outbox)
+        elif len(self._outbox) == _MAX_FRAME_MESSAGE_COUNT:
+            self._flush_outbox()
+
+    def close(self) -> None:
+        if self._transport is not None:
+            self._transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if not self.closed.done():
+            self.closed.set_result(None)
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._buffer[self._filled_size_bytes :]
+
+    def buffer_updated(self, nbytes: int) -> None:
+        buffer, offset, end = self._buffer, 0, self._filled_size_bytes + nbytes
+        while end - offset >= _FRAME_HEADER.size:
+            frame_size_bytes = _FRAME_HEADER.size + _FRAME_HEADER.unpack_from(buffer, offset)[0]
+            if end - offset < frame_size_bytes:
+                if frame_size_bytes > len(buffer):
+                    self._buffer = memoryview(bytearray(frame_size_bytes))
+                break
+            frame = buffer[offset + _FRAME_HEADER.size : offset + frame_size_bytes]
+            offset += frame_size_bytes
+            for message in self._decode(frame):
+                self._handle_message(message)
+        self._filled_size_bytes = end - offset
+        if offset or buffer is not self._buffer:
+            self._buffer[: end - offset] = buffer[offset:end]
+
+    def _flush_outbox(self) -> None:
+        messages, self._outbox = self._outbox, []
+        if messages and self._transport is not None and not self._transport.is_closing():
+            frame = msgspec.msgpack.encode(messages)
+            self._transport.writelines([_FRAME_HEADER.pack(len(frame)), frame])

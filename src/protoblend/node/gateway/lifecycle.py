@@ -1,0 +1,54 @@
+"""Tells the front ends whether the node serves sites, and hands the sites over before a stop."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+from protoblend.node.delivery.long_poll import Delivery
+from protoblend.node.gateway.messages import STATUS_INTERVAL_SECONDS
+from protoblend.node.gateway.supervisor import STOPPING_REASON, FrontEndPool
+from protoblend.replication.follower import LogFollower
+
+# Waiting sites leave at an even rate over this time, because each needs a handshake elsewhere.
+_HANDOVER_SECONDS = 1.0
+_DRAIN_TIMEOUT_SECONDS = 4.0
+_DRAIN_STEP_SECONDS = 0.05
+
+
+class SiteLifecycle:
+    def __init__(
+        self,
+        front_ends: FrontEndPool,
+        follower: LogFollower,
+        delivery: Delivery,
+        get_waiting_reason: Callable[[], str | None],
+    ) -> None:
+        self._front_ends = front_ends
+        self._follower = follower
+        self._delivery = delivery
+        self._get_waiting_reason = get_waiting_reason
+
+    async def publish_status(self) -> None:
+        """Send the status, and wait until the next one is due."""
+        self._send_status()
+        await self._follower.round_signal.wait(STATUS_INTERVAL_SECONDS)
+
+    async def drain_sites(self) -> None:
+        """Return once every request has its response and every connection is closed."""
+        self._front_ends.start_draining()
+        start_time = time.monotonic()
+        while (elapsed_seconds := time.monotonic() - start_time) < _DRAIN_TIMEOUT_SECONDS:
+            self._send_status()
+            await asyncio.sleep(_DRAIN_STEP_SECONDS)
+            if not self._front_ends.count_connections():
+                return
+            remaining_seconds = max(_HANDOVER_SECONDS - elapsed_seconds, _DRAIN_STEP_SECONDS)
+            fraction = _DRAIN_STEP_SECONDS / remaining_seconds
+            self._delivery.refuse_waiting_polls(fraction, STOPPING_REASON)
+
+    def _send_status(self) -> None:
+        state = self._follower.current_state
+        self._front_ends.send_statuses(
+            state.open_round.record if state else None,
+            self._get_waiting_reason() or self._follower.failure,
+        )

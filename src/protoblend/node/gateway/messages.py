@@ -1,0 +1,173 @@
+"""The messages between a front end and its state process.
+
+They are never stored or sent to another node, so they have no format version.
+"""
+
+import msgspec
+
+from protoblend.config.node import NodeConfig
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.messages import CurrentRound
+
+# The state process sends a `Status` at this interval, and each front end answers with a `Report`.
+STATUS_INTERVAL_SECONDS = 0.25
+
+
+class _Message(msgspec.Struct, array_like=True, tag=True, gc=False):
+    pass
+
+
+class Failure(_Message):
+    """A `ProblemError` as data."""
+
+    code: ErrorCode
+    detail: str
+    open_round: int | None
+    highest_sequence: int | None
+    retry_after_seconds: int
+
+    @classmethod
+    def from_error(cls, error: ProblemError) -> "Failure":
+        return cls(
+            error.code,
+            error.detail,
+            error.open_round,
+            error.highest_sequence,
+            error.retry_after_seconds,
+        )
+
+
+class UploadContent(msgspec.Struct, array_like=True, gc=False):
+    digest: bytes
+    # The space's name and dimension.
+    space_key: str
+    # The canonical form. Empty if the round is closed, because only the digest matters then.
+    payload: bytes
+
+
+class GetRound(_Message):
+    """Answered by `RoundReply`."""
+
+
+class ProbeUpload(_Message):
+    """Asks whether the body of an upload is worth decoding. Answered by `ContentRequest`."""
+
+    round: int
+    sequence: int
+    # The round and sequence of the upload that the body is a delta of.
+    base: tuple[int, int] | None
+
+
+class PutUpload(_Message):
+    """Answered by `ReceiptReply`."""
+
+    round: int
+    sequence: int
+    content: UploadContent
+
+
+class GetReceipt(_Message):
+    """Answered by `ReceiptReply`."""
+
+    round: int
+    sequence: int
+
+
+class GetBlend(_Message):
+    """Answered by `BlendReply`."""
+
+    after: int
+    wait_seconds: float
+
+
+class Refuse(_Message):
+    """An invalid request. Answered by `failure`, unless authentication fails first."""
+
+    failure: Failure
+
+
+Query = GetRound | ProbeUpload | PutUpload | GetReceipt | GetBlend | Refuse
+
+
+class Call(_Message):
+    """One site request. Unless it is cancelled, it gets exactly one `Response`."""
+
+    call_id: int
+    authorization: str
+    # The site in the path, or None if the route takes any valid token.
+    site_id: str | None
+    # False if an earlier call of the same request has counted toward the rate limit.
+    is_first: bool
+    query: Query
+
+
+class Cancellation(_Message):
+    call_id: int
+
+
+class Report(_Message):
+    connection_count: int
+    # The refusals that the front end decided by itself since its last report.
+    refusal_counts: dict[ErrorCode, int]
+
+
+class RoundReply(_Message):
+    current_round: CurrentRound
+    highest_sequence: int | None
+    # The value of the owners header, or None for an operator's token.
+    owners: str | None
+    accepts_deltas: bool
+
+
+class ContentRequest(_Message):
+    # That of the upload's round, or None if the round is closed.
+    algorithm_version: int | None
+    # The canonical form of the base upload, if the body is a delta.
+    base_payload: bytes | None
+
+
+class ReceiptReply(_Message):
+    digest: bytes
+    highest_sequence: int
+    is_new: bool
+
+
+class BlendReply(_Message):
+    # MessagePack, or None if the site has no newer blend.
+    blend: bytes | None
+    owners: str
+
+
+Reply = RoundReply | ContentRequest | ReceiptReply | BlendReply | Failure
+
+
+class Response(_Message):
+    call_id: int
+    reply: Reply
+
+
+class Status(_Message):
+    # Never above the state process's open round.
+    open_round: int
+    algorithm_version: int
+    # Why every site request gets 503, or None if the node serves sites.
+    unavailable_reason: str | None
+    is_draining: bool
+    # The mean over the node's front ends.
+    mean_connection_count: float
+
+
+FrontEndMessage = Call | Cancellation | Report
+StateMessage = Response | Status
+
+
+class FrontEndSettings(msgspec.Struct):
+    """The command-line argument of a front end, as JSON."""
+
+    bundle_directory: str
+    config: NodeConfig
+    state_pid: int
+    channel_descriptor: int
+    listener_descriptor: int
+    # The abstract Unix socket on which the state process serves the other routes.
+    api_socket_name: str
