@@ -63,3 +63,13 @@ def embedded_cluster(start_module_cluster):
 def three_node_cluster(start_module_cluster):
     """Three aggregators on etcd, shared by a module."""
     return start_module_cluster(3)
+
+
+@pytest.fixture
+def new_directory(tmp_path):
+    """The path for a restored cluster, which stops after the test."""
+    yield tmp_path / "new"
+    if (tmp_path / "new").exists():
+        local = LocalCluster(tmp_path / "new")
+        local.stop()
+        print_node_logs(local)

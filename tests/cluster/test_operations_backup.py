@@ -8,7 +8,7 @@ from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.commit_log.state import decode_state
 from protoblend.config.cluster import load_cluster
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
-from tests.support.cluster import print_node_logs, run_cli, run_cli_json, wait_until
+from tests.support.cluster import run_cli, run_cli_json, wait_until
 from tests.support.operations import (
     assert_receipts_exist,
     call_node,
@@ -16,15 +16,6 @@ from tests.support.operations import (
     run_round,
     send_uploads,
 )
-
-
-@pytest.fixture
-def new_directory(tmp_path):
-    yield tmp_path / "new"
-    if (tmp_path / "new").exists():
-        local = LocalCluster(tmp_path / "new")
-        local.stop()
-        print_node_logs(local)
 
 
 def get_checkpoint_round(bundle_directory):
@@ -119,3 +110,70 @@ async def test_recovery_expires_a_round_whose_uploads_no_survivor_holds(
     rounds = run_cli_json("rounds", "list", "--cluster", new_directory)
     assert [row["state"] for row in rounds] == ["expired", "open"]
     assert_receipts_exist(load_cluster(new_directory), tokens, receipts)
+
+
+def get_token_statuses(cluster, *tokens):
+    return [call_node(cluster, token, "GET", "/v1/rounds/current")[0] for token in tokens]
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "disks",
+        *(pytest.param(name, marks=pytest.mark.fault_matrix) for name in ("running", "directory")),
+    ],
+)
+def test_restore_keeps_later_withdrawals(start_cluster, new_directory, tmp_path, source):
+    local = start_cluster(3 if source == "disks" else 1)
+    cluster, option, path = local.cluster, ["--cluster", local.directory], tmp_path / "backup.zip"
+    tokens = enroll_sites(cluster)
+    run_cli("backup", path, *option)
+    new_token = run_cli_json("sites", "rotate", "bus-0", *option)["bus-0"]
+    run_cli("secrets", "rotate", "admin", *option)
+    if source == "directory":
+        run_cli("sites", "revoke", "bus-1", *option)
+    else:
+        # The cluster directory does not learn of a call to the API.
+        change = {"action": "revoke", "site_ids": ["bus-1"]}
+        admin_token = load_cluster(local.directory).admin_token
+        assert call_node(cluster, admin_token, "POST", "/v1/admin/sites", change)[0] == 200
+    for name in local.node_names if source != "running" else ():
+        local.kill_node(name)
+    if source == "directory":
+        shutil.rmtree(local.directory / "node1/data")
+
+    run_cli("restore", path, new_directory, "--nodes", 1)
+    restored = load_cluster(new_directory)
+    withdrawn = [tokens["bus-0"], tokens["bus-1"], cluster.admin_token]
+    assert get_token_statuses(restored, *withdrawn) == [401] * 3
+    assert (
+        get_token_statuses(restored, new_token, tokens["bus-2"], restored.admin_token) == [200] * 3
+    )
+
+
+@pytest.mark.fault_matrix
+def test_restore_follows_a_restored_cluster_and_else_needs_trust(start_cluster, tmp_path):
+    local = start_cluster(1)
+    tokens, path = enroll_sites(local.cluster), tmp_path / "backup.zip"
+    run_cli("backup", path, "--cluster", local.directory)
+    local.stop()
+
+    def restore(name, *options, revoked_site=None):
+        run_cli("restore", path, tmp_path / name, *options)
+        try:
+            if revoked_site:
+                run_cli("sites", "revoke", revoked_site, "--cluster", tmp_path / name)
+            return get_token_statuses(load_cluster(tmp_path / name), tokens["bus-0"])
+        finally:
+            LocalCluster(tmp_path / name).stop()
+
+    assert restore("second", revoked_site="bus-0") == [401]
+    assert restore("third") == [401]
+    shutil.rmtree(local.directory / "node1/data")
+    (local.directory / "cluster.toml").rename(tmp_path / "cluster.toml")
+    result = run_cli("restore", path, tmp_path / "fourth", expected_status=1)
+    (tmp_path / "cluster.toml").rename(local.directory / "cluster.toml")
+    assert "--trust-backup-tokens" in result.stderr
+    assert restore("fourth", "--cluster", tmp_path / "second") == [401]
+    shutil.rmtree(tmp_path / "second")
+    assert restore("fifth", "--trust-backup-tokens") == [200]

@@ -91,7 +91,15 @@ def test_disk_of_one_node_opens(directory, embedded):
 def test_backup_restores(directory):
     record, restored_directory = read_record(directory, "replicated"), directory / "restored"
     try:
-        run_cli("restore", directory / "backup.zip", restored_directory, "--nodes", 1)
+        run_cli(
+            "restore",
+            directory / "backup.zip",
+            restored_directory,
+            "--nodes",
+            1,
+            "--cluster",
+            directory / "replicated",
+        )
         cluster = LocalCluster(restored_directory).cluster
         assert_history_is_whole(cluster, record)
         run_round(cluster, record["tokens"])

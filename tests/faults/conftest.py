@@ -38,9 +38,15 @@ async def create_cluster(tmp_path, seed):
         stack.callback(delete_wal_files, tmp_path)
 
         async def create_fault_cluster(
-            node_count=3, worker_count=0, *, has_proxies=False, start=True, **settings
+            node_count=3,
+            worker_count=0,
+            *,
+            has_proxies=False,
+            start=True,
+            node_options=None,
+            **settings,
         ):
-            options = {"listen_host": LISTEN_HOST} if has_proxies else {}
+            options = {"listen_host": LISTEN_HOST} if has_proxies else node_options
             local = create_test_cluster(tmp_path, node_count, worker_count, options, **settings)
             network = stack.enter_context(Network(local.cluster, seed)) if has_proxies else None
             stack.callback(print_node_logs, local)

@@ -3,10 +3,12 @@
     header.json                 ArchiveHeader
     rounds/R/manifest           Manifest, as MessagePack
     rounds/R/uploads/K          a MessagePack array of the next 256 distinct canonical uploads
+    rounds/R/intact-uploads/K   in its place, if some of those 256 are lost: the others
 
 Exports and backups add their own members. Archives are written with mode 0600.
 """
 
+import re
 import time
 import zipfile
 import zlib
@@ -19,12 +21,14 @@ import msgspec
 
 from protoblend.admin.client.api import AdminClient, split_batches
 from protoblend.admin.errors import AdminError
+from protoblend.config.cluster import Cluster
 from protoblend.protocol.rounds import Manifest
 from protoblend.protocol.uploads import compute_digest
 from protoblend.runtime.files import open_atomically
 
 ArchiveKind = Literal["round export", "backup"]
 FORMAT_VERSION = 1
+DAMAGE_ERRORS = (zipfile.BadZipFile, zlib.error, msgspec.DecodeError, KeyError, EOFError)
 _HEADER_MEMBER = "header.json"
 # Part of the format.
 _UPLOADS_PER_MEMBER = 256
@@ -35,15 +39,21 @@ class ArchiveHeader(msgspec.Struct, frozen=True, kw_only=True):
     kind: ArchiveKind
     cluster_id: str
     created_at: float
+    # The cluster directory that the archive was made from.
+    cluster_directory: str | None = None
 
 
 @contextmanager
-def create_archive(path: Path, kind: ArchiveKind, cluster_id: str) -> Iterator[zipfile.ZipFile]:
+def create_archive(path: Path, kind: ArchiveKind, cluster: Cluster) -> Iterator[zipfile.ZipFile]:
     """Yield an archive that appears at `path` only once it is complete."""
     if path.exists():
         raise AdminError(f"{path} already exists; choose another file name")
     header = ArchiveHeader(
-        format_version=FORMAT_VERSION, kind=kind, cluster_id=cluster_id, created_at=time.time()
+        format_version=FORMAT_VERSION,
+        kind=kind,
+        cluster_id=cluster.config.cluster_id,
+        created_at=time.time(),
+        cluster_directory=str(cluster.directory),
     )
     with open_atomically(path) as file, zipfile.ZipFile(file, "w") as archive:
         archive.writestr(_HEADER_MEMBER, msgspec.json.encode(header))
@@ -62,7 +72,7 @@ def open_archive(path: Path, kind: ArchiveKind) -> Iterator[tuple[zipfile.ZipFil
                     f"expected a {kind} of version {FORMAT_VERSION}"
                 )
             yield archive, header
-    except (zipfile.BadZipFile, zlib.error, msgspec.DecodeError, KeyError, EOFError) as error:
+    except DAMAGE_ERRORS as error:
         raise AdminError(f"{path} is not an intact {kind}: {error}") from None
 
 
@@ -81,33 +91,38 @@ def list_archived_rounds(archive: zipfile.ZipFile) -> list[int]:
 
 async def download_uploads(
     client: AdminClient, archive: zipfile.ZipFile, manifest: Manifest
-) -> None:
-    """Copy every acknowledged upload of a closed round into `archive`."""
-    round_number = manifest.record.round
+) -> set[bytes]:
+    """Copy the acknowledged uploads of a closed round into `archive`. Return the lost digests."""
+    round_number, lost_digests = manifest.record.round, set()
     for member_name, digests in _list_upload_members(manifest):
         payloads = await client.get_upload_records(round_number, digests)
-        _check_digests(payloads, digests, f"the cluster's round {round_number}")
+        if lost := set(digests).difference(map(compute_digest, payloads)):
+            lost_digests |= lost
+            member_name = member_name.replace("/uploads/", "/intact-uploads/")
         archive.writestr(member_name, msgspec.msgpack.encode(payloads))
+    return lost_digests
 
 
 def read_uploads(archive: zipfile.ZipFile, manifest: Manifest) -> Iterator[dict[bytes, bytes]]:
     """Yield a round's canonical uploads by digest, in batches."""
     for member_name, digests in _list_upload_members(manifest):
         payloads = msgspec.msgpack.decode(archive.read(member_name), type=list[bytes])
-        _check_digests(payloads, digests, f"{member_name} in {archive.filename}")
+        if list(map(compute_digest, payloads)) != digests:
+            raise AdminError(
+                f"the uploads of {member_name} in {archive.filename} do not match the digests of "
+                "their receipts"
+            )
         yield dict(zip(digests, payloads, strict=True))
 
 
-def has_uploads(archive: zipfile.ZipFile, manifest: Manifest) -> bool:
-    return all(name in archive.NameToInfo for name, _ in _list_upload_members(manifest))
+def list_payload_members(archive: zipfile.ZipFile) -> Iterator[tuple[int, str]]:
+    """Yield the round and name of each member that holds a manifest or uploads."""
+    for name in archive.namelist():
+        if match := re.fullmatch(r"rounds/([0-9]+)/(manifest|(intact-)?uploads/[0-9]+)", name):
+            yield int(match[1]), name
 
 
 def _list_upload_members(manifest: Manifest) -> Iterator[tuple[str, list[bytes]]]:
     digests = list(dict.fromkeys(manifest.get_all_digests()))
     for index, batch in enumerate(split_batches(digests, _UPLOADS_PER_MEMBER)):
         yield f"rounds/{manifest.record.round}/uploads/{index}", batch
-
-
-def _check_digests(payloads: list[bytes], digests: list[bytes], source: str) -> None:
-    if list(map(compute_digest, payloads)) != digests:
-        raise AdminError(f"the uploads of {source} do not match the digests of their receipts")

@@ -34,9 +34,12 @@ async def find_latest_round(client: AdminClient) -> int:
 async def export_round(client: AdminClient, round_number: int, path: Path) -> Manifest:
     """Write the round's receipts, uploads and blend digests to `path`."""
     manifest = await client.get_manifest(round_number)
-    with archives.create_archive(path, "round export", client.cluster.config.cluster_id) as archive:
+    with archives.create_archive(path, "round export", client.cluster) as archive:
         archives.write_manifest(archive, manifest)
-        await archives.download_uploads(client, archive, manifest)
+        if lost_digests := await archives.download_uploads(client, archive, manifest):
+            raise AdminError(
+                f"{len(lost_digests)} uploads of round {round_number} are lost or have expired"
+            )
         digests = await client.get_blend_digests(round_number, manifest.get_effective_digests())
         archive.writestr(_BLEND_DIGESTS_MEMBER, msgspec.json.encode(digests))
     return manifest

@@ -1,5 +1,6 @@
 """`protoblend backup`, `restore` and `recover`."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -13,6 +14,8 @@ from protoblend.cli.output import format_count, format_time, print_line
 if TYPE_CHECKING:
     from protoblend.admin.backup.restoration import Restoration
     from protoblend.config.cluster import ClusterConfig
+
+_MAX_LISTED_COUNT = 10
 
 FileArgument = Annotated[Path, typer.Argument(metavar="FILE", help="The backup file.")]
 NewDirectoryArgument = Annotated[
@@ -32,14 +35,39 @@ def back_up_cluster(file: FileArgument, cluster: ClusterOption) -> None:
     """Save a running cluster, with its secrets, in one file."""
     from protoblend.admin.backup.backups import create_backup
 
-    round_count = call_cluster(cluster, lambda client: create_backup(client, file))
-    print_line(f"Wrote {file} with {format_count(round_count, 'closed round')}.")
-    print_line("It holds the CA key and the token secret, so keep it private.")
+    backup = call_cluster(cluster, lambda client: create_backup(client, file))
+    print_line(f"Wrote {file} with {format_count(backup.closed_round_count, 'closed round')}.")
+    for round_number in backup.lost_rounds:
+        print_line(f"Missing: round {round_number}. No aggregator holds its receipts intact.")
+    for round_number, site_ids in backup.lost_uploads.items():
+        print_line(
+            f"Missing: uploads of {format_count(len(site_ids), 'site')} in round {round_number} "
+            f"({_format_items(site_ids)}). No aggregator holds an intact copy."
+        )
+    print_line("It holds the CA key and the admin token, so keep it private.")
 
 
 def restore_cluster(
     file: FileArgument,
     directory: NewDirectoryArgument,
+    cluster: Annotated[
+        Path | None,
+        typer.Option(
+            "--cluster",
+            metavar="DIR",
+            help="The old cluster's directory, for the revocations and rotations since the "
+            "backup.  [default: the one that the backup was made from]",
+        ),
+    ] = None,
+    trusts_backup_tokens: Annotated[
+        bool,
+        typer.Option(
+            "--trust-backup-tokens", help="Restore even if later revocations cannot be found."
+        ),
+    ] = False,
+    skips_damage: Annotated[
+        bool, typer.Option("--skip-damaged", help="Restore the intact rounds of a damaged file.")
+    ] = False,
     node_count: NodeCountOption = None,
     hosts: HostsOption = None,
     workers: WorkerHostsOption = None,
@@ -49,10 +77,16 @@ def restore_cluster(
 
     By default it has the old addresses, so sites need no change. A local cluster is started.
     """
-    from protoblend.admin.backup.backups import restore_backup
+    from protoblend.admin.backup.backups import RestoreOptions, restore_backup
 
     config = _plan_addresses(node_count, hosts, workers, public_urls)
-    _finish_restore(restore_backup(file, directory, config))
+    options = RestoreOptions(config, cluster, trusts_backup_tokens, skips_damage)
+    restoration, source = restore_backup(file, directory, options)
+    if source is None:
+        note = "Tokens that were revoked or rotated after the backup WORK AGAIN. Repeat that."
+    else:
+        note = f"Sites, operators and their tokens are current, from {source}."
+    _finish_restore(restoration, note)
 
 
 def recover_cluster(
@@ -87,7 +121,10 @@ def recover_cluster(
             "`protoblend nodes replace`"
         )
     old_cluster = load_cluster(cluster)
-    _finish_restore(recovery.recover_cluster(old_cluster, survivors or [], directory, config))
+    _finish_restore(
+        recovery.recover_cluster(old_cluster, survivors or [], directory, config),
+        f"Repeat any later change of sites, operators or tokens that was not made from {cluster}.",
+    )
 
 
 def _plan_addresses(
@@ -107,18 +144,26 @@ def _plan_addresses(
     return plan_cluster([None] * node_count) if node_count else None
 
 
-def _finish_restore(restoration: "Restoration") -> None:
+def _format_items(items: Sequence[object]) -> str:
+    return ", ".join(map(str, items[:_MAX_LISTED_COUNT])) + ", ..." * (
+        len(items) > _MAX_LISTED_COUNT
+    )
+
+
+def _finish_restore(restoration: "Restoration", credentials_note: str) -> None:
     cluster = restoration.cluster
     print_line(f"{cluster.directory} has the state of {format_time(restoration.saved_at)}.")
     print_line("What may be lost:")
     print_line(f"- Acknowledged uploads of round {restoration.first_lost_round} and later rounds.")
-    if restoration.incomplete_rounds:
+    if restoration.last_expired_round is not None:
+        print_line(f"- Uploads of round {restoration.last_expired_round} and earlier rounds.")
+    if rounds := restoration.incomplete_rounds:
         print_line(
-            f"- Uploads of round {max(restoration.incomplete_rounds)} and earlier rounds, of "
-            f"which {len(restoration.incomplete_rounds)} had missing or damaged records."
+            f"- Missing or damaged records of {format_count(len(rounds), 'round')}: "
+            f"{_format_items(rounds)}."
         )
-    print_line("- Later changes of settings, enrollments and exclusions. Repeat them.")
-    print_line("- Later token revocations and rotations: the OLD tokens work again. Repeat them.")
+    print_line("- Later changes of settings. Repeat them.")
+    print_line(credentials_note)
     print_line("Sites keep their last blend until the next close. Round numbers jump ahead.")
     print_line("Never start a node of the old cluster again.")
     if cluster.config.is_local:

@@ -33,6 +33,7 @@ from protoblend.membership.heartbeats import FailureDetector
 from protoblend.membership.supervisor import Supervisor
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import UnavailableError
+from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.repair import Repairer
 from protoblend.replication.replicator import Replicator
@@ -166,6 +167,7 @@ class AggregatorRole(Role):
         replicator: Replicator,
         heartbeats: FailureDetector,
         repairer: Repairer,
+        checkpointer: Checkpointer,
         etcd: EtcdClient,
     ) -> None:
         super().__init__(bundle, follower, replicator)
@@ -180,7 +182,7 @@ class AggregatorRole(Role):
         self._supervisor = Supervisor(
             bundle, self._keeper, heartbeats, log, members, self._admission
         )
-        self._monitor = MemberMonitor(members, log)
+        self._monitor = MemberMonitor(members, log, checkpointer)
         self._probe = DiskProbe(bundle.data_directory, bundle.config.min_free_disk_bytes)
 
     async def start(self) -> list[Loop]:

@@ -65,6 +65,7 @@ class Node:
         self.bundle = bundle
         self.config = config
         self.name = config.node.name
+        self.started_at = time.time()
         self.metrics = Metrics()
 
         self.peers = NodeClient(session, config.cluster_id)
@@ -92,6 +93,7 @@ class Node:
         self.archive = ReceiptArchive(self.follower, self.reader)
         copier = SegmentCopier(replica, self.peers, self.heartbeats.list_live_nodes)
         self.repairer = Repairer(self.follower, self.replicator, self.reader, self.archive, copier)
+        self.checkpointer = Checkpointer(self.follower, self.replicator, self._is_first_aggregator)
         self.role: Role
         if config.node.role == "worker":
             self.role = WorkerRole(bundle, self.follower, self.replicator, etcd)
@@ -99,7 +101,13 @@ class Node:
             self.role = EmbeddedRole(bundle, self.follower, self.replicator)
         else:
             self.role = AggregatorRole(
-                bundle, self.follower, self.replicator, self.heartbeats, self.repairer, etcd
+                bundle,
+                self.follower,
+                self.replicator,
+                self.heartbeats,
+                self.repairer,
+                self.checkpointer,
+                etcd,
             )
 
         secrets = BundleSecrets(bundle)
@@ -169,7 +177,6 @@ class Node:
             (self.issuer.import_secrets, 1.0),
         ]
         if self.config.node.role == "aggregator":
-            checkpointer = Checkpointer(self.follower, self.replicator, self._is_first_aggregator)
             recorder = OutcomeRecorder(
                 self.follower,
                 self.replicator,
@@ -180,7 +187,7 @@ class Node:
             steps += [
                 (recorder.record_outcomes, 0.1),
                 (self.clock.close_round_when_due, 0.001),
-                (checkpointer.maintain_log, 1.0),
+                (self.checkpointer.maintain_log, 1.0),
                 (self.repairer.repair, 2.0),
                 (self.upgrader.raise_versions, 1.0),
             ]

@@ -99,6 +99,8 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     # An etcd member outlives the pause of its node, so the log alone may have a quorum.
     has_commit_log: bool
     nodes: list[NodeSummary]
+    # When the node's process started, in Unix seconds by its own clock.
+    started_at: float | None = None
 
 
 class Versions(msgspec.Struct, frozen=True):

@@ -49,7 +49,7 @@ class Checkpointer:
         entry_count = self._follower.applied_index - max(state.checkpoint_digests)
         summary = _summarize_state(state)
         if summary != self._checkpointed_summary or entry_count > _MAX_ENTRIES_BETWEEN_CHECKPOINTS:
-            await self._write_checkpoint()
+            await self.write_checkpoint()
             self._checkpointed_summary = summary
 
     async def _seal_round(self, round_number: int) -> None:
@@ -64,21 +64,24 @@ class Checkpointer:
             SealRound(round=round_number, epoch=membership.epoch, manifest_digest=digest)
         )
 
-    async def _write_checkpoint(self) -> None:
+    async def store_checkpoint(self) -> Checkpoint:
+        """Put the applied state on a quorum of disks, where a restore or a recovery finds it."""
+        state, index = self._follower.state, self._follower.applied_index
+        key = SegmentKey("checkpoint", index)
+        digest = await self._replicator.write_payload(key, encode_state(state), state.membership)
+        return Checkpoint(index, digest)
+
+    async def write_checkpoint(self) -> None:
+        """Store a checkpoint, make it the one that nodes load, and compact the log."""
         log = self._follower.log
         previous = await log.get_checkpoint()
-        state, index = self._follower.state, self._follower.applied_index
-        if previous is None or index <= previous.log_index:
+        if previous is None or self._follower.applied_index <= previous.log_index:
             return
-        membership = state.membership
-        key = SegmentKey("checkpoint", index)
-        digest = await self._replicator.write_payload(key, encode_state(state), membership)
+        epoch = self._follower.state.membership.epoch
+        index, digest = await self.store_checkpoint()
         await self._follower.submit_or_raise(
             RecordCheckpoint(
-                log_index=index,
-                epoch=membership.epoch,
-                digest=digest,
-                oldest_index=previous.log_index,
+                log_index=index, epoch=epoch, digest=digest, oldest_index=previous.log_index
             )
         )
         if self._follower.state.checkpoint_digests.get(index) == digest:

@@ -11,7 +11,7 @@ import logging
 from typing import NoReturn
 
 from protoblend.commit_log.commands import Command, decode_command, encode_command
-from protoblend.commit_log.interface import CommitLog, CompactedError, LogPage
+from protoblend.commit_log.interface import Checkpoint, CommitLog, CompactedError, LogPage
 from protoblend.commit_log.registry import Refusal
 from protoblend.commit_log.state import ClusterState, Outcome, decode_state
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
@@ -143,12 +143,24 @@ class LogFollower:
         checkpoint = await self.log.get_checkpoint()
         if checkpoint is None:
             raise UnavailableError("the cluster is not initialized")
+        try:
+            index, state = checkpoint.log_index, await self._read_checkpoint(checkpoint)
+        except UnavailableError:
+            # The recorded one may be damaged, or older than a compaction that freed a full log.
+            if (
+                found := await self._replicator.replica.find_checkpoint(self.applied_index)
+            ) is None:
+                raise
+            index, state = found[0], decode_state(found[1])
+        if self.current_state is None or index > self.applied_index:
+            self.current_state, self.applied_index = state, index
+            self.round_signal.notify()
+
+    async def _read_checkpoint(self, checkpoint: Checkpoint) -> ClusterState:
         if self.current_state is not None and checkpoint.log_index <= self.applied_index:
             raise UnavailableError(f"etcd was compacted past checkpoint {checkpoint.log_index}")
         key = SegmentKey("checkpoint", checkpoint.log_index)
         state = decode_state(await self._replicator.read_payload(key, checkpoint.digest))
         # A checkpoint cannot contain its own digest.
         state.checkpoint_digests[checkpoint.log_index] = checkpoint.digest
-        if self.current_state is None or checkpoint.log_index > self.applied_index:
-            self.current_state, self.applied_index = state, checkpoint.log_index
-            self.round_signal.notify()
+        return state

@@ -12,6 +12,7 @@ import msgspec
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.upload_buffer import UploadBuffer
 from protoblend.runtime.tasks import spawn_task
+from protoblend.storage.checkpoints import find_newest_checkpoint
 from protoblend.storage.records import Records
 from protoblend.storage.segments import SegmentKey, SegmentStore
 
@@ -91,6 +92,13 @@ class Replica:
 
     async def read_records(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         return await self.run_read(lambda: self.store.read(key, digests))
+
+    async def find_checkpoint(self, after_index: int) -> tuple[int, bytes] | None:
+        """Return the newest intact checkpoint above `after_index`, if this disk is trusted."""
+        if self._get_disk_id() is None:
+            return None
+        found = await self.run_read(lambda: find_newest_checkpoint(self.store))
+        return found if found and found[0] > after_index else None
 
     async def run_read(self, read: Callable[[], _Result]) -> _Result:
         """Call `read` in a thread. Raises `UnavailableError` if the disk fails."""

@@ -8,14 +8,30 @@ import tempfile
 import zipfile
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
 from protoblend.admin import archives
-from protoblend.admin.backup.restoration import RecordBatch, Restoration, create_restored_cluster
+from protoblend.admin.backup.later_registry import (
+    LaterRegistry,
+    find_later_registry,
+    follow_successors,
+    record_successor,
+)
+from protoblend.admin.backup.restoration import (
+    RecordBatch,
+    Restoration,
+    create_restored_cluster,
+    require_new_directory,
+)
+from protoblend.admin.backup.survivors import decode_saved_state
 from protoblend.admin.client.api import AdminClient
+from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.bundles import list_identity_files
+from protoblend.commit_log.registry import Registry
 from protoblend.config.cluster import (
+    CA_KEY_FILE,
     CLUSTER_CONFIG_FILE,
     DEFAULT_FILES,
     Cluster,
@@ -29,13 +45,30 @@ from protoblend.storage.segments import SegmentKey
 
 _SNAPSHOT_MEMBER = "snapshot"
 _CLUSTER_PREFIX = "cluster/"
-_EXPIRY_CODES = (ErrorCode.RECEIPT_EXPIRED, ErrorCode.BLEND_EXPIRED)
 
 
-async def create_backup(client: AdminClient, path: Path) -> int:
-    """Write a backup to `path` while the cluster runs. Return the number of closed rounds in it."""
+class Backup(NamedTuple):
+    closed_round_count: int
+    # Rounds whose receipts no aggregator holds.
+    lost_rounds: list[int]
+    # The sites with an upload that no aggregator holds, by round.
+    lost_uploads: dict[int, list[str]]
+
+
+class RestoreOptions(NamedTuple):
+    # The new addresses, or None for the old ones.
+    config: ClusterConfig | None = None
+    # The old cluster's directory, or None for the one that the backup was made from.
+    cluster_directory: Path | None = None
+    trusts_backup_tokens: bool = False
+    skips_damage: bool = False
+
+
+async def create_backup(client: AdminClient, path: Path) -> Backup:
+    """Write a backup to `path` while the cluster runs. It leaves out only what is lost."""
     cluster, round_count = client.cluster, 0
-    with archives.create_archive(path, "backup", cluster.config.cluster_id) as archive:
+    lost_rounds, lost_uploads = [], {}
+    with archives.create_archive(path, "backup", cluster) as archive:
         for name in _list_cluster_files(cluster):
             archive.writestr(_CLUSTER_PREFIX + name, (cluster.directory / name).read_bytes())
         archive.writestr(_SNAPSHOT_MEMBER, await client.get_snapshot())
@@ -44,18 +77,32 @@ async def create_backup(client: AdminClient, path: Path) -> int:
         for summary in (await client.list_rounds())[:-1]:
             try:
                 manifest = await client.get_manifest(summary.round)
-                archives.write_manifest(archive, manifest)
-                round_count += 1
-                if summary.state == "closed":
-                    await archives.download_uploads(client, archive, manifest)
             except ProblemError as error:
-                if error.code not in _EXPIRY_CODES:
+                if error.code is not ErrorCode.RECEIPT_EXPIRED:
                     raise
-    return round_count
+                lost_rounds.append(summary.round)
+                continue
+            archives.write_manifest(archive, manifest)
+            round_count += 1
+            if summary.state == "closed" and (
+                lost := await archives.download_uploads(client, archive, manifest)
+            ):
+                pairs = zip(manifest.site_ids, manifest.get_all_digests(), strict=True)
+                lost_uploads[summary.round] = sorted({site for site, key in pairs if key in lost})
+        # What has expired meanwhile is not lost.
+        states = {summary.round: summary.state for summary in await client.list_rounds()}
+    return Backup(
+        round_count,
+        [number for number in lost_rounds if number in states],
+        {number: sites for number, sites in lost_uploads.items() if states.get(number) == "closed"},
+    )
 
 
-def restore_backup(path: Path, directory: Path, config: ClusterConfig | None) -> Restoration:
-    """Create the cluster `directory` from a backup, with the old addresses if `config` is None."""
+def restore_backup(
+    path: Path, directory: Path, options: RestoreOptions
+) -> tuple[Restoration, str | None]:
+    """Create the cluster `directory` from a backup. Also return where its credentials are from."""
+    require_new_directory(directory)
     with (
         archives.open_archive(path, "backup") as (archive, header),
         tempfile.TemporaryDirectory() as scratch_directory,
@@ -63,10 +110,50 @@ def restore_backup(path: Path, directory: Path, config: ClusterConfig | None) ->
         names = [name for name in archive.namelist() if name.startswith(_CLUSTER_PREFIX)]
         archive.extractall(scratch_directory, names)
         old_cluster = load_cluster(Path(scratch_directory, _CLUSTER_PREFIX))
-        snapshot = archive.read(_SNAPSHOT_MEMBER)
-        return create_restored_cluster(
-            old_cluster, snapshot, header.created_at, _read_records(archive), directory, config
+        saved = decode_saved_state(archive.read(_SNAPSHOT_MEMBER), header.created_at)
+        later = _find_credentials(old_cluster, saved.state, header.cluster_directory, options)
+        if later is not None:
+            saved.state.adopt_registry(later.registry)
+            old_cluster = later.cluster
+        batches = _read_records(archive, options.skips_damage)
+        restoration = create_restored_cluster(
+            old_cluster, saved, batches, directory, options.config
         )
+        record_successor(old_cluster, restoration.cluster.directory, saved.state)
+        return restoration, later and later.source
+
+
+def _find_credentials(
+    backup_cluster: Cluster, backup: Registry, origin: str | None, options: RestoreOptions
+) -> LaterRegistry | None:
+    """Raises `AdminError` unless later changes are found, or the backup is to be trusted."""
+    if options.cluster_directory is not None:
+        cluster = load_cluster(options.cluster_directory)
+        if not _is_related(cluster, backup_cluster):
+            raise AdminError(f"{cluster.directory} is not the cluster that the backup was made of")
+        later = find_later_registry(cluster, backup)
+    elif (
+        origin is not None
+        and Path(origin, CLUSTER_CONFIG_FILE).exists()
+        and _is_related(cluster := load_cluster(origin), backup_cluster)
+    ):
+        later = follow_successors(cluster, backup)
+    else:
+        # Only a running cluster can answer for the copy of the directory in the backup.
+        later = find_later_registry(backup_cluster, backup)
+    if later is None and not options.trusts_backup_tokens:
+        raise AdminError(
+            "cannot find the revocations and rotations that were made after the backup, so "
+            "withdrawn tokens could work again; pass the old cluster's directory as --cluster, "
+            "or accept that with --trust-backup-tokens"
+        )
+    return later
+
+
+def _is_related(cluster: Cluster, other: Cluster) -> bool:
+    """A restored cluster has a new `cluster_id`, but the same CA."""
+    authorities = {(item.directory / CA_KEY_FILE).read_bytes() for item in (cluster, other)}
+    return cluster.config.cluster_id == other.config.cluster_id or len(authorities) == 1
 
 
 def _list_cluster_files(cluster: Cluster) -> list[str]:
@@ -84,11 +171,20 @@ def _list_cluster_files(cluster: Cluster) -> list[str]:
     return list(dict.fromkeys(names))
 
 
-def _read_records(archive: zipfile.ZipFile) -> Iterator[RecordBatch]:
-    for round_number in archives.list_archived_rounds(archive):
-        manifest = archives.read_manifest(archive, round_number)
-        payload = msgspec.msgpack.encode(manifest)
-        yield SegmentKey("manifest", round_number), {compute_digest(payload): payload}
-        if archives.has_uploads(archive, manifest):
-            for records in archives.read_uploads(archive, manifest):
-                yield SegmentKey("uploads", round_number), records
+def _read_records(archive: zipfile.ZipFile, skips_damage: bool) -> Iterator[RecordBatch]:
+    for round_number, name in archives.list_payload_members(archive):
+        is_manifest = name.endswith("/manifest")
+        try:
+            content = archive.read(name)
+            payloads = (
+                [content] if is_manifest else msgspec.msgpack.decode(content, type=list[bytes])
+            )
+        except archives.DAMAGE_ERRORS as error:
+            if skips_damage:
+                continue
+            raise AdminError(
+                f"{archive.filename} is not an intact backup: {error}; --skip-damaged restores "
+                "every round that is intact"
+            ) from None
+        key = SegmentKey("manifest" if is_manifest else "uploads", round_number)
+        yield key, {compute_digest(payload): payload for payload in payloads}

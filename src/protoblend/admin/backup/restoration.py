@@ -12,12 +12,14 @@ from typing import NamedTuple
 
 import msgspec
 
+from protoblend.admin.backup.survivors import SavedState
+from protoblend.admin.client.saved_registry import save_registry
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import bundles, certificates
 from protoblend.admin.provisioning.ports import is_listening
 from protoblend.admin.provisioning.toml import write_toml
 from protoblend.commit_log.receipts import RoundReceipts
-from protoblend.commit_log.state import ClusterState, decode_state, encode_state
+from protoblend.commit_log.state import ClusterState, encode_state
 from protoblend.config.cluster import (
     CLUSTER_CONFIG_FILE,
     DEFAULT_FILES,
@@ -40,7 +42,9 @@ class Restoration(NamedTuple):
     saved_at: float
     # The round that was open then. Its uploads and those of later rounds are not restored.
     first_lost_round: int
-    # Closed rounds whose records were not all there.
+    # The newest of the oldest rounds, of which no upload was left. They count as expired.
+    last_expired_round: int | None
+    # Later rounds that lack a record.
     incomplete_rounds: list[int]
 
 
@@ -51,20 +55,14 @@ def require_new_directory(directory: Path) -> None:
 
 def create_restored_cluster(
     old_cluster: Cluster,
-    snapshot: bytes,
-    saved_at: float,
+    saved: SavedState,
     batches: Iterable[RecordBatch],
     directory: Path,
     config: ClusterConfig | None,
 ) -> Restoration:
     """Write `directory` completely or not at all. Without `config`, keep the old addresses."""
     require_new_directory(directory)
-    try:
-        state = decode_state(snapshot)
-    except msgspec.DecodeError as error:
-        raise AdminError(
-            f"this version of protoblend cannot read the saved state: {error}"
-        ) from None
+    state = saved.state
     if config is None:
         _require_stopped_nodes(old_cluster)
         config = msgspec.structs.replace(old_cluster.config, cluster_id=bundles.create_cluster_id())
@@ -85,34 +83,48 @@ def create_restored_cluster(
         for key, records in batches:
             for store in stores:
                 store.append(key, records)
-        incomplete_rounds = _expire_incomplete_rounds(state, stores[0])
+        last_expired_round = _expire_absent_rounds(state, stores[0])
+        incomplete_rounds = _find_incomplete_rounds(state, stores[0])
+        snapshot = encode_state(state)
         for path in data_directories:
-            write_file(path / RESTORE_FILE, encode_state(state))
+            write_file(path / RESTORE_FILE, snapshot)
+        save_registry(staging_directory, snapshot)
         staging_directory.rename(directory)
     sync_path(directory.parent)
-    return Restoration(load_cluster(directory), saved_at, state.round, incomplete_rounds)
+    return Restoration(
+        load_cluster(directory), saved.saved_at, state.round, last_expired_round, incomplete_rounds
+    )
 
 
-def _expire_incomplete_rounds(state: ClusterState, store: SegmentStore) -> list[int]:
-    """Move retention past records that `store` lacks, which nodes would look for without end.
+def _expire_absent_rounds(state: ClusterState, store: SegmentStore) -> int | None:
+    """Move retention past the oldest rounds while `store` holds none of their uploads.
 
-    Requests for them then get the explicit answer that they have expired.
+    They usually expired during the backup. Return the last of them.
     """
+    last_round = None
+    for number, closed_round in state.closed_rounds.items():
+        if number >= state.oldest_upload_round and closed_round.upload_count:
+            if store.list_digests(SegmentKey("uploads", number)):
+                break
+            last_round, state.oldest_upload_round = number, number + 1
+    return last_round
+
+
+def _find_incomplete_rounds(state: ClusterState, store: SegmentStore) -> list[int]:
+    """They stay in `state`: nodes answer that they are lost, and serve their intact records."""
     incomplete_rounds = []
-    oldest_upload_round = state.oldest_upload_round
-    for number, closed_round in list(state.closed_rounds.items()):
+    for number, closed_round in state.closed_rounds.items():
         receipts: RoundReceipts | Manifest | None = state.unsealed_rounds.get(number)
         if (digest := closed_round.manifest_digest) is not None:
             for payload in store.read(SegmentKey("manifest", number), [digest]).values():
                 receipts = msgspec.msgpack.decode(payload, type=Manifest)
-        if receipts is None:
-            del state.closed_rounds[number]
+        if receipts is None or (
+            number >= state.oldest_upload_round
+            and not store.list_digests(SegmentKey("uploads", number)).issuperset(
+                receipts.get_all_digests()
+            )
+        ):
             incomplete_rounds.append(number)
-        elif number >= oldest_upload_round:
-            held_digests = store.list_digests(SegmentKey("uploads", number))
-            if not held_digests.issuperset(receipts.get_all_digests()):
-                state.oldest_upload_round = number + 1
-                incomplete_rounds.append(number)
     return incomplete_rounds
 
 

@@ -281,7 +281,7 @@ class AdminClient:
         return await self._transport.request("GET", "/v1/admin/snapshot")
 
     async def get_upload_records(self, round_number: int, digests: list[bytes]) -> list[bytes]:
-        """Return canonical uploads by digest, including superseded ones."""
+        """Return canonical uploads by digest, including superseded ones, but not lost ones."""
         message = {"key": ["uploads", round_number], "digests": digests}
         body = await self._transport.request("POST", "/v1/admin/records", message)
         return msgspec.msgpack.decode(body, type=list[bytes])

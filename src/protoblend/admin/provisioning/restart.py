@@ -1,22 +1,26 @@
-"""Restarts a cluster one node at a time."""
+"""Restarts a cluster one node at a time, and only while it keeps its quorum without that node."""
 
 import asyncio
 import shlex
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 
 from protoblend.admin.client.api import AdminClient
-from protoblend.admin.client.status import ClusterStatus, wait_for_status
+from protoblend.admin.client.status import collect_status
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.launcher import READY_TIMEOUT_SECONDS, LocalCluster
-from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.admin import NodeAddress, NodeStatus
+from protoblend.protocol.errors import ProblemError
 
 _HEALTH_TIMEOUT_SECONDS = 10.0
-# Sites avoid a node for a while after it has failed. See journal/operations.md.
+# Longer than a node needs to notice that it cannot vote or write, and than sites avoid a node
+# that has failed. See journal/operations.md.
 _SETTLE_SECONDS = 5.0
 # An upload that is retried so near to the close may miss its round.
 _CLOSE_MARGIN_SECONDS = 10.0
+_POLL_INTERVAL_SECONDS = 0.25
 
 
 async def restart_nodes(
@@ -29,20 +33,19 @@ async def restart_nodes(
             f"the nodes of {cluster.directory} run on their own machines; pass --command, such "
             "as 'ssh {host} sudo systemctl restart protoblend'"
         )
-
-    def are_all_ready(status: ClusterStatus) -> bool:
-        return all(status.is_ready(node.name) for node in cluster.nodes)
-
-    goal = "every node is ready, which the next restart requires"
-    status = await wait_for_status(client, are_all_ready, goal, _HEALTH_TIMEOUT_SECONDS)
-    leader_names = {node.name for node in status.nodes if node.is_etcd_leader}
+    if len(cluster.aggregators) == 2:
+        raise AdminError(
+            "a cluster of 2 aggregators loses its quorum when either restarts; add a third with "
+            "`protoblend nodes add` first"
+        )
+    await _wait_until_healthy(client, 0, _HEALTH_TIMEOUT_SECONDS)
+    leader_names = {n.name for n in (await collect_status(client)).nodes if n.is_etcd_leader}
     # With the leader last, the whole restart costs one election.
-    for index, node in enumerate(sorted(cluster.nodes, key=lambda n: n.name in leader_names)):
-        await asyncio.sleep(_SETTLE_SECONDS if index else 0)
+    for node in sorted(cluster.nodes, key=lambda node: node.name in leader_names):
+        await _wait_until_healthy(client, _SETTLE_SECONDS, _HEALTH_TIMEOUT_SECONDS)
         seconds_until_close = (await client.get_current_round()).seconds_until_close
         if seconds_until_close < _CLOSE_MARGIN_SECONDS:
-            await asyncio.sleep(seconds_until_close + 1)
-        await wait_for_status(client, are_all_ready, goal, _HEALTH_TIMEOUT_SECONDS)
+            await _wait_until_healthy(client, seconds_until_close + 1, _HEALTH_TIMEOUT_SECONDS)
         report(f"Restarting {node.name}...")
         if command is None:
             local = LocalCluster(cluster.directory)
@@ -50,11 +53,61 @@ async def restart_nodes(
             local.start_node(node.name)
             local.wait_until_ready([node.name])
         else:
-            _run_command(command, node)
-        await wait_for_status(client, are_all_ready, goal, READY_TIMEOUT_SECONDS)
+            await _run_command(client, command, node)
+        await _wait_until_healthy(client, 0, READY_TIMEOUT_SECONDS)
 
 
-def _run_command(template: str, node: NodeAddress) -> None:
+async def _wait_until_healthy(
+    client: AdminClient, stable_seconds: float, timeout_seconds: float
+) -> None:
+    """Return once no check has found a problem for `stable_seconds`."""
+    healthy_time = time.monotonic()
+    deadline = healthy_time + timeout_seconds
+    while True:
+        if problem := await _find_problem(client):
+            healthy_time = time.monotonic() + _POLL_INTERVAL_SECONDS
+            if healthy_time > deadline:
+                raise AdminError(
+                    f"timed out after {timeout_seconds:g} s waiting until every node is ready, "
+                    f"which a restart requires; no further node restarts. {problem}"
+                )
+        elif time.monotonic() - healthy_time >= stable_seconds:
+            return
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+
+async def _find_problem(client: AdminClient) -> str | None:
+    """Every node must be ready, and every aggregator must hear that from all the others."""
+    status = await collect_status(client)
+    names = {node.name for node in client.cluster.nodes}
+    nodes = [node for node in status.nodes if node.name in names or node.is_voter]
+    if unready := [node for node in nodes if not status.is_ready(node.name)]:
+        return " ".join(f"{node.name}: {node.detail}" for node in unready)
+    for aggregator in client.cluster.aggregators:
+        if (view := await _get_view(client, aggregator)) is None:
+            return f"{aggregator.name} does not answer."
+        for node in view.nodes:
+            if node.is_voter and not node.ready:
+                return f"{node.name}: {node.detail}"
+    return None
+
+
+async def _get_view(client: AdminClient, node: NodeAddress) -> NodeStatus | None:
+    try:
+        return await client.get_status(node.name)
+    except ProblemError:
+        return None
+
+
+async def _identify_process(client: AdminClient, node: NodeAddress) -> object:
+    """In a container the pid stays the same, and a node of level 1 reports no start time."""
+    if (view := await _get_view(client, node)) is None:
+        return None
+    return view.started_at, [summary.pid for summary in view.nodes if summary.name == node.name]
+
+
+async def _run_command(client: AdminClient, template: str, node: NodeAddress) -> None:
+    """Return once a new process answers, because the command may only schedule the restart."""
     try:
         words = shlex.split(template)
     except ValueError as error:
@@ -62,8 +115,18 @@ def _run_command(template: str, node: NodeAddress) -> None:
     if "{host}" not in template and "{name}" not in template:
         raise AdminError(f"--command {template!r} must name the node with {{host}} or {{name}}")
     arguments = [word.replace("{host}", node.host).replace("{name}", node.name) for word in words]
+    if (old_process := await _identify_process(client, node)) is None:
+        raise AdminError(f"{node.name} does not answer; no further node restarts")
     exit_status = subprocess.run(arguments, stdout=sys.stderr).returncode
     if exit_status != 0:
         raise AdminError(
             f"{shlex.join(arguments)} exited with status {exit_status}; no further node restarts"
         )
+    deadline = time.monotonic() + READY_TIMEOUT_SECONDS
+    while await _identify_process(client, node) in (None, old_process):
+        if time.monotonic() > deadline:
+            raise AdminError(
+                f"no new process of {node.name} answered within {READY_TIMEOUT_SECONDS:g} s of "
+                f"{shlex.join(arguments)}; no further node restarts"
+            )
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)

@@ -11,6 +11,7 @@ import time
 from protoblend.commit_log.interface import CommitLog
 from protoblend.membership.etcd.members import EtcdMembers, MemberStatus
 from protoblend.protocol.errors import UnavailableError
+from protoblend.replication.checkpointer import Checkpointer
 
 logger = logging.getLogger(__name__)
 
@@ -31,9 +32,10 @@ def describe_alarms(status: MemberStatus) -> str | None:
 
 
 class MemberMonitor:
-    def __init__(self, members: EtcdMembers, log: CommitLog) -> None:
+    def __init__(self, members: EtcdMembers, log: CommitLog, checkpointer: Checkpointer) -> None:
         self._members = members
         self._log = log
+        self._checkpointer = checkpointer
         # None while the member does not answer.
         self._status: MemberStatus | None = None
         self._vote_time = -math.inf
@@ -71,9 +73,12 @@ class MemberMonitor:
             return
         logger.warning("etcd has raised its NOSPACE alarm; compacting and defragmenting")
         try:
-            if checkpoint := await self._log.get_checkpoint():
-                await self._log.compact(checkpoint.log_index)
+            # etcd refuses to record this checkpoint until the space is free. Meanwhile,
+            # aggregators that need it find it on their disks.
+            checkpoint = await self._checkpointer.store_checkpoint()
+            await self._log.compact(checkpoint.log_index)
             await self._members.defragment_own_member()
             await self._members.clear_space_alarms()
+            await self._checkpointer.write_checkpoint()
         finally:
             self._reclaim_time = time.monotonic()

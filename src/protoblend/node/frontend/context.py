@@ -54,9 +54,10 @@ def create_audit_entry(request: web.Request, action: str, detail: str = "") -> A
     return AuditEntry(time.time(), request[OPERATOR].name, action, detail)
 
 
-async def wait_for_other_nodes() -> None:
-    """Return when every healthy node has polled the log, and so refuses a withdrawn token."""
-    await asyncio.sleep(2 * POLL_INTERVAL_SECONDS)
+async def confirm_withdrawal(node: Node) -> None:
+    """Return when every healthy node refuses a withdrawn token, and a restore would too."""
+    polls = asyncio.sleep(2 * POLL_INTERVAL_SECONDS)
+    await asyncio.gather(polls, node.checkpointer.store_checkpoint())
 
 
 async def read_body(request: web.Request) -> bytes:

@@ -146,7 +146,7 @@ OPERATIONS = {
     ),
     "read_records": Operation(
         "POST /v1/admin/records",
-        "Get stored records by digest, for a backup",
+        "Get stored records by digest, for a backup; lost ones are left out",
         {200: list[bytes]},
         request=ReadRequest,
         media_types=_MSGPACK_ONLY,

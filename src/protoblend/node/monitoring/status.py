@@ -40,6 +40,7 @@ def create_node_status(node: Node) -> NodeStatus:
         has_quorum=has_commit_log and ready_count >= get_majority_size(len(voters)),
         has_commit_log=has_commit_log,
         nodes=summaries,
+        started_at=node.started_at,
     )
 
 

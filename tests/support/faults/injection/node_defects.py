@@ -81,7 +81,20 @@ def install_empty_disk_vote(is_active):
     supervisor.decide_start = decide_without_guard
 
 
+def install_kernel_memory_error(is_active):
+    """Fail to prepare a round, as a node without free memory does."""
+    initialize = PreparedRound.__init__
+
+    def initialize_or_fail(*arguments, **options):
+        if is_active():
+            raise MemoryError
+        initialize(*arguments, **options)
+
+    PreparedRound.__init__ = initialize_or_fail
+
+
 INSTALLERS = {
+    "kernel-memory-error": install_kernel_memory_error,
     "early-acknowledgement": install_early_acknowledgement,
     "partial-round": install_partial_round,
     "stale-read": install_stale_read,

@@ -41,7 +41,7 @@ async def remove_operator(request: web.Request) -> web.Response:
     name = request.match_info["name"]
     audit = context.create_audit_entry(request, "operators remove", name)
     await node.issuer.remove_operator(request[context.OPERATOR], name, audit)
-    await context.wait_for_other_nodes()
+    await context.confirm_withdrawal(node)
     return web.Response(status=204)
 
 
@@ -53,7 +53,7 @@ async def rotate_admin_token(request: web.Request) -> web.Response:
     await node.issuer.set_operator(
         request[context.OPERATOR], ADMIN_NAME, "admin", token, audit, is_new=False
     )
-    await context.wait_for_other_nodes()
+    await context.confirm_withdrawal(node)
     return web.Response(status=204)
 
 

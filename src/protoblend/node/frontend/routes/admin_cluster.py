@@ -119,5 +119,7 @@ async def get_snapshot(request: web.Request) -> web.Response:
 async def read_records(request: web.Request) -> web.Response:
     node = await context.authorize_admin(request)
     message = await context.read_message(request, ReadRequest)
-    records = await node.replicator.read(message.key, message.digests)
-    return context.create_msgpack_response([records[digest] for digest in message.digests])
+    records = await node.reader.read_intact_records(message.key, message.digests)
+    return context.create_msgpack_response(
+        [records[key] for key in message.digests if key in records]
+    )

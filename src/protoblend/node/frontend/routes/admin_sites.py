@@ -40,7 +40,7 @@ async def change_sites(request: web.Request) -> web.Response:
             ChangeSites(action=change.action, site_ids=change.site_ids, audit=audit)
         )
     if change.action in ("revoke", "rotate"):
-        await context.wait_for_other_nodes()
+        await context.confirm_withdrawal(node)
     return context.create_response(request, tokens)
 
 
@@ -51,7 +51,7 @@ async def delete_sites(request: web.Request) -> web.Response:
     audit = _create_audit_entry(request, "delete", site_ids)
     deletion = inventory.forecast_expiry(node.follower.state, site_ids)
     await node.follower.submit_or_raise(DeleteSites(site_ids=site_ids, audit=audit))
-    await context.wait_for_other_nodes()
+    await context.confirm_withdrawal(node)
     return context.create_response(request, deletion)
 
 

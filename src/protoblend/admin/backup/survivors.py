@@ -1,0 +1,54 @@
+"""Reads the disks of a cluster's aggregators without their nodes."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from protoblend.admin.errors import AdminError
+from protoblend.commit_log.state import ClusterState, decode_state
+from protoblend.config.cluster import Cluster
+from protoblend.config.node import NODE_CONFIG_FILE, load_node_bundle
+from protoblend.storage.checkpoints import find_newest_checkpoint
+from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
+
+
+class SavedState(NamedTuple):
+    state: ClusterState
+    # In Unix seconds.
+    saved_at: float
+
+
+def decode_saved_state(snapshot: bytes, saved_at: float) -> SavedState:
+    try:
+        return SavedState(decode_state(snapshot), saved_at)
+    except msgspec.DecodeError as error:
+        raise AdminError(
+            f"this version of protoblend cannot read the saved state: {error}"
+        ) from None
+
+
+def open_stores(cluster: Cluster, directories: Sequence[Path]) -> list[SegmentStore]:
+    """`directories` are bundles with their data, by default those in `cluster`."""
+    own_directories = (cluster.get_bundle_directory(node.name) for node in cluster.aggregators)
+    stores = []
+    for directory in directories or [d for d in own_directories if (d / NODE_CONFIG_FILE).exists()]:
+        bundle = load_node_bundle(directory)
+        if bundle.config.cluster_id != cluster.config.cluster_id:
+            raise AdminError(f"{directory} belongs to another cluster than {cluster.directory}")
+        if (bundle.data_directory / SEGMENT_DIRECTORY).is_dir():
+            stores.append(SegmentStore(bundle.data_directory / SEGMENT_DIRECTORY))
+        elif directories:
+            raise AdminError(f"{bundle.data_directory} holds no {SEGMENT_DIRECTORY} directory")
+    return stores
+
+
+def read_newest_state(stores: Sequence[SegmentStore]) -> SavedState | None:
+    """Return the newest intact checkpoint in `stores`."""
+    found = [(item, store) for store in stores if (item := find_newest_checkpoint(store))]
+    if not found:
+        return None
+    (index, payload), store = max(found, key=lambda pair: pair[0][0])
+    version = store.get_version(SegmentKey("checkpoint", index))
+    return decode_saved_state(payload, version[2] / 1e9 if version else 0.0)

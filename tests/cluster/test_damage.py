@@ -1,0 +1,77 @@
+"""Damage with no intact copy costs one round, and a lost commit log is never taken as empty."""
+
+import shutil
+
+from protoblend.config.cluster import load_cluster
+from tests.support.cluster import run_cli, run_cli_json, wait_until
+from tests.support.operations import (
+    assert_receipts_exist,
+    call_node,
+    call_until_answered,
+    enroll_sites,
+    run_round,
+)
+
+
+def flip_bit(path, offset=100):
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+
+
+async def test_a_damaged_upload_costs_only_its_round(start_cluster, new_directory, tmp_path):
+    local = start_cluster(1)
+    cluster, option = local.cluster, ["--cluster", local.directory]
+    segments = local.directory / "node1/data/segments"
+    tokens = enroll_sites(cluster)
+    receipts = run_round(cluster, tokens) + run_round(cluster, tokens) + run_round(cluster, tokens)
+    await wait_until((segments / "3.manifest").exists)
+    local.stop()
+    flip_bit(segments / "3.uploads")
+    flip_bit(segments / "2.manifest")
+    flip_bit(max(segments.glob("*.checkpoint"), key=lambda path: int(path.stem)))
+    local.start()
+    local.wait_until_ready()
+
+    status, problem = call_until_answered(cluster, tokens["bus-1"], "GET", "/v1/sites/bus-1/blend")
+    assert (status, problem["code"]) == (410, "blend_expired")
+    assert "round 3 is lost" in problem["detail"]
+    assert local.is_ready("node1")
+    receipts = [receipt for receipt in receipts if receipt["round"] != 2]
+    receipts += run_round(cluster, tokens)
+
+    output = run_cli("backup", tmp_path / "backup.zip", *option).stdout
+    assert "Missing: round 2." in output
+    assert "Missing: uploads of 1 site in round 3 (bus-0)" in output
+    local.stop()
+    assert "2 rounds: 2, 3." in run_cli("restore", tmp_path / "backup.zip", new_directory).stdout
+    assert_receipts_exist(load_cluster(new_directory), tokens, receipts)
+    for number in (1, 4):
+        result = run_cli_json("rounds", "verify", "--cluster", new_directory, "--round", number)
+        assert result["checked_site_count"] == len(tokens)
+
+
+async def test_an_embedded_node_refuses_a_missing_or_old_commit_log(start_cluster, tmp_path):
+    local = start_cluster(1)
+    data_directory = local.directory / "node1/data"
+    tokens = enroll_sites(local.cluster)
+
+    def move_log(source, destination, move=shutil.move):
+        destination.mkdir(exist_ok=True)
+        for path in source.glob("commit-log.sqlite*"):
+            move(path, destination)
+
+    move_log(data_directory, tmp_path / "old", shutil.copy)
+    receipts = run_round(local.cluster, tokens) + run_round(local.cluster, tokens)
+    local.stop()
+    move_log(data_directory, tmp_path / "current")
+    for name in ("missing", "old"):
+        move_log(tmp_path / name, data_directory)
+        result = run_cli("node", "run", local.directory / "node1", expected_status=1)
+        assert "missing or older than the segments" in result.stderr
+        move_log(data_directory, tmp_path / f"refused-{name}")
+    move_log(tmp_path / "current", data_directory)
+    local.start()
+    local.wait_until_ready()
+    assert_receipts_exist(local.cluster, tokens, receipts)
+    assert call_node(local.cluster, tokens["bus-0"], "GET", "/v1/rounds/current")[1]["round"] == 3
