@@ -1,4 +1,4 @@
-"""Small `FLEET.npz` files whose right answers are known by construction."""
+"""Small fleet files whose right answers are known by construction."""
 
 import numpy as np
 
@@ -22,6 +22,24 @@ def create_fleet_arrays(site_count=6, feature_count=5, seed=0):
         arrays[f"{split}_label"] = labels
         arrays[f"{split}_features"] = class_means[labels] + noise
     return arrays
+
+
+def format_fleet_csv(arrays, start_seconds=1_800_000_000):
+    """Return CSV lines with the training rows on one day, and the test rows on the next."""
+    feature_names = [f"f{index}" for index in range(arrays["train_features"].shape[1])]
+    lines = [",".join(["site", "time", "room_type", "label", *feature_names])]
+    for day, split in enumerate(("train", "test")):
+        columns = (arrays[f"{split}_{name}"].tolist() for name in ("site", "label", "features"))
+        for index, (site, label, features) in enumerate(zip(*columns, strict=True)):
+            cells = [site, start_seconds + 86400 * day + index, "bus", label, *features]
+            lines.append(",".join(map(str, cells)))
+    return lines
+
+
+def save_fleet_csv(directory, lines):
+    path = directory / "fleet.csv"
+    path.write_text("\n".join(lines) + "\n")
+    return path
 
 
 def save_fleet(directory, arrays):

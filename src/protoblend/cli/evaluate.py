@@ -13,17 +13,47 @@ def evaluate_fleet(
     fleet_path: Annotated[
         Path | None,
         typer.Argument(
-            metavar="[FLEET.npz]",
-            help="Arrays train_site, train_label, train_features, test_site, test_features and "
-            "optionally test_label, with one row for each sample. Default: a built-in fleet.",
+            metavar="[FLEET.csv|FLEET.npz]",
+            help="A CSV file with the columns site, time, label (empty if unknown) and features, "
+            "whose last day is held out. Or NumPy arrays train_site, train_label, train_features, "
+            "test_site, test_features and optionally test_label. Default: a built-in fleet.",
         ),
     ] = None,
     strategy: Annotated[
         str | None,
         typer.Option(
-            metavar="peer|fedapa|fedproto|none",
-            help="Run only this strategy and the baselines. Default: compare all of them.",
+            metavar="peer|fedapa|fedproto|none|all",
+            help="The strategy to compare with the baselines. Default: peer.",
         ),
+    ] = None,
+    has_label_curve: Annotated[
+        bool,
+        typer.Option("--label-curve/--no-label-curve", help="Measure MAE against labels per site."),
+    ] = True,
+    encoder_path: Annotated[
+        Path | None,
+        typer.Option("--encoder", help="An encoder file. Default: one that needs no training."),
+    ] = None,
+    test_from: Annotated[
+        str | None,
+        typer.Option(metavar="TIME", help="Hold out the CSV rows from this time on."),
+    ] = None,
+    site_column: Annotated[
+        str | None, typer.Option(metavar="NAME", help="Default: site or site_id.")
+    ] = None,
+    label_column: Annotated[str, typer.Option(metavar="NAME")] = "label",
+    time_column: Annotated[
+        str | None, typer.Option(metavar="NAME", help="Default: a column with a usual name.")
+    ] = None,
+    time_format: Annotated[
+        str | None, typer.Option(metavar="FORMAT", help="Such as '%d/%m/%Y %H:%M:%S'.")
+    ] = None,
+    feature_columns: Annotated[
+        str | None,
+        typer.Option(metavar="NAME,...", help="Default: numeric columns that are no identifiers."),
+    ] = None,
+    ignored_columns: Annotated[
+        list[str] | None, typer.Option("--ignore-column", metavar="NAME", help="Repeatable.")
     ] = None,
     predictions_path: Annotated[
         Path | None,
@@ -41,15 +71,16 @@ def evaluate_fleet(
     generator: Annotated[
         str | None,
         typer.Option(
-            metavar="latent|multipath", help="The built-in fleet's generator. Default: latent."
+            metavar="motion|latent|multipath",
+            help="The built-in fleet's generator. Default: motion.",
         ),
     ] = None,
     scenario: Annotated[
         str | None,
         typer.Option(
             metavar="NAME",
-            help="The built-in fleet's scenario, such as drift, night, installation or faulty. "
-            "Default: standard.",
+            help="The built-in fleet's scenario, such as drift, wrong_tags or faulty. "
+            "Default: deployment for motion, and standard for the others.",
         ),
     ] = None,
     site_count: Annotated[
@@ -71,10 +102,22 @@ def evaluate_fleet(
 ) -> None:
     """Measure counting error with and without sharing. Needs no cluster."""
     from protoblend.simulation.evaluation.command import EvaluateOptions, run_evaluate_command
+    from protoblend.site.agent.columns import ColumnOptions
 
     options = EvaluateOptions(
         fleet_path=fleet_path,
+        columns=ColumnOptions(
+            label=label_column,
+            time=time_column,
+            time_format=time_format,
+            site=site_column,
+            features=feature_columns.split(",") if feature_columns else None,
+            ignored=tuple(ignored_columns or ()),
+        ),
+        test_from=test_from,
+        encoder_path=encoder_path,
         strategy=strategy,
+        has_label_curve=has_label_curve,
         predictions_path=predictions_path,
         plot_directory=plot_directory,
         as_json=as_json,

@@ -6,7 +6,12 @@ import typer
 from typer.testing import CliRunner
 
 from protoblend.cli.evaluate import evaluate_fleet
-from tests.support.fleet_files import create_fleet_arrays, save_fleet
+from tests.support.fleet_files import (
+    create_fleet_arrays,
+    format_fleet_csv,
+    save_fleet,
+    save_fleet_csv,
+)
 
 
 def run_evaluate(*arguments):
@@ -21,7 +26,9 @@ def test_json_scores_are_those_of_the_written_predictions(tmp_path, strategy):
     arrays["test_features"] += np.random.default_rng(0).normal(size=arrays["test_features"].shape)
     output_path = tmp_path / "out.npz"
     path = save_fleet(tmp_path, arrays)
-    result = run_evaluate(path, "--strategy", strategy, "--predictions", output_path, "--json")
+    result = run_evaluate(
+        path, "--strategy", strategy, "--predictions", output_path, "--json", "--no-label-curve"
+    )
     assert result.exit_code == 0, result.output
     scores = json.loads(result.stdout)["groups"]["healthy"]["methods"][strategy]["overall"]
     with np.load(output_path) as output:
@@ -46,12 +53,39 @@ def test_tags_are_shown_as_text_in_tables_and_plots(tmp_path):
     assert result.exit_code == 0, result.output
     assert "[/red]/?" in result.stdout
     assert "\x1b[2J" not in result.stdout
-    for name in ("methods.png", "harm.png", "cohorts.png"):
+    for name in ("methods.png", "harm.png", "cohorts.png", "labels.png"):
         assert (tmp_path / "plots" / name).read_bytes().startswith(b"\x89PNG")
 
 
-def test_built_in_fleet_compares_every_method():
-    result = run_evaluate("--generator", "multipath", "--scenario", "night", "--sites", 8)
+def test_csv_gives_the_baselines_a_label_curve_and_a_verdict(tmp_path):
+    path = save_fleet_csv(tmp_path, format_fleet_csv(create_fleet_arrays(site_count=12)))
+    result = run_evaluate(path, "--json", "--predictions", tmp_path / "out.npz")
+    assert result.exit_code == 0, result.output
+    assert "Holding out the rows from 2027-01-16T00:00:00 UTC" in result.stderr
+    report = json.loads(result.stdout)
+    assert [*report["groups"]["healthy"]["methods"]] == ["constant", "ridge", "none", "peer"]
+    points = report["label_curve"]["points"]
+    assert [point["label_count"] for point in points] == [0, 3, 10, 30]
+    assert points[0]["maes"]["peer"] < 0.1 < 1 < points[0]["maes"]["ridge"]
+    assert report["verdict"]["savings"][0]["label_count"] == 0
+    with np.load(tmp_path / "out.npz") as output:
+        assert output["rows"].tolist() == list(range(541, 829))
+
+
+def test_invalid_rows_are_named_and_the_report_is_printed(tmp_path):
+    lines = format_fleet_csv(create_fleet_arrays())
+    lines[5] += ",1"
+    result = run_evaluate(save_fleet_csv(tmp_path, lines), "--no-label-curve")
+    assert result.exit_code == 1
+    assert "skipped line 6: 10 columns" in result.stderr
+    assert "Verdict: sharing" in result.stdout
+
+
+def test_built_in_fleet_compares_every_method_on_request():
+    result = run_evaluate(
+        *("--generator", "multipath", "--scenario", "night", "--sites", 8),
+        *("--strategy", "all", "--no-label-curve"),
+    )
     assert result.exit_code == 0, result.output
     for text in ("8 sites", "oracle", "fedproto_uncalibrated", "bus/ap"):
         assert text in result.stdout
@@ -62,6 +96,8 @@ def test_built_in_fleet_compares_every_method():
     [
         (["--scenario", "missing"], "scenario is 'missing'"),
         (["--strategy", "best"], "--strategy is 'best'"),
+        (["fleet.npz", "--test-from", "0"], "need a CSV file"),
+        (["missing.csv"], "cannot read missing.csv"),
         (["fleet.npz", "--seed", "0"], "cannot be combined with fleet.npz"),
         (["fleet.npz", "--predictions", "./fleet.npz"], "would overwrite the fleet file"),
         (["fleet.npz", "--predictions", "missing/out.npz"], "in an existing directory"),

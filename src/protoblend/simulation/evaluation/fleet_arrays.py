@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.site.agent.times import TimeParser
 
 _NUMERIC_KINDS = "biuf"
 _CHECKED_VALUES_PER_BATCH = 1 << 22
@@ -50,8 +51,10 @@ class FleetArrays:
         return values.astype(np.int64)
 
     def read_times(self, name: str, rows_name: str, row_count: int) -> NDArray[np.float64]:
-        """Return seconds, from numbers of seconds, `datetime64` or `timedelta64` values."""
-        values = self._read_column(name, "iufMm", "seconds or datetime64", rows_name, row_count)
+        """Return seconds, from numbers of seconds, text, `datetime64` or `timedelta64` values."""
+        values = self._read_column(name, "iufMmU", "seconds or dates", rows_name, row_count)
+        if values.dtype.kind == "U":
+            return np.array([*map(TimeParser(name).parse_time, values.tolist())])
         _require_all(np.isfinite(values), name, values, "a finite time")
         if values.dtype.kind == "M":
             values = values.astype("datetime64[us]") - np.datetime64(0, "us")
@@ -116,7 +119,7 @@ class FleetArrays:
             if "allow_pickle" in str(error):
                 raise ValueError(
                     f"{name} holds pickled Python objects, which are never loaded; "
-                    "convert it with .astype(str) or .astype(float) before saving"
+                    "save a pandas column as column.to_numpy(dtype=str), or with dtype=float"
                 ) from None
             raise ValueError(f"{name} cannot be read: {error}") from None
         if not isinstance(values, np.ndarray):

@@ -7,17 +7,17 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.limits import MAX_DIMENSION
-from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, create_upload
+from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
 from protoblend.simulation.evaluation.fleet_arrays import FleetArrays
-from protoblend.simulation.evaluation.sources import SiteData, SiteInfo
-from protoblend.site.model.estimator import MAX_SITE_TAG_COUNT
+from protoblend.simulation.evaluation.sources import SiteData, SiteInfo, validate_tags
 
 _TAG_SITE_ARRAY = "tag_site"
 _TAG_ARRAY_PREFIX = "tag_"
 _SCALE_SAMPLE_ROW_COUNT = 1024
-# Relative to the typical magnitude. Larger values saturate, so that embeddings stay finite.
+# Features from 1e-12 to 1e12 are not scaled, so that they give the same counts as at a site.
+_EXPONENT_STEP = 80
+# Larger values saturate, so that embeddings stay finite.
 _MAX_SCALED_MAGNITUDE = 1e30
 
 
@@ -58,7 +58,6 @@ class FileFleet:
                 f"{next(iter(self._tags))!r}, and they have ids such as {self._site_ids[0]!r}"
             )
         self._scale_exponent = _find_scale_exponent(self._train_features)
-        self.has_test_labels = self._test_labels is not None
         self.ignored_array_names = sorted(arrays.unread_names)
 
     @property
@@ -116,10 +115,7 @@ def _read_tags(arrays: FleetArrays) -> dict[str, dict[str, str]]:
     if not names:
         return {}
     site_ids, site_indices = arrays.read_categories(_TAG_SITE_ARRAY)
-    if len(names) - 1 > MAX_SITE_TAG_COUNT:
-        raise ValueError(
-            f"there are {len(names) - 1} tag_* arrays; the limit is {MAX_SITE_TAG_COUNT}"
-        )
+    longest_values = {}
     _, first_rows = np.unique(site_indices, return_index=True)
     tags: dict[str, dict[str, str]] = {site_id: {} for site_id in site_ids}
     for name in sorted(set(names) - {_TAG_SITE_ARRAY}):
@@ -129,10 +125,11 @@ def _read_tags(arrays: FleetArrays) -> dict[str, dict[str, str]]:
         if len(conflicting_rows):
             site_id = site_ids[site_indices[conflicting_rows[0]]]
             raise ValueError(f"{name} has more than one value for site {site_id!r}")
+        longest_values[key] = max(values, key=len, default="")
         try:
-            create_upload("tags", [], [], [], {key: max(values, key=len, default="")})
-        except ProblemError as error:
-            raise ValueError(f"{name}: {error.detail}") from None
+            validate_tags(longest_values)
+        except ValueError as error:
+            raise ValueError(f"{name}: {error}") from None
         for site_id, index in zip(site_ids, indices[first_rows], strict=True):
             if values[index]:
                 tags[site_id][key] = values[index]
@@ -140,7 +137,7 @@ def _read_tags(arrays: FleetArrays) -> dict[str, dict[str, str]]:
 
 
 def _find_scale_exponent(features: NDArray[Any]) -> int:
-    """Return the binary exponent of the median non-zero magnitude."""
+    """Return the binary exponent of the median non-zero magnitude, or 0 for an ordinary scale."""
     sample = features[:: max(1, len(features) // _SCALE_SAMPLE_ROW_COUNT)]
     exponents = np.frexp(sample[sample != 0].astype(np.float64))[1]
-    return int(np.median(exponents)) if len(exponents) else 0
+    return _EXPONENT_STEP * round(np.median(exponents) / _EXPONENT_STEP) if len(exponents) else 0

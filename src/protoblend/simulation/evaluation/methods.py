@@ -29,6 +29,11 @@ class SitePredictions(NamedTuple):
     counts: dict[str, NDArray[np.int8]]
     intervals: dict[str, NDArray[np.int8]]
 
+    def select_rows(self, is_selected: NDArray[np.bool_]) -> "SitePredictions":
+        return SitePredictions(
+            *({m: rows[is_selected] for m, rows in part.items()} for part in self)
+        )
+
 
 @dataclass(frozen=True)
 class SiteRunner:

@@ -30,6 +30,25 @@ class Comparison(msgspec.Struct, frozen=True):
     harmed_site_fraction: float
 
 
+class MethodReport(msgspec.Struct, frozen=True):
+    """A score is None where there is no such test row."""
+
+    overall: Scores | None
+    seen: Scores | None
+    unseen: Scores | None
+    # By method without sharing.
+    versus: dict[str, Comparison]
+    # The share of rows whose label is within the 80% interval. Only the site model has one.
+    interval_coverage: float | None
+
+
+class GroupReport(msgspec.Struct, frozen=True):
+    """The sites of one group that have test rows."""
+
+    site_count: int
+    methods: dict[str, MethodReport]
+
+
 def compute_scores(labels: NDArray[np.int8], predictions: NDArray[np.int8]) -> Scores | None:
     """Score the rows, or return None if there are none."""
     if not len(labels):

@@ -15,14 +15,14 @@ from protoblend.simulation.evaluation.tables import escape_control_characters, s
 _COLORS = dict(
     zip(
         METHODS,
-        ["#dddddd", "#cc79a7", "#bbbbbb", "#666666", "#e69f00", "#d55e00", "#0072b2", "#009e73"],
+        ["#aaaaaa", "#cc79a7", "#dddddd", "#444444", "#e69f00", "#d55e00", "#0072b2", "#009e73"],
         strict=False,
     )
 )
 
 
 def write_plots(evaluation: Evaluation, report: Report, output_directory: Path) -> None:
-    """Write methods.png, harm.png and, if the fleet has cohorts, cohorts.png."""
+    """Write methods.png and harm.png, and cohorts.png and labels.png if `report` has the data."""
     healthy = report.groups["healthy"].methods
     methods = [method for method in healthy if not method.endswith(UNCALIBRATED_SUFFIX)]
     figures = {
@@ -42,8 +42,28 @@ def write_plots(evaluation: Evaluation, report: Report, output_directory: Path) 
             for name, group in select_largest_groups(report.cohorts).items()
         }
         figures["cohorts.png"] = _draw_bars(methods, cohort_scores)
+    if report.label_curve:
+        points = report.label_curve.points
+        figures["labels.png"] = draw_label_curve(
+            [point.label_count for point in points],
+            {method: [point.maes[method] for point in points] for method in points[0].maes},
+        )
     for name, figure in figures.items():
         figure.savefig(output_directory / name, dpi=120)
+
+
+def draw_label_curve(label_counts: Sequence[int], maes: Mapping[str, Sequence[float]]) -> Figure:
+    """Draw a line for each key of `maes`. The x axis is logarithmic in 1 + labels."""
+    figure, axes = _create_axes(4.5)
+    positions = np.log1p(label_counts)
+    for name, values in maes.items():
+        style = "o-" if name in _COLORS else "o--"
+        axes.plot(positions, values, style, label=name, color=_COLORS.get(name, "#009e73"))
+    axes.set_xticks(positions, [f"{count:,}" for count in label_counts])
+    axes.set(xlabel="labelled rows at the site", ylabel="MAE (people)", ylim=(0, None))
+    axes.grid(axis="y", alpha=0.3)
+    figure.legend(loc="outside upper center", ncols=len(maes), frameon=False)
+    return figure
 
 
 def _create_axes(height_inches: float) -> tuple[Figure, Axes]:
@@ -72,8 +92,7 @@ def _draw_harm(evaluation: Evaluation) -> Figure:
     is_healthy = np.array([site.fault is None for site in evaluation.sites])
     is_scored = is_healthy & (evaluation.count_site_rows() > 0)
     for method in evaluation.predictions:
-        if method != "local":
-            baseline = get_baseline(method)
+        if baseline := get_baseline(method):
             changes = evaluation.compute_site_mae(method) - evaluation.compute_site_mae(baseline)
             axes.ecdf(
                 changes[is_scored],

@@ -6,31 +6,21 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from protoblend.simulation.evaluation.label_curve import LabelCurve
 from protoblend.simulation.evaluation.metrics import (
-    Comparison,
-    Scores,
+    GroupReport,
+    MethodReport,
     compare_errors,
     compute_scores,
 )
-from protoblend.simulation.evaluation.results import STRATEGIES, Evaluation
+from protoblend.simulation.evaluation.results import (
+    BASELINES,
+    STRATEGIES,
+    UNCALIBRATED_SUFFIX,
+    Evaluation,
+)
 from protoblend.simulation.evaluation.sources import SiteInfo
-
-
-class MethodReport(msgspec.Struct, frozen=True):
-    """A score is None where there is no such test row."""
-
-    overall: Scores | None
-    seen: Scores | None
-    unseen: Scores | None
-    # By baseline: `local` and `none`.
-    versus: dict[str, Comparison]
-
-
-class GroupReport(msgspec.Struct, frozen=True):
-    """The sites of one group that have test rows."""
-
-    site_count: int
-    methods: dict[str, MethodReport]
+from protoblend.simulation.evaluation.verdict import Verdict, build_verdict
 
 
 class Report(msgspec.Struct, frozen=True, kw_only=True):
@@ -46,14 +36,21 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     room_types: dict[str, GroupReport]
     # By "room_type/hardware".
     cohorts: dict[str, GroupReport]
+    label_curve: LabelCurve | None
+    verdict: Verdict | None
 
 
-def get_baseline(method: str) -> str:
-    """Return the method that differs from `method` only in that it does not share."""
-    return "none" if method in (*STRATEGIES, "oracle") else "local"
+def get_baseline(method: str) -> str | None:
+    """Return the method that differs from `method` only in that it does not share, if any."""
+    if method.endswith(UNCALIBRATED_SUFFIX):
+        return "local"
+    return "none" if method in (*STRATEGIES, "oracle") else None
 
 
-def build_report(evaluation: Evaluation) -> Report:
+def build_report(
+    evaluation: Evaluation, strategy: str = "peer", label_curve: LabelCurve | None = None
+) -> Report:
+    """There is a verdict on `strategy` if it shares, and was scored along with a baseline."""
     sections: dict[str, dict[str, GroupReport]] = {"groups": {}, "room_types": {}, "cohorts": {}}
     unlabelled_site_count = sum(site.train_sample_count == 0 for site in evaluation.sites)
     if evaluation.labels is not None:
@@ -64,6 +61,13 @@ def build_report(evaluation: Evaluation) -> Report:
                 members[key].append(index)
         for section, name in sorted(members):
             sections[section][name] = scorer.score_group(members[section, name])
+    healthy, verdict = sections["groups"].get("healthy"), None
+    if (
+        healthy
+        and strategy in {*STRATEGIES} & {*healthy.methods}
+        and {*BASELINES} & {*healthy.methods}
+    ):
+        verdict = build_verdict(strategy, healthy, sections["cohorts"], label_curve)
     return Report(
         site_count=len(evaluation.sites),
         unlabelled_site_count=unlabelled_site_count,
@@ -72,6 +76,8 @@ def build_report(evaluation: Evaluation) -> Report:
         groups=sections["groups"],
         room_types=sections["room_types"],
         cohorts=sections["cohorts"],
+        label_curve=label_curve,
+        verdict=verdict,
     )
 
 
@@ -100,6 +106,7 @@ class _GroupScorer:
         row_order = np.argsort(evaluation.row_site_indices, kind="stable")
         self._site_rows = np.split(row_order, self.row_counts.cumsum()[:-1])
         self._is_seen = evaluation.select_rows("seen")
+        self._is_covered = {m: evaluation.select_covered_rows(m) for m in evaluation.intervals}
         self._errors = {name: evaluation.sum_site_errors(name) for name in evaluation.predictions}
 
     def score_group(self, site_indices: list[int]) -> GroupReport:
@@ -110,14 +117,16 @@ class _GroupScorer:
         methods = {}
         for method, all_predictions in self._evaluation.predictions.items():
             predictions = all_predictions[rows]
+            is_covered = self._is_covered.get(method)
             methods[method] = MethodReport(
                 overall=compute_scores(labels, predictions),
                 seen=compute_scores(labels[is_seen], predictions[is_seen]),
                 unseen=compute_scores(labels[~is_seen], predictions[~is_seen]),
                 versus={
                     baseline: compare_errors(errors[method], errors[baseline], row_counts)
-                    for baseline in ("local", "none")
+                    for baseline in (*BASELINES, "local")
                     if baseline in errors and baseline != method
                 },
+                interval_coverage=None if is_covered is None else float(is_covered[rows].mean()),
             )
         return GroupReport(len(site_indices), methods)

@@ -10,6 +10,8 @@ from protoblend.protocol.rounds import Strategy
 from protoblend.simulation.evaluation.sources import SiteInfo
 
 STRATEGIES: tuple[Strategy, ...] = ("fedproto", "fedapa", "peer")
+# The methods without sharing that a strategy has to beat.
+BASELINES = ("constant", "ridge", "none")
 UNCALIBRATED_SUFFIX = "_uncalibrated"
 # `constant` is the median label of the site's room type, and `ridge` a regression on its samples.
 # `local` is the nearest class mean on a site's own samples. `none`, a strategy's name and `oracle`

@@ -1,7 +1,7 @@
 """What the evaluation reads from a fleet, and the built-in fleets in that form."""
 
 import pickle
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -9,7 +9,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.uploads import create_upload
 from protoblend.simulation.fleets.fleet import Scenario, SiteGenerator
+from protoblend.site.errors import raise_problems_as_value_errors
+from protoblend.site.model.estimator import MAX_SITE_TAG_COUNT
 
 _ORACLE_SAMPLES_PER_CLASS = 64
 
@@ -37,7 +40,7 @@ class SiteData:
     train_times: NDArray[np.float64] | None
     test_features: NDArray[np.float32]
     test_labels: NDArray[np.int64] | None
-    # The index of each test row in the whole fleet's test rows.
+    # The index of each test row in the whole fleet's scored rows, or -1 if it is not scored.
     test_row_indices: NDArray[np.int64]
     # Returns the `[CLASS_COUNT, feature_count]` true means in the training period, if known.
     compute_true_means: Callable[[], NDArray[np.float64]] | None = None
@@ -46,6 +49,14 @@ class SiteData:
     # True: the test rows arrive one by one after the blend, so no count depends on a later row.
     # False: the site has seen them, without labels, before it uploads and counts.
     is_stream: bool = False
+
+
+def validate_tags(tags: Mapping[str, str]) -> None:
+    """Raise `ValueError` if a site could not upload `tags`."""
+    if len(tags) > MAX_SITE_TAG_COUNT:
+        raise ValueError(f"there are {len(tags)} tags; the limit is {MAX_SITE_TAG_COUNT}")
+    with raise_problems_as_value_errors():
+        create_upload("tags", [], [], [], tags)
 
 
 class FleetSource(Protocol):

@@ -1,23 +1,26 @@
 """Print a report as terminal tables that fit in 80 columns."""
 
 import itertools
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 from rich import box
 from rich.console import Console
 from rich.table import Table
 from rich.text import Text
 
-from protoblend.simulation.evaluation.metrics import HARM_THRESHOLD, Comparison, Scores
-from protoblend.simulation.evaluation.report import GroupReport, Report, get_baseline
-from protoblend.simulation.evaluation.results import UNCALIBRATED_SUFFIX
+from protoblend.simulation.evaluation.label_curve import LabelCurve
+from protoblend.simulation.evaluation.metrics import HARM_THRESHOLD, Comparison, GroupReport, Scores
+from protoblend.simulation.evaluation.report import Report, get_baseline
+from protoblend.simulation.evaluation.results import BASELINES
+from protoblend.simulation.evaluation.verdict import Verdict, judge_group
 
 _MAX_GROUP_COUNT = 40
 _MISSING = "-"
+_EFFECT_PHRASES = {"helps": "helps", "hurts": "hurts", "unclear": "makes no clear difference"}
 
 
 def print_report(console: Console, report: Report, strategy: str) -> None:
-    """Print every method's scores. The table of groups shows the harm of `strategy`."""
+    """Print every method's scores. The other tables and the verdict are about `strategy`."""
     console.print(
         f"{report.site_count:,} sites, {report.train_row_count:,} training rows, "
         f"{report.test_row_count:,} test rows"
@@ -25,7 +28,7 @@ def print_report(console: Console, report: Report, strategy: str) -> None:
     if report.unlabelled_site_count:
         console.print(
             f"Sites with no training row: {report.unlabelled_site_count:,}. "
-            "Without a blend they predict 0."
+            "For them, none is 0 and ridge is the constant."
         )
     if "healthy" not in report.groups:
         console.print("Nothing was scored: the fleet has no test_label.")
@@ -33,13 +36,21 @@ def print_report(console: Console, report: Report, strategy: str) -> None:
     healthy = report.groups["healthy"]
     noun = "healthy sites" if "faulty" in report.groups else "sites"
     console.print(_build_score_table(f"Counting error at {healthy.site_count:,} {noun}", healthy))
-    console.print(_build_comparison_table(healthy))
+    if (coverage := healthy.methods[strategy].interval_coverage) is not None:
+        console.print(f"The 80% interval of {strategy} covers {coverage:.0%} of the true counts.")
+    if any(map(get_baseline, healthy.methods)):
+        console.print(_build_comparison_table(healthy))
     cohorts = select_largest_groups(report.cohorts)
     groups = [*report.groups.items(), *select_largest_groups(report.room_types).items()]
     if len(groups) + len(cohorts) > 1:
         console.print(_build_group_table([*groups, *cohorts.items()], strategy))
     if len(cohorts) < len(report.cohorts):
         console.print(f"Shown: the {len(cohorts)} largest cohorts. --json has all of them.")
+    if report.label_curve:
+        console.print(_build_curve_table(report.label_curve))
+    if report.verdict:
+        console.print()
+        console.print(Text("\n".join(_format_verdict(report.verdict, report.label_curve))))
 
 
 def select_largest_groups(groups: Mapping[str, GroupReport]) -> dict[str, GroupReport]:
@@ -84,34 +95,68 @@ def _build_score_table(title: str, group: GroupReport) -> Table:
 def _build_comparison_table(group: GroupReport) -> Table:
     table = _create_table(
         "MAE reduction, with its paired 95% interval",
-        ["method", "against local", "against none", "sites\nworse"],
-        f"Worse: MAE up by over {HARM_THRESHOLD} against none (against local, for none itself and "
-        "for uncalibrated blends).",
+        ["method", *(f"against\n{name}" for name in BASELINES), "sites\nworse"],
+        f"Worse: MAE up by over {HARM_THRESHOLD} against the same counter without sharing.",
     )
     for method, result in group.methods.items():
-        if method != "local":
-            baseline = get_baseline(method)
+        if baseline := get_baseline(method):
             table.add_row(
                 method,
-                _format_reduction(result.versus["local"]),
-                _format_reduction(result.versus["none"]) if baseline == "none" else _MISSING,
+                *(_format_reduction(result.versus[name]) for name in BASELINES),
                 f"{result.versus[baseline].harmed_site_fraction:.1%}",
             )
     return table
 
 
 def _build_group_table(groups: list[tuple[str, GroupReport]], strategy: str) -> Table:
-    methods = [name for name in groups[0][1].methods if not name.endswith(UNCALIBRATED_SUFFIX)]
-    table = _create_table("MAE by group", ["group", "sites", *methods, f"{strategy}\nworse"])
+    methods = [*dict.fromkeys((*BASELINES, strategy))]
+    table = _create_table("MAE by group", ["group", "sites", *methods, "sharing"])
     for name, group in groups:
-        comparison = group.methods[strategy].versus[get_baseline(strategy)]
         table.add_row(
             Text(escape_control_characters(name)),
             f"{group.site_count:,}",
             *(_format_scores(group.methods[method].overall)[0] for method in methods),
-            f"{comparison.harmed_site_fraction:.1%}",
+            _MISSING if strategy == "none" else judge_group(group, strategy).effect,
         )
     return table
+
+
+def _build_curve_table(curve: LabelCurve) -> Table:
+    table = _create_table(
+        f"MAE by labels per site, at {curve.site_count} sites",
+        ["labels", *curve.points[0].maes],
+        "The other sites keep their labels.",
+    )
+    for point in curve.points:
+        table.add_row(f"{point.label_count:,}", *(f"{mae:.3f}" for mae in point.maes.values()))
+    return table
+
+
+def _format_verdict(verdict: Verdict, curve: LabelCurve | None) -> Iterator[str]:
+    overall = verdict.overall
+    yield (
+        f"Verdict: sharing {_EFFECT_PHRASES[overall.effect]}. The mean error is "
+        f"{overall.mae:.2f} people with {verdict.strategy}, and {overall.baseline_mae:.2f} with "
+        f"the best method that does not share ({overall.baseline})."
+    )
+    for effect, phrase in _EFFECT_PHRASES.items():
+        if names := [name for name, item in verdict.cohorts.items() if item.effect == effect]:
+            listed = ", ".join(map(escape_control_characters, names[:_MAX_GROUP_COUNT]))
+            rest = " and others" if len(names) > _MAX_GROUP_COUNT else ""
+            yield f"It {phrase} in {len(names)} of {len(verdict.cohorts)} cohorts: {listed}{rest}."
+    if curve is None:
+        yield "The labels that it saves were not measured."
+    elif not verdict.savings:
+        yield "It saves no labels."
+    else:
+        largest = max(verdict.savings, key=lambda saving: saving.saved_label_count)
+        for saving in dict.fromkeys([verdict.savings[0], largest]):
+            amount = "at least" if saving.is_lower_bound else "about"
+            yield (
+                f"It saves {amount} {saving.saved_label_count:,} labels at a site that has "
+                f"{saving.label_count or 'none'}: without sharing, the same error takes {amount} "
+                f"{saving.label_count + saving.saved_label_count:,}."
+            )
 
 
 def _format_scores(scores: Scores | None) -> tuple[str, str, str]:

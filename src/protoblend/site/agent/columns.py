@@ -63,9 +63,11 @@ class Header:
         self.named_column_count = max(self._indices.values(), default=-1) + 1
         (self.label_index,) = self.get_indices([options.label])
         self.site_index, self.tag_indices = None, {}
-        if site := options.site and normalize_name(options.site):
-            has_suffix = site not in self._indices and f"{site}_id" in self._indices
-            (self.site_index,) = self.get_indices([f"{site}_id" if has_suffix else site])
+        if options.site:
+            site = normalize_name(options.site)
+            names = (site, f"{site}_id", f"{site} id", f"{site}id")
+            site = next((name for name in names if name in self._indices), site)
+            (self.site_index,) = self.get_indices([site])
             self.tag_indices = {
                 name.removeprefix("tag_"): index
                 for name, index in self._indices.items()

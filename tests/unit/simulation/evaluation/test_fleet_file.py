@@ -30,7 +30,7 @@ def convert_arrays(suffix, convert):
         ({"test_features": np.empty((0, 5))}, "test_features has shape (0, 5)"),
         ({"train_features": ARRAYS["train_features"] * 1j}, "train_features has type complex128"),
         ({"train_label": np.eye(21)[ARRAYS["train_label"]]}, "train_label has shape (270, 21)"),
-        ({"train_site": ARRAYS["train_site"].astype(object)}, "train_site holds pickled"),
+        ({"train_site": ARRAYS["train_site"].astype(object)}, "column.to_numpy(dtype=str)"),
         (replace_value("train_features", (7, 2), np.nan), "train_features[7, 2] is nan"),
         (replace_value("test_features", (3, 0), np.inf), "test_features[3, 0] is inf"),
         (replace_value("train_label", 4, 21), "train_label[4] is 21"),
@@ -86,9 +86,11 @@ def test_equivalent_files_give_the_same_site(tmp_path, changes):
         np.testing.assert_array_equal(getattr(site, name), getattr(expected, name))
 
 
-def test_optional_arrays_reach_their_site(tmp_path):
+@pytest.mark.parametrize("time_type", ["datetime64[m]", str])
+def test_optional_arrays_reach_their_site(tmp_path, time_type):
+    times = np.datetime64("1970-01-01T00:00") + np.arange(TRAIN_COUNT)
     optional_arrays = {
-        "train_time": np.datetime64("1970-01-01T00:00") + np.arange(TRAIN_COUNT),
+        "train_time": times.astype(time_type),
         "tag_site": [3, 2, 2],
         "tag_room_type": ["classroom", "bus", "bus"],
         "tag_hardware": ["ap1", "", ""],
