@@ -1,5 +1,11 @@
-"""The dashboard in a real browser, on a three-node cluster with a fleet whose faults are known."""
+"""The dashboard in a real browser, on a three-node cluster with a fleet whose faults are known.
 
+The tests share the cluster and run in order: later ones close rounds and stop nodes.
+"""
+
+import contextlib
+import itertools
+import re
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +14,10 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+from protoblend.admin.provisioning.ports import is_listening
 from tests.support.api_client import ApiClient
+from tests.support.cluster import run_cli
+from tests.support.faults.injector import Injector
 
 TIMEOUT_SECONDS = 60
 COHORT_SIZE = 12
@@ -20,6 +29,11 @@ CHROMIUM_ARGUMENTS = [
     "--disable-quic",
     "--disable-sync",
 ]
+
+SHORTEN_REFRESH_INTERVAL = """
+    const schedule = setTimeout;
+    window.setTimeout = (callback, delay) => schedule(callback, delay === 2000 ? 300 : delay);
+"""
 
 expect.set_options(timeout=1000 * TIMEOUT_SECONDS)
 
@@ -37,7 +51,10 @@ def create_fleet():
             "classes": [0, 1, 2, 3],
             "sample_counts": [20] * 4,
             "prototypes": prototypes.tolist(),
-            "tags": {"room_type": room_type, "hardware": "ap1"}
+            "tags": {
+                "room_type": room_type,
+                "hardware": "intel-ax210" if room_type == "hotel" else "intel-ax200",
+            }
             | {f"protoblend.{key}": value for key, value in tags.items()},
         }
 
@@ -52,14 +69,32 @@ def create_fleet():
         "helped": create_body("bus", mode="shadow", gain="0.25"),
         "undecided": create_body(MARKUP, mode="shadow", gain="nan"),
         "harmed": create_body("hotel", mode="fallback", gain="-0.5"),
+        "cloned": create_body("bus", mode="duplicate", gain="0.25"),
+        "moved": create_body("hotel", mode="moved"),
     }
 
 
 @pytest.fixture(scope="module")
-def api(three_node_cluster):
+def injectors(tmp_path_factory):
+    return {f"node{n}": Injector(tmp_path_factory.mktemp("faults")) for n in (1, 2, 3)}
+
+
+@pytest.fixture(scope="module")
+def local(start_module_cluster, injectors):
+    cluster = start_module_cluster(3, start=False)
+    for name, injector in injectors.items():
+        cluster.start_node(name, injector.environment)
+    cluster.wait_until_ready()
+    return cluster
+
+
+@pytest.fixture(scope="module")
+def api(local):
     """Round 1 is closed, and each node has served one waiting site and one conflict."""
-    client, fleet = ApiClient(three_node_cluster.cluster), create_fleet()
+    client, fleet = ApiClient(local.cluster), create_fleet()
     client.change_sites([*fleet, *SILENT_SITES, "revoked"])
+    cohorts = {"silent-00": {"room_type": "bus", "hardware": "intel-ax200"}}
+    client.call_admin("POST", "/v1/admin/sites", {"site_ids": list(cohorts), "cohorts": cohorts})
     client.change_sites(["revoked"], "revoke")
     client.change_sites(["stuck"], "exclude")
     for site_id, body in fleet.items():
@@ -84,10 +119,10 @@ def browser():
         yield playwright.chromium.launch(executable_path=executable, args=CHROMIUM_ARGUMENTS)
 
 
-@pytest.fixture
-def anonymous_page(api, browser):
+@contextlib.contextmanager
+def open_page(browser, url):
     """Fails the test after a script error, a policy violation or a request to another origin."""
-    url, problems = api.cluster.urls[0], []
+    problems = []
 
     def record_message(message):
         if message.type == "error" and not message.text.startswith("Failed to load resource"):
@@ -98,14 +133,28 @@ def anonymous_page(api, browser):
         page.on("console", record_message)
         page.on("pageerror", lambda error: problems.append(error))
         page.on("request", lambda request: request.url.startswith(url) or problems.append(request))
+        page.add_init_script(SHORTEN_REFRESH_INTERVAL)
         page.goto(url)
         yield page
     assert problems == []
 
 
 @pytest.fixture
-def page(api, anonymous_page):
-    sign_in(anonymous_page, f" {api.cluster.admin_token} ")
+def anonymous_page(api, browser):
+    with open_page(browser, api.cluster.urls[0]) as page:
+        yield page
+
+
+@pytest.fixture(scope="module")
+def viewer_token(api):
+    operator = {"name": "analyst", "role": "viewer"}
+    return api.call_admin("POST", "/v1/admin/operators", operator)["token"]
+
+
+@pytest.fixture
+def page(viewer_token, anonymous_page):
+    sign_in(anonymous_page, f" {viewer_token} ")
+    expect(anonymous_page.locator("main")).to_be_visible()
     return anonymous_page
 
 
@@ -119,17 +168,28 @@ def expect_sites(page, category, site_ids):
     expect(page.locator("#sites td:first-child")).to_have_text(site_ids[:10])
 
 
-def fetch_summary(api, url, round_number):
+def expect_status_sentences(local, page):
+    lines = run_cli("status", "--cluster", local.directory).stdout.splitlines()
+    sentences = [line for line in lines if not re.match(r"(NAME|node\d) {2}", line)]
+    expect(page.locator("#quorum-note p")).to_have_text(sentences)
+
+
+def wait_until_listening(node):
     deadline = time.monotonic() + TIMEOUT_SECONDS
-    while time.monotonic() < deadline:
-        summary = api.call_admin("GET", "/v1/admin/dashboard/fleet", url=url)["summary"]
-        if summary and summary["round"] == round_number:
-            return summary
+    while not is_listening(node.host, node.port):
+        assert time.monotonic() < deadline
         time.sleep(0.1)
-    raise TimeoutError(f"{url} built no view of round {round_number} in {TIMEOUT_SECONDS} s")
 
 
-def test_only_the_admin_token_shows_data(api, anonymous_page):
+def fetch_summary(api, url):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not (summary := api.call_admin("GET", "/v1/admin/dashboard/fleet", url=url)["summary"]):
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+    return summary
+
+
+def test_only_an_operator_token_shows_data(api, anonymous_page):
     page = anonymous_page
     for token in ("wrong", api.tokens["bus-0"], "“pasted”"):
         page.reload()
@@ -158,8 +218,8 @@ def test_assets_have_a_strict_policy_and_no_other_file_is_served(api):
 def test_the_overview_covers_the_whole_cluster(page):
     expect(page.locator("#nodes .state")).to_have_text(["serving"] * 3)
     expect(page.locator("#round")).to_have_text("Round 2 closes in")
-    expect(page.locator("#site-count-note")).to_have_text("42 in round 1")
-    expect(page.locator("#outcomes")).to_contain_text("acknowledged42")
+    expect(page.locator("#site-count-note")).to_have_text("44 in round 1")
+    expect(page.locator("#outcomes")).to_contain_text("acknowledged44")
     expect(page.locator("#outcomes")).to_contain_text("sequence_conflict3")
     expect(page.locator("#latency-note")).to_contain_text("Round 1: 3 sites")
     countdown = page.locator("#countdown")
@@ -170,21 +230,26 @@ def test_the_overview_covers_the_whole_cluster(page):
 def test_the_heat_map_shows_each_cohort_learning_from_itself(page):
     diagonal = ["100" if row == column else "" for row in range(3) for column in range(3)]
     expect(page.locator(".heat-map td")).to_have_text(diagonal)
-    expect(page.locator("#heat-map-note")).to_contain_text("round 1, from all 42 sites")
+    expect(page.locator("#heat-map-note")).to_contain_text("round 1, from all 44 sites")
 
 
 def test_each_problem_is_listed_in_its_category(api, page):
-    isolated = [site for site in create_fleet() if not api.get_blend(site).message["classes"]]
+    isolated = [
+        site for site in sorted(create_fleet()) if not api.get_blend(site).message["classes"]
+    ]
     assert "unique" in isolated
     expect_sites(page, "No similar peer", isolated)
-    expect_sites(page, "Suspect", ["stuck", "huge"])
-    expect(page.locator("#sites td:last-child")).to_contain_text(["stuck sensor", "magnitude"])
+    expect_sites(page, "Suspect", ["huge", "stuck"])
+    expect(page.locator("#sites td:last-child")).to_contain_text(["magnitude", "stuck sensor"])
     expect_sites(page, "Shadow mode", ["helped", "undecided"])
     expect(page.locator("#sites td:last-child")).to_contain_text(["lower its", "no gain"])
     expect_sites(page, "Fallen back", ["harmed"])
     expect(page.locator("#sites")).to_contain_text("raise its held-out MAE by 0.5")
     expect_sites(page, "Excluded", ["stuck"])
+    expect_sites(page, "Device fault", ["cloned", "moved"])
+    expect(page.locator("#sites td:last-child")).to_contain_text(["Two devices", "Label it again"])
     expect_sites(page, "Silent", SILENT_SITES)
+    expect(page.locator("#sites tbody tr").first).to_contain_text("bus intel-ax200")
     page.get_by_role("button", name="Next").click()
     expect(page.locator("#sites td:first-child")).to_have_text(SILENT_SITES[10:])
     expect(page.get_by_role("button", name="Next")).to_be_disabled()
@@ -208,15 +273,117 @@ def test_an_explanation_shows_peers_or_the_reason_for_none(page):
 def test_tags_are_shown_as_text(page):
     expect_sites(page, "Shadow mode", ["helped", "undecided"])
     page.locator("#sites").get_by_role("button", name="undecided").click()
-    for panel in ("#heat-map", "#sites", "#explanation"):
+    for panel in ("#cohorts", "#heat-map", "#sites", "#explanation"):
         expect(page.locator(panel)).to_contain_text(MARKUP)
     assert page.locator("#injected").count() == 0
 
 
 def test_every_node_builds_the_same_view(api):
-    summaries = [fetch_summary(api, url, 1) for url in api.cluster.urls]
-    assert summaries[0]["examined_site_count"] == summaries[0]["site_count"] == 42
+    summaries = [fetch_summary(api, url) for url in api.cluster.urls]
+    assert summaries[0]["examined_site_count"] == summaries[0]["site_count"] == 44
     assert summaries == [summaries[0]] * 3
+
+
+def test_the_top_says_whether_sharing_helps(local, page):
+    expect(page.locator("#report li").first).to_contain_text("5% of the participating sites are")
+    expect(page.locator("#report .answer")).to_be_in_viewport()
+    sentences = run_cli("report", "--cluster", local.directory).stdout.split("\n\n")[0]
+    expect(page.locator("#report :is(.answer, li)")).to_have_text(sentences.splitlines())
+    expect(page.locator("#cohorts tbody tr").first).to_contain_text("hotel intel-ax210\u22120.50")
+    bus_cells = page.locator("#cohorts tr", has_text="bus intel-ax200").locator("td")
+    expect(bus_cells).to_contain_text(["+0.25", "12%", "0%", "88%", "18", "94%"])
+
+
+def test_the_url_holds_the_view(page):
+    def expect_view(site_id):
+        expect(page.locator("#sites td:first-child")).to_have_text(SILENT_SITES[10:])
+        expect(page.get_by_role("button", name="30d")).to_have_attribute("aria-pressed", "true")
+        expect(page.locator("#explanation h3")).to_have_text([site_id] if site_id else [])
+
+    page.get_by_role("button", name="30d").click()
+    expect_sites(page, "Silent", SILENT_SITES)
+    page.get_by_role("button", name="Next").click()
+    for site_id in SILENT_SITES[10:12]:
+        page.locator("#sites").get_by_role("button", name=site_id).click()
+    page.reload()
+    expect_view("silent-11")
+    for site_id in ("silent-10", None):
+        page.go_back()
+        expect_view(site_id)
+    page.go_back()
+    expect(page.locator("#sites td:first-child")).to_have_text(SILENT_SITES[:10])
+    page.goto(page.url.split("#")[0] + "#list=constructor&page=-1&since=%00")
+    expect(page.locator("#sites td:first-child")).to_have_text(["huge", "stuck"])
+
+
+@pytest.mark.parametrize("width", [390, 1280])
+def test_a_clicked_site_comes_into_view_and_takes_the_focus(page, width):
+    page.set_viewport_size({"width": width, "height": 500})
+    page.locator("#sites").get_by_role("button", name="huge").click()
+    expect(page.locator("#explanation h3")).to_have_text("huge: blend of round 1")
+    expect(page.locator("#explanation h3")).to_be_in_viewport()
+    expect(page.locator("#site-details")).to_be_focused()
+
+
+def test_labels_are_whole_on_a_narrow_screen(page):
+    page.set_viewport_size({"width": 390, "height": 800})
+    labels = [f"{MARKUP} intel-ax200", "bus intel-ax200", "hotel intel-ax210"]
+    for scope in ("row", "col"):
+        expect(page.locator(f".heat-map th[scope={scope}]")).to_have_text(labels)
+    assert page.locator(".heat-map :is(th, th span)").evaluate_all(
+        """labels => labels.every(label => label.scrollWidth <= label.clientWidth
+            && label.scrollHeight <= label.clientHeight + 1)"""
+    )
+    page.locator(".heat-map td").last.scroll_into_view_if_needed()
+    page.locator("#heat-map").evaluate("element => element.scrollLeft = element.scrollWidth")
+    expect(page.locator(".heat-map th[scope=row]").last).to_be_in_viewport(ratio=0.95)
+    assert page.evaluate("document.documentElement.scrollWidth") == 390
+
+
+def test_every_node_shows_an_exclusion_at_once(api, page):
+    for action, site_ids in [("exclude", ["huge", "stuck"]), ("include", ["stuck"])]:
+        api.change_sites(["huge"], action)
+        path = "/v1/admin/dashboard/sites/excluded"
+        pages = [api.call_admin("GET", path, url=url) for url in api.cluster.urls]
+        assert pages == [pages[0]] * 3
+        assert [site["site_id"] for site in pages[0]["sites"]] == site_ids
+        expect_sites(page, "Excluded", site_ids)
+
+
+def test_the_focus_stays_while_a_list_changes(api, page):
+    expect_sites(page, "Silent", SILENT_SITES)
+    link = page.locator("#sites").get_by_role("button", name="silent-05")
+    link.focus()
+    api.change_sites(["silent-01"], "revoke")
+    expect(page.locator("#sites td:first-child").nth(1)).to_have_text("silent-02")
+    expect(link).to_be_focused()
+    page.keyboard.press("Enter")
+    expect(page.locator("#explanation h3")).to_have_text("silent-05")
+    # Once the focused site has left the list, Enter opens no other one.
+    page.locator("#sites").get_by_role("button", name="silent-06").focus()
+    api.change_sites(["silent-06"], "revoke")
+    expect(page.locator("#sites")).to_be_focused()
+    page.keyboard.press("Enter")
+    assert "site=silent-05" in page.url
+    api.change_sites(["silent-01", "silent-06"])
+
+
+def test_the_page_works_when_each_request_reaches_another_node(api, page):
+    urls = itertools.cycle(api.cluster.urls)
+
+    def forward_request(route):
+        url = route.request.url.replace(api.cluster.urls[0], next(urls))
+        route.fulfill(response=route.fetch(url=url))
+
+    page.route("**/v1/**", forward_request)
+    page.reload()
+    expect_sites(page, "Silent", SILENT_SITES)
+    page.locator("#sites").get_by_role("button", name="silent-03").click()
+    expect(page.locator("#explanation h3")).to_have_text("silent-03")
+    expect(page.locator("#heat-map-note")).to_contain_text("round 1, from all 44 sites")
+    page.unroute_all(behavior="wait")
+    page.route("**/v1/**", lambda route: route.fulfill(status=503, body="<h1>No server</h1>"))
+    expect(page.get_by_role("alert")).to_contain_text("Open it on another node")
 
 
 def test_a_large_fleet_is_sampled_and_its_small_cohorts_are_left_out(api, page):
@@ -231,18 +398,85 @@ def test_a_large_fleet_is_sampled_and_its_small_cohorts_are_left_out(api, page):
     expect(note).to_contain_text("round 2, from a sample of 33 of 60 sites")
     expect(note).to_contain_text("Smaller cohorts left out: 7")
     expect(page.locator(".heat-map thead")).to_contain_text("untagged")
-    page.get_by_role("button", name="Silent 55").click()
+    page.get_by_role("button", name="Silent 57").click()
     expect(page.locator("#sites tbody tr").first).to_contain_text("last upload was in round 1")
     api.close_round()
     expect(page.locator("#heat-map")).to_have_text("No site took part in round 3.")
 
 
-def test_the_page_follows_an_outage(three_node_cluster, page):
+def test_an_explanation_has_its_round_all_classes_and_all_peers(api, page):
+    """With `fedproto`, every site is a peer: more than one response lists."""
+    site_ids = [f"crowd-{index}" for index in range(260)]
+    body = {
+        "space": "test",
+        "classes": list(range(21)),
+        "sample_counts": [5] * 21,
+        "prototypes": [[label, 1.0] for label in range(21)],
+    }
+    api.change_sites(site_ids)
+    api.call_admin("PATCH", "/v1/admin/settings", {"strategy": "fedproto"})
+    round_number = api.close_round() + 1
+    page.goto(f"{api.cluster.urls[0]}/dashboard/#site=crowd-0")
+    explanation = page.locator("#explanation")
+    expect(explanation).to_contain_text("has not been in a closed round")
+    with ThreadPoolExecutor(8) as executor:
+        uploads = executor.map(lambda site: api.put_upload(site, round_number, 0, body), site_ids)
+        assert {upload.status for upload in uploads} == {201}
+    api.close_round()
+    expect(explanation.locator("h3")).to_have_text(f"crowd-0: blend of round {round_number}")
+    expect(explanation.locator("tbody td:nth-child(4)")).to_have_text(["260"] * 21)
+    assert explanation.evaluate("element => element.scrollHeight <= element.clientHeight")
+    explanation.get_by_title("All peers of class 20").click()
+    explanation.get_by_role("button", name="Show more (4 left)").click()
+    expect(explanation.locator(".peers .link")).to_have_count(260)
+    assert set(explanation.locator(".peers .link").all_inner_texts()) == set(site_ids)
+
+
+def test_the_headline_says_that_full_disks_refuse_uploads(local, api, injectors, page):
     expect(page.locator("#quorum")).to_have_text("Healthy")
-    three_node_cluster.kill_node("node3")
+    for name in ("node2", "node3"):
+        injectors[name].set_faults(free_disk_bytes=1 << 20)
+    expect(page.locator("#quorum")).to_have_text("Uploads refused")
+    expect(page.locator("#quorum-note")).to_contain_text("node2 and node3 cannot write to disk")
+    response = api.put_upload("bus-0", api.get_open_round(), 0, create_fleet()["bus-0"])
+    assert response.outcome == (503, "disk_full")
+    expect_status_sentences(local, page)
+    for injector in injectors.values():
+        injector.set_faults()
+    expect(page.locator("#quorum")).to_have_text("Healthy")
+
+
+def test_an_outage_names_the_missing_nodes_and_gives_the_advice_of_status(local, page):
+    expect(page.locator("#quorum")).to_have_text("Healthy")
+    local.kill_node("node3")
     expect(page.locator("#quorum")).to_have_text("Degraded")
     expect(page.locator("#outcomes-note")).to_contain_text("leave out node3")
-    three_node_cluster.kill_node("node2")
+    local.kill_node("node2")
     expect(page.locator("#quorum")).to_have_text("No quorum")
-    three_node_cluster.kill_node("node1")
-    expect(page.get_by_role("alert")).to_contain_text("This node does not answer")
+    expect(page.locator("#site-count")).to_have_text("Unknown")
+    expect(page.locator("#quorum-note")).to_contain_text("node2 and node3 do not answer.")
+    expect(page.locator("#quorum-note")).to_contain_text("Start or reconnect the missing")
+    expect_status_sentences(local, page)
+    expect(page.locator("main")).not_to_contain_text(re.compile("Error|etcd at"))
+
+
+def test_a_stopped_node_leaves_links_to_the_others_in_view(local, page):
+    page.goto(f"{local.cluster.urls[0]}/dashboard/#list=silent")
+    page.locator("#visits").scroll_into_view_if_needed()
+    local.kill_node("node1")
+    links = page.get_by_role("alert").get_by_role("link")
+    expect(links).to_have_text(["node2", "node3"])
+    expect(links.first).to_have_attribute("href", f"{local.cluster.urls[1]}/dashboard/#list=silent")
+    expect(links.first).to_be_in_viewport()
+    assert page.evaluate("scrollY") > 0
+
+
+def test_a_lone_restarted_node_says_that_rounds_are_unknown(local, api, browser):
+    local.start_node("node1")
+    wait_until_listening(local.cluster.nodes[0])
+    with open_page(browser, api.cluster.urls[0]) as page:
+        sign_in(page, api.cluster.admin_token)
+        for panel in ("#site-count-note", "#report", "#heat-map", "#sites"):
+            expect(page.locator(panel)).to_have_text("Rounds are unknown without a quorum.")
+        expect(page.locator("#quorum-note")).to_contain_text("node2 and node3 do not answer.")
+        expect(page.locator("main")).not_to_contain_text("No round")

@@ -79,25 +79,28 @@ class PreparedRound:
                 blends.update(self._build_blends(space, tile_sites, tile))
         return [blends[site_id] for site_id in site_ids]
 
-    def explain_blend(self, site_id: str) -> list[ClassExplanation]:
-        """Return, for every class, the peers behind it or the reason why it is left out."""
+    def explain_blend(self, site_id: str, peer_offset: int = 0) -> list[ClassExplanation]:
+        """Return, for every class, the peers behind it or the reason why it is left out.
+
+        Each class lists up to `MAX_EXPLAINED_PEER_COUNT` peers, after the `peer_offset` heaviest.
+        """
         space_index, _, site = self._locations[site_id]
         space = self._spaces[space_index]
         support = space.blender.compute_tile(np.array([site])).support[0].tolist()
         explanations = []
         for label, peers in enumerate(space.blender.explain_site(site)):
-            heaviest = np.argsort(-peers.weights, kind="stable")[:MAX_EXPLAINED_PEER_COUNT]
+            peer_count = int(np.count_nonzero(peers.weights > 0))
+            heaviest = np.argsort(-peers.weights, kind="stable")[peer_offset:peer_count]
             weights = [
                 PeerWeight(
                     space.site_ids[peers.sites[index]],
                     float(peers.weights[index]),
                     float(peers.distances[index]),
                 )
-                for index in heaviest
-                if peers.weights[index] > 0
+                for index in heaviest[:MAX_EXPLAINED_PEER_COUNT]
             ]
             explanations.append(
-                ClassExplanation(label, support[label], weights, peers.unfilled_reason)
+                ClassExplanation(label, support[label], weights, peers.unfilled_reason, peer_count)
             )
         return explanations
 

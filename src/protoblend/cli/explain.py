@@ -70,9 +70,9 @@ def _print_blend(explanation: "SiteExplanation", peer_count: int) -> None:
 def _describe_peers(row: "ClassExplanation", peer_count: int) -> str:
     if row.unfilled_reason:
         return f"unfilled: {row.unfilled_reason}"
-    shown_peers, other_peers = row.peers[:peer_count], row.peers[peer_count:]
+    shown_peers = row.peers[:peer_count]
     parts = [f"{peer.site_id} {peer.weight:.1%}" for peer in shown_peers]
-    if other_peers:
-        other_weight = sum(peer.weight for peer in other_peers)
-        parts.append(f"{format_count(len(other_peers), 'other')} {other_weight:.1%}")
+    if other_count := max(row.peer_count, len(row.peers)) - len(shown_peers):
+        other_weight = max(1 - sum(peer.weight for peer in shown_peers), 0)
+        parts.append(f"{format_count(other_count, 'other')} {other_weight:.1%}")
     return ", ".join(parts)

@@ -74,6 +74,10 @@ class Role(abc.ABC):
     def get_disk_report(self) -> DiskReport | None:
         return None
 
+    def get_disk_failure(self) -> str | None:
+        """Return why this node's disk cannot store an upload, if a quorum would need it."""
+        return None
+
     def is_etcd_leader(self) -> bool:
         return False
 
@@ -139,6 +143,9 @@ class EmbeddedRole(Role):
         return [run_periodically(self._probe.probe_disk, PROBE_INTERVAL_SECONDS)]
 
     def get_commit_failure(self) -> str | None:
+        return self.get_disk_failure()
+
+    def get_disk_failure(self) -> str | None:
         return self._probe.get_failure()
 
     def get_disk_id(self) -> str | None:
@@ -197,7 +204,10 @@ class AggregatorRole(Role):
         ]
 
     def get_commit_failure(self) -> str | None:
-        return self._probe.get_failure() or self._monitor.get_failure()
+        return self.get_disk_failure() or self._monitor.get_failure()
+
+    def get_disk_failure(self) -> str | None:
+        return self._probe.get_failure()
 
     def get_disk_id(self) -> str | None:
         return self._keeper.get_disk_id()

@@ -231,7 +231,7 @@ class Node:
             address=self.config.node,
             pid=os.getpid(),
             ready=reason is None,
-            disk_failure=disk_failure,
+            disk_failure=self.role.get_disk_failure(),
             is_serving=self._get_serving_failure() is None,
             detail=reason or (f"serving, but {disk_failure}" if disk_failure else "serving"),
             unix_time=time.time(),

@@ -83,7 +83,7 @@ class NodeSummary(msgspec.Struct, kw_only=True):
     detail: str
     is_voter: bool = False
     is_etcd_leader: bool = False
-    # Why the node cannot store uploads. It can be ready all the same, and serve blends.
+    # Why the node cannot store uploads.
     disk_failure: str | None = None
 
 

@@ -18,3 +18,5 @@ class ClassExplanation(msgspec.Struct, frozen=True):
     support: float
     peers: list[PeerWeight]
     unfilled_reason: str | None = None
+    # All peers of the class. `peers` is one page of them.
+    peer_count: int = 0

@@ -26,13 +26,14 @@ def describe_health(
     voters = [node for node in aggregators if node.is_voter] or aggregators
     max_failure_count = (len(voters) - 1) // 2
     silent = [node for node in nodes if node.name in silent_names]
-    unready = [node for node in nodes if not node.ready and node not in silent]
     failing = [node for node in nodes if node.disk_failure]
+    unready = [node for node in nodes if not node.ready and node not in silent + failing]
+    is_majority_silent = sum(node in silent for node in voters) > max_failure_count
     details = []
     if silent:
         details.append(f"{_join_names(silent)} {'does' if len(silent) == 1 else 'do'} not answer.")
     # Without a majority, the other nodes are unready for that reason alone.
-    if sum(node in silent for node in voters) <= max_failure_count:
+    if not is_majority_silent:
         details += _group_reasons(unready, "not ready", lambda node: node.detail)
     details += _group_reasons(failing, "unable to store uploads", lambda node: node.disk_failure)
     if failing:
@@ -46,12 +47,10 @@ def describe_health(
     readiness = f"{sum(node.ready for node in nodes)} of {len(nodes)} nodes are ready."
     failing_voters = [node for node in voters if node in failing]
     unusable_count = sum(node in failing or node in silent for node in voters)
-    if unusable_count > max_failure_count and (
-        has_quorum or len(failing_voters) > max_failure_count
-    ):
+    if unusable_count > max_failure_count and not is_majority_silent:
         headline = (
-            f"Uploads are refused: each needs the disks of {len(voters) - max_failure_count} of "
-            f"{len(voters)} aggregators, and {_join_names(failing_voters)} cannot write."
+            f"Uploads are refused: each must be stored on {len(voters) - max_failure_count} of "
+            f"{len(voters)} aggregators, and {_join_names(failing_voters)} cannot write to disk."
         )
         return Health("bad", "Uploads refused", f"{headline} {readiness}", details)
     if not has_quorum:

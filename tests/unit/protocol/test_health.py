@@ -7,7 +7,7 @@ STATES = {
     "ready": {"ready": True},
     "silent": {"ready": False},
     "waiting": {"ready": False, "detail": "it waits"},
-    "full": {"ready": True, "disk_failure": "no space"},
+    "full": {"ready": False, "disk_failure": "no space"},
 }
 
 
@@ -17,8 +17,8 @@ STATES = {
         ("ready ready ready", "Healthy", "3 of 3 nodes are ready.", False),
         ("ready ready silent", "Degraded", "node3 does not answer.", False),
         ("ready ready full", "Degraded", "node3 is unable to store uploads: no space.", False),
-        ("ready full full", "Uploads refused", "node2 and node3 cannot write.", False),
-        ("ready silent full", "Uploads refused", "and node3 cannot write.", False),
+        ("ready full full", "Uploads refused", "node2 and node3 cannot write", False),
+        ("ready silent full", "Uploads refused", "and node3 cannot write", True),
         ("waiting silent silent", "No quorum", "node2 and node3 do not answer.", True),
         ("waiting waiting waiting", "No quorum", "node2 and node3 are not ready: it waits.", False),
     ],

@@ -207,9 +207,10 @@ OPERATIONS = {
     ),
     "get_explanation": Operation(
         "GET /v1/admin/sites/{site_id}/explanation",
-        "Get a site's receipts and the peers behind its latest blend",
+        "Get a site's receipts, and the peers of its latest blend, if that is newer than `after`",
         {200: admin.SiteExplanation},
         token="viewer",
+        query=("after", "offset"),
         errors=_CLOSED_ROUND_ERRORS,
     ),
     "list_rounds": Operation(

@@ -21,6 +21,7 @@ from protoblend.node.frontend.routes import (
 from protoblend.node.frontend.routes.nodes import create_peer_routes
 from protoblend.node.monitoring.dashboard.activity import Activity
 from protoblend.node.monitoring.dashboard.fleet import Fleet
+from protoblend.node.monitoring.dashboard.live_nodes import LiveNodes
 from protoblend.node.monitoring.gauges import GaugeCollector
 from protoblend.node.monitoring.report.gauges import OutcomeCollector
 from protoblend.node.node import Node
@@ -44,7 +45,9 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     """Start both servers, and return the function that does the servers' periodic work."""
     node.metrics.registry.register(GaugeCollector(node))
     node.metrics.registry.register(OutcomeCollector(node.follower))
-    activity, fleet = Activity(node), Fleet(node)
+    live_nodes = LiveNodes(node.peers, node.heartbeats.list_live_nodes)
+    activity = Activity(node, live_nodes)
+    fleet = Fleet(node.follower, node.scheduler, node.clock, live_nodes, node.is_kernel_verified)
     peer_application = _create_application(node, create_peer_routes(node, activity, fleet))
     application = _create_application(node, [*API_ROUTES, *dashboard.page_routes])
     application[dashboard.ACTIVITY] = activity

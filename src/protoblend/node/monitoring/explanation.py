@@ -9,7 +9,10 @@ from protoblend.protocol.uploads import decode_canonical
 from protoblend.storage.segments import SegmentKey
 
 
-async def explain_site(node: Node, site_id: str) -> SiteExplanation:
+async def explain_site(
+    node: Node, site_id: str, after_round: int, peer_offset: int
+) -> SiteExplanation:
+    """Leave out the upload and the blend unless their round is above `after_round`."""
     state = await node.follower.synchronize()
     if site_id not in state.sites:
         raise ProblemError(ErrorCode.NOT_FOUND, f"site {site_id[:80]!r} is not enrolled")
@@ -24,13 +27,13 @@ async def explain_site(node: Node, site_id: str) -> SiteExplanation:
     digests = receipts.get_site_receipts(site_id)
     explanation.receipts[:0] = _list_receipts(site_id, latest_round, digests)
     explanation.strategy = receipts.record.strategy
-    if latest_round >= state.oldest_upload_round:
+    if latest_round >= state.oldest_upload_round and latest_round > after_round:
         key = SegmentKey("uploads", latest_round)
         upload = decode_canonical(await node.replicator.read_payload(key, digests[max(digests)]))
         explanation.space, explanation.tags = upload.space, upload.tags
         explanation.sample_counts = dict(zip(upload.classes, upload.sample_counts, strict=True))
         explanation.classes = await node.blends.run_on_round(
-            latest_round, lambda prepared: prepared.explain_blend(site_id)
+            latest_round, lambda prepared: prepared.explain_blend(site_id, peer_offset)
         )
     return explanation
 

@@ -2,7 +2,7 @@
 
 import math
 
-from protoblend.commit_log.registry import SiteRecord
+from protoblend.protocol.admin import Cohort
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.uploads import GAIN_TAG, HARDWARE_TAG, ROOM_TYPE_TAG
 
@@ -13,11 +13,14 @@ DEVICE_FAULTS = {
     "moved": "Its measurements no longer come from the room that was labelled. Label it again",
     "stuck": "Its sensor is stuck or dead",
 }
+_UNKNOWN_COHORT = Cohort()
 
 
-def get_cohort(tags: dict[str, str], site: SiteRecord | None = None) -> tuple[str, str]:
-    """Return `room_type` and `hardware`. A missing one is the empty string."""
-    return tags.get(ROOM_TYPE_TAG, ""), tags.get(HARDWARE_TAG, "")
+def get_cohort(tags: dict[str, str], enrolled: Cohort = _UNKNOWN_COHORT) -> tuple[str, str]:
+    """Return `room_type` and `hardware`. A tag overrides the value of the enrollment."""
+    return tags.get(ROOM_TYPE_TAG) or enrolled.room_type, tags.get(
+        HARDWARE_TAG
+    ) or enrolled.hardware
 
 
 def parse_gain(tags: dict[str, str]) -> float | None:

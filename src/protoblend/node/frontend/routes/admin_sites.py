@@ -58,7 +58,9 @@ async def delete_sites(request: web.Request) -> web.Response:
 @routes.get("/v1/admin/sites/{site_id}/explanation")
 async def get_explanation(request: web.Request) -> web.Response:
     node = await context.authorize_viewer(request)
-    explanation = await explain_site(node, request.match_info["site_id"])
+    after_round = context.parse_integer("after", request.query.get("after", "0"), minimum=-1)
+    peer_offset = context.parse_integer("offset", request.query.get("offset", "0"))
+    explanation = await explain_site(node, request.match_info["site_id"], after_round, peer_offset)
     return context.create_response(request, explanation)
 
 

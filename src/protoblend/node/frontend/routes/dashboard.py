@@ -68,7 +68,8 @@ async def get_overview(request: web.Request) -> web.Response:
 @routes.get("/v1/admin/dashboard/fleet")
 async def get_fleet(request: web.Request) -> web.Response:
     await context.authorize_viewer(request)
-    return context.create_response(request, request.app[FLEET].get_status(), headers=_DATA_HEADERS)
+    status = await request.app[FLEET].read_status()
+    return context.create_response(request, status, headers=_DATA_HEADERS)
 
 
 @routes.get("/v1/admin/dashboard/sites/{category}")
@@ -82,7 +83,7 @@ async def list_category_sites(request: web.Request) -> web.Response:
         )
     offset = context.parse_integer("offset", request.query.get("offset", "0"))
     limit = context.parse_integer("limit", request.query.get("limit", str(DEFAULT_PAGE_SIZE)))
-    page = request.app[FLEET].get_page(
+    page = await request.app[FLEET].read_page(
         categories[categories.index(category)], offset, min(limit, MAX_PAGE_SIZE)
     )
     return context.create_response(request, page, headers=_DATA_HEADERS)
@@ -91,7 +92,8 @@ async def list_category_sites(request: web.Request) -> web.Response:
 @page_routes.get("/")
 @page_routes.get("/dashboard")
 async def redirect_to_page(request: web.Request) -> web.Response:
-    return web.Response(status=302, headers={hdrs.LOCATION: "/dashboard/"})
+    """The location is relative, because a load balancer may add a path prefix."""
+    return web.Response(status=302, headers={hdrs.LOCATION: "dashboard/"})
 
 
 @page_routes.get("/dashboard/")

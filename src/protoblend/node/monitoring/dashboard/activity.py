@@ -1,29 +1,26 @@
 """Each node's recent uploads, refusals and latencies, and their sum over the cluster."""
 
-import asyncio
 import bisect
 import collections
-import contextlib
 import itertools
 import time
-from typing import TypeVar
 
 import msgspec
 import prometheus_client
 
+from protoblend.node.monitoring.dashboard.live_nodes import LiveNodes
 from protoblend.node.monitoring.dashboard.messages import NodeLoad, Overview, RoundLatency
 from protoblend.node.monitoring.metrics import RECENT_ROUND_COUNT
 from protoblend.node.monitoring.status import create_node_status, list_round_summaries
 from protoblend.node.node import Node
 from protoblend.protocol.admin import NodeAddress
-from protoblend.protocol.errors import ProblemError
+from protoblend.protocol.health import describe_health
 
-_Response = TypeVar("_Response")
 _Counts = collections.Counter[str]
 
 _SAMPLE_INTERVAL_SECONDS = 60.0
 _WINDOW_SAMPLE_COUNT = 60
-_PEER_TIMEOUT_SECONDS = 1.0
+_NODE_TIMEOUT_SECONDS = 1.0
 
 
 class NodeActivity(msgspec.Struct):
@@ -34,8 +31,9 @@ class NodeActivity(msgspec.Struct):
 
 
 class Activity:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, live_nodes: LiveNodes) -> None:
         self._node = node
+        self._live_nodes = live_nodes
         self._samples = collections.deque([self._read_counters()], _WINDOW_SAMPLE_COUNT)
         self._sample_time = time.monotonic()
 
@@ -61,8 +59,8 @@ class Activity:
     async def create_overview(self) -> Overview:
         """Needs no quorum, because an operator looks at it most during an outage."""
         node = self._node
-        activities = await call_live_peers(
-            node, "read-activity", None, NodeActivity, _PEER_TIMEOUT_SECONDS
+        activities = await self._live_nodes.call_all(
+            "read-activity", None, NodeActivity, _NODE_TIMEOUT_SECONDS
         )
         activities[node.name] = await self.read_activity()
         uploads, refusals = _Counts(), _Counts()
@@ -73,8 +71,14 @@ class Activity:
             for round_number, counts in activity.latency_counts_by_round.items():
                 latency_counts.setdefault(round_number, collections.Counter()).update(counts)
         state = node.follower.current_state
+        status = create_node_status(node)
+        silent_names = [summary.name for summary in status.nodes if summary.pid is None]
+        addresses = [node.config.node, *(other.address for other in node.heartbeats.peers.values())]
         return Overview(
-            status=create_node_status(node),
+            status=status,
+            health=describe_health(status.nodes, silent_names, has_quorum=status.has_quorum),
+            node_urls=_map_node_urls(addresses),
+            summarized_round=state.outcomes.newest_round if state else 0,
             seconds_until_close=node.clock.get_seconds_until_close() if state else None,
             duration_seconds=state.open_round.record.duration_seconds if state else None,
             rounds=list_round_summaries(state)[-RECENT_ROUND_COUNT:] if state else [],
@@ -91,20 +95,15 @@ class Activity:
         return _read_counts(self._node.metrics.uploads), _read_counts(self._node.metrics.refusals)
 
 
-async def call_live_peers(
-    node: Node, method: str, request: object, response_type: type[_Response], timeout_seconds: float
-) -> dict[str, _Response]:
-    """Return the response of each live node that answers within `timeout_seconds`, by name."""
-    responses = {}
-
-    async def call_peer(address: NodeAddress) -> None:
-        with contextlib.suppress(ProblemError):
-            responses[address.name] = await node.peers.call(
-                address, method, request, response_type, timeout_seconds
-            )
-
-    await asyncio.gather(*map(call_peer, node.heartbeats.list_live_nodes()))
-    return responses
+def _map_node_urls(addresses: list[NodeAddress]) -> dict[str, str]:
+    """A public URL that several nodes share is a load balancer's."""
+    url_counts = collections.Counter(address.url for address in addresses)
+    return {
+        address.name: address.url
+        if url_counts[address.url] == 1
+        else address.format_url(address.port)
+        for address in sorted(addresses, key=lambda address: address.name)
+    }
 
 
 def _read_counts(counter: prometheus_client.Counter) -> _Counts:

@@ -6,28 +6,32 @@ it yields to the round's own work, and it is abandoned when the next round close
 """
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable
 from typing import TypeVar, TypeVarTuple
 
 from protoblend.aggregation import PreparedRound
+from protoblend.commit_log.state import ClusterState
 from protoblend.node.compute.inputs import RoundData
 from protoblend.node.compute.pool import ComputePool
-from protoblend.node.monitoring.dashboard.activity import call_live_peers
+from protoblend.node.compute.scheduler import Scheduler
+from protoblend.node.ingest.round_clock import RoundClock
 from protoblend.node.monitoring.dashboard.heat_map import HeatMapBuilder
+from protoblend.node.monitoring.dashboard.live_nodes import LiveNodes
 from protoblend.node.monitoring.dashboard.messages import (
     FleetStatus,
     FleetSummary,
+    HeatMap,
     SiteCategory,
     SitePage,
-    SiteRow,
 )
 from protoblend.node.monitoring.dashboard.site_checks import SiteMeasures, measure_site
-from protoblend.node.monitoring.dashboard.site_lists import Enrollment, build_site_lists
-from protoblend.node.node import Node
+from protoblend.node.monitoring.dashboard.site_lists import NO_FINDINGS, SiteLists, examine_round
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.uploads import Upload
+from protoblend.replication.follower import LogFollower
 from protoblend.runtime.tasks import spawn_task
 
 _Result = TypeVar("_Result")
@@ -38,37 +42,57 @@ _SITES_PER_STEP = 128
 # No step starts this near a close, or within a tenth of a shorter round.
 _CLOSE_MARGIN_SECONDS = 3.0
 _POLL_INTERVAL_SECONDS = 0.1
-_PEER_TIMEOUT_SECONDS = 30.0
+_NODE_TIMEOUT_SECONDS = 30.0
+# Requests wait this long into a build, so that all nodes show a small fleet's newest round.
+_BUILD_WAIT_SECONDS = 3.0
 # A view that lacks a node's measures is rebuilt after this long.
 _RETRY_INTERVAL_SECONDS = 15.0
 
 
 class Fleet:
-    def __init__(self, node: Node) -> None:
-        self._node = node
-        self._pool = ComputePool(1, _NICENESS, node.is_kernel_verified)
-        self._summary: FleetSummary | None = None
-        self._site_lists: dict[SiteCategory, list[SiteRow]] = {}
+    def __init__(
+        self,
+        follower: LogFollower,
+        scheduler: Scheduler,
+        clock: RoundClock,
+        live_nodes: LiveNodes,
+        is_kernel_verified: asyncio.Event,
+    ) -> None:
+        self._follower = follower
+        self._scheduler = scheduler
+        self._clock = clock
+        self._live_nodes = live_nodes
+        self._pool = ComputePool(1, _NICENESS, is_kernel_verified)
+        self._heat_map = HeatMap([], 0)
+        self._findings = NO_FINDINGS
+        self._site_lists = SiteLists()
         self._build_task: asyncio.Task[None] | None = None
-        self._build_time = 0.0
+        self._build_start_time = self._build_end_time = 0.0
         self._measure_lock = asyncio.Lock()
         self._measured_round = 0
         self._measures: dict[str, SiteMeasures] = {}
 
-    def get_status(self) -> FleetStatus:
-        """Return at once, and start to build the view if it is out of date."""
-        state = self._node.follower.current_state
-        round_number = state.newest_closed_round if state else None
-        is_building = self._build_task is not None and not self._build_task.done()
-        if round_number is not None and not is_building and self._is_outdated(round_number):
-            self._build_task = spawn_task(self._build_view(round_number))
-        return FleetStatus(round_number, self._summary)
+    async def read_status(self) -> FleetStatus:
+        if (state := await self._refresh_view()) is None:
+            return FleetStatus(None, None)
+        findings, heat_map = self._findings, self._heat_map
+        if findings.round is None:
+            return FleetStatus(state.newest_closed_round, None)
+        page = await self._site_lists.get_page(state, findings, "suspect", slice(0))
+        summary = FleetSummary(
+            round=findings.round,
+            site_count=len(findings.cohorts),
+            examined_site_count=len(findings.cohorts) - findings.unexamined_site_count,
+            category_counts=page.category_counts,
+            heat_map=heat_map,
+        )
+        return FleetStatus(state.newest_closed_round, summary)
 
-    def get_page(self, category: SiteCategory, offset: int, limit: int) -> SitePage:
-        summary = self.get_status().summary
-        rows = self._site_lists.get(category, [])
-        page = rows[offset : offset + limit]
-        return SitePage(summary.round if summary else None, len(rows), page)
+    async def read_page(self, category: SiteCategory, offset: int, limit: int) -> SitePage:
+        if (state := await self._refresh_view()) is None:
+            return SitePage(None, 0, [], {}, 0)
+        rows = slice(offset, offset + limit)
+        return await self._site_lists.get_page(state, self._findings, category, rows)
 
     async def measure_sites(self, round_number: int) -> list[SiteMeasures]:
         """Measure each site whose blend this node has computed. Raises `ProblemError`."""
@@ -89,45 +113,52 @@ class Fleet:
                 await self._run_step(round_number, measure_blends, batch)
             return list(self._measures.values())
 
+    async def _refresh_view(self) -> ClusterState | None:
+        """Start a build if the view is out of date, wait briefly for it, and return the state."""
+        # Without a quorum, the last known state is served.
+        with contextlib.suppress(UnavailableError):
+            await self._follower.synchronize()
+        state = self._follower.current_state
+        round_number = state.newest_closed_round if state else None
+        is_building = self._build_task is not None and not self._build_task.done()
+        if round_number is not None and not is_building and self._is_outdated(round_number):
+            self._build_task = spawn_task(self._build_view(round_number))
+            self._build_start_time = time.monotonic()
+        wait_seconds = self._build_start_time + _BUILD_WAIT_SECONDS - time.monotonic()
+        if self._build_task is not None and wait_seconds > 0:
+            await asyncio.wait([self._build_task], timeout=wait_seconds)
+        return self._follower.current_state
+
     def _is_outdated(self, round_number: int) -> bool:
-        if self._summary is None or self._summary.round != round_number:
-            return True
-        is_incomplete = self._summary.examined_site_count < self._summary.site_count
-        return is_incomplete and time.monotonic() - self._build_time > _RETRY_INTERVAL_SECONDS
+        may_retry = time.monotonic() - self._build_end_time > _RETRY_INTERVAL_SECONDS
+        is_incomplete = self._findings.unexamined_site_count > 0
+        return self._findings.round != round_number or (is_incomplete and may_retry)
 
     async def _build_view(self, round_number: int) -> None:
         data, prepared, _ = await self._wait_until_idle(round_number)
-        peer_measures, own_measures = await asyncio.gather(
-            call_live_peers(
-                self._node, "measure-sites", round_number, list[SiteMeasures], _PEER_TIMEOUT_SECONDS
+        other_measures, own_measures = await asyncio.gather(
+            self._live_nodes.call_all(
+                "measure-sites", round_number, list[SiteMeasures], _NODE_TIMEOUT_SECONDS
             ),
             self.measure_sites(round_number),
         )
         uploads = await self._run_step(round_number, _map_uploads, data)
         measures = await self._run_step(
-            round_number, _merge_measures, [own_measures, *peer_measures.values()]
+            round_number, _merge_measures, [own_measures, *other_measures.values()]
         )
-        builder = await self._run_step(round_number, HeatMapBuilder, uploads)
+        findings = await self._run_step(
+            round_number,
+            examine_round,
+            round_number,
+            uploads,
+            measures,
+            self._follower.state.get_cohort,
+        )
+        builder = await self._run_step(round_number, HeatMapBuilder, findings.cohorts)
         for site_id in builder.sampled_site_ids:
             await self._run_step(round_number, builder.add_site, prepared, site_id)
-        state = self._node.follower.state
-        enrollment = Enrollment(
-            state.sites.copy(),
-            state.latest_rounds.copy(),
-            set(state.open_round.digests),
-            state.excluded_sites.copy(),
-        )
-        self._site_lists = await self._run_step(
-            round_number, build_site_lists, enrollment, uploads, measures
-        )
-        self._build_time = time.monotonic()
-        self._summary = FleetSummary(
-            round=round_number,
-            site_count=len(uploads),
-            examined_site_count=len(measures),
-            category_counts={category: len(rows) for category, rows in self._site_lists.items()},
-            heat_map=builder.build_heat_map(),
-        )
+        self._findings, self._heat_map = findings, builder.build_heat_map()
+        self._build_end_time = time.monotonic()
 
     async def _run_step(
         self, round_number: int, function: Callable[[*_Arguments], _Result], *arguments: *_Arguments
@@ -139,18 +170,17 @@ class Fleet:
         self, round_number: int
     ) -> tuple[RoundData, PreparedRound, dict[str, Blend]]:
         """Return once this node has nothing to compute. Raises `UnavailableError`."""
-        node = self._node
         while True:
-            job = node.scheduler.get_live_job()
+            job = self._scheduler.get_live_job()
             if job is None or job.round != round_number:
                 raise UnavailableError(f"round {round_number} is not the newest closed round")
-            is_idle = node.scheduler.computed_round == round_number and job.is_idle
+            is_idle = self._scheduler.computed_round == round_number and job.is_idle
             if is_idle and job.data and job.prepared and not self._is_near_close(round_number):
                 return job.data, job.prepared, job.blends
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
     def _is_near_close(self, round_number: int) -> bool:
-        clock, record = self._node.clock, self._node.follower.state.open_round.record
+        clock, record = self._clock, self._follower.state.open_round.record
         margin_seconds = min(_CLOSE_MARGIN_SECONDS, record.duration_seconds / 10)
         # Zero seconds remain throughout an outage, when the view must still be built.
         return (

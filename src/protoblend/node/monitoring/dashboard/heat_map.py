@@ -7,24 +7,19 @@ from collections.abc import Mapping
 
 from protoblend.aggregation import PreparedRound
 from protoblend.node.monitoring.dashboard.messages import Cohort, HeatMap
-from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload
 
 _MAX_COHORT_COUNT = 24
 _SAMPLE_SIZE = 240
 
 
-def get_cohort_tags(upload: Upload) -> tuple[str, str]:
-    return upload.tags.get(ROOM_TYPE_TAG, ""), upload.tags.get(HARDWARE_TAG, "")
-
-
 class HeatMapBuilder:
     """Call `add_site` for each of `sampled_site_ids`, then `build_heat_map`."""
 
-    def __init__(self, uploads: Mapping[str, Upload]) -> None:
-        self._uploads = uploads
+    def __init__(self, cohorts_by_site: Mapping[str, tuple[str, str]]) -> None:
+        self._cohorts_by_site = cohorts_by_site
         groups: dict[tuple[str, str], list[str]] = defaultdict(list)
-        for site_id, upload in uploads.items():
-            groups[get_cohort_tags(upload)].append(site_id)
+        for site_id, tags in cohorts_by_site.items():
+            groups[tags].append(site_id)
         largest = heapq.nlargest(_MAX_COHORT_COUNT, groups, key=lambda tags: len(groups[tags]))
         self._indices = {tags: index for index, tags in enumerate(sorted(largest))}
         self._omitted_cohort_count = len(groups) - len(largest)
@@ -40,11 +35,11 @@ class HeatMapBuilder:
 
     def add_site(self, prepared: PreparedRound, site_id: str) -> None:
         """Every site counts the same, and so does every filled class of one site."""
-        row = self._indices[get_cohort_tags(self._uploads[site_id])]
+        row = self._indices[self._cohorts_by_site[site_id]]
         classes = [entry for entry in prepared.explain_blend(site_id) if entry.peers]
         self._blend_counts[row] += bool(classes)
         for peer in (peer for entry in classes for peer in entry.peers):
-            column = self._indices.get(get_cohort_tags(self._uploads[peer.site_id]))
+            column = self._indices.get(self._cohorts_by_site[peer.site_id])
             if column is not None:
                 self._cohorts[row].shares[column] += peer.weight / len(classes)
 

@@ -5,8 +5,9 @@ from typing import Literal
 import msgspec
 
 from protoblend.protocol.admin import NodeStatus, RoundSummary
+from protoblend.protocol.health import Health
 
-SiteCategory = Literal["suspect", "silent", "isolated", "fallback", "shadow", "excluded"]
+SiteCategory = Literal["suspect", "device", "silent", "isolated", "fallback", "shadow", "excluded"]
 
 DEFAULT_PAGE_SIZE = 25
 MAX_PAGE_SIZE = 1000
@@ -32,6 +33,11 @@ class Overview(msgspec.Struct, kw_only=True):
     """The cluster now. Counts cover the last hour on the nodes in `loads`."""
 
     status: NodeStatus
+    health: Health
+    # Where a browser reaches each node without a load balancer.
+    node_urls: dict[str, str]
+    # The newest round in the report, or 0.
+    summarized_round: int
     # None until the answering node has read the commit log.
     seconds_until_close: float | None
     duration_seconds: float | None
@@ -94,3 +100,7 @@ class SitePage(msgspec.Struct):
     round: int | None
     total_count: int
     sites: list[SiteRow]
+    # While `round` is None, it has only `silent` and `excluded`, which follow the state at once.
+    category_counts: dict[SiteCategory, int]
+    # Above 0 if a node did not report: `suspect` and `isolated` are then incomplete.
+    unexamined_site_count: int

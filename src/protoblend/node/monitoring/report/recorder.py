@@ -58,14 +58,14 @@ class OutcomeRecorder:
         async for uploads in self._read_uploads(round_number):
             for site_id, upload in uploads:
                 if (site := sites.pop(site_id, None)) is not None:
-                    cohort = get_cohort(upload.tags, site)
+                    cohort = get_cohort(upload.tags, state.cohorts[site.cohort_index])
                     is_shared = not site.revoked and site_id not in state.excluded_sites
                     tallies.add_site(cohort, upload.tags)
                     planner.add_site(site_id, cohort, upload, is_shared=is_shared)
         async for silent_sites in iterate_batches(sites.values(), _SILENT_SITES_PER_BATCH):
             for site in silent_sites:
                 if not site.revoked:
-                    tallies.add_silent_site(get_cohort({}, site))
+                    tallies.add_silent_site(get_cohort({}, state.cohorts[site.cohort_index]))
         return RecordOutcomes(
             period=await asyncio.to_thread(tallies.build_period, round_number, closed_at),
             visits=await asyncio.to_thread(planner.plan_visits),

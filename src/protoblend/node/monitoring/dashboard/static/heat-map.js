@@ -1,55 +1,63 @@
 // Who learns from whom: a row for each learning cohort, a column for each source.
 
-import { createElement, createPlaceholder, formatCount, formatPercent, setContent } from "./dom.js";
+import { fetchJson } from "./api.js";
+import {
+  UNKNOWN_ROUNDS,
+  createCohortLabel,
+  createElement,
+  createPlaceholder,
+  formatCount,
+  formatPercent,
+  setContent,
+} from "./dom.js";
 
 const formatTag = (tag) => tag || "untagged";
 const formatCohort = (cohort) => `${formatTag(cohort.room_type)} on ${formatTag(cohort.hardware)}`;
 
-export function renderHeatMap({ newest_closed_round, summary }) {
-  const cohorts = summary?.heat_map.cohorts ?? [];
-  const examining = `Examining round ${newest_closed_round}…`;
-  if (!cohorts.length) {
-    let text = examining;
-    if (newest_closed_round === null) text = "No round has closed yet.";
-    else if (summary) text = `No site took part in round ${summary.round}.`;
-    setContent("heat-map-note");
-    return setContent("heat-map", createPlaceholder(text));
-  }
-  const hasOther = cohorts.some((cohort) => getOtherShare(cohort) >= 0.005);
-  const createHeading = (tag, attributes) =>
-    createElement("th", { title: formatTag(tag), ...attributes }, formatTag(tag));
-  // Cohorts are sorted, so the first one of a room type carries the heading of them all.
-  const createRoomHeadings = (cohort, span) => {
-    const group = cohorts.filter(({ room_type }) => room_type === cohort.room_type);
-    const attributes = { class: "room-type", [span]: group.length };
-    return group[0] === cohort ? [createHeading(cohort.room_type, attributes)] : [];
-  };
+let summary = null;
+
+export async function refreshHeatMap({ status }) {
+  if (!status.has_commit_log) return renderPlaceholder(UNKNOWN_ROUNDS);
+  const fleet = await fetchJson("dashboard/fleet");
+  // Behind a load balancer, the next node may not have examined the newest round yet.
+  if (fleet.summary && fleet.summary.round >= (summary?.round ?? 0)) summary = fleet.summary;
+  const examining = `Examining round ${fleet.newest_closed_round}…`;
+  if (fleet.newest_closed_round === null) return renderPlaceholder("No round has closed yet.");
+  if (!summary) return renderPlaceholder(examining);
+  if (!summary.site_count) return renderPlaceholder(`No site took part in round ${summary.round}.`);
+  const hasOther = summary.heat_map.cohorts.some((cohort) => getOtherShare(cohort) >= 0.005);
+  setContent("heat-map", createHeatMap(summary.heat_map.cohorts, hasOther));
+  const progress = summary.round < fleet.newest_closed_round ? ` ${examining}` : "";
+  setContent("heat-map-note", describeSample(summary, hasOther), progress);
+}
+
+function renderPlaceholder(text) {
+  setContent("heat-map-note");
+  setContent("heat-map", createPlaceholder(text));
+}
+
+function createHeatMap(cohorts, hasOther) {
   const head = [
-    [
-      createElement("th", { class: "corner", colspan: 2, rowspan: 2 }, "Row learns from column"),
-      ...cohorts.flatMap((cohort) => createRoomHeadings(cohort, "colspan")),
-      ...(hasOther ? [createHeading("other", { rowspan: 2 })] : []),
-    ],
-    cohorts.map((cohort) => createHeading(cohort.hardware)),
+    createElement("th", { class: "corner" }, "Row learns from column"),
+    ...[...cohorts.map(createCohortLabel), ...(hasOther ? [createElement("span", {}, "other")] : [])].map(
+      (label) => createElement("th", { scope: "col" }, label),
+    ),
   ];
-  const body = cohorts.map((cohort) => [
-    ...createRoomHeadings(cohort, "rowspan"),
-    createHeading(cohort.hardware),
-    ...cohort.shares.map((share, index) => createCell(cohort, formatCohort(cohorts[index]), share)),
-    ...(hasOther ? [createCell(cohort, "other peers", getOtherShare(cohort))] : []),
-  ]);
-  const createRows = (rows) => rows.map((cells) => createElement("tr", {}, ...cells));
-  const columns = ["room-type", "hardware"].map((name) => createElement("col", { class: name }));
-  const table = createElement(
+  const rows = cohorts.map((cohort) =>
+    createElement(
+      "tr",
+      {},
+      createElement("th", { scope: "row" }, createCohortLabel(cohort)),
+      ...cohort.shares.map((share, index) => createCell(cohort, formatCohort(cohorts[index]), share)),
+      ...(hasOther ? [createCell(cohort, "other peers", getOtherShare(cohort))] : []),
+    ),
+  );
+  return createElement(
     "table",
     { class: "heat-map" },
-    createElement("colgroup", {}, ...columns),
-    createElement("thead", {}, ...createRows(head)),
-    createElement("tbody", {}, ...createRows(body)),
+    createElement("thead", {}, createElement("tr", {}, ...head)),
+    createElement("tbody", {}, ...rows),
   );
-  setContent("heat-map", table);
-  const progress = summary.round < newest_closed_round ? ` ${examining}` : "";
-  setContent("heat-map-note", describeSample(summary, hasOther), progress);
 }
 
 /** A cohort whose sampled blends are all empty has no weight at all. */

@@ -1,49 +1,102 @@
 // Sign-in, the refresh loop and event handlers.
 
-import { AuthenticationError, deleteToken, fetchJson, hasToken, saveToken } from "./api.js";
-import { getElement, setContent } from "./dom.js";
-import { explainSite } from "./explanation.js";
-import { renderHeatMap } from "./heat-map.js";
+import {
+  AuthenticationError,
+  ProblemError,
+  deleteToken,
+  fetchJson,
+  hasToken,
+  saveToken,
+} from "./api.js";
+import { createElement, getElement, setContent } from "./dom.js";
+import { loadMorePeers, refreshExplanation, revealExplanation } from "./explanation.js";
+import { refreshHeatMap } from "./heat-map.js";
 import { renderCountdown, renderOverview } from "./overview.js";
-import { movePage, refreshSites, selectCategory, setFleetSummary } from "./sites.js";
+import { refreshReport } from "./report.js";
+import { refreshSites } from "./sites.js";
+import { changeView, getView } from "./view.js";
 
 const REFRESH_INTERVAL_MILLISECONDS = 2000;
 const COUNTDOWN_INTERVAL_MILLISECONDS = 250;
+// The function that refreshes each panel, by the panel's ID.
+const PANELS = {
+  report: refreshReport,
+  "heat-map": refreshHeatMap,
+  sites: refreshSites,
+  explanation: refreshExplanation,
+};
+
+let overview = null;
+let shownSiteId = "";
 
 async function refreshPage() {
-  const [overview, fleet] = await Promise.all([
-    fetchJson("dashboard/overview"),
-    fetchJson("dashboard/fleet"),
-  ]);
-  renderOverview(overview);
-  renderHeatMap(fleet);
-  setFleetSummary(fleet.summary);
-  await refreshSites();
-}
-
-/** Runs `update`, and shows its failure, so that old data never looks current. */
-async function runUpdate(update) {
-  let failure = "";
+  let failure = [];
   try {
-    await update();
+    overview = await fetchJson("dashboard/overview");
+    renderOverview(overview);
     getElement("dashboard").hidden = false;
+    refreshPanels();
   } catch (error) {
-    failure = `This node does not answer (${error.message}). Any other node serves this page too.`;
+    failure = error instanceof AuthenticationError ? [error.message] : describeOutage(error);
     if (error instanceof AuthenticationError) {
       deleteToken();
-      failure = error.message;
       getElement("dashboard").hidden = true;
     }
   }
-  setContent("banner", failure);
-  getElement("banner").hidden = !failure;
-  getElement("dashboard").classList.toggle("stale", Boolean(failure));
+  setContent("banner", ...failure);
+  getElement("banner").hidden = !failure.length;
+  getElement("dashboard").classList.toggle("stale", failure.length > 0);
   renderSession();
+}
+
+/** Waits for no panel, so that a slow one never delays the cluster's health. */
+function refreshPanels() {
+  if (overview === null) return;
+  const { site } = getView();
+  const isNewSite = site && site !== shownSiteId;
+  shownSiteId = site;
+  const updates = Object.entries(PANELS).map(([id, refresh]) => runUpdate(id, refresh));
+  if (isNewSite) {
+    revealExplanation();
+    // The panels above it may have grown meanwhile.
+    Promise.all(updates).then(
+      () => document.activeElement === getElement("site-details") && revealExplanation(),
+    );
+  }
+}
+
+/** Marks the panel if `update` fails, so that old data never looks current. */
+async function runUpdate(id, update) {
+  const card = getElement(id).closest(".card");
+  try {
+    await update(overview);
+    delete card.dataset.failure;
+  } catch (error) {
+    card.dataset.failure = `Could not refresh: ${error.message}`;
+  }
+}
+
+function describeOutage(error) {
+  const links = Object.entries(overview?.node_urls ?? {})
+    .filter(([, url]) => /^https?:/.test(url) && new URL(url).origin !== location.origin)
+    .map(([name, url]) => createElement("a", { href: `${url}/dashboard/${location.hash}` }, name));
+  const sentence =
+    error instanceof ProblemError
+      ? `This node cannot serve the dashboard: ${error.message}.`
+      : "This node does not answer, so the page is out of date.";
+  return links.length ? [`${sentence} Open it on another node:`, ...links] : [sentence];
 }
 
 function renderSession() {
   getElement("sign-in").hidden = hasToken();
   getElement("sign-out").hidden = !hasToken();
+}
+
+function navigate(changes) {
+  changeView(changes);
+  // Selecting the shown site again reveals it too.
+  if (changes.site) shownSiteId = "";
+  refreshPanels();
 }
 
 function handleSubmit(id, handler) {
@@ -56,28 +109,25 @@ function handleSubmit(id, handler) {
 handleSubmit("sign-in", () => {
   saveToken(getElement("token").value.trim());
   getElement("token").value = "";
-  runUpdate(refreshPage);
+  refreshPage();
 });
-handleSubmit("explain", () => explainSite(getElement("site-id").value.trim()));
+handleSubmit("explain", () => navigate({ site: getElement("site-id").value.trim(), class: "" }));
+window.addEventListener("popstate", refreshPanels);
 
 document.addEventListener("click", ({ target }) => {
   const button = target.closest("button");
-  const { siteId, category } = button?.dataset ?? {};
-  if (siteId) explainSite(siteId);
+  if (button?.dataset.view) navigate(JSON.parse(button.dataset.view));
+  if (button?.id === "more-peers") runUpdate("explanation", loadMorePeers);
   if (button?.id === "sign-out") {
     deleteToken();
     location.reload();
   }
-  const pageCount = { "previous-page": -1, "next-page": 1 }[button?.id];
-  if (pageCount) movePage(pageCount);
-  if (category) selectCategory(category);
-  if (pageCount || category) runUpdate(refreshSites);
 });
 
 renderSession();
 setInterval(renderCountdown, COUNTDOWN_INTERVAL_MILLISECONDS);
 for (;;) {
   // A hidden tab asks for nothing, so no node builds a view that nobody sees.
-  if (hasToken() && !document.hidden) await runUpdate(refreshPage);
+  if (hasToken() && !document.hidden) await refreshPage();
   await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MILLISECONDS));
 }

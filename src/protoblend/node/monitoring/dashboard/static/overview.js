@@ -1,8 +1,11 @@
 // Nodes, the open round, latencies, uploads and refusals.
 
 import {
+  UNKNOWN_ROUNDS,
+  createAxis,
   createElement,
   createPlaceholder,
+  createRow,
   createTable,
   formatCount,
   formatPercent,
@@ -19,7 +22,7 @@ let schedule = null;
 
 export function renderOverview(overview) {
   setContent("source", `served by ${overview.status.name}`);
-  renderQuorum(overview.status);
+  renderHealth(overview.health);
   renderRound(overview);
   renderNodes(overview);
   renderLatencies(overview.latencies);
@@ -38,24 +41,15 @@ export function renderCountdown() {
   getElement("round-progress").value = 1 - seconds / schedule.durationSeconds;
 }
 
-function renderQuorum({ name, nodes, has_quorum, has_commit_log }) {
-  const voters = nodes.filter((node) => node.is_voter);
-  const readyCount = voters.filter((node) => node.ready).length;
-  let [level, text] = ["bad", "No quorum"];
-  if (has_quorum) {
-    [level, text] = readyCount === voters.length ? ["good", "Healthy"] : ["warning", "Degraded"];
-  }
-  setContent("quorum", createElement("span", { class: level }, text));
-  setContent(
-    "quorum-note",
-    has_commit_log
-      ? `${readyCount} of ${voters.length} aggregators ready, ${(voters.length >> 1) + 1} needed`
-      : `${name} cannot read the commit log, so it refuses uploads`,
-  );
+function renderHealth({ level, title, headline, details }) {
+  setContent("quorum", createElement("span", { class: level }, title));
+  setContent("quorum-note", ...[headline, ...details].map((text) => createElement("p", {}, text)));
+  getElement("health").dataset.level = level;
+  document.title = level === "good" ? "protoblend" : `${title} - protoblend`;
 }
 
 function renderRound({ status, rounds, seconds_until_close, duration_seconds }) {
-  const [open, closed] = [rounds.at(-1), rounds.at(-2)];
+  const [open, closed] = status.has_commit_log ? [rounds.at(-1), rounds.at(-2)] : [];
   schedule = open
     ? {
         deadline: performance.now() + 1000 * seconds_until_close,
@@ -65,25 +59,26 @@ function renderRound({ status, rounds, seconds_until_close, duration_seconds }) 
     : null;
   setContent("round", open ? `Round ${open.round} closes in` : "Open round");
   setContent("site-count", open ? formatCount(open.site_count) : "Unknown");
-  setContent(
-    "site-count-note",
-    closed ? `${formatCount(closed.site_count)} in round ${closed.round}` : "No round has closed",
-  );
+  let note = open ? "No round has closed" : UNKNOWN_ROUNDS;
+  if (closed) note = `${formatCount(closed.site_count)} in round ${closed.round}`;
+  setContent("site-count-note", note);
+  getElement("round-progress").hidden = !open;
   renderCountdown();
 }
 
 function renderNodes({ status, loads }) {
   const rows = status.nodes.map((node) => {
     const load = Object.hasOwn(loads, node.name) ? loads[node.name] : null;
-    const level = node.ready ? "good" : node.pid === null ? "bad" : "warning";
-    return [
+    let level = node.ready ? "good" : "warning";
+    if (node.pid === null || node.disk_failure) level = "bad";
+    return createRow(node.name, [
       createElement("b", { title: node.url }, node.name),
       node.is_etcd_leader ? `${node.role}, leader` : node.role,
       createElement("span", { class: `state ${level}` }, node.detail),
       load?.computed_round ? `round ${load.computed_round}` : "",
       load ? formatCount(load.upload_count) : "",
       load ? `${(load.free_disk_bytes / 2 ** 30).toFixed(1)} GiB` : "",
-    ];
+    ]);
   });
   const headings = ["Node", "Role", "State", "Computed", "Uploads", "Free disk"];
   setContent("nodes", createTable(headings, rows));
@@ -92,9 +87,9 @@ function renderNodes({ status, loads }) {
 function renderLatencies(latencies) {
   const newest = latencies.at(-1);
   if (!newest) {
-    setContent("latency", "None yet");
+    setContent("latency", "Unknown");
     setContent("latency-note", "Measured on sites that wait for a close");
-    return setContent("latencies", createPlaceholder("No site has waited for a blend yet."));
+    return setContent("latencies", createPlaceholder("No site has waited for a blend since the nodes started."));
   }
   const level = newest.max_seconds > MAX_LATENCY_SECONDS ? "bad" : "";
   setContent("latency", createElement("span", { class: level }, formatSeconds(newest.p99_seconds)));
@@ -118,8 +113,6 @@ function renderLatencies(latencies) {
       ),
     );
   });
-  const createAxis = (name, labels) =>
-    createElement("div", { class: name }, ...labels.map((text) => createElement("span", {}, text)));
   const chart = createElement(
     "div",
     { class: "chart" },

@@ -2,76 +2,83 @@
 
 import { fetchJson } from "./api.js";
 import {
+  UNKNOWN_ROUNDS,
+  createCohortLabel,
   createElement,
   createPlaceholder,
+  createRow,
   createSiteLink,
   createTable,
+  createViewButton,
   formatCount,
-  getElement,
   setContent,
 } from "./dom.js";
+import { CATEGORY_LABELS, getView } from "./view.js";
 
 const PAGE_SIZE = 10;
-const CATEGORY_LABELS = {
-  suspect: "Suspect",
-  silent: "Silent",
-  isolated: "No similar peer",
-  fallback: "Fallen back",
-  shadow: "Shadow mode",
-  excluded: "Excluded",
-};
 
-let summary = null;
-let selection = { category: "suspect", offset: 0 };
+let shown = null;
 
-export function setFleetSummary(newSummary) {
-  summary = newSummary;
+function formatPath() {
+  const { list, page } = getView();
+  return `dashboard/sites/${list}?offset=${(page - 1) * PAGE_SIZE}&limit=${PAGE_SIZE}`;
 }
 
-export function selectCategory(category) {
-  selection = { category, offset: 0 };
+export async function refreshSites({ status }) {
+  if (!status.has_commit_log) {
+    shown = null;
+    setContent("categories");
+    setContent("pager");
+    return setContent("sites", createPlaceholder(UNKNOWN_ROUNDS));
+  }
+  const path = formatPath();
+  const page = await fetchJson(path);
+  // Behind a load balancer, the next node may not have examined the newest round yet.
+  if (path !== formatPath() || (shown?.path === path && shown.round > page.round)) return;
+  shown = { path, round: page.round };
+  renderPage(page, getView());
 }
 
-export function movePage(pageCount) {
-  selection = { ...selection, offset: Math.max(0, selection.offset + pageCount * PAGE_SIZE) };
-}
-
-export async function refreshSites() {
-  if (!summary) return setContent("sites", createPlaceholder("Waiting for a closed round."));
-  if (selection.offset >= summary.category_counts[selection.category]) selection.offset = 0;
-  const requested = selection;
-  const { category, offset } = requested;
-  const page = await fetchJson(`dashboard/sites/${category}?offset=${offset}&limit=${PAGE_SIZE}`);
-  if (selection === requested) renderPage(page);
-}
-
-function renderPage({ round, total_count, sites }) {
-  const tabs = Object.entries(CATEGORY_LABELS).map(([category, label]) =>
-    createElement(
-      "button",
-      { "data-category": category, "aria-pressed": category === selection.category },
+function renderPage({ round, total_count, sites, category_counts, unexamined_site_count }, view) {
+  const tabs = Object.entries(CATEGORY_LABELS).map(([list, label]) =>
+    createViewButton(
+      { list, page: "1" },
+      { "aria-pressed": list === view.list },
       `${label} `,
-      createElement("b", {}, formatCount(summary.category_counts[category])),
+      createElement("b", {}, list in category_counts ? formatCount(category_counts[list]) : "–"),
     ),
   );
   setContent("categories", ...tabs);
-  const rows = sites.map((site) => [
-    createSiteLink(site.site_id),
-    site.room_type,
-    site.hardware,
-    site.detail,
-  ]);
-  const table = createTable(["Site", "Room type", "Hardware", "Why"], rows);
-  setContent("sites", rows.length ? table : createPlaceholder("No site is in this category."));
+  const rows = sites.map((site) =>
+    createRow(site.site_id, [
+      createSiteLink(site.site_id),
+      createCohortLabel(site),
+      createElement("span", { class: "reason" }, site.detail),
+    ]),
+  );
+  let placeholder = total_count ? "This page is past the end." : "No site is in this category.";
+  if (!(view.list in category_counts)) placeholder = "No closed round has been examined yet.";
+  const table = createTable(["Site", "Cohort", "Why"], rows);
+  setContent("sites", rows.length ? table : createPlaceholder(placeholder));
 
-  const end = selection.offset + rows.length;
-  const range = `${formatCount(selection.offset + 1)} to ${formatCount(end)} of `;
-  let note = `${rows.length ? range : ""}${formatCount(total_count)} in round ${round}.`;
-  if (summary.examined_site_count < summary.site_count) {
-    const count = formatCount(summary.site_count - summary.examined_site_count);
+  const offset = (view.page - 1) * PAGE_SIZE;
+  const range = `${formatCount(offset + 1)} to ${formatCount(offset + rows.length)} of `;
+  let note = `${rows.length ? range : ""}${formatCount(total_count)}`;
+  note += round === null || ["silent", "excluded"].includes(view.list) ? "." : ` in round ${round}.`;
+  if (unexamined_site_count) {
+    const count = formatCount(unexamined_site_count);
     note += ` A node did not report, so ${count} sites were not checked for faults or peers.`;
   }
-  setContent("page-note", note);
-  getElement("previous-page").disabled = selection.offset === 0;
-  getElement("next-page").disabled = end >= total_count;
+  const pageCount = Math.max(1, Math.ceil(total_count / PAGE_SIZE));
+  // A disabled button would lose the focus.
+  const createPageButton = (label, page) =>
+    page >= 1 && page <= pageCount
+      ? createViewButton({ page: String(page) }, {}, label)
+      : createElement("button", { "aria-disabled": true }, label);
+  setContent(
+    "pager",
+    createElement("span", { id: "page-note", class: "note" }, note),
+    createPageButton("Previous", Math.min(view.page - 1, pageCount)),
+    createPageButton("Next", Number(view.page) + 1),
+  );
 }

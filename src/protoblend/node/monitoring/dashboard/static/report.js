@@ -1,0 +1,146 @@
+// Whether sharing helps, for which cohorts, and where to label next.
+
+import { fetchJson } from "./api.js";
+import {
+  UNKNOWN_ROUNDS,
+  createAxis,
+  createCohortLabel,
+  createElement,
+  createPlaceholder,
+  createRow,
+  createSiteLink,
+  createTable,
+  createViewButton,
+  formatCount,
+  formatPercent,
+  setContent,
+} from "./dom.js";
+import { PERIOD_DAYS, getView } from "./view.js";
+
+const LEVELS = { helping: "good", hurting: "bad", improving: "good", worsening: "bad" };
+const SHARE_LEVELS = { helped: "good", hurt: "bad", unchanged: "muted", unmeasured: "faint" };
+
+// The report changes only with the period and the newest summarized round.
+let shown = null;
+
+export async function refreshReport(overview) {
+  const { since } = getView();
+  const tabs = Object.keys(PERIOD_DAYS).map((name) =>
+    createViewButton({ since: name }, { "aria-pressed": name === since }, name),
+  );
+  setContent("periods", ...tabs);
+  if (shown?.since === since && shown.round >= overview.summarized_round) return;
+  if (!overview.status.has_commit_log) {
+    shown = null;
+    for (const id of ["report", "cohorts", "visits"]) setContent(id, createPlaceholder(UNKNOWN_ROUNDS));
+    return;
+  }
+  const report = await fetchJson(`report?since=${86400 * PERIOD_DAYS[since]}`);
+  if (since !== getView().since) return;
+  shown = { since, round: report.newest_round ?? 0 };
+  renderSummary(report);
+  renderCohorts(report);
+  renderVisits(report);
+}
+
+const formatGain = (gain) => (gain === null ? "–" : `${gain < 0 ? "−" : "+"}${Math.abs(gain).toFixed(2)}`);
+
+const formatTime = (seconds) =>
+  `${new Date(1000 * seconds).toISOString().slice(0, 16).replace("T", " ")} UTC`;
+
+function renderSummary({ summary, fleet, round_count }) {
+  const [answer, ...details] = summary;
+  const content = [
+    createElement("p", { class: `answer ${LEVELS[fleet.verdict] ?? ""}` }, answer),
+    createElement("ul", {}, ...details.map((sentence) => createElement("li", {}, sentence))),
+  ];
+  if (fleet.participating_site_count) {
+    const legend = Object.entries(SHARE_LEVELS).map(([name, level]) =>
+      createElement("span", { class: `key ${level}` }, createElement("span", {}, `${formatPercent(fleet[`${name}_share`])} ${name}`)),
+    );
+    content.push(createShareBar(fleet), createElement("p", { class: "keys" }, ...legend));
+  }
+  if (fleet.gain !== null) {
+    const range = getGainRange([fleet]);
+    const times = [fleet.history[0].first_closed_at, fleet.history.at(-1).last_closed_at];
+    content.push(
+      createElement("h3", {}, `Gain in people, over ${formatCount(round_count)} rounds`),
+      createElement(
+        "div",
+        { class: "chart" },
+        createAxis("y-axis", [formatGain(range.high), formatGain(range.low)]),
+        createGainLine(fleet, fleet, range),
+        createAxis("x-axis", times.map(formatTime)),
+      ),
+    );
+  }
+  setContent("report", ...content);
+}
+
+function renderCohorts({ fleet, cohorts }) {
+  const range = getGainRange(cohorts);
+  const ranked = cohorts.toSorted((a, b) => (a.gain ?? 99) - (b.gain ?? 99));
+  const rows = ranked.map((cohort) =>
+    createRow(JSON.stringify([cohort.scope, cohort.room_type, cohort.hardware]), [
+      cohort.scope === "other" ? "Smaller cohorts" : createCohortLabel(cohort),
+      createElement("b", { class: LEVELS[cohort.verdict] ?? "muted", title: cohort.verdict }, formatGain(cohort.gain)),
+      createElement(
+        "span",
+        { class: `trend ${LEVELS[cohort.trend] ?? "muted"}` },
+        createGainLine(cohort, fleet, range),
+        cohort.trend,
+      ),
+      ...["helped", "hurt", "unmeasured"].map((name) => formatPercent(cohort[`${name}_share`])),
+      formatCount(cohort.enrolled_site_count),
+      formatPercent(cohort.participation),
+    ]),
+  );
+  const headings = ["Cohort", "Gain", "Trend", "Helped", "Hurt", "Unmeasured", "Sites", "Took part"];
+  setContent("cohorts", rows.length ? createTable(headings, rows) : createPlaceholder("No cohort yet."));
+}
+
+function renderVisits({ labelling_visits }) {
+  const rows = labelling_visits.map((visit, index) =>
+    createRow(visit.site_id, [
+      index + 1,
+      createSiteLink(visit.site_id),
+      createElement("b", { class: "counts" }, visit.counts.join(", ")),
+      createCohortLabel(visit),
+      createElement("span", { class: "reason" }, visit.reason),
+    ]),
+  );
+  const table = createTable(["Rank", "Site", "Counts to label", "Cohort", "Why"], rows);
+  setContent("visits", rows.length ? table : createPlaceholder("No labelling visit is suggested."));
+}
+
+function createShareBar(outcome) {
+  const parts = Object.entries(SHARE_LEVELS).map(([name, level]) =>
+    createElement("div", { class: level, "--share": formatPercent(outcome[`${name}_share`], 2) }),
+  );
+  return createElement("div", { class: "shares" }, ...parts);
+}
+
+/** The range always includes 0. */
+function getGainRange(groups) {
+  const gains = groups.flatMap(({ history }) => history.map(({ gain }) => gain ?? 0));
+  return { low: Math.min(0, ...gains), high: Math.max(0.01, ...gains) };
+}
+
+/** Every line spans the times of `fleet`, and has a gap where no gain was measured. */
+function createGainLine({ history }, fleet, { low, high }) {
+  const [start, end] = [fleet.history[0].last_closed_at, fleet.history.at(-1).last_closed_at];
+  const getY = (gain) => ((100 * (high - gain)) / (high - low)).toFixed(1);
+  const steps = history.map(({ gain, last_closed_at }, index) => {
+    if (gain === null) return "";
+    const x = end > start ? (100 * (last_closed_at - start)) / (end - start) : 50;
+    const point = `${x.toFixed(1)},${getY(gain)}`;
+    return (history[index - 1]?.gain ?? null) === null ? `M${point}h0` : `L${point}`;
+  });
+  const label = `Gain from ${formatGain(history[0].gain)} to ${formatGain(history.at(-1).gain)}`;
+  return createElement(
+    "svg",
+    { viewBox: "0 0 100 100", preserveAspectRatio: "none", role: "img", "aria-label": label },
+    createElement("path", { class: "zero", d: `M0,${getY(0)}H100` }),
+    createElement("path", { d: steps.join("") }),
+  );
+}
