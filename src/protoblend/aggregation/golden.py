@@ -16,7 +16,7 @@ from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, cre
 # By algorithm version. The digest of a released version never changes.
 GOLDEN_DIGESTS = {
     1: "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2",
-    2: "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2",
+    2: "2936a54a3784d96d5f2570235c222a3412820da6f32a5894a7d1cef63624a99c",
 }
 _COHORT_COUNT = 5
 

@@ -3,22 +3,13 @@
 Every matrix is C-contiguous, with a column count that is a multiple of LANE_COUNT.
 """
 
-from typing import Any
-
 import numpy as np
-from llvmlite import ir
-from numba import types
-from numba.core import cgutils
 
 from protoblend.aggregation.arithmetic import Floats, Rows
-from protoblend.aggregation.native.jit import compile_subroutine, define_intrinsic
+from protoblend.aggregation.native.jit import compile_subroutine
 from protoblend.aggregation.native.simd import (
-    FLOAT32,
-    INT64,
     LANE_COUNT,
     allocate_aligned,
-    emit_element_pointer,
-    emit_sum,
     fill_lanes,
     load_lanes,
     store_lanes,
@@ -78,23 +69,3 @@ def multiply_matrices(left: Floats, right: Floats, size: int, output: Rows) -> N
             for k in range(size):
                 total = total + load_lanes(right, k * CLASS_COLUMN_COUNT + column) * left[row, k]
             store_lanes(output, row * CLASS_COLUMN_COUNT + column, total)
-
-
-@define_intrinsic
-def multiply_rows(typing_context: Any, first: Any, second: Any) -> Any:
-    """Return the dot product of two float32 rows, whose length is a multiple of LANE_COUNT."""
-
-    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        rows = [context.make_array(first)(context, builder, row) for row in arguments]
-        vector_type = ir.VectorType(FLOAT32, LANE_COUNT)
-        total = cgutils.alloca_once_value(builder, vector_type(None))
-        bounds = INT64(0), rows[0].nitems, INT64(LANE_COUNT)
-        with cgutils.for_range_slice(builder, *bounds) as (column, _):
-            pointers = [
-                emit_element_pointer(builder, row.data, column, vector_type) for row in rows
-            ]
-            terms = builder.fmul(*(builder.load(pointer, align=4) for pointer in pointers))
-            builder.store(builder.fadd(builder.load(total), terms), total)
-        return emit_sum(builder, builder.load(total))
-
-    return types.float32(first, first), generate

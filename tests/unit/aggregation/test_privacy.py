@@ -102,3 +102,41 @@ def test_noise_is_the_same_for_every_site_and_independent_for_another_amplitude(
     noise = masked - unmasked
     assert np.abs(noise - noise[0]).max() < 1e-5
     assert abs(np.corrcoef(noise[0], (doubled - unmasked)[0])[0, 1]) < 0.2
+
+
+def build_bus(classes, rows):
+    return create_upload("a", classes, [50] * len(classes), rows, {"room_type": "bus"})
+
+
+ROWS = 10 + np.random.default_rng(0).normal(size=(6, 64))
+LOW_BUS, HIGH_BUS = build_bus([0, 1, 2], ROWS[:3]), build_bus([7, 8, 9], ROWS[3:])
+# In each fleet, the distance between neighboring sites or between a site's classes is about 0.
+DEGENERATE_FLEETS = {
+    "no-shared-class": [LOW_BUS, HIGH_BUS],
+    "one-class-each": [build_bus([0], ROWS[:1]), build_bus([7], ROWS[3:4])],
+    "equal-classes": [build_bus([0, 1], ROWS[[0, 0]]), build_bus([0, 7, 8], ROWS[[1, 3, 3]])],
+    "nearly-equal-classes": [
+        build_bus([0, 1, 2], [ROWS[0], ROWS[0] + 1e-5, ROWS[2]]),
+        build_bus([7, 8, 9], ROWS[3:]),
+    ],
+    "copies": [LOW_BUS, LOW_BUS],
+    "mostly-copies": [HIGH_BUS] + [LOW_BUS] * 9,
+}
+
+
+@pytest.mark.parametrize("name", DEGENERATE_FLEETS)
+def test_cold_start_is_masked_in_a_degenerate_fleet(name):
+    peers = DEGENERATE_FLEETS[name]
+    uploads = {f"bus-{index}": upload for index, upload in enumerate(peers)}
+    blend = compute_blends(uploads | {"new": build_bus([], [])})["new"]
+    assert blend.classes
+    rows = blend.get_prototypes()
+    for peer in peers:
+        assert compute_rms(rows[:, None] - peer.get_prototypes()).min() > 0.01
+
+
+@pytest.mark.parametrize("shift", [0, 1e-5])
+def test_site_that_copies_one_class_gets_the_others_masked(shift):
+    uploads = {"holder": LOW_BUS, "reader": build_bus([0], ROWS[:1] + shift)}
+    rows = compute_blends(uploads)["reader"].get_prototypes()
+    assert compute_rms(rows[1] - rows[2] - (ROWS[1] - ROWS[2])) > 0.01

@@ -15,9 +15,9 @@ from protoblend.aggregation.arithmetic import (
     Rows,
     compute_decay,
 )
-from protoblend.aggregation.averaging import define_row_sums
 from protoblend.aggregation.baselines.fedproto import FedProtoBlender, FedProtoParameters
 from protoblend.aggregation.matrices import pad_to_lanes
+from protoblend.aggregation.native.averaging import define_row_sums
 from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine
 from protoblend.aggregation.native.products import (
     BLOCK_PANEL_COUNT,

@@ -1,20 +1,16 @@
 """The Numba settings of every kernel, and the thread pool that runs them."""
 
-import hashlib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
 
+from protoblend.aggregation.native.cache import KernelCache
+
 Function = TypeVar("Function", bound=Callable[..., Any])
 Result = TypeVar("Result")
 
-_PACKAGE_DIRECTORY = next(path for path in Path(__file__).parents if path.name == "aggregation")
-_SOURCE_DIGEST = hashlib.sha256(
-    b"".join(path.read_bytes() for path in sorted(_PACKAGE_DIRECTORY.rglob("*.py")))
-).hexdigest()[:12]
 # No fastmath, so LLVM neither reorders nor fuses floating-point operations. Without the runtime
 # (`_nrt`) a kernel cannot allocate, and threads do not contend for reference counts.
 _OPTIONS = {"nogil": True, "error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
@@ -22,10 +18,9 @@ _OPTIONS = {"nogil": True, "error_model": "numpy", "_nrt": False, "no_cfunc_wrap
 
 def compile_kernel(function: Function) -> Function:
     """Compile a function that Python calls. It releases the GIL and is cached on disk."""
-    # Numba invalidates a cache entry only when the function's own file changes. The digest in the
-    # entry's name also covers the functions and constants that it uses from other files.
-    function.__qualname__ += f"_{_SOURCE_DIGEST}"
-    return cast(Function, numba.njit(cache=True, **_OPTIONS)(function))
+    kernel = numba.njit(**_OPTIONS)(function)
+    kernel._cache = KernelCache(f"{function.__module__}.{function.__qualname__}")
+    return cast(Function, kernel)
 
 
 def compile_subroutine(function: Function) -> Function:

@@ -193,6 +193,36 @@ def match_bits(typing_context: Any, array: Any, index: Any, bits: Any) -> Any:
     return types.int64(array, types.int64, types.int32), generate
 
 
+@define_intrinsic
+def multiply_rows(typing_context: Any, first: Any, second: Any) -> Any:
+    """Return the dot product of two float32 rows, whose length is a multiple of LANE_COUNT."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        rows = [context.make_array(first)(context, builder, row) for row in arguments]
+        vector_type = ir.VectorType(FLOAT32, LANE_COUNT)
+        total = cgutils.alloca_once_value(builder, vector_type(None))
+        bounds = INT64(0), rows[0].nitems, INT64(LANE_COUNT)
+        with cgutils.for_range_slice(builder, *bounds) as (column, _):
+            pointers = [
+                emit_element_pointer(builder, row.data, column, vector_type) for row in rows
+            ]
+            terms = builder.fmul(*(builder.load(pointer, align=4) for pointer in pointers))
+            builder.store(builder.fadd(builder.load(total), terms), total)
+        return emit_sum(builder, builder.load(total))
+
+    return types.float32(first, first), generate
+
+
+@define_intrinsic
+def count_trailing_zeros(typing_context: Any, value: Any) -> Any:
+    """Return the index of the lowest set bit of the int64 `value`."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.cttz(arguments[0], ir.IntType(1)(0))
+
+    return types.int64(types.int64), generate
+
+
 def _register_operator(function: Callable[[Any, Any], Any], instruction: str) -> None:
     @define_intrinsic
     def apply_instruction(typing_context: Any, left: Any, right: Any) -> Any:

@@ -58,6 +58,7 @@ class PeerBlender:
         masks = table.class_masks.astype(np.int32)
         quantizer = survey.panels.quantizer
         self._fleet = Fleet(
+            table.algorithm_version,
             rule.widen_cutoff(parameters, survey.fleet_scale, survey.typical_distance),
             survey.fleet_scale,
             np.minimum(quantizer.feature_weights, MAX_FLOAT32).astype(np.float32),

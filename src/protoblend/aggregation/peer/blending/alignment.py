@@ -17,13 +17,13 @@ from protoblend.aggregation.arithmetic import (
     compute_lower_median,
     get_magnitude_bits,
 )
-from protoblend.aggregation.averaging import define_row_sums, sum_rows
 from protoblend.aggregation.matrices import (
     CLASS_COLUMN_COUNT,
     CLASS_STEP,
     invert_matrix,
     pad_to_lanes,
 )
+from protoblend.aggregation.native.averaging import define_row_sums, sum_rows
 from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine, map_ranges
 from protoblend.aggregation.native.simd import (
     LANE_COUNT,

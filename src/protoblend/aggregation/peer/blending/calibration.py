@@ -10,17 +10,16 @@ from typing import NamedTuple
 import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Integers, Rows
-from protoblend.aggregation.averaging import define_row_sums, sum_rows
 from protoblend.aggregation.matrices import (
     CLASS_COLUMN_COUNT,
     CLASS_STEP,
     allocate_class_rows,
     invert_matrix,
     multiply_matrices,
-    multiply_rows,
 )
+from protoblend.aggregation.native.averaging import define_row_sums, sum_rows
 from protoblend.aggregation.native.jit import compile_subroutine
-from protoblend.aggregation.native.simd import allocate_aligned, view_row
+from protoblend.aggregation.native.simd import allocate_aligned, multiply_rows, view_row
 from protoblend.protocol.limits import CLASS_COUNT
 
 # The candidate variances of the slope and of the walk at the highest class.

@@ -7,16 +7,42 @@ See journal/single-peer-blends.md.
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation.arithmetic import MAX_FLOAT32, Rows
-from protoblend.aggregation.native.jit import compile_subroutine
+from protoblend.aggregation.arithmetic import MAX_FLOAT32, Floats, Rows
+from protoblend.aggregation.native.jit import compile_inline, compile_subroutine
 from protoblend.aggregation.native.simd import view_row
 from protoblend.protocol.limits import CLASS_COUNT
 
 # A class is masked if one holder has more weight than this.
 MAX_UNMASKED_WEIGHT = 0.5
+# The least squared norm of the noise, as a share of the larger of its two distances.
+_MIN_DISTANCE_SHARE = 2.0**-10
+# The least noise as a share of each value, so that float32 rounding cannot remove it. The fallback
+# applies if neither the fleet nor the holder's other classes give a distance.
+_MIN_VALUE_SHARE = 2.0**-16
+_FALLBACK_VALUE_SHARE = 2.0**-3
 # The hash skips exponents, so that scaling every prototype by a power of two scales the noise.
 _SIGN_AND_MANTISSA_BITS = 0x807FFFFF
 _COUNTER_STEP = np.uint64(0x9E3779B97F4A7C15)
+
+
+@compile_inline
+def find_dominant_holder(
+    weights: Floats, squared_norms: Floats, merges_copies: bool
+) -> tuple[int, float]:
+    """Return the rank of a holder and its weight, which is over MAX_UNMASKED_WEIGHT if any is.
+
+    With `merges_copies`, holders with equal `squared_norms` count as one: the mean of copies of a
+    prototype is that prototype.
+    """
+    heaviest, max_weight = 0, 0.0
+    for rank in range(len(weights)):
+        if weights[rank] > max_weight:
+            heaviest, max_weight = rank, weights[rank]
+    if merges_copies:
+        for rank in range(len(weights)):
+            if squared_norms[rank] == squared_norms[heaviest] and rank != heaviest:
+                max_weight += weights[rank]
+    return heaviest, max_weight
 
 
 @compile_subroutine
@@ -27,32 +53,63 @@ def mask_class(
     strength: float,
     fleet_scale: float,
     feature_weights: Rows,
+    algorithm_version: int,
 ) -> None:
     """Add uniform noise to the blended `row` of `label`. `records` are its main holder's.
 
     The noise's norm is `strength` times the distance between neighboring sites, or between the
-    holder's adjacent classes if that is smaller, as it is in a fleet of unlike sites.
+    holder's adjacent classes if that is smaller, as it is in a fleet of unlike sites. From version
+    2 on it has lower bounds, because either distance can be 0.
     """
     dimension = len(feature_weights)
-    prototype, squared_norm = view_row(records[label]["address"], dimension), fleet_scale
-    for step in (-1, 1):
-        other = label + step
-        while 0 <= other < CLASS_COUNT and records[other]["address"] == 0:
-            other += step
-        if 0 <= other < CLASS_COUNT:
-            other_row, total = view_row(records[other]["address"], dimension), 0.0
-            for index in range(dimension):
-                scaled = (np.float64(prototype[index]) - other_row[index]) * feature_weights[index]
-                total += scaled * scaled
-            squared_norm = min(squared_norm, total)
+    prototype = view_row(records[label]["address"], dimension)
+    step, span = _measure_classes(records, label, feature_weights)
+    squared_norm, min_share = min(fleet_scale, step), 0.0
+    if algorithm_version >= 2:
+        scale = fleet_scale if fleet_scale > 0 else span
+        # `span` only limits the lower bound, since one wrong class can make it arbitrarily large.
+        lower_bound = _MIN_DISTANCE_SHARE * min(max(scale, step), span)
+        squared_norm = max(min(scale, step), lower_bound) if step > 0 else scale
+        min_share = _MIN_VALUE_SHARE if squared_norm > 0 else _FALLBACK_VALUE_SHARE
     # A uniform int64 has variance 2^126 / 3. Rounding gives a sole holder one `strength`.
     amplitude = np.float32(strength) * np.sqrt(3.0 * squared_norm / dimension) * 2.0**-63
-    # `amplitude` is part of the seed, because two multiples of the same noise would reveal it.
-    seed = _hash_row(prototype, np.float64(amplitude).view(np.uint64))
+    relative_amplitude = np.float32(strength) * min_share * 2.0**-63
+    # The amplitudes are part of the seed, because two multiples of the same noise would reveal it.
+    seed = np.float64(amplitude).view(np.uint64)
+    seed = _hash_row(prototype, seed + _mix_bits(np.float64(relative_amplitude).view(np.uint64)))
     for index in range(dimension):
-        noise = np.int64(_mix_bits(seed + np.uint64(index) * _COUNTER_STEP)) * amplitude
-        value = row[index] + noise / feature_weights[index]
+        bits = np.int64(_mix_bits(seed + np.uint64(index) * _COUNTER_STEP))
+        noise = bits * amplitude / feature_weights[index]
+        min_noise = bits * relative_amplitude * abs(prototype[index])
+        value = row[index] + (min_noise if abs(min_noise) > abs(noise) else noise)
         row[index] = max(min(value, MAX_FLOAT32), -MAX_FLOAT32)
+
+
+@compile_subroutine
+def _measure_classes(
+    records: NDArray[np.void], label: int, feature_weights: Rows
+) -> tuple[float, float]:
+    """Return the squared distances from `label` to an adjacent and to an end class of its holder.
+
+    The first is the smaller of both sides, and the second the larger. For a holder of one class,
+    they are infinity and 0.
+    """
+    dimension = len(feature_weights)
+    prototype, step, span = view_row(records[label]["address"], dimension), np.inf, 0.0
+    for direction in (-1, 1):
+        adjacent = end = -1
+        for other in range(label + direction, CLASS_COUNT if direction > 0 else -1, direction):
+            if records[other]["address"] != 0:
+                adjacent, end = other if adjacent < 0 else adjacent, other
+        for other in (adjacent, end):
+            if other >= 0:
+                other_row, total = view_row(records[other]["address"], dimension), 0.0
+                for index in range(dimension):
+                    difference = np.float64(prototype[index]) - other_row[index]
+                    scaled = difference * feature_weights[index]
+                    total += scaled * scaled
+                step, span = min(step, total) if other == adjacent else step, max(span, total)
+    return step, span
 
 
 @compile_subroutine

@@ -10,8 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, Rows
-from protoblend.aggregation.averaging import sum_rows
 from protoblend.aggregation.matrices import CLASS_COLUMN_COUNT, pad_to_lanes
+from protoblend.aggregation.native.averaging import sum_rows
 from protoblend.aggregation.native.jit import compile_inline, compile_subroutine
 from protoblend.aggregation.native.simd import allocate_aligned, prefetch_row, view_row
 from protoblend.aggregation.peer.rule import Holders

@@ -20,7 +20,11 @@ from protoblend.aggregation.peer.blending.calibration import (
     allocate_calibration,
     calibrate_blend,
 )
-from protoblend.aggregation.peer.blending.masking import MAX_UNMASKED_WEIGHT, mask_class
+from protoblend.aggregation.peer.blending.masking import (
+    MAX_UNMASKED_WEIGHT,
+    find_dominant_holder,
+    mask_class,
+)
 from protoblend.aggregation.peer.blending.targets import (
     HolderBuffer,
     allocate_holder_buffer,
@@ -51,6 +55,7 @@ from protoblend.protocol.limits import CLASS_COUNT
 class Fleet(NamedTuple):
     """What the kernel reads about the sites of a space."""
 
+    algorithm_version: int
     parameters: PeerParameters
     scale: float
     feature_weights: Rows
@@ -76,8 +81,9 @@ class Tile(NamedTuple):
 class _Workspace(NamedTuple):
     holders: Holders
     buffer: HolderBuffer
-    # `[query, class]`: the rank of the holder with over MAX_UNMASKED_WEIGHT, or -1.
+    # `[query, class]`: the results of `find_dominant_holder`.
     dominant_ranks: Integers
+    dominant_weights: Floats
     # `[query, class, class]`
     couplings: Rows
     alignment: Alignment
@@ -99,6 +105,7 @@ def blend_tile(fleet: Fleet, sites: Integers, keys: Integers, distance_limits: F
         Holders(*np.empty((len(Holders._fields), list_size))),
         allocate_holder_buffer(len(fleet.summaries), dimension, list_size),
         np.empty((len(sites), CLASS_COUNT), np.int64),
+        np.empty((len(sites), CLASS_COUNT)),
         allocate_aligned((len(sites), CLASS_COUNT, CLASS_COLUMN_COUNT), np.float32),
         allocate_alignment(),
         allocate_class_rows(dimension),
@@ -131,14 +138,16 @@ def _blend_tile(
     for label in range(CLASS_COUNT):
         start = 0
         while start < len(sites):
-            start = _sum_class(fleet, label, start, tile, work)
+            start = _sum_class(fleet, sites, label, start, tile, work)
 
     for query in range(len(sites)):
         _finish_blend(fleet, sites[query], query, tile, work)
 
 
 @compile_subroutine
-def _sum_class(fleet: Fleet, label: int, start: int, tile: Tile, work: _Workspace) -> int:
+def _sum_class(
+    fleet: Fleet, sites: Integers, label: int, start: int, tile: Tile, work: _Workspace
+) -> int:
     """Weigh and sum one class's holders for some queries from `start` on. Return the next query."""
     keys, counts = tile.selection.keys[label], tile.selection.counts[label]
     rows, support = tile.blends.rows, tile.blends.support
@@ -151,8 +160,8 @@ def _sum_class(fleet: Fleet, label: int, start: int, tile: Tile, work: _Workspac
         counts[start:],
     )
     for query in range(start, stop):
-        count, dominant_rank = counts[query], -1
-        support[query, label] = 0.0
+        count = counts[query]
+        support[query, label] = work.dominant_weights[query, label] = 0.0
         if count > 0:
             weights, fields = tile.weights[label, query, :count], tile.neighborhoods[query]
             neighborhood = Neighborhood(fields[0], fields[1], fields[2])
@@ -161,11 +170,13 @@ def _sum_class(fleet: Fleet, label: int, start: int, tile: Tile, work: _Workspac
                 work.holders, count, neighborhood, fleet.parameters, weights
             )
             sum_holders(work.buffer, weights, rows[query, label], work.couplings[query, label])
-            for rank in range(count):
-                dominant_rank = max(
-                    dominant_rank, rank if weights[rank] > MAX_UNMASKED_WEIGHT else -1
-                )
-        work.dominant_ranks[query, label] = dominant_rank
+            # A site that holds the class may be one of the copies, and must get it back unchanged.
+            merges_copies = (
+                fleet.algorithm_version >= 2 and fleet.holders[label, sites[query]]["address"] == 0
+            )
+            work.dominant_ranks[query, label], work.dominant_weights[query, label] = (
+                find_dominant_holder(weights, work.holders.squared_norms, merges_copies)
+            )
     return stop
 
 
@@ -175,14 +186,17 @@ def _finish_blend(fleet: Fleet, site: int, query: int, tile: Tile, work: _Worksp
     rows, support = tile.blends.rows[query], tile.blends.support[query]
     align_blend(rows, work.couplings[query], support, work.alignment, work.blend)
     for label in range(CLASS_COUNT):
-        rank = work.dominant_ranks[query, label]
-        if rank >= 0:
-            strength = fleet.parameters.masking * (
-                tile.weights[label, query, rank] - MAX_UNMASKED_WEIGHT
-            )
-            records = fleet.holders[:, tile.selection.keys[label, query, rank] & SITE_MASK]
+        excess_weight = work.dominant_weights[query, label] - MAX_UNMASKED_WEIGHT
+        if excess_weight > 0:
+            key = tile.selection.keys[label, query, work.dominant_ranks[query, label]]
             mask_class(
-                work.blend[label], records, label, strength, fleet.scale, fleet.feature_weights
+                work.blend[label],
+                fleet.holders[:, key & SITE_MASK],
+                label,
+                fleet.parameters.masking * excess_weight,
+                fleet.scale,
+                fleet.feature_weights,
+                fleet.algorithm_version,
             )
         record = fleet.holders[label, site]
         work.own.addresses[label] = record["address"]

@@ -7,12 +7,17 @@ class, so a rare class costs no more than a common one.
 from typing import NamedTuple
 
 import numpy as np
-from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Integers
 from protoblend.aggregation.native.jit import compile_subroutine
-from protoblend.aggregation.native.simd import LANE_COUNT, match_bits, match_range, prefetch_line
+from protoblend.aggregation.native.simd import (
+    LANE_COUNT,
+    count_trailing_zeros,
+    match_bits,
+    match_range,
+    prefetch_line,
+)
 from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -94,7 +99,7 @@ def find_smallest_keys(keys: Integers, max_key: int, smallest: Integers) -> int:
     for start in range(0, len(keys), LANE_COUNT):
         lanes = match_range(keys, start, -1, smallest[-1])
         while lanes != 0:
-            _insert_key(keys[start + trailing_zeros(lanes)], smallest, len(smallest))
+            _insert_key(keys[start + count_trailing_zeros(lanes)], smallest, len(smallest))
             lanes &= lanes - 1
     count = 0
     for key in smallest:
@@ -136,7 +141,7 @@ def _collect_keys(
     index = 0
     while index < match_count:
         match = matches[index]
-        batch[index] = keys[np.uint64((match >> LANE_COUNT) + trailing_zeros(match))]
+        batch[index] = keys[np.uint64((match >> LANE_COUNT) + count_trailing_zeros(match))]
         match &= match - 1
         matches[np.uint64(match_count)] = match
         match_count += match & (1 << LANE_COUNT) - 1 != 0

@@ -2,7 +2,7 @@ import numba
 import numpy as np
 import pytest
 
-from protoblend.aggregation.averaging import define_row_sums
+from protoblend.aggregation.native.averaging import define_row_sums
 
 MAX_FLOAT32 = np.finfo(np.float32).max
 
