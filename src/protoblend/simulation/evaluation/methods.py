@@ -48,10 +48,13 @@ class SiteRunner:
         """Return the site's model before any blend, and its upload."""
         model = SiteModel(self.encoder)
         model.add_samples(site.train_features, site.train_labels, site.train_times)
-        if self.adapts and site.unlabelled_features is not None:
-            model.add_unlabelled_rows(site.unlabelled_features)
-        if self.adapts and not site.is_stream:
-            model.add_unlabelled_rows(site.test_features[:_TEST_BATCH_SIZE])
+        history = (
+            site.test_features[:0] if site.unlabelled_features is None else site.unlabelled_features
+        )
+        if self.adapts and site.is_stream:
+            list(_stream_rows(model, history))
+        elif self.adapts:
+            model.add_unlabelled_rows(np.vstack([history, site.test_features[:_TEST_BATCH_SIZE]]))
         return model, model.build_upload(site.tags if self.use_tags else None)
 
     def predict_site(
@@ -83,16 +86,25 @@ class SiteRunner:
 
     def _feed_test_rows(self, model: SiteModel, site: SiteData) -> Iterator[slice]:
         """Yield consecutive batches of the test rows, each after `model` has received it."""
-        start = 0
-        while start < len(site.test_features):
-            size = _TEST_BATCH_SIZE
-            if self.adapts and site.is_stream:
-                size = max(model.count_rows_until_adaptation() - 1, 1)
-            # `train_model` has added the first batch of a site that is not a stream.
-            if self.adapts and (site.is_stream or start):
-                model.add_unlabelled_rows(site.test_features[start : start + size])
-            yield slice(start, start + size)
-            start += size
+        if self.adapts and site.is_stream:
+            yield from _stream_rows(model, site.test_features)
+            return
+        for start in range(0, len(site.test_features), _TEST_BATCH_SIZE):
+            batch = slice(start, start + _TEST_BATCH_SIZE)
+            # `train_model` has added the first batch.
+            if self.adapts and start:
+                model.add_unlabelled_rows(site.test_features[batch])
+            yield batch
+
+
+def _stream_rows(model: SiteModel, rows: NDArray[np.float32]) -> Iterator[slice]:
+    """Add and yield batches of `rows` with the same effect as one row at a time."""
+    start = 0
+    while start < len(rows):
+        batch = slice(start, start + max(model.count_rows_until_adaptation() - 1, 1))
+        model.add_unlabelled_rows(rows[batch])
+        yield batch
+        start = batch.stop
 
 
 def _predict_interval(model: SiteModel, features: NDArray[np.float32]) -> NDArray[np.int64]:

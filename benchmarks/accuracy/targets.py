@@ -1,0 +1,119 @@
+"""The accuracy targets on the recordings and on the `motion` generator."""
+
+import dataclasses
+import itertools
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.accuracy.recordings import Figures
+from benchmarks.accuracy.references import measure_references
+from benchmarks.accuracy.results import Result
+from benchmarks.accuracy.wical import LABELLINGS, Case
+from protoblend.simulation.evaluation import SyntheticFleet, run_evaluation
+from protoblend.simulation.fleets.fleet import Scenario
+from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
+
+_MAX_MAES = {
+    Case("links", "0"): 1.4,
+    Case("links", "30 empty"): 1.4,
+    Case("links", "3"): 1.4,
+    Case("links", "10"): 1.15,
+    Case("links", "30"): 1.05,
+    Case("links", "100 all"): 1.0,
+    Case("days", "30"): 0.75,
+}
+_FEW_LABEL_CASES = [Case("links", name) for name in ("3", "10", "30")]
+_MAX_LOCAL_RATIO = 0.8
+_COVERAGE_RANGE = (0.7, 0.9)
+MAX_WRONG_TAG_RATIO = 1.15
+
+
+def check_recordings(figures: Figures) -> Iterator[Result]:
+    """`figures` needs every case, with the scikit-learn models."""
+    for case, column in figures.items():
+        name, mae = " ".join(case), column["peer"]
+        if case in _MAX_MAES:
+            yield _compare_maes(f"{name}: peer against the target", mae, _MAX_MAES[case])
+        if case in _FEW_LABEL_CASES:
+            for method in ("ridge", "none"):
+                title = f"{name}: peer 20% below {method}"
+                yield _compare_maes(title, mae, column[method], _MAX_LOCAL_RATIO)
+        if case.split == "paper":
+            yield _compare_maes(f"{name}: peer against boosted trees", mae, column["local boosted"])
+        labelling = LABELLINGS.get(case.name)
+        if labelling is None or (labelling.label_count >= 10 and labelling.class_share):
+            yield _compare_maes(f"{name}: none against ridge", column["none"], column["ridge"])
+    coverages = [column["peer, coverage"] for column in figures.values()]
+    yield Result(
+        "the 80% interval covers 70% to 90% in every case",
+        f"{min(coverages):.0%} to {max(coverages):.0%}",
+        _COVERAGE_RANGE[0] <= min(coverages) and max(coverages) <= _COVERAGE_RANGE[1],
+    )
+    maes = [figures[Case("links", name)]["peer"] for name in ("0", "3", "10", "30", "100 all")]
+    yield Result(
+        "links: more labels do not raise MAE",
+        ", ".join(f"{mae:.2f}" for mae in maes),
+        all(later <= earlier for earlier, later in itertools.pairwise(maes)),
+    )
+
+
+def check_generated(
+    seeds: Sequence[int], process_count: int, cache_directory: Path
+) -> Iterator[Result]:
+    def measure_mae(scenario: str, method: str, **options) -> float:
+        fleets = [SyntheticFleet(GENERATORS["motion"], SCENARIOS[scenario], seed) for seed in seeds]
+        results = [
+            run_evaluation(f, [method], process_count=process_count, **options) for f in fleets
+        ]
+        return np.mean([result.compute_site_mae(method) for result in results])
+
+    central_maes = []
+    for seed in seeds:
+        fleet = SyntheticFleet(GENERATORS["motion"], SCENARIOS["deployment"], seed)
+        sites = [*map(fleet.load_site, range(fleet.site_count))]
+        central_maes += measure_references(sites, cache_directory, (), ["boosted"])[
+            "central boosted"
+        ]
+    mae = measure_mae("deployment", "peer")
+    yield _compare_maes("motion: peer against central boosted trees", mae, np.mean(central_maes))
+    for method in ("constant", "ridge", "none"):
+        yield _compare_maes(
+            f"motion: peer against {method}", mae, measure_mae("deployment", method)
+        )
+    for scenario in ("gain_change", "mostly_empty"):
+        yield _compare_maes(
+            f"motion {scenario}: peer against no adaptation",
+            measure_mae(scenario, "peer"),
+            measure_mae(scenario, "peer", adapts=False),
+        )
+    for generator in GENERATORS:
+        scenario = dataclasses.replace(SCENARIOS["deployment"], wrong_tag_fraction=0.3)
+        maes = np.mean(
+            [measure_wrong_tags(generator, scenario, s, process_count) for s in seeds], 0
+        )
+        title = f"{generator}: sites without labels, wrong tags within 15% of right ones"
+        yield _compare_maes(title, *maes, MAX_WRONG_TAG_RATIO)
+
+
+def measure_wrong_tags(
+    generator: str, scenario: Scenario, seed: int, process_count: int
+) -> tuple[float, float]:
+    """Return the MAE of unlabelled sites with wrong tags, and theirs when all tags are right."""
+    fleet = SyntheticFleet(GENERATORS[generator], scenario, seed)
+    is_selected = [
+        not site.info.train_sample_count and site.tags["room_type"] != site.info.room_type
+        for site in map(fleet.load_site, range(fleet.site_count))
+    ]
+    right_scenario = dataclasses.replace(scenario, wrong_tag_fraction=0)
+    wrong, right = (
+        run_evaluation(item, ["peer"], process_count=process_count).compute_site_mae("peer")
+        for item in (fleet, dataclasses.replace(fleet, scenario=right_scenario))
+    )
+    return wrong[is_selected].mean(), right[is_selected].mean()
+
+
+def _compare_maes(name: str, mae: float, reference: float, max_ratio: float = 1.0) -> Result:
+    text = f"{mae:.3f} against {reference:.3f} ({mae / reference - 1:+.1%})"
+    return Result(name, text, mae <= max_ratio * reference)
