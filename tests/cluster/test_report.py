@@ -126,3 +126,13 @@ async def test_summaries_survive_a_lost_disk_and_a_restore(local, api, tmp_path)
         assert get_report(new_api) == report
         await run_round(new_api)
         assert get_report(new_api)["round_count"] == ROUND_COUNT + 2
+
+        # In an empty round, silent sites keep their cohorts, and the visits stay listed.
+        empty_round = new_api.close_round()
+        await wait_until(lambda: get_report(new_api)["newest_round"] == empty_round)
+        first_visit, *other_visits = report["labelling_visits"]
+        new_api.change_sites([first_visit["site_id"]], "revoke")
+        report = get_report(new_api)
+        bus_period = next(c for c in report["cohorts"] if c["room_type"] == "bus")["history"][-1]
+        assert (bus_period["enrolled_site_count"], bus_period["participation"]) == (4, 0)
+        assert report["labelling_visits"] == other_visits

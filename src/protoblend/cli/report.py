@@ -108,7 +108,7 @@ def _print_visits(report: "Report", visit_count: int) -> None:
     if not report.labelling_visits:
         print_line("No labelling visit is suggested.")
         return
-    print_line(f"Labelling visits that would help most, as of round {report.newest_round}:")
+    print_line("Labelling visits that would help most:")
     print_table(
         ["RANK", "SITE_ID", "ROOM_TYPE", "HARDWARE", "COUNTS_TO_LABEL", "WHY"],
         (

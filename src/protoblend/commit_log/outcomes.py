@@ -64,7 +64,7 @@ class OutcomeHistory(msgspec.Struct):
     days: list[Period] = []
     hours: list[Period] = []
     rounds: list[Period] = []
-    # For the newest round.
+    # From the newest round that suggested any.
     visits: list[LabellingVisit] = []
 
     @property
@@ -80,7 +80,7 @@ class OutcomeHistory(msgspec.Struct):
         if period.last_round <= self.newest_round:
             return
         self.rounds.append(period)
-        self.visits = visits
+        self.visits = visits or self.visits
         if len(self.rounds) > _MAX_ROUND_COUNT:
             append_period(self.hours, self.rounds.pop(0), HOUR_SECONDS)
         if len(self.hours) > _MAX_HOUR_COUNT:

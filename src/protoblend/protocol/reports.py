@@ -77,7 +77,7 @@ class Report(msgspec.Struct, kw_only=True):
     # The answer in plain sentences. They can contain tags, which are untrusted text.
     summary: list[str]
     round_count: int
-    # The newest summarized round, which `labelling_visits` is for. It may precede the period.
+    # The newest summarized round. It may precede the period.
     newest_round: int | None
     fleet: GroupOutcome
     # By descending size.

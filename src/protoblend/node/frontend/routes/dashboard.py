@@ -50,10 +50,11 @@ page_routes = web.RouteTableDef()
 async def get_report(request: web.Request) -> web.Response:
     node = await context.authorize_viewer(request)
     since = context.parse_integer("since", request.query.get("since", str(DEFAULT_REPORT_SECONDS)))
-    history = (await node.follower.synchronize()).outcomes
+    state = await node.follower.synchronize()
+    visits = [visit for visit in state.outcomes.visits if state.has_token(visit.site_id)]
     start_time = node.heartbeats.get_cluster_time() - since
     report = await asyncio.to_thread(
-        build_report, history.list_periods(), history.visits, start_time
+        build_report, state.outcomes.list_periods(), visits, start_time
     )
     return context.create_response(request, report, headers=_DATA_HEADERS)
 

@@ -39,6 +39,8 @@ class OutcomeRecorder:
         self._archive = archive
         self._scheduler = scheduler
         self._is_responsible = is_responsible
+        # The cohort of each site's last summarized upload, unless its enrollment has the same one.
+        self._reported_cohorts: dict[str, tuple[str, str]] = {}
 
     async def record_outcomes(self) -> None:
         state = self._follower.state
@@ -55,17 +57,27 @@ class OutcomeRecorder:
         state = self._follower.state
         sites = state.sites.copy()
         tallies, planner = RoundTallies(), VisitPlanner()
+        reported_cohorts: dict[str, tuple[str, str]] = {}
+        unique_cohorts: dict[tuple[str, str], tuple[str, str]] = {}
         async for uploads in self._read_uploads(round_number):
             for site_id, upload in uploads:
                 if (site := sites.pop(site_id, None)) is not None:
-                    cohort = get_cohort(upload.tags, state.cohorts[site.cohort_index])
+                    enrolled = state.cohorts[site.cohort_index]
+                    cohort = get_cohort(upload.tags, enrolled)
+                    if cohort != (enrolled.room_type, enrolled.hardware):
+                        reported_cohorts[site_id] = unique_cohorts.setdefault(cohort, cohort)
                     is_shared = not site.revoked and site_id not in state.excluded_sites
                     tallies.add_site(cohort, upload.tags)
                     planner.add_site(site_id, cohort, upload, is_shared=is_shared)
-        async for silent_sites in iterate_batches(sites.values(), _SILENT_SITES_PER_BATCH):
-            for site in silent_sites:
+        async for silent_sites in iterate_batches(sites.items(), _SILENT_SITES_PER_BATCH):
+            for site_id, site in silent_sites:
+                if site_id in self._reported_cohorts:
+                    cohort = reported_cohorts[site_id] = self._reported_cohorts[site_id]
+                else:
+                    cohort = get_cohort({}, state.cohorts[site.cohort_index])
                 if not site.revoked:
-                    tallies.add_silent_site(get_cohort({}, state.cohorts[site.cohort_index]))
+                    tallies.add_silent_site(cohort)
+        self._reported_cohorts = reported_cohorts
         return RecordOutcomes(
             period=await asyncio.to_thread(tallies.build_period, round_number, closed_at),
             visits=await asyncio.to_thread(planner.plan_visits),
