@@ -10,7 +10,7 @@ import numpy as np
 from rich.console import Console
 from rich.progress import Progress
 
-from protoblend.simulation.evaluation.fleet_csv import CsvFleet, load_fleet_csv
+from protoblend.simulation.evaluation.fleet_csv import CsvFleet, format_time, load_fleet_csv
 from protoblend.simulation.evaluation.fleet_file import load_fleet_file
 from protoblend.simulation.evaluation.label_curve import measure_label_curve
 from protoblend.simulation.evaluation.report import build_report
@@ -173,9 +173,8 @@ def _open_csv_fleet(path: Path, options: EvaluateOptions, error_console: Console
     if fleet.counter_names:
         names = format_names(fleet.counter_names)
         error_console.print(f"Warning: ignoring columns that count rows or time: {names}")
-    start = np.datetime64(round(fleet.test_start), "s")
     error_console.print(
         f"{len(fleet.feature_names):,} features: {format_names(fleet.feature_names)}. "
-        f"Holding out the rows from {start} UTC."
+        f"Holding out the rows from {format_time(fleet.test_start)}."
     )
     return fleet

@@ -1,6 +1,7 @@
 """A fleet that is read from one CSV file, whose last labelled day is held out."""
 
 import array
+import unicodedata
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -62,8 +63,8 @@ class CsvFleet:
             raise ValueError(f"no labelled row is as late as --test-from {test_from}")
         if is_scored.sum() == is_labelled.sum():
             raise ValueError(
-                "every labelled row would be held out, which leaves none for training; "
-                "add an earlier day, or pass the time of the split as --test-from"
+                f"the held-out time from {format_time(self.test_start)} has every labelled row, "
+                "which leaves none for training; add an earlier day, or pass --test-from"
             )
         # The row number in the file of each scored row.
         self.test_row_numbers = row_numbers[is_scored]
@@ -108,10 +109,12 @@ class CsvFleet:
         for row in rows:
             if isinstance(row, InvalidRow):
                 self._skip_row(row.message)
-            elif not row.site or row.time is None:
-                self._skip_row(f"row {row.number} has no site or no time")
+            elif not row.site or not row.site.isprintable():
+                self._skip_row(f"row {row.number}: site is {row.site!r:.40}; expected a name")
+            elif row.time is None:
+                self._skip_row(f"row {row.number} has no time")
             else:
-                self._add_site_row(row.site, row, len(labels))
+                self._add_site_row(_normalize_text(row.site), row, len(labels))
                 features += row.features.astype(np.float32).data
                 labels.append(_NO_LABEL if row.label is None else row.label)
                 times.append(row.time)
@@ -126,7 +129,8 @@ class CsvFleet:
         site.indices.append(index)
         if len(site.first_rows) < COUNTER_ROW_COUNT:
             site.first_rows.append(row.features)
-        for name, value in row.tags:
+        for name, text in row.tags:
+            value = _normalize_text(text)
             if name not in site.tags:
                 site.tags[name] = value
                 validate_tags(site.tags)
@@ -140,6 +144,14 @@ class CsvFleet:
         self.invalid_row_count += 1
         if self.invalid_row_count <= _MAX_REPORTED_ROW_COUNT:
             self.invalid_row_messages.append(message)
+
+
+def _normalize_text(text: str) -> str:
+    return unicodedata.normalize("NFC", text)
+
+
+def format_time(seconds: float) -> str:
+    return f"{np.datetime64(round(seconds), 's')} UTC"
 
 
 def load_fleet_csv(

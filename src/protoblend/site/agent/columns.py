@@ -68,9 +68,10 @@ class Header:
             names = (site, f"{site}_id", f"{site} id", f"{site}id")
             site = next((name for name in names if name in self._indices), site)
             (self.site_index,) = self.get_indices([site])
+            names_by_index = {i: re.sub("[ -]", "_", name) for name, i in self._indices.items()}
             self.tag_indices = {
                 name.removeprefix("tag_"): index
-                for name, index in self._indices.items()
+                for index, name in names_by_index.items()
                 if name in (ROOM_TYPE_TAG, HARDWARE_TAG) or name.startswith("tag_")
             }
         reserved_names = [*(options.features or ()), *options.ignored]

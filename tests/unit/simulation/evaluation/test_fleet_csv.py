@@ -8,7 +8,7 @@ from protoblend.simulation.evaluation.fleet_csv import find_last_day_start
 from tests.support.fleet_files import create_fleet_arrays, format_fleet_csv, save_fleet_csv
 
 LINES = [
-    "Site ID,timestamp,hardware,tag_floor,label,a,b",
+    "Site ID,timestamp,hardware,Tag floor,label,a,b",
     "x,2027-01-09 09:00:20,,,,7,70",
     "x,2027-01-09 09:00:00,,,,5,50",
     "x,2027-01-09 09:00:10,,,2,6,60",
@@ -79,7 +79,7 @@ def test_day_boundary_splits_no_visit(hours, start_hour):
         (["site,time,label,a", "x,1,,1"], "no row has a label"),
         (["site,time,label,a", "x,1,1,1", "x,2,2,2"], "leaves none for training"),
         (["site,time,label,a", "x,01/02/2027,1,1"], "no row is valid; line 2: time is '01/02"),
-        (["site,time,label,a", ",1,1,1"], "row 1 has no site"),
+        (["site,time,label,a", ",1,1,1"], "row 1: site is ''"),
         ([*LINES, "x,2027-01-09,ap2,,,1,1"], "row 9: hardware is 'ap2', but earlier rows"),
         ([*LINES, f"y,2027-01-09,,{'a' * 200},,1,1"], "floor"),
     ],
