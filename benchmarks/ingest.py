@@ -1,182 +1,118 @@
-"""Measure durable uploads a second, and acknowledgement latency at a fixed rate.
+"""Measure durable uploads a second and acknowledgement latency, open-loop.
 
-    python benchmarks/ingest.py --cores-per-node 4
+    python benchmarks/ingest.py --cores-per-node 4 --rates 500 12000 30000
+    python benchmarks/ingest.py --cores-per-node 4 --rates 100000 --seconds 30 --close-every 10
 
-Both phases send new full uploads (21 classes, dimension 256, MessagePack) over kept-alive TLS.
-The latency phase is open-loop: arrivals are Poisson, and each latency counts from the scheduled
-arrival, with every retry. The throughput phase keeps a fixed number of requests in flight. Each
-phase has its own round, whose manifest must list exactly the acknowledged uploads. The last line
-is the headline figure.
+Each rate is one phase of new full uploads (21 classes, dimension 256, MessagePack) over TLS.
+Arrivals are Poisson and never wait for a response, and each latency counts from the scheduled
+arrival. A refused upload is offered again later. Every receipt is compared with its upload and with
+its round's manifest. The last line is the highest rate of receipts in any phase.
 """
 
 import argparse
 import asyncio
+import collections
 import multiprocessing
-import random
 import time
-from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
 
+import numpy as np
 import uvloop
 from node_usage import NodeUsage, add_cluster_arguments, open_cluster
+from upload_driver import run_driver
 
 from protoblend.admin.client.api import AdminClient
-from protoblend.protocol.errors import ErrorCode
-from protoblend.protocol.limits import MAX_UPLOADS_PER_SITE_AND_ROUND
-from protoblend.protocol.messages import Receipt
-from protoblend.protocol.uploads import compute_upload_digest, encode_upload
-from protoblend.simulation.history.report import summarize_latency
-from protoblend.simulation.load.http_session import (
-    RoundRobinSession,
-    format_upload_path,
-    read_problem_code,
-)
-from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
-from protoblend.site.client.tls import create_ssl_context
 
-FINAL_CODES = (ErrorCode.ROUND_CLOSED, ErrorCode.SEQUENCE_CONFLICT, ErrorCode.TOO_MANY_UPLOADS)
 ROUND_INTERVAL_SECONDS = 3600
 
 
-class Sender:
-    """One process's share of a phase. Every upload is built before the phase starts."""
-
-    def __init__(self, cluster, round_number, sites, upload_count, seed):
-        self.receipts = {}
-        self.latencies_seconds = []
-        self.refusal_counts = Counter()
-        self._round = round_number
-        self._node_count = len(cluster.urls)
-        self._session = RoundRobinSession(
-            cluster.urls, create_ssl_context(cluster.ca_path), self._count_refusal
-        )
-        # Uneven traffic: the site of rank r has weight 1 / sqrt(r), up to the limit for a round.
-        generator = random.Random(seed)
-        weights = [(rank + 1) ** -0.5 for rank in range(len(sites))]
-        sequences = Counter()
-        self._requests = []
-        while len(self._requests) < upload_count:
-            missing_count = upload_count - len(self._requests)
-            for site_index, site_id, token in generator.choices(sites, weights, k=missing_count):
-                if sequences[site_id] < MAX_UPLOADS_PER_SITE_AND_ROUND:
-                    sequences[site_id] += 1
-                    recipe = UploadRecipe(round_number, site_index, sequences[site_id], "full")
-                    upload = generate_upload(recipe)
-                    receipt = Receipt(
-                        site_id, round_number, sequences[site_id], compute_upload_digest(upload)
-                    )
-                    self._requests.append((token, encode_upload(upload), receipt))
-        generator.shuffle(self._requests)
-
-    async def run_phase(self, barrier, rate, concurrency):
-        """Return the start and end of the phase, and this process's CPU seconds in it."""
-        # Every request in flight can end up on one node, so each node gets that many connections.
-        await asyncio.gather(
-            *(
-                self._session.send_until_answered(receipt.site_id, token, "/v1/rounds/current")
-                for token, _, receipt in self._requests[: concurrency * self._node_count]
-            )
-        )
-        barrier.wait(timeout=300)
-        started_at, cpu_at_start = time.monotonic(), time.process_time()
-        requests = iter(self._requests)
-        async with asyncio.TaskGroup() as group:
-            if rate:
-                due_at = started_at
-                for request in requests:
-                    due_at += random.expovariate(rate)
-                    await asyncio.sleep(due_at - time.monotonic())
-                    group.create_task(self._send_upload(request, min(due_at, time.monotonic())))
-            else:
-                for _ in range(concurrency):
-                    group.create_task(self._send_remaining_uploads(requests))
-        times = started_at, time.monotonic(), time.process_time() - cpu_at_start
-        await self._session.close()
-        return times
-
-    async def _send_remaining_uploads(self, requests):
-        for request in requests:
-            await self._send_upload(request, time.monotonic())
-
-    async def _send_upload(self, request, started_at):
-        token, body, expected = request
-        path = format_upload_path(expected.site_id, self._round, expected.sequence)
-        attempt = await self._session.send_until_answered(
-            expected.site_id, token, path, body, final_codes=FINAL_CODES
-        )
-        self.latencies_seconds.append(time.monotonic() - started_at)
-        if attempt.status > 201 or self._session.decode_answer(attempt, Receipt) != expected:
-            raise RuntimeError(f"{path} answered {attempt.status} {attempt.body!r}")
-        self.receipts[expected.site_id, expected.sequence] = bytes.fromhex(expected.digest)
-
-    def _count_refusal(self, attempt):
-        if attempt.status not in (200, 201):
-            self.refusal_counts[read_problem_code(attempt) or attempt.error] += 1
+def format_latencies(seconds):
+    p50, p99, maximum = 1000 * np.quantile(seconds, [0.5, 0.99, 1])
+    return f"p50 {p50:.1f} ms, p99 {p99:.1f} ms, maximum {maximum:.1f} ms"
 
 
-def run_sender(barrier, rate, concurrency, *sender_arguments):
-    sender = Sender(*sender_arguments)
-    times = uvloop.run(sender.run_phase(barrier, rate, concurrency))
-    return times, sender.receipts, sender.latencies_seconds, sender.refusal_counts
+async def run_drivers(admin, usage, arguments, sites, rate):
+    """Return each driver's results, the start time, and the time at which each round closed."""
+    round_number, count = (await admin.close_round()).round, arguments.processes
+    context, pipes = multiprocessing.get_context("spawn"), []
+    for index in range(count):
+        own_end, other_end = context.Pipe()
+        load = arguments.connections // count, rate / count, arguments.seconds
+        cluster = admin.cluster.urls, admin.cluster.ca_path, sites[index::count], round_number
+        context.Process(target=run_driver, args=(other_end, *load, *cluster), daemon=True).start()
+        pipes.append(own_end)
+    for pipe in pipes:
+        pipe.recv()
+    start_time, close_times = time.monotonic() + 0.2, {}
+    for pipe in pipes:
+        pipe.send(start_time)
+    usage.restart()
+    for second in range(1, arguments.seconds + 1):
+        await asyncio.sleep(start_time + second - time.monotonic())
+        if (
+            arguments.close_every
+            and second % arguments.close_every == 0 < arguments.seconds - second
+        ):
+            close_times[round_number] = time.monotonic()
+            round_number = (await admin.close_round(round_number)).round
+        await asyncio.to_thread(usage.take_sample)
+    return [pipe.recv() for pipe in pipes], start_time, close_times
 
 
-async def measure_phase(admin, arguments, sites, upload_count, rate):
-    """Send `upload_count` uploads in a new round, and return the uploads a second."""
-    round_number = (await admin.close_round()).round
-    count = arguments.processes
-    context = multiprocessing.get_context("spawn")
-    with context.Manager() as manager, ProcessPoolExecutor(count, context) as executor:
-        common = (manager.Barrier(count), rate / count, arguments.concurrency // count)
-        futures = [
-            executor.submit(
-                run_sender,
-                *common,
-                *(admin.cluster, round_number, sites[index::count], upload_count // count, index),
-            )
-            for index in range(count)
-        ]
-        results = await asyncio.gather(*map(asyncio.wrap_future, futures))
-    times, receipt_parts, latency_parts, refusal_parts = zip(*results, strict=True)
-    receipts = {key: digest for part in receipt_parts for key, digest in part.items()}
+async def verify_manifests(admin, results):
+    await admin.close_round()
+    receipts = {key: digest for part in results for key, digest in part.receipts.items()}
+    listed = {}
+    for round_number in {key[0] for key in receipts}:
+        manifest = await admin.get_manifest(round_number)
+        rows = zip(manifest.site_ids, manifest.sequences, manifest.get_all_digests(), strict=True)
+        listed |= {(round_number, site, sequence): digest.hex() for site, sequence, digest in rows}
+    has_wrong_receipt = any(part.failure_counts["WRONG RECEIPT"] for part in results)
+    if has_wrong_receipt or not receipts.items() <= listed.items():
+        raise SystemExit("a receipt differs from its upload or from its round's manifest")
 
-    await admin.close_round(round_number)
-    manifest = await admin.get_manifest(round_number)
-    keys = zip(manifest.site_ids, manifest.sequences, strict=True)
-    listed = zip(keys, manifest.get_all_digests(), strict=True)
-    site_ids = {site_id for _, site_id, _ in sites}
-    if {key: digest for key, digest in listed if key[0] in site_ids} != receipts:
-        raise SystemExit(f"the manifest of round {round_number} differs from the receipts")
 
-    seconds = max(end for _, end, _ in times) - min(start for start, _, _ in times)
-    latency = summarize_latency([value for part in latency_parts for value in part])
+async def measure_phase(admin, usage, arguments, sites, rate):
+    """Return the receipts a second within the phase."""
+    results, start_time, close_times = await run_drivers(admin, usage, arguments, sites, rate)
+    await verify_manifests(admin, results)
+    seconds = arguments.seconds
+    times, latencies = np.array([row for part in results for row in part.acknowledgements]).T
+    receipt_rate = np.count_nonzero(times < start_time + seconds) / seconds
+    print(f"offered {rate:,.0f}/s: {receipt_rate:,.0f} receipts/s, {format_latencies(latencies)}")
+    if refusals := [value for part in results for value in part.refusal_seconds]:
+        print(f"  refusals: {format_latencies(refusals)}")
+    if failures := sum((part.failure_counts for part in results), collections.Counter()):
+        print(f"  not acknowledged: {dict(failures)}")
+    if close_times:
+        blends = [row for part in results for row in part.blends if row[0] in close_times]
+        poll_count = sum(part.poll_counts[number] for part in results for number in close_times)
+        delays = [arrival - close_times[number] for number, arrival in blends] or [np.inf]
+        print(f"  {len(blends)} of {poll_count} blends: {format_latencies(delays)}")
     print(
-        f"{f'open loop at {rate:g}/s' if rate else f'{arguments.concurrency} in flight'}: "
-        f"{len(receipts):,} uploads in {seconds:.1f} s; acknowledgement p50 "
-        f"{latency.p50_seconds * 1000:.1f} ms, p99 {latency.p99_seconds * 1000:.1f} ms, maximum "
-        f"{latency.max_seconds * 1000:.1f} ms; refusals {dict(sum(refusal_parts, Counter()))}; "
-        f"busiest driver process {max(cpu for _, _, cpu in times) / seconds:.0%} of a core"
+        f"  {sum(part.opened_connection_count for part in results):,} new connections; busiest "
+        f"driver process {max(part.cpu_seconds for part in results) / seconds:.0%} of a core"
     )
-    return len(receipts) / seconds
+    usage.print_usage()
+    return receipt_rate
 
 
 async def measure_ingest(local, arguments):
     async with AdminClient(local.cluster) as admin:
-        tokens = await admin.change_sites(f"ingest-{index:06d}" for index in range(arguments.sites))
+        site_ids = (f"{arguments.site_prefix}-{index:06d}" for index in range(arguments.sites))
+        tokens = await admin.change_sites(site_ids)
         sites = [(index, *entry) for index, entry in enumerate(tokens.items())]
         interval_seconds = (await admin.get_settings()).round_interval_seconds
         await admin.update_settings(round_interval_seconds=ROUND_INTERVAL_SECONDS)
         usage = NodeUsage(local)
-        usage.take_sample()
         try:
-            paced_count = round(arguments.rate * arguments.seconds)
-            await measure_phase(admin, arguments, sites, paced_count, arguments.rate)
-            uploads_per_second = await measure_phase(admin, arguments, sites, arguments.uploads, 0)
+            rates = [
+                await measure_phase(admin, usage, arguments, sites, rate)
+                for rate in arguments.rates
+            ]
         finally:
             await admin.update_settings(round_interval_seconds=interval_seconds)
             await admin.close_round()
-        usage.take_sample()
-    usage.print_usage()
-    print(f"throughput: {uploads_per_second:.0f} durable uploads/s")
+    print(f"throughput: {max(rates):.0f} durable uploads/s")
 
 
 def main():
@@ -185,18 +121,15 @@ def main():
     )
     add_cluster_arguments(parser)
     parser.add_argument("--sites", type=int, default=4000)
+    parser.add_argument("--site-prefix", default="ingest")
     parser.add_argument("--processes", type=int, default=4, help="driver processes")
-    parser.add_argument("--rate", type=float, default=500, help="uploads/s in the latency phase")
-    parser.add_argument("--seconds", type=float, default=10, help="length of the latency phase")
-    parser.add_argument("--uploads", type=int, default=40_000, help="in the throughput phase")
-    parser.add_argument("--concurrency", type=int, default=384, help="requests in flight")
+    parser.add_argument("--connections", type=int, default=4000, help="opened before each phase")
+    parser.add_argument("--rates", type=float, nargs="+", default=[500, 12_000], help="uploads/s")
+    parser.add_argument("--seconds", type=int, default=10, help="length of each phase")
+    parser.add_argument("--close-every", type=int, help="seconds between closes within a phase")
     arguments = parser.parse_args()
-    upload_counts = (arguments.uploads, arguments.rate * arguments.seconds)
-    max_upload_count = arguments.sites * MAX_UPLOADS_PER_SITE_AND_ROUND // 2
-    if max(upload_counts) > max_upload_count:
-        parser.error(f"--sites {arguments.sites} allows {max_upload_count} uploads in a phase")
-    if not 1 <= arguments.processes <= min(*upload_counts, arguments.sites, arguments.concurrency):
-        parser.error("--processes must be at least 1, and each needs a site and an upload")
+    if not 1 <= arguments.processes <= arguments.sites:
+        parser.error("--processes must be at least 1, and each needs a site")
     with open_cluster(arguments) as local:
         uvloop.run(measure_ingest(local, arguments))
 

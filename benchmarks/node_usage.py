@@ -1,14 +1,30 @@
 """A cluster for a benchmark, pinned to cores, and the CPU time and memory of its local nodes."""
 
+import collections
 import contextlib
 import os
+import subprocess
+import sys
 import tempfile
 from pathlib import Path
+from unittest import mock
 
 from protoblend.admin.provisioning.launcher import LocalCluster
 
+_CREATE_CLUSTER = """
+import pathlib, sys
+try:
+    from protoblend.admin.provisioning.launcher import LocalCluster
+except ImportError:
+    from protoblend.admin.launcher import LocalCluster
+LocalCluster.create(pathlib.Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3]))
+"""
+
 
 def add_cluster_arguments(parser):
+    parser.add_argument(
+        "--node-python", default=sys.executable, help="run the nodes of another installation"
+    )
     parser.add_argument("--cluster", type=Path, help="use this cluster instead of starting one")
     parser.add_argument("--nodes", type=int, default=3, help="aggregators to start")
     parser.add_argument("--workers", type=int, default=0, help="workers to start")
@@ -26,11 +42,16 @@ def open_cluster(arguments):
         yield LocalCluster(arguments.cluster)
         return
     with tempfile.TemporaryDirectory(prefix="protoblend-benchmark-") as directory:
-        local = LocalCluster.create(Path(directory), arguments.nodes, arguments.workers)
+        python = os.fspath(arguments.node_python)
+        counts = map(str, (arguments.nodes, arguments.workers))
+        subprocess.run([python, "-P", "-c", _CREATE_CLUSTER, directory, *counts], check=True)
+        local = LocalCluster(Path(directory))
         try:
-            if arguments.cores_per_node:
-                _start_pinned_nodes(local, arguments.cores_per_node)
-            local.start()
+            # The launcher starts nodes with this interpreter.
+            with mock.patch.object(sys, "executable", python):
+                if arguments.cores_per_node:
+                    _start_pinned_nodes(local, arguments.cores_per_node)
+                local.start()
             local.wait_until_ready()
             yield local
         finally:
@@ -57,51 +78,64 @@ class NodeUsage:
 
     def __init__(self, local):
         self._pids = {name: pid for name in local.node_names if (pid := local.get_pid(name))}
-        # node name -> pid -> [first CPU seconds, last CPU seconds, peak resident bytes]
+        # node name -> pid -> [part of the node, first CPU seconds, last CPU seconds]
         self._samples = {name: {} for name in self._pids}
+        self._peak_bytes = dict.fromkeys(self._pids, 0)
+        self._last_bytes = dict.fromkeys(self._pids, 0)
+
+    def restart(self):
+        for name in self._pids:
+            self._samples[name], self._peak_bytes[name] = {}, 0
+        self.take_sample()
 
     def take_sample(self):
         """Call this regularly: a process that has exited keeps its last sample."""
         for name, node_pid in self._pids.items():
+            size_bytes = 0
             with contextlib.suppress(OSError, StopIteration):
                 for pid in [node_pid, *_list_children(node_pid)]:
-                    cpu_seconds, peak_bytes = _read_usage(pid)
-                    sample = self._samples[name].setdefault(pid, [cpu_seconds, 0, 0])
-                    sample[1:] = cpu_seconds, peak_bytes
+                    cpu_seconds, process_bytes = _read_usage(pid)
+                    part = "state process" if pid == node_pid else _name_child(pid)
+                    self._samples[name].setdefault(pid, [part, cpu_seconds, 0])[2] = cpu_seconds
+                    size_bytes += process_bytes
+            self._last_bytes[name] = size_bytes
+            self._peak_bytes[name] = max(self._peak_bytes[name], size_bytes)
 
     def summarize_usage(self):
-        return {
-            name: {
-                "cpu_seconds": round(sum(last - first for first, last, _ in samples.values()), 2),
-                "peak_memory_mib": round(sum(peak for _, _, peak in samples.values()) / 2**20),
+        summaries = {}
+        for name, samples in self._samples.items():
+            seconds_by_part = collections.Counter()
+            for part, first, last in samples.values():
+                seconds_by_part[part] += last - first
+            summaries[name] = {
+                "cpu_seconds": round(seconds_by_part.total(), 2),
+                "cpu_seconds_by_part": seconds_by_part,
+                "peak_memory_mib": round(self._peak_bytes[name] / 2**20),
+                "last_memory_mib": round(self._last_bytes[name] / 2**20),
             }
-            for name, samples in self._samples.items()
-        }
+        return summaries
 
     def print_usage(self):
         for name, usage in self.summarize_usage().items():
+            parts = ", ".join(f"{x} {s:.1f}" for x, s in usage["cpu_seconds_by_part"].items())
             print(
-                f"{name} with its etcd member: {usage['cpu_seconds']:.1f} s of CPU, "
-                f"peak memory {usage['peak_memory_mib']:,} MiB"
+                f"  {name}: {usage['cpu_seconds']:.1f} s of CPU ({parts}), "
+                f"PSS {usage['last_memory_mib']:,} MiB, peak {usage['peak_memory_mib']:,}"
             )
 
 
+def _name_child(pid):
+    return "etcd" if Path(f"/proc/{pid}/comm").read_text().startswith("etcd") else "front ends"
+
+
 def _list_children(pid):
-    children = []
-    for path in Path("/proc").glob("[0-9]*/stat"):
-        with contextlib.suppress(OSError):
-            if int(_read_stat_fields(path)[1]) == pid:
-                children.append(int(path.parent.name))
-    return children
-
-
-def _read_stat_fields(path):
-    """Return the fields after the command name: state, parent pid and so on."""
-    return path.read_text().rpartition(")")[2].split()
+    paths = Path(f"/proc/{pid}/task").glob("*/children")
+    return [int(child) for path in paths for child in path.read_text().split()]
 
 
 def _read_usage(pid):
-    fields = _read_stat_fields(Path(f"/proc/{pid}/stat"))
-    status_lines = Path(f"/proc/{pid}/status").read_text().splitlines()
-    peak_kib = next(int(line.split()[1]) for line in status_lines if line.startswith("VmHWM:"))
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), peak_kib * 1024
+    """Return the CPU seconds and the proportional set size in bytes."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()
+    size_kib = next(int(line.split()[1]) for line in lines if line.startswith("Pss:"))
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), size_kib * 1024
