@@ -2,7 +2,7 @@
 
 import pytest
 
-from protoblend.node.frontend.server import API_ROUTES
+from protoblend.node.frontend.operations import OPERATIONS
 from tests.support.api_client import ApiClient, create_upload_body
 
 OTHER_SITE = "bus-10"
@@ -50,13 +50,13 @@ def test_no_spelling_of_a_path_reaches_another_site(api, site_id):
 def test_every_registered_route_refuses_the_token_of_another_site(api):
     values = {"site_id": OTHER_SITE, "round": 1, "sequence": 1, "name": "node1", "category": "x"}
     open_paths = set()
-    for route in API_ROUTES:
-        for method in {route.method, "HEAD" if route.method == "GET" else route.method}:
+    for route_method, path in (operation.route.split() for operation in OPERATIONS.values()):
+        for method in {route_method, "HEAD" if route_method == "GET" else route_method}:
             response = api.send_request(
-                method, route.path.format(**values), token=api.tokens["bus-1"]
+                method, path.format(**values), token=api.tokens["bus-1"]
             )
             if response.status != 403:
-                open_paths.add(route.path)
+                open_paths.add(path)
     assert open_paths == {"/v1/rounds/current", "/healthz", "/readyz", "/metrics", "/openapi.json"}
     for path in open_paths:
         assert OTHER_SITE.encode() not in api.send_request("GET", path).body
