@@ -136,7 +136,7 @@ def check_canonical_upload(payload):
 
 
 PAYLOADS = {uploads.compute_digest(data): data for data in map(uploads.encode_canonical, UPLOADS)}
-SEGMENT = encode_records(PAYLOADS, 0)[0]
+SEGMENT = b"".join(encode_records(PAYLOADS, 0)[0])
 
 
 def check_segment(content):
@@ -146,10 +146,14 @@ def check_segment(content):
         locations = scan_records(file.fileno(), file.write(content))
     records = {key: content[start : start + size] for key, (start, size) in locations.items()}
     assert all(uploads.compute_digest(payload) == key for key, payload in records.items())
-    found_records = [encode_records({key: payload}, 0)[0] for key, payload in records.items()]
+    found_records = [
+        b"".join(encode_records({key: payload}, 0)[0]) for key, payload in records.items()
+    ]
     # A fuzzer that traces comparisons can wrap an intact record in another valid one.
     for key, payload in PAYLOADS.items():
-        assert any(encode_records({key: payload}, 0)[0] in found for found in found_records)
+        assert any(
+            b"".join(encode_records({key: payload}, 0)[0]) in found for found in found_records
+        )
     return True
 
 

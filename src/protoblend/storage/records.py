@@ -20,15 +20,15 @@ Records = Mapping[bytes, bytes]
 Locations = dict[bytes, tuple[int, int]]
 
 
-def encode_records(records: Records, offset: int) -> tuple[bytes, Locations]:
-    """Return the bytes to write at `offset`, and where their payloads will be."""
+def encode_records(records: Records, offset: int) -> tuple[list[bytes], Locations]:
+    """Return the parts to write at `offset`, and where their payloads will be."""
     parts: list[bytes] = []
     locations = {}
     for digest, payload in records.items():
         parts += (_HEADER.pack(_MAGIC, len(payload), digest), payload)
         locations[digest] = (offset + _HEADER.size, len(payload))
         offset += _HEADER.size + len(payload)
-    return b"".join(parts), locations
+    return parts, locations
 
 
 def read_payload(descriptor: int, digest: bytes, location: tuple[int, int]) -> bytes | None:

@@ -27,6 +27,8 @@ from protoblend.storage.records import (
 SEGMENT_DIRECTORY = "segments"
 _CACHED_INDEX_COUNT = 8
 _LOCK_COUNT = 64
+_MAX_WRITE_PART_COUNT = os.sysconf("SC_IOV_MAX")
+_CACHED_TAIL_SIZE_BYTES = 4 << 20
 
 SegmentKind = Literal["uploads", "manifest", "checkpoint"]
 # (inode, size_bytes, mtime_ns). It differs after any write, by this process or another.
@@ -49,6 +51,25 @@ def _get_file_version(status: os.stat_result) -> FileVersion:
     return status.st_ino, status.st_size, status.st_mtime_ns
 
 
+def _write_parts(descriptor: int, parts: list[bytes]) -> None:
+    """Append `parts` without joining them, which would copy them while holding the GIL."""
+    for start in range(0, len(parts), _MAX_WRITE_PART_COUNT):
+        group = parts[start : start + _MAX_WRITE_PART_COUNT]
+        if (size_bytes := os.writev(descriptor, group)) < sum(map(len, group)):
+            unwritten = memoryview(b"".join(group))[size_bytes:]
+            while unwritten:
+                unwritten = unwritten[os.write(descriptor, unwritten) :]
+
+
+def _release_page_cache(descriptor: int, file_size_bytes: int) -> None:
+    """Uploads are rarely read again, and a recycled page costs less than a fresh one.
+
+    The end of the file stays cached, because the next append continues its last page.
+    """
+    if (size_bytes := file_size_bytes - _CACHED_TAIL_SIZE_BYTES) > 0:
+        os.posix_fadvise(descriptor, 0, size_bytes, os.POSIX_FADV_DONTNEED)
+
+
 class SegmentStore:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -66,17 +87,17 @@ class SegmentStore:
         """
         with self._get_lock(key), self._get_path(key).open("a+b", buffering=0) as file:
             index = self._load_index(key, file.fileno())
-            content, locations = encode_records(records, index.version[1])
+            parts, locations = encode_records(records, index.version[1])
             try:
-                unwritten = memoryview(content)
-                while unwritten:
-                    unwritten = unwritten[file.write(unwritten) :]
+                _write_parts(file.fileno(), parts)
                 os.fdatasync(file.fileno())
                 if not index.locations:
                     sync_path(self.directory)
             finally:
                 index.version = _get_file_version(os.fstat(file.fileno()))
             index.locations.update(locations)
+            if key.kind == "uploads":
+                _release_page_cache(file.fileno(), index.version[1])
 
     def read(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         """Return those of `digests` that are intact."""
