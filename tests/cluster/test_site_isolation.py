@@ -52,9 +52,7 @@ def test_every_registered_route_refuses_the_token_of_another_site(api):
     open_paths = set()
     for route_method, path in (operation.route.split() for operation in OPERATIONS.values()):
         for method in {route_method, "HEAD" if route_method == "GET" else route_method}:
-            response = api.send_request(
-                method, path.format(**values), token=api.tokens["bus-1"]
-            )
+            response = api.send_request(method, path.format(**values), token=api.tokens["bus-1"])
             if response.status != 403:
                 open_paths.add(path)
     assert open_paths == {"/v1/rounds/current", "/healthz", "/readyz", "/metrics", "/openapi.json"}
