@@ -49,7 +49,7 @@ transactions above its quota, so the checkpoint pointer is read with a plain ran
 | Rename the directory instead of deleting it | The member is removed from etcd by then, and the older program cannot rejoin |
 | **The fatal message names storage and no outside cause, or the member is no longer listed** | Chosen. An unknown message costs availability of one node, and shows in `status` |
 
-Besides, a program older than the cluster's version is never started while the others answer.
+Besides, no exit counts and no rejoin begins while the program is older than the cluster's version.
 
 No build of etcd 3.6 was available, and reading its source did not show why a learner of an idle
 cluster waits for the next write. A joining node now writes a filler key each second until it is

@@ -65,12 +65,6 @@ class Supervisor:
         if self._admission.is_removed():
             self._set_waiting_reason("this node was removed from the cluster; stop it")
             return
-        try:
-            await self._verify_program()
-        except ConfigError as error:
-            self._crash_count = 0
-            self._set_waiting_reason(str(error))
-            return
         action, reason = self._decide()
         if action is Action.WAIT:
             self._set_waiting_reason(reason)
@@ -90,13 +84,11 @@ class Supervisor:
     async def _verify_program(self) -> None:
         """A program older than the cluster can neither read these files nor join with new ones."""
         program = await asyncio.to_thread(find_etcd_program, self._bundle)
-        if self._admission.has_quorum():
-            version = await self._members.get_cluster_version()
-            if program.version < version:
-                raise ConfigError(
-                    f"etcd_program {program.path} is version {_format_version(program.version)}, "
-                    f"but the cluster runs etcd {_format_version(version)}; install that version"
-                )
+        if program.version < (version := await self._members.get_cluster_version()):
+            raise ConfigError(
+                f"etcd_program {program.path} is version {_format_version(program.version)}, "
+                f"but the cluster runs etcd {_format_version(version)}; install that version"
+            )
 
     def _decide(self) -> Decision:
         own = self._keeper.get_report()
@@ -121,8 +113,9 @@ class Supervisor:
         await asyncio.sleep(self._admission_time + _ADMISSION_INTERVAL_SECONDS - time.monotonic())
         try:
             await self._keeper.verify_writable()
+            await self._verify_program()
             disk_epoch = await self._admission.begin_admission(disk_id)
-        except (ProblemError, OSError) as error:
+        except (ProblemError, OSError, ConfigError) as error:
             self._set_waiting_reason(f"{reason}; waiting to rejoin: {error}")
             return
         self._admission_time = time.monotonic()
@@ -155,9 +148,9 @@ class Supervisor:
                     learner_id = None
                 if learner_id is None and not keeper.is_disk_trusted and keeper.disk.has_wal():
                     await keeper.trust_disk()
-                    self.waiting_reason = None
+                    self.waiting_reason = None if keeper.is_disk_trusted else self.waiting_reason
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-            self.waiting_reason = "the etcd member is restarting"
+            self.waiting_reason = self.waiting_reason or "the etcd member is restarting"
         finally:
             watchdog.cancel()
             filler.cancel()
@@ -173,16 +166,18 @@ class Supervisor:
     async def _record_exit(self, process: EtcdProcess, uptime_seconds: float) -> None:
         """Count the exit as a crash only if a new member could run where this one cannot."""
         message = await process.read_exit_message()
+        is_crash = False
+        try:
+            if uptime_seconds < _CRASH_WINDOW_SECONDS and self._admission.has_quorum():
+                await self._verify_program()
+                # A removed member exits without a message.
+                is_crash = is_damage_message(message) or not await self._members.has_own_member()
+        except (ProblemError, ConfigError) as error:
+            message = f"{message}; {error}"
+        self._crash_count = self._crash_count + 1 if is_crash else 0
         self._set_waiting_reason(
             f"the etcd member stopped (exit status {process.get_exit_status()}) {message}".rstrip()
         )
-        is_crash = (
-            uptime_seconds < _CRASH_WINDOW_SECONDS
-            and self._admission.has_quorum()
-            # A removed member exits without a message.
-            and (is_damage_message(message) or not await self._members.has_own_member())
-        )
-        self._crash_count = self._crash_count + 1 if is_crash else 0
 
     async def _write_while_learner(self, learner_id: int | None) -> None:
         """With etcd 3.6, a learner of an idle cluster does not catch up until the next write."""

@@ -70,6 +70,9 @@ class DiskStateRecorder:
     async def trust_disk(self) -> None:
         """Record that the disk is trusted. etcd's WAL must exist."""
         async with self._lock:
+            # The guard's approval is void if the directory was found replaced meanwhile.
+            if self.status is None:
+                return
             await asyncio.to_thread(
                 self.disk.advance, self._merge_peer_progress(), renew_marks=True
             )

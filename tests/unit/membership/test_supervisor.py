@@ -1,0 +1,189 @@
+"""One script for each race of an aggregator's life cycle. The disk is real, and etcd is not."""
+
+import asyncio
+import shutil
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from protoblend.config.node import load_node_bundle
+from protoblend.membership import supervisor
+from protoblend.membership.disk.guard import DiskReport
+from protoblend.membership.disk.identity import Disk, Progress
+from protoblend.membership.disk.progress import DiskStateRecorder
+from protoblend.membership.etcd.process import EtcdProgram
+from protoblend.protocol.errors import UnavailableError
+from tests.support.cluster import create_test_cluster, wait_until
+from tests.support.scripted import Gate
+
+DAMAGE_MESSAGE = "panic: failed to open database"
+
+
+class Aggregator:
+    """A supervisor with an intact disk, whose other aggregators confirm it."""
+
+    def __init__(self, directory, monkeypatch):
+        cluster = create_test_cluster(directory).cluster
+        bundle = load_node_bundle(cluster.get_bundle_directory("node1"))
+        self.disk = Disk(bundle.data_directory, bundle.config.cluster_id)
+        self.disk.load()
+        self._create_wal()
+        self.disk.advance(self.disk.record)
+        self.disk_id = self.disk.record.progress.disk_id
+        self.program_version = (3, 5)
+        # (exit status, message) of each process that starts from now on. None lets it run.
+        self.exit = None
+        self.processes = []
+        report = DiskReport("intact", Progress("other"), {})
+        heartbeats = Mock(get_disk_reports=lambda since_time: {"node2": report, "node3": report})
+        self.keeper = DiskStateRecorder(self.disk, "node1", heartbeats, Mock(current_state=None))
+        self.members = AsyncMock()
+        self.members.get_cluster_version.return_value = (3, 5)
+        self.members.replace_own_member.return_value = (7, {})
+        self.set_member_id(7)
+        self.admission = AsyncMock(has_quorum=Mock(return_value=True), is_removed=lambda: False)
+        self.admission.begin_admission.return_value = 1
+        self.log = AsyncMock()
+        self.supervisor = supervisor.Supervisor(
+            bundle, self.keeper, heartbeats, self.log, self.members, self.admission
+        )
+        monkeypatch.setattr(supervisor, "EtcdProcess", self._start_process)
+        monkeypatch.setattr(
+            supervisor, "find_etcd_program", lambda _: EtcdProgram("etcd", self.program_version)
+        )
+        for name in ("HEARTBEAT", "_POLL", "_CHECK", "_ADMISSION"):
+            monkeypatch.setattr(supervisor, f"{name}_INTERVAL_SECONDS", 0.001)
+
+    def set_member_id(self, member_id):
+        status = SimpleNamespace(header=SimpleNamespace(member_id=member_id), is_learner=True)
+        self.members.get_own_status.return_value = status
+
+    async def make_attempts(self, count):
+        for _ in range(count):
+            await self.supervisor.supervise_member()
+
+    def _create_wal(self):
+        (self.disk.etcd_directory / "member/wal").mkdir(parents=True, exist_ok=True)
+        (self.disk.etcd_directory / "member/wal/0.wal").touch()
+
+    def _start_process(self, *arguments, **options):
+        self._create_wal()
+        process = AsyncMock(get_exit_status=lambda: self.exit and self.exit[0])
+        process.read_exit_message.side_effect = lambda: self.exit[1]
+        self.processes.append(process)
+        return process
+
+
+@pytest.fixture
+def node(tmp_path, monkeypatch):
+    return Aggregator(tmp_path, monkeypatch)
+
+
+@pytest.fixture
+async def start_attempt(node):
+    tasks = []
+    yield lambda: tasks.append(asyncio.create_task(node.make_attempts(1))) or tasks[-1]
+    for task in tasks:
+        task.cancel()
+
+
+async def wait_briefly(condition):
+    await wait_until(condition, interval_seconds=0.001)
+
+
+@pytest.mark.parametrize(
+    "exit_result",
+    [
+        (1, "invalid downgrade; server version is lower than determined cluster version"),
+        (1, "failed to open database: open /data/wal/0.tmp: no space left on device"),
+        (2, "fatal error: runtime: out of memory"),
+        (1, "listen tcp 127.0.0.1:2380: bind: address already in use"),
+        (1, "a message of a future etcd about /data/snap"),
+        (-9, DAMAGE_MESSAGE),
+    ],
+)
+async def test_an_exit_for_another_reason_than_damage_keeps_the_disk(node, exit_result):
+    node.exit = exit_result
+    await node.make_attempts(6)
+    assert (len(node.processes), node.disk.load()[0]) == (6, "intact")
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+async def test_a_damaged_or_removed_member_is_replaced_after_three_exits(node, is_removed):
+    node.exit = (0, "") if is_removed else (2, DAMAGE_MESSAGE)
+    node.members.has_own_member.return_value = not is_removed
+    await node.make_attempts(4)
+    assert (len(node.processes), node.disk.load()[0]) == (3, "lost")
+
+
+@pytest.mark.parametrize("has_quorum", [False, True])
+async def test_crashes_of_an_older_program_do_not_count_once_it_is_replaced(
+    node, start_attempt, has_quorum
+):
+    node.exit, node.program_version = (2, DAMAGE_MESSAGE), (3, 4)
+    node.admission.has_quorum.return_value = has_quorum
+    await node.make_attempts(6)
+    assert ("the cluster runs etcd 3.5" in node.supervisor.waiting_reason) == has_quorum
+    node.exit, node.program_version = None, (3, 5)
+    node.admission.has_quorum.return_value = True
+    start_attempt()
+    await wait_briefly(lambda: node.keeper.get_disk_id() == node.disk_id)
+
+
+async def test_a_rejoin_changes_nothing_until_its_admission_is_committed(node):
+    await node.keeper.load_disk()
+    await node.keeper.invalidate_disk()
+    node.admission.begin_admission.side_effect = UnavailableError("no quorum")
+    await node.make_attempts(2)
+    assert node.disk.has_wal()
+    assert (node.keeper.get_disk_id(), node.disk.record.progress.disk_id) == (None, node.disk_id)
+
+
+async def test_a_rejoining_disk_takes_writes_during_the_backfill_and_keeps_its_wal(node):
+    await node.keeper.load_disk()
+    await node.keeper.invalidate_disk()
+    node.exit = (1, "")
+    async with Gate(node.admission, "backfill").hold(node.make_attempts(1)):
+        assert node.keeper.get_disk_id() not in (None, node.disk_id)
+        assert node.disk.has_wal()
+        assert not node.keeper.is_disk_trusted
+
+
+async def test_a_learner_with_the_identifier_of_the_removed_member_is_not_trusted(
+    node, start_attempt
+):
+    await node.keeper.load_disk()
+    await node.keeper.invalidate_disk()
+    node.set_member_id(6)
+    start_attempt()
+    await wait_briefly(lambda: node.log.write_filler.await_count > 5)
+    assert not node.keeper.is_disk_trusted
+    node.set_member_id(7)
+    await wait_briefly(lambda: node.keeper.is_disk_trusted)
+
+
+async def test_a_directory_that_is_deleted_in_use_stops_counting_at_once(node, start_attempt):
+    attempt = start_attempt()
+    await wait_briefly(lambda: node.keeper.get_disk_id() == node.disk_id)
+    shutil.rmtree(node.disk.directory)
+    await node.keeper.save_progress()
+    assert node.keeper.get_disk_id() is None
+    await attempt
+    node.processes[0].stop.assert_awaited_once()
+
+
+async def test_a_directory_that_is_replaced_just_after_its_approval_is_not_trusted(node):
+    async with Gate(node.keeper, "trust_disk").hold(node.make_attempts(1)):
+        (node.disk.directory / "progress").unlink()
+        await node.keeper.save_progress()
+    assert not (node.disk.directory / "progress").exists()
+
+
+async def test_a_member_that_stops_answering_is_restarted(node, start_attempt):
+    attempt = start_attempt()
+    await wait_briefly(lambda: node.members.get_own_status.await_count)
+    node.members.get_own_status.side_effect = UnavailableError("timeout")
+    await attempt
+    node.processes[0].stop.assert_awaited_once()
+    assert node.disk.load()[0] == "intact"

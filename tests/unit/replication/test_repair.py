@@ -1,0 +1,124 @@
+"""One script for each race of the repairer, and for each way in which a record can be absent."""
+
+import errno
+import os
+
+import pytest
+
+from protoblend.protocol.errors import ErrorCode, UnavailableError
+from protoblend.replication import repair
+from protoblend.replication.reader import LostRecordsError
+from protoblend.storage.segments import SegmentKey
+from tests.support.scripted import Clock, Gate
+
+KEY = SegmentKey("uploads", 1)
+SITE_IDS = ["s1", "s2", "s3"]
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    monkeypatch.setattr(repair, "time", clock := Clock())
+    return clock
+
+
+def flip_bit_silently(node):
+    """Damage the first record of round 1, and keep the file's size and mtime."""
+    path = node.get_path(*KEY)
+    status, content = path.stat(), bytearray(path.read_bytes())
+    content[50] ^= 1
+    path.write_bytes(content)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+async def create_closed_round(cluster, holders="abc"):
+    digests = await cluster.commit_uploads(SITE_IDS, holders)
+    await cluster.close_round()
+    return digests
+
+
+async def test_a_lost_segment_file_is_copied_back(cluster):
+    digests, node = await create_closed_round(cluster), cluster.nodes["c"]
+    await node.repairer.repair()
+    node.get_path(*KEY).unlink()
+    await node.repairer.repair()
+    assert node.store.read(KEY, digests).keys() == digests
+    assert (node.repairer.repaired_record_count, node.repairer.lost_segments) == (3, set())
+
+
+async def test_the_scrub_finds_damage_that_leaves_no_other_trace(cluster, clock):
+    digests, node = await create_closed_round(cluster), cluster.nodes["c"]
+    await cluster.close_round()
+    await node.repairer.repair()
+    flip_bit_silently(node)
+    await node.repairer.repair()
+    assert node.repairer.repaired_record_count == 0
+    clock.seconds += 24 * 3600
+    await node.repairer.repair()
+    assert node.store.list_digests(KEY, rescan=True) == digests
+
+
+async def test_a_record_is_lost_only_once_every_aggregator_has_denied_it(cluster, clock):
+    digests, node = await create_closed_round(cluster, "ab"), cluster.nodes["c"]
+    intact_content = cluster.nodes["b"].get_path(*KEY).read_bytes()
+    for name in "ab":
+        flip_bit_silently(cluster.nodes[name])
+    cluster.nodes["b"].is_reachable = False
+    with pytest.raises(UnavailableError):
+        await node.repairer.repair()
+    assert not node.repairer.lost_segments
+
+    cluster.nodes["b"].is_reachable = True
+    await node.repairer.repair()
+    assert node.repairer.lost_segments == {KEY}
+    with pytest.raises(LostRecordsError) as raised:
+        await node.reader.read_records(KEY, digests)
+    assert raised.value.code is ErrorCode.BLEND_EXPIRED
+    assert len(await node.reader.read_intact_records(KEY, list(digests))) == 2
+
+    cluster.nodes["b"].get_path(*KEY).write_bytes(intact_content)
+    clock.seconds += 60
+    await node.repairer.repair()
+    assert not node.repairer.lost_segments
+
+
+@pytest.mark.parametrize("failing_name", ["a", "c"])
+async def test_a_read_error_on_the_only_holder_is_not_a_loss(cluster, monkeypatch, failing_name):
+    digests, node = await create_closed_round(cluster, failing_name), cluster.nodes["c"]
+
+    def raise_error(*arguments, **options):
+        raise OSError(errno.EIO, "Input/output error")
+
+    for method in ("read", "read_range", "list_digests"):
+        monkeypatch.setattr(cluster.nodes[failing_name].store, method, raise_error)
+    with pytest.raises(UnavailableError):
+        await node.repairer.repair()
+    with pytest.raises(UnavailableError):
+        await node.reader.read_records(KEY, digests)
+    assert not node.repairer.lost_segments
+
+
+async def test_a_round_that_expires_during_its_repair_is_not_lost(cluster):
+    await create_closed_round(cluster, "ab")
+    node = cluster.nodes["c"]
+    async with Gate(cluster, "call").hold(node.repairer.repair()):
+        for _ in range(2):
+            await cluster.close_round()
+        for other in map(cluster.nodes.get, "ab"):
+            await repair.delete_expired_segments(other.store, other.follower.state, is_worker=False)
+    assert not node.repairer.lost_segments
+
+
+async def test_a_round_that_closes_during_a_backfill_is_repaired_again(cluster):
+    node = cluster.nodes["c"]
+    digests = await cluster.commit_uploads(["s1"], "ab")
+    async with Gate(cluster, "call").hold(node.repairer.repair(include_open_round=True)):
+        digests |= await create_closed_round(cluster, "ab")
+    await node.repairer.repair()
+    assert node.store.list_digests(KEY) == digests
+
+
+async def test_a_source_that_fails_during_a_copy_is_replaced(cluster):
+    digests, node = await create_closed_round(cluster, "ab"), cluster.nodes["c"]
+    async with Gate(cluster, "call").hold(node.repairer.repair()):
+        cluster.nodes["a"].is_reachable = False
+    assert node.store.list_digests(KEY) == digests
