@@ -10,7 +10,7 @@ groups:
           summary: "{{ $labels.instance }} found {{ $value }} segments with records that no aggregator holds"
       - alert: ProtoblendAggregatorNotReady
         expr: max by (job) (protoblend_ready_aggregators) < max by (job) (protoblend_aggregators)
-        for: 5m
+        for: 2m
         labels: {severity: warning, promise: durable}
         annotations:
           summary: "Only {{ $value }} aggregators are ready, so uploads have fewer copies"
@@ -105,3 +105,35 @@ groups:
         labels: {severity: warning, promise: available}
         annotations:
           summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+
+  - name: protoblend-outcomes
+    rules:
+      # Sites choose the label values, so no annotation repeats them.
+      - alert: ProtoblendSharingHurts
+        expr: >-
+          max by (job, room_type, hardware) (avg_over_time(protoblend_cohort_gain[6h])) < -0.05
+          and max by (job, room_type, hardware) (protoblend_cohort_sites{outcome="hurt"}) >= 5
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The mean gain of a cohort is {{ $value | humanize }}: blends raise its counting error"
+      - alert: ProtoblendParticipationDropped
+        expr: >-
+          max by (job) (protoblend_closed_round_sites)
+          < 0.5 * max by (job) (protoblend_closed_round_sites offset 7d)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value }} sites take part, under half as many as a week earlier"
+      - alert: ProtoblendDeviceFaults
+        expr: max by (job) (protoblend_device_faults) > 0
+        for: 1h
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $value }} sites report a duplicate site ID, a moved device or a stuck sensor"
+      - alert: ProtoblendReportBehind
+        expr: max by (job) (protoblend_open_round) - max by (job) (protoblend_summarized_round) > 3
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The newest closed rounds are missing from the report"

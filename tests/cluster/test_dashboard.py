@@ -286,6 +286,7 @@ def test_every_node_builds_the_same_view(api):
 
 def test_the_top_says_whether_sharing_helps(local, page):
     expect(page.locator("#report li").first).to_contain_text("5% of the participating sites are")
+    expect(page.locator("#report")).to_contain_text("2 of the sites reported a duplicate site ID")
     expect(page.locator("#report .answer")).to_be_in_viewport()
     sentences = run_cli("report", "--cluster", local.directory).stdout.split("\n\n")[0]
     expect(page.locator("#report :is(.answer, li)")).to_have_text(sentences.splitlines())

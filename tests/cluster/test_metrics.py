@@ -40,17 +40,6 @@ def scrape_values(api):
     }
 
 
-def test_every_selector_of_an_alert_rule_matches_a_series(api):
-    samples = scrape_samples(api)
-    selectors = re.findall(r"(protoblend_\w+)(?:{(\w+)=~?\"(.*?)\"})?", ALERT_RULES)
-    assert len(selectors) > 20
-    for name, label, alternatives in selectors:
-        series = [sample.labels for sample in samples if sample.name == name]
-        assert series, name
-        if label not in ("", "job"):
-            assert set(alternatives.split("|")) <= {labels[label] for labels in series}
-
-
 def test_every_promise_has_an_alert_and_the_docs_list_every_alert_and_metric(api):
     promises = set(re.findall(r"promise: (\w+)", ALERT_RULES))
     assert promises == {"durable", "deterministic", "monotonic", "available"}
@@ -107,6 +96,21 @@ async def test_metrics_follow_a_round_and_name_no_site(api):
     values = scrape_values(api)
     assert {name: values[name] for name in expected} == expected
     assert site not in scrape_text(api)
+
+
+async def test_every_selector_of_an_alert_rule_matches_a_series(api):
+    body = create_upload_body(tags={"room_type": "bus", "protoblend.gain": "0.1"})
+    assert api.put_upload(api.enroll_site(), api.get_open_round(), 0, body).status == 201
+    closed_round = api.close_round()
+    await wait_until(lambda: scrape_values(api)["summarized_round"] == closed_round)
+    samples = scrape_samples(api)
+    selectors = re.findall(r"(protoblend_\w+)(?:{(\w+)=~?\"(.*?)\"})?", ALERT_RULES)
+    assert len(selectors) > 20
+    for name, label, alternatives in selectors:
+        series = [sample.labels for sample in samples if sample.name == name]
+        assert series, name
+        if label not in ("", "job"):
+            assert set(alternatives.split("|")) <= {labels[label] for labels in series}
 
 
 async def test_the_commit_log_alone_is_no_quorum(three_node_cluster, api):

@@ -38,6 +38,7 @@ class Tally(NamedTuple):
     hurt_count: int = 0
     shadow_count: int = 0
     fallback_count: int = 0
+    device_fault_count: int = 0
     gain_sum: float = 0.0
     squared_gain_sum: float = 0.0
 

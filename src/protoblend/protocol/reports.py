@@ -33,6 +33,8 @@ class Outcome(msgspec.Struct, kw_only=True):
     # Shares of the participating sites that count without their blends.
     shadow_share: float | None
     fallback_share: float | None
+    # The share that report a duplicate site ID, a moved device or a stuck sensor.
+    device_fault_share: float | None
 
 
 class PeriodOutcome(Outcome, kw_only=True):

@@ -73,8 +73,8 @@ class GaugeCollector(Collector):
             ),
             (
                 "disk_failing",
-                "1 if the last write to the data directory failed.",
-                node.replicator.replica.failure is not None,
+                "1 if the data directory fails its probe, or failed the last write.",
+                bool(node.role.get_disk_failure() or node.replicator.replica.failure),
             ),
             (
                 "disk_reserved_bytes",

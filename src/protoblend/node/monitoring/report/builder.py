@@ -65,7 +65,7 @@ def build_report(history: list[Period], visits: list[LabellingVisit], start_time
 
     fleet, *cohorts = map(build_group, total)
     return Report(
-        summary=_describe_outcomes(fleet, cohorts),
+        summary=_describe_outcomes(fleet, cohorts) + _describe_device_faults(periods),
         round_count=total[_FLEET].round_count,
         newest_round=history[-1].last_round if history else None,
         fleet=fleet,
@@ -90,6 +90,7 @@ def compute_outcome(tally: Tally) -> Outcome:
         unmeasured_share=_divide(participating_count - measured_count, participating_count),
         shadow_share=_divide(tally.shadow_count, participating_count),
         fallback_share=_divide(tally.fallback_count, participating_count),
+        device_fault_share=_divide(tally.device_fault_count, participating_count),
     )
 
 
@@ -201,6 +202,15 @@ def _describe_outcomes(fleet: GroupOutcome, cohorts: list[GroupOutcome]) -> list
         if selected and len(cohorts) > 1:
             sentences.append(f"{opening} {_join_cohorts(selected)}.")
     return sentences
+
+
+def _describe_device_faults(periods: Sequence[Period]) -> list[str]:
+    if not periods or not (count := periods[-1].compute_total().device_fault_count):
+        return []
+    return [
+        f"In round {periods[-1].last_round}, {count:,} of the sites reported a duplicate site ID, "
+        "a moved device or a stuck sensor. The dashboard lists them under Device fault."
+    ]
 
 
 def _join_cohorts(cohorts: list[GroupOutcome]) -> str:

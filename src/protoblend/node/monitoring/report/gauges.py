@@ -40,6 +40,11 @@ def build_metrics(history: OutcomeHistory) -> list[Metric]:
         GaugeMetricFamily(
             "protoblend_summarized_round", "The newest round in the report.", history.newest_round
         ),
+        GaugeMetricFamily(
+            "protoblend_device_faults",
+            "Sites that report a duplicate site ID, a moved device or a stuck sensor.",
+            fleet[()].device_fault_count,
+        ),
         *_build_families("fleet", [], fleet),
         *_build_families("cohort", ["room_type", "hardware"], cohorts),
     ]

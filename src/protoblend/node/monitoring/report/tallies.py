@@ -5,7 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 from protoblend.commit_log.outcomes import CohortKey, Period, Tally, select_cohorts
-from protoblend.node.monitoring.site_tags import parse_gain
+from protoblend.node.monitoring.site_tags import DEVICE_FAULTS, parse_gain
 from protoblend.protocol.uploads import MODE_TAG
 
 
@@ -25,6 +25,7 @@ class _Cohort:
             hurt_count=sum(gain < 0 for gain in self.gains),
             shadow_count=self.modes.count("shadow"),
             fallback_count=self.modes.count("fallback"),
+            device_fault_count=sum(map(self.modes.count, DEVICE_FAULTS)),
             gain_sum=math.fsum(self.gains),
             squared_gain_sum=math.fsum(gain * gain for gain in self.gains),
         )
