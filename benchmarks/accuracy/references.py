@@ -14,7 +14,7 @@ from threadpoolctl import threadpool_limits
 
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.runtime.files import write_file
-from protoblend.simulation.evaluation.sources import SiteData
+from protoblend.simulation.evaluation.sources import FleetSource, SiteData
 
 # Increment this when a model changes.
 _CACHE_VERSION = 1
@@ -45,6 +45,15 @@ def measure_references(
         cache_directory.mkdir(parents=True, exist_ok=True)
         write_file(path, json.dumps(maes).encode())
     return json.loads(path.read_text())
+
+
+def measure_central_trees(fleets: Sequence[FleetSource], cache_directory: Path) -> float:
+    """Return the sites' mean MAE with boosted trees on each fleet's raw labelled rows and tags."""
+    maes = []
+    for fleet in fleets:
+        sites = [*map(fleet.load_site, range(fleet.site_count))]
+        maes += measure_references(sites, cache_directory, (), ["boosted"])["central boosted"]
+    return float(np.mean(maes))
 
 
 def _list_unlabelled_rows(site: SiteData) -> list[np.ndarray]:

@@ -70,18 +70,23 @@ def measure_generator(generator: SiteGenerator, site_count: int, seed: int) -> d
     return means | {"noise correlation": np.mean(correlations)}
 
 
+def measure_table(clone_directory: Path) -> str:
+    columns = {
+        f"{room} room": measure_statistics(
+            np.array(wical.split_links(clone_directory, room), float)
+        )
+        for room in wical.ROOM_CAPACITIES
+    }
+    columns |= {name: measure_generator(GENERATORS[name], 120, 0) for name in GENERATORS}
+    return format_table("Statistic", columns, [*columns["motion"]])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         "python -m benchmarks.accuracy.signal_statistics", description=__doc__
     )
     parser.add_argument("clone_directory", type=Path, help="a clone of the Wi-CaL repository")
-    directory = parser.parse_args().clone_directory
-    columns = {
-        f"{room} room": measure_statistics(np.array(wical.split_links(directory, room), float))
-        for room in wical.ROOM_CAPACITIES
-    }
-    columns |= {name: measure_generator(GENERATORS[name], 120, 0) for name in GENERATORS}
-    print(format_table("Statistic", columns, [*columns["motion"]]))
+    print(measure_table(parser.parse_args().clone_directory))
 
 
 if __name__ == "__main__":

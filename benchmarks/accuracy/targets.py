@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.accuracy.recordings import Figures
-from benchmarks.accuracy.references import measure_references
+from benchmarks.accuracy.references import measure_central_trees
 from benchmarks.accuracy.results import Result
 from benchmarks.accuracy.wical import LABELLINGS, Case
 from protoblend.simulation.evaluation import SyntheticFleet, run_evaluation
@@ -62,22 +62,19 @@ def check_recordings(figures: Figures) -> Iterator[Result]:
 def check_generated(
     seeds: Sequence[int], process_count: int, cache_directory: Path
 ) -> Iterator[Result]:
+    def create_fleets(scenario: str) -> list[SyntheticFleet]:
+        return [SyntheticFleet(GENERATORS["motion"], SCENARIOS[scenario], seed) for seed in seeds]
+
     def measure_mae(scenario: str, method: str, **options) -> float:
-        fleets = [SyntheticFleet(GENERATORS["motion"], SCENARIOS[scenario], seed) for seed in seeds]
-        results = [
-            run_evaluation(f, [method], process_count=process_count, **options) for f in fleets
-        ]
+        results = (
+            run_evaluation(fleet, [method], process_count=process_count, **options)
+            for fleet in create_fleets(scenario)
+        )
         return np.mean([result.compute_site_mae(method) for result in results])
 
-    central_maes = []
-    for seed in seeds:
-        fleet = SyntheticFleet(GENERATORS["motion"], SCENARIOS["deployment"], seed)
-        sites = [*map(fleet.load_site, range(fleet.site_count))]
-        central_maes += measure_references(sites, cache_directory, (), ["boosted"])[
-            "central boosted"
-        ]
     mae = measure_mae("deployment", "peer")
-    yield _compare_maes("motion: peer against central boosted trees", mae, np.mean(central_maes))
+    central_mae = measure_central_trees(create_fleets("deployment"), cache_directory)
+    yield _compare_maes("motion: peer against central boosted trees", mae, central_mae)
     for method in ("constant", "ridge", "none"):
         yield _compare_maes(
             f"motion: peer against {method}", mae, measure_mae("deployment", method)
