@@ -11,17 +11,20 @@ from numpy.typing import NDArray
 from protoblend.runtime.files import open_atomically
 
 Arrays = dict[str, NDArray[Any]]
-FORMAT_VERSION = 1
 T = TypeVar("T")
 
 
-def write_archive(path: str | Path, format_name: str, arrays: Mapping[str, Any]) -> None:
+def write_archive(
+    path: str | Path, format_name: str, arrays: Mapping[str, Any], version: int = 1
+) -> None:
     """Replace `path`, so that a power loss leaves the old file or the new one. Mode is 0600."""
     with open_atomically(Path(path)) as file:
-        np.savez(file, format=format_name, format_version=FORMAT_VERSION, **arrays)
+        np.savez(file, format=format_name, format_version=version, **arrays)
 
 
-def read_archive(path: str | Path, format_name: str, parse: Callable[[Arrays], T]) -> T:
+def read_archive(
+    path: str | Path, format_name: str, parse: Callable[[Arrays], T], max_version: int = 1
+) -> T:
     """Return `parse(arrays)`. Raises `ValueError` if the file has another format or is corrupt."""
     with open(path, "rb") as file:
         try:
@@ -29,9 +32,9 @@ def read_archive(path: str | Path, format_name: str, parse: Callable[[Arrays], T
                 arrays = dict(archive)
             if str(arrays["format"]) != format_name:
                 raise ValueError(f"its format is {str(arrays['format'])!r}")
-            if int(arrays["format_version"]) != FORMAT_VERSION:
+            if not 1 <= int(arrays["format_version"]) <= max_version:
                 raise ValueError(
-                    f"format_version is {arrays['format_version']}; expected {FORMAT_VERSION}"
+                    f"format_version is {arrays['format_version']}; expected 1 to {max_version}"
                 )
             return parse(arrays)
         except KeyError as error:

@@ -3,6 +3,7 @@
 import functools
 import hashlib
 from pathlib import Path
+from typing import Protocol
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -15,6 +16,22 @@ from protoblend.site.archive import Arrays, read_archive, write_archive
 _FORMAT_NAME = "protoblend-encoder"
 # Below this, decoding would amplify the rounding of float32 prototypes too much.
 _MIN_SINGULAR_VALUE_RATIO = 1e-4
+
+
+class FeatureEncoder(Protocol):
+    """What a site model needs from an encoder. `encode` may be any deterministic function."""
+
+    @property
+    def space(self) -> str: ...
+
+    @property
+    def feature_count(self) -> int: ...
+
+    @property
+    def dimension(self) -> int: ...
+
+    def encode(self, features: ArrayLike) -> NDArray[np.float64]:
+        """Return the `[row_count, dimension]` embeddings of `[row_count, feature_count]` rows."""
 
 
 class Encoder:

@@ -26,7 +26,7 @@ from protoblend.simulation.synthetic_uploads import (
     generate_upload,
 )
 from protoblend.site.encoder import create_encoder
-from protoblend.site.model.estimator import Mode, SiteModel
+from protoblend.site.model import Mode, SiteModel
 
 # The share of a site's samples that arrives during the run, so that its uploads change.
 _LATE_SAMPLE_FRACTION = 0.25

@@ -10,12 +10,12 @@ the shared term gets no weight, and the estimate is the one without a blend.
 
 import functools
 from dataclasses import dataclass
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.site.model.arrays import ClassMeans as ClassMeans
 from protoblend.site.model.noise import Floats, Integers, NoiseModel
 
 # The multiplicative updates are squared, which doubles their speed, until the last few.
@@ -56,17 +56,6 @@ def _build_class_kernels() -> Floats:
 
 
 CLASS_KERNELS = _build_class_kernels()
-
-
-class ClassMeans(NamedTuple):
-    """Mean rows, each with its class and its sample count (for a blend, its support)."""
-
-    labels: Integers
-    counts: Floats
-    means: Floats
-
-    def select(self, indices: slice | NDArray[np.bool_]) -> "ClassMeans":
-        return ClassMeans(self.labels[indices], self.counts[indices], self.means[indices])
 
 
 @dataclass(frozen=True)

@@ -5,13 +5,12 @@ toward its class in the blend. The contrastive weight warms up over the first ro
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.encoder import Encoder
-from protoblend.site.model.calibration import ClassMeans
+from protoblend.site.model.arrays import ClassMeans, Floats, Integers
 from protoblend.site.model.counter import compute_softmax
-from protoblend.site.model.noise import Floats, Integers
-from protoblend.site.model.window import SampleWindow
 
 _STEP_COUNT = 20
 _LEARNING_RATE = 0.1
@@ -22,11 +21,11 @@ _MAX_SAMPLE_COUNT = 512
 
 
 def train_encoder(
-    encoder: Encoder, samples: SampleWindow, blend: ClassMeans, round_count: int
+    encoder: Encoder, samples: NDArray[np.void], blend: ClassMeans, round_count: int
 ) -> Encoder:
     """Return `encoder` after its `round_count`th round of gradient descent, in the same space."""
-    features = samples.features[-_MAX_SAMPLE_COUNT:].astype(np.float64)
-    labels = samples.labels[-_MAX_SAMPLE_COUNT:]
+    features = samples["features"][-_MAX_SAMPLE_COUNT:].astype(np.float64)
+    labels = samples["label"][-_MAX_SAMPLE_COUNT:]
     if len(np.unique(labels)) < 2 or len(blend.labels) < 2:
         return encoder
     # Inputs and outputs are centred and have unit mean square norm, so no rate depends on units.

@@ -1,262 +1,366 @@
-"""A site's own model: its labelled samples, what it learned from blends, and its counter."""
+"""`SiteModel`: one site's state, and the classifier that is fitted to it."""
 
-import dataclasses
-import functools
+import hashlib
+import operator
+import time
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Literal, cast, get_args
+from typing import NamedTuple, get_args
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from protoblend.protocol.blends import PEERS_ONLY_TAG, Blend
-from protoblend.protocol.limits import MAX_TAG_COUNT
+from protoblend.protocol.limits import CLASS_COUNT, MAX_TAG_COUNT
 from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG, Upload, create_upload
-from protoblend.site.archive import Arrays, add_prefix, read_archive, select_prefix, write_archive
-from protoblend.site.encoder import Encoder, convert_features
-from protoblend.site.model.adaptation import AdaptedCounter, adapt_counter
-from protoblend.site.model.calibration import ClassMeans
-from protoblend.site.model.cold_start import fit_cold_start
-from protoblend.site.model.counter import (
-    BlendFit,
-    Counter,
-    FittedCounter,
-    pool_probabilities,
-    select_counts,
-)
+from protoblend.site.archive import read_archive, write_archive
+from protoblend.site.encoder import Encoder, FeatureEncoder, convert_features, create_encoder
+from protoblend.site.model.arrays import Booleans, ClassMeans, Floats, Integers, compute_class_means
 from protoblend.site.model.encoder_training import train_encoder
-from protoblend.site.model.fitting import SampleStatistics
-from protoblend.site.model.memory import BlendMemory, decay_support
-from protoblend.site.model.noise import Floats
-from protoblend.site.model.unlabelled import MAX_SPAN, UnlabelledRows
-from protoblend.site.model.window import SampleWindow
+from protoblend.site.model.history import BlendHistory, decay_support
+from protoblend.site.model.legacy import Fit, fit_site
+from protoblend.site.model.samples import WINDOW_SIZE, SampleWindow
+from protoblend.site.model.shared_mean import update_shared_mean
+from protoblend.site.model.state import (
+    FORMAT_NAME,
+    FORMAT_VERSION,
+    Mode,
+    ModelState,
+    StateRecords,
+    export_arrays,
+    import_arrays,
+    import_records,
+)
+from protoblend.site.model.unlabelled import UnlabelledRows
 
-Mode = Literal["sharing", "shadow", "none"]
-_FORMAT_NAME = "protoblend-site-model"
 # The model adds PEERS_ONLY_TAG, MODE_TAG and GAIN_TAG.
 MAX_SITE_TAG_COUNT = MAX_TAG_COUNT - 3
+# A stream of samples causes this many fits while their number doubles.
+_FITS_PER_DOUBLING = 16
 
 
-@dataclasses.dataclass(frozen=True)
-class _LocalState:
-    """The samples and the encoder. Immutable, so its statistics are computed at most once."""
+class CountEstimates(NamedTuple):
+    """For each row, the count and the inclusive bounds of its 80% interval."""
 
-    encoder: Encoder
-    window: SampleWindow
-    # For how many rounds this site has trained its encoder.
-    training_round_count: int = 0
-
-    @functools.cached_property
-    def statistics(self) -> SampleStatistics | None:
-        if len(self.window.labels) == 0:
-            return None
-        features = self.window.features
-        rows = features if self.counts_features else self.encoder.encode(features)
-        return SampleStatistics(rows, self.window.labels, self.window.times)
-
-    @property
-    def counts_features(self) -> bool:
-        """Whether the counter works on the features, as it does if blends can be decoded."""
-        return self.encoder.decoding_weights is not None
-
-    def train_encoder(self, blend: ClassMeans) -> "_LocalState":
-        """Return the state after one round of training against `blend`."""
-        round_count = self.training_round_count + 1
-        encoder = train_encoder(self.encoder, self.window.select_published(), blend, round_count)
-        return _LocalState(encoder, self.window, round_count)
-
-    def convert_features(self, features: ArrayLike) -> Floats:
-        """Return `features` in the counter's coordinates."""
-        if self.counts_features:
-            return convert_features(features, self.encoder.feature_count).astype(np.float64)
-        return self.encoder.encode(features)
-
-    def convert_embeddings(self, embeddings: NDArray[np.float32]) -> Floats:
-        """Return `embeddings` in the counter's coordinates."""
-        rows = embeddings.astype(np.float64)
-        return self.encoder.decode(rows) if self.counts_features else rows
+    counts: Integers
+    low: Integers
+    high: Integers
 
 
 class SiteModel:
     """Counts people at one site. Not thread-safe; `copy.copy` gives an independent model.
 
-    In mode `sharing` the site counts with its blends, as far as its held-out samples support them.
-    In mode `shadow` it reports what they would gain, but counts without them. In mode `none` it
-    ignores blends and uploads no prototypes.
+    In mode `sharing` the site counts with its blends, as far as its own data support them. In mode
+    `shadow` it reports what they would gain, but counts without them. In mode `none` it ignores
+    blends and uploads only tags. No count exceeds `capacity`. Without `shares_unlabelled_mean`,
+    uploads leave out the mean of the unlabelled rows.
     """
 
-    def __init__(self, encoder: Encoder, *, mode: Mode = "sharing") -> None:
-        self.mode = mode
-        self._local = _LocalState(encoder, SampleWindow.create_empty(encoder.feature_count))
-        self._memory: BlendMemory | None = None
-        self._unlabelled = UnlabelledRows.create_empty(encoder.feature_count)
-        self._cached_fit: BlendFit | None = None
-        # The counters of the last prediction. Copies share the dict, so it is never modified.
-        self._adapted: dict[FittedCounter, Counter | AdaptedCounter] = {}
+    def __init__(
+        self,
+        encoder: FeatureEncoder,
+        *,
+        mode: Mode = "sharing",
+        capacity: int | None = None,
+        shares_unlabelled_mean: bool = True,
+    ) -> None:
+        self._state = ModelState(
+            encoder,
+            SampleWindow.create_empty(encoder.feature_count),
+            UnlabelledRows.create_empty(encoder.feature_count),
+            shares_unlabelled_mean=shares_unlabelled_mean,
+        )
+        self._fit: Fit | None = None
+        # The number of samples that had been added when `_fit` was computed.
+        self._fitted_sample_count = 0
+        self.mode, self.capacity = mode, capacity
 
     @property
     def mode(self) -> Mode:
-        return self._mode
+        return self._state.mode
 
     @mode.setter
     def mode(self, mode: Mode) -> None:
         if mode not in get_args(Mode):
             raise ValueError(f"mode is {mode!r}; expected one of {', '.join(get_args(Mode))}")
-        self._mode = mode
+        self._set_state(self._state._replace(mode=mode))
 
     @property
-    def encoder(self) -> Encoder:
-        return self._local.encoder
+    def capacity(self) -> int | None:
+        return self._state.capacity
+
+    @capacity.setter
+    def capacity(self, capacity: int | None) -> None:
+        if capacity is not None and capacity not in range(1, 2**31):
+            raise ValueError(f"capacity is {capacity!r}; expected an integer of 1 or more")
+        self._set_state(self._state._replace(capacity=capacity and int(capacity)))
+
+    @property
+    def shares_unlabelled_mean(self) -> bool:
+        return self._state.shares_unlabelled_mean
+
+    @shares_unlabelled_mean.setter
+    def shares_unlabelled_mean(self, is_enabled: bool) -> None:
+        self._state = self._state._replace(shares_unlabelled_mean=is_enabled)
+
+    @property
+    def encoder(self) -> FeatureEncoder:
+        return self._state.encoder
 
     @property
     def can_predict(self) -> bool:
         """Whether the site has a labelled sample or a blend to count with."""
-        has_blend = self.mode == "sharing" and self._memory is not None
-        return has_blend or len(self._local.window.labels) > 0
+        has_blend = self.mode == "sharing" and self._state.history is not None
+        return has_blend or len(self._state.window.samples) > 0
+
+    @property
+    def is_moved(self) -> bool:
+        """Whether the last fit found that the recent rows are not from the labelled room."""
+        return self._fit is not None and self._fit.is_moved
 
     def add_samples(
         self, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None = None
-    ) -> None:
-        """Add ground-truth samples. Invalid input raises `ValueError` and adds nothing.
+    ) -> int:
+        """Add ground-truth samples, and return how many were new. `times` is in seconds.
 
-        `times` is in seconds. Without it, each call counts as one later instant.
+        A row that was ever added with the same label changes nothing. With another label, it
+        corrects the earlier sample. Invalid input raises `ValueError` and adds nothing.
         """
-        window = self._local.window.add_samples(features, labels, times)
-        self._set_state(dataclasses.replace(self._local, window=window), self._memory)
+        old = self._state.window
+        new = old.add_samples(features, labels, times)
+        self._state = self._state._replace(window=new)
+        old_count, new_count = len(old.digests), len(new.digests)
+        interval = (1 << min(old_count, WINDOW_SIZE).bit_length()) // (2 * _FITS_PER_DOUBLING) or 1
+        has_new_class = not np.isin(new.samples["label"], old.samples["label"]).all()
+        if has_new_class or new_count // interval > old_count // interval:
+            self._fit = None
+        return new_count - old_count
+
+    def get_samples(self) -> tuple[NDArray[np.float32], Integers, Floats | None]:
+        """Return the retained samples' features, labels and, if all have one, times."""
+        samples = self._state.window.samples.copy()
+        times = None if np.isnan(samples["time"]).any() else samples["time"]
+        return samples["features"], samples["label"], times
 
     def add_unlabelled_rows(self, features: ArrayLike) -> None:
-        """Let the counter adapt to rows without ground truth. They never affect an upload.
+        """Let the classifier adapt to rows without ground truth. They never become samples.
 
         Added rows take effect together, once there are `count_rows_until_adaptation` of them.
         """
-        previous = self._unlabelled
-        self._unlabelled = previous.add_rows(convert_features(features, self.encoder.feature_count))
-        if self._unlabelled.refresh_index != previous.refresh_index:
-            self._adapted = {}
+        old = self._state.unlabelled
+        new = old.add_rows(convert_features(features, self.encoder.feature_count))
+        self._state = self._state._replace(unlabelled=new)
+        if new.refresh_index != old.refresh_index:
+            self._fit = None
 
     def count_rows_until_adaptation(self) -> int:
-        """Return how many more unlabelled rows make the counter adapt again; at least 1."""
-        return self._unlabelled.count_rows_until_refresh()
+        """Return how many more unlabelled rows can make the classifier adapt; at least 1."""
+        return self._state.unlabelled.count_rows_until_refresh()
 
-    def set_encoder(self, encoder: Encoder) -> None:
+    def find_sensor_faults(self, features: ArrayLike) -> Booleans:
+        """Mark the rows of a stuck or dead sensor. Call it before `add_unlabelled_rows`."""
+        rows = convert_features(features, self.encoder.feature_count)
+        return self._state.unlabelled.find_faults(rows)
+
+    def set_encoder(self, encoder: FeatureEncoder) -> None:
         """Switch to another encoder. The samples stay, and so do blends that can be decoded."""
         if encoder.feature_count != self.encoder.feature_count:
             raise ValueError(
                 f"encoder {encoder.space} has feature_count {encoder.feature_count}, but the "
                 f"site's samples have {self.encoder.feature_count} features"
             )
-        local = _LocalState(encoder, self._local.window)
-        memory = self._memory if self._local.counts_features else None
-        self._set_state(local, memory and memory.map_means(local.convert_features))
+        history = self._state.history if _is_invertible(self.encoder) else None
+        if history and not _is_invertible(encoder):
+            history = history.convert_coordinates(encoder.encode)
+        self._set_state(
+            self._state._replace(encoder=encoder, history=history, training_round_count=0)
+        )
+
+    def select_features(self, indices: ArrayLike) -> "SiteModel":
+        """Return a model of the feature columns `indices`, with the default encoder."""
+        columns = np.asarray(indices, np.int64)
+        model, state = SiteModel(create_encoder(len(columns))), self._state
+        rows = state.unlabelled.rows["features"][:, columns]
+        model._state = state._replace(
+            encoder=model.encoder,
+            window=state.window.select_features(columns),
+            unlabelled=model._state.unlabelled.add_rows(rows),
+            history=None,
+        )
+        return model
 
     def build_upload(self, tags: Mapping[str, str] | None = None) -> Upload:
         """Return the site's current prototypes, with `tags` and the model's own tags."""
-        if tags and len(tags) > MAX_SITE_TAG_COUNT:
+        tags = dict(tags or {})
+        if len(tags) > MAX_SITE_TAG_COUNT:
             raise ValueError(f"tags has {len(tags)} entries; the limit is {MAX_SITE_TAG_COUNT}")
-        published = self._local.window.select_published().compute_class_means()
-        if self.mode == "none":
-            published = published.select(slice(0))
-        return create_upload(
+        tags_digest = hashlib.sha256(repr(sorted(tags.items())).encode()).hexdigest()[:16]
+        state = self._state._replace(tags_digest=tags_digest)
+        samples, mean = state.window.samples[:0], None
+        if self.mode != "none":
+            tags |= self._build_status_tags()
+            samples = samples if self.is_moved else state.window.select_published()
+            if state.shares_unlabelled_mean:
+                mean = update_shared_mean(
+                    state.shared_mean, state.unlabelled, self.encoder, time.time()
+                )
+                state = state._replace(shared_mean=mean)
+                mean = mean if mean and mean.space == self.encoder.space else None
+        published = compute_class_means(self.encoder.encode(samples["features"]), samples["label"])
+        upload = create_upload(
             self.encoder.space,
             published.labels.tolist(),
             published.counts.astype(int).tolist(),
-            self.encoder.encode(published.means),
-            {**(tags or {}), PEERS_ONLY_TAG: "true", **self._build_status_tags()},
+            published.means,
+            tags | {PEERS_ONLY_TAG: "true"},
+            unlabelled_mean=mean.embedding if mean else None,
+            unlabelled_count=mean.row_count if mean else None,
         )
+        self._state = state
+        return upload
 
     def apply_blend(self, blend: Blend) -> None:
         """Learn from `blend`. One of another space is ignored, and repeating one has no effect."""
-        prototypes = blend.get_prototypes()
-        space = (self.encoder.space, self.encoder.dimension)
-        if self.mode == "none" or (blend.space, prototypes.shape[1]) != space:
+        state, encoder, history = self._state, self.encoder, self._state.history
+        if self.mode == "none" or blend.space != encoder.space:
             return
-        is_new_round = self._memory is None or self._memory.round != blend.round
-        retained = self._memory and self._memory.retained
-        if self._memory is not None and is_new_round:
-            retained = decay_support(self._fit_blends(self._memory).blend)
-        means = self._local.convert_embeddings(prototypes)
-        latest = ClassMeans(np.array(blend.classes), np.array(blend.support, np.float64), means)
-        must_train = is_new_round and self.encoder.trains_locally
-        local = self._local.train_encoder(latest) if must_train else self._local
-        self._set_state(local, BlendMemory(blend.round, latest, retained))
+        context = state.tags_digest
+        is_new_round = history is None or history.round != blend.round
+        is_corrected = is_new_round and history is not None and history.context not in ("", context)
+        latest = _convert_blend(blend, encoder)
+        if latest is None:
+            # Without samples, an outdated blend still counts better than none.
+            if is_corrected and len(state.window.samples):
+                self._set_state(state._replace(history=None))
+            return
+        retained = None
+        if history is not None and not is_new_round:
+            context, retained = history.context, history.retained
+        elif history is not None and not is_corrected:
+            retained = decay_support(self._get_fit().blend or history.latest)
+        if is_new_round and isinstance(encoder, Encoder) and encoder.trains_locally:
+            round_count = state.training_round_count + 1
+            encoder = train_encoder(encoder, state.window.select_published(), latest, round_count)
+            state = state._replace(encoder=encoder, training_round_count=round_count)
+        history = BlendHistory(blend.round, context, latest, retained, latest.means[:0])
+        self._set_state(state._replace(history=history))
 
-    def predict(self, features: ArrayLike) -> NDArray[np.int64]:
+    def fit(self) -> None:
+        """Fit the classifier to the current state. Methods that need a newer fit call this."""
+        state = self._state
+        samples = state.window.select_valid()
+        self._fit = fit_site(
+            self._convert_features(samples["features"]),
+            samples["label"],
+            samples["time"],
+            self._convert_features(state.unlabelled.select_sample()),
+            state.history if self.mode != "none" else None,
+            self.mode == "sharing",
+            min(self.capacity or CLASS_COUNT, CLASS_COUNT - 1),
+        )
+        self._fitted_sample_count = len(state.window.digests)
+
+    def estimate_counts(self, features: ArrayLike) -> CountEstimates:
+        """Return the count and its interval for each row; zeros unless `can_predict`."""
+        rows = self._convert_features(features)
+        if not self.can_predict:
+            return CountEstimates(*np.zeros((3, len(rows)), np.int64))
+        return CountEstimates(*self._get_fit().estimate_counts(rows))
+
+    def predict(self, features: ArrayLike) -> Integers:
         """Return the count for each row of `features`; zeros unless `can_predict`."""
-        rows = self._local.convert_features(features)
-        counters, local_weights = self._select_counters()
-        if not counters:
-            return np.zeros(len(rows), np.int64)
-        self._adapted = {counter: self._adapt_counter(counter) for counter in counters}
-        posteriors = [self._adapted[counter].compute_probabilities(rows) for counter in counters]
-        if local_weights is None:
-            return select_counts(posteriors[0])
-        return select_counts(pool_probabilities(posteriors[0], posteriors[1], local_weights))
+        return self.estimate_counts(features).counts
+
+    def predict_interval(self, features: ArrayLike) -> tuple[Integers, Integers]:
+        """Return the inclusive lower and upper bounds of each row's 80% interval."""
+        return self.estimate_counts(features)[1:]
 
     def save(self, path: str | Path) -> None:
         """Write the whole model atomically. The file holds raw samples, so its mode is 0600."""
-        write_archive(
-            path,
-            _FORMAT_NAME,
-            {"mode": self.mode, "training_round_count": self._local.training_round_count}
-            | add_prefix("encoder", self.encoder.to_arrays())
-            | add_prefix("window", self._local.window.to_arrays())
-            | add_prefix("unlabelled", self._unlabelled.to_arrays())
-            | add_prefix("memory", self._memory.to_arrays() if self._memory else {}),
-        )
+        self._drop_outdated_fit()
+        write_archive(path, FORMAT_NAME, export_arrays(self._state), FORMAT_VERSION)
 
     @classmethod
-    def load(cls, path: str | Path) -> "SiteModel":
-        """Read a file that `save` wrote. Raises `ValueError` if `path` is not one."""
-        return read_archive(path, _FORMAT_NAME, cls._from_arrays)
+    def load(cls, path: str | Path, encoder: FeatureEncoder | None = None) -> "SiteModel":
+        """Read a file that `save` wrote. Raises `ValueError` if `path` is not one.
+
+        The file holds an `Encoder`; any other kind must be passed. An `encoder` of another space
+        replaces the model's.
+        """
+        state = read_archive(
+            path, FORMAT_NAME, lambda arrays: import_arrays(arrays, encoder), FORMAT_VERSION
+        )
+        return cls._restore_state(state, encoder)
+
+    def export_records(self) -> Mapping[str, bytes]:
+        """Return a snapshot of the state as small records. A key never changes its value."""
+        return StateRecords(self._state)
 
     @classmethod
-    def _from_arrays(cls, arrays: Arrays) -> "SiteModel":
-        encoder = Encoder.from_arrays(select_prefix("encoder", arrays))
-        window = SampleWindow.from_arrays(select_prefix("window", arrays))
-        memory = select_prefix("memory", arrays)
-        model = cls(encoder, mode=cast(Mode, str(arrays["mode"])))
-        model._set_state(
-            _LocalState(encoder, window, int(arrays["training_round_count"])),
-            BlendMemory.from_arrays(memory) if memory else None,
-        )
-        model._unlabelled = UnlabelledRows.from_arrays(select_prefix("unlabelled", arrays))
+    def from_records(
+        cls, records: Mapping[str, bytes], encoder: FeatureEncoder | None = None
+    ) -> "SiteModel":
+        """Invert `export_records`. See `load` for `encoder`. Raises `ValueError`."""
+        return cls._restore_state(import_records(records, encoder), encoder)
+
+    @classmethod
+    def _restore_state(cls, state: ModelState, encoder: FeatureEncoder | None) -> "SiteModel":
+        model = cls(state.encoder, mode=state.mode)
+        model._state = state
+        describe = operator.attrgetter("space", "feature_count")
+        if encoder is not None and describe(encoder) != describe(state.encoder):
+            model.set_encoder(encoder)
         return model
 
-    def _set_state(self, local: _LocalState, memory: BlendMemory | None) -> None:
-        if local is not self._local:
-            self._adapted = {}
-        self._local, self._memory, self._cached_fit = local, memory, None
+    def _set_state(self, state: ModelState) -> None:
+        self._state, self._fit = state, None
 
-    def _select_counters(self) -> tuple[list[FittedCounter], Floats | None]:
-        """Return the counters in use. If there are two, the second has the returned weights."""
-        statistics = self._local.statistics
-        local = [] if statistics is None else [statistics.local_counter]
-        if self.mode != "sharing" or self._memory is None:
-            return local, None
-        fit = self._fit_blends(self._memory)
-        return [fit.counter, *([] if fit.local_weights is None else local)], fit.local_weights
+    def _drop_outdated_fit(self) -> None:
+        if self._fitted_sample_count != len(self._state.window.digests):
+            self._fit = None
 
-    def _adapt_counter(self, counter: FittedCounter) -> Counter | AdaptedCounter:
-        if counter in self._adapted:
-            return self._adapted[counter]
-        rows = self._local.convert_features(self._unlabelled.select_sample())
-        return adapt_counter(counter, rows, min(self._unlabelled.refresh_index, MAX_SPAN))
+    def _get_fit(self) -> Fit:
+        if self._fit is None:
+            self.fit()
+        assert self._fit is not None
+        return self._fit
 
-    def _fit_blends(self, memory: BlendMemory) -> BlendFit:
-        if self._cached_fit is None:
-            statistics = self._local.statistics
-            fit = fit_cold_start if statistics is None else statistics.fit_blends
-            self._cached_fit = fit(memory.list_candidates())
-        return self._cached_fit
+    def _convert_features(self, features: ArrayLike) -> Floats:
+        """Return the classifier's coordinates: features if blends can be decoded to them."""
+        if _is_invertible(self.encoder):
+            return convert_features(features, self.encoder.feature_count).astype(np.float64)
+        return self.encoder.encode(features)
 
     def _build_status_tags(self) -> dict[str, str]:
-        if self.mode == "none":
-            return {}
+        self._drop_outdated_fit()
         tags: dict[str, str] = {MODE_TAG: self.mode}
-        if self._memory is not None:
-            fit = self._fit_blends(self._memory)
+        if self._state.history is not None:
+            fit = self._get_fit()
             if fit.gain is not None:
                 tags[GAIN_TAG] = f"{fit.gain:.2f}"
             if fit.is_fallback and self.mode == "sharing":
                 tags[MODE_TAG] = "fallback"
+        if self._state.unlabelled.is_stuck:
+            tags[MODE_TAG] = "stuck"
         return tags
+
+
+def _is_invertible(encoder: FeatureEncoder) -> bool:
+    return isinstance(encoder, Encoder) and encoder.decoding_weights is not None
+
+
+def _convert_blend(blend: Blend, encoder: FeatureEncoder) -> ClassMeans | None:
+    """Return the valid classes of `blend` in the classifier's coordinates, or None without any."""
+    shape = len(blend.classes), encoder.dimension
+    if len(blend.prototypes) != 4 * shape[0] * shape[1] or len(blend.support) != shape[0]:
+        return None
+    means = blend.get_prototypes().astype(np.float64).reshape(shape)
+    labels, support = np.array(blend.classes, np.int64), np.array(blend.support, np.float64)
+    is_valid = np.isfinite(means).all(axis=1) & (support > 0) & (support < np.inf)
+    is_valid &= (labels > np.maximum.accumulate(np.append(-1, labels))[:-1]) & (
+        labels < CLASS_COUNT
+    )
+    valid = ClassMeans(labels, support, means).select(is_valid)
+    if isinstance(encoder, Encoder) and _is_invertible(encoder):
+        valid = valid._replace(means=encoder.decode(valid.means))
+    return valid if is_valid.any() else None

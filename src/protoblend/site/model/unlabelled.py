@@ -1,57 +1,118 @@
-"""An even sample of the rows that a site has counted lately. It never leaves the site."""
+"""A sample of the rows that a site has counted lately, and the detection of a faulty sensor.
+
+The state depends only on the sequence of rows, not on how calls split it.
+"""
 
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.site.archive import Arrays
-from protoblend.site.model.adaptation import MIN_ROW_COUNT
+from protoblend.site.model.arrays import Booleans, Integers
 
+# The sample consists of runs of consecutive rows, which show how long a count lasts.
+RUN_LENGTH = 16
+# It has up to this many rows from the last `MAX_SPAN`, and always the latest `RECENT_ROW_COUNT`.
 MAX_ROW_COUNT = 512
-# Consecutive rows are correlated and show few counts, so the sample spans up to this many rows.
 MAX_SPAN = 8192
-# The sample is refreshed whenever the stream has doubled, and at least once in this many rows.
-_MAX_REFRESH_INTERVAL = 2048
+RECENT_ROW_COUNT = 64
+# The sample is refreshed when the stream has grown by about an eighth, within these limits.
+_MIN_REFRESH_INTERVAL, _MAX_REFRESH_INTERVAL = 32, 256
+# A sensor is stuck from this repetition of one row on.
+_STUCK_REPEAT_COUNT = 3
+# With fewer features, a healthy sensor may repeat a row.
+_MIN_CHECKED_FEATURE_COUNT = 4
+
+
+def create_row_dtype(feature_count: int) -> np.dtype[np.void]:
+    """`index` is the row's index among the accepted rows of the stream."""
+    return np.dtype([("index", "<i8"), ("features", "<f4", (feature_count,))])
 
 
 class UnlabelledRows(NamedTuple):
-    """Feature rows with their indices in the stream. Those from `refresh_index` on are pending."""
+    """The rows of the current sample and of the next one."""
 
-    features: NDArray[np.float32]
-    indices: NDArray[np.int64]
-    total_row_count: int = 0
-    refresh_index: int = 0
+    rows: NDArray[np.void]
+    total_row_count: int
+    # The stream's last row, accepted or not, and how often it has been repeated.
+    last_row: NDArray[np.float32]
+    repeat_count: int
 
     @classmethod
     def create_empty(cls, feature_count: int) -> "UnlabelledRows":
-        return cls(np.empty((0, feature_count), np.float32), np.empty(0, np.int64))
+        rows = np.empty(0, create_row_dtype(feature_count))
+        return cls(rows, 0, np.zeros(feature_count, np.float32), 0)
+
+    @property
+    def refresh_index(self) -> int:
+        """The length of the stream at the last refresh."""
+        return _find_refresh_indices(self.total_row_count)[0]
+
+    @property
+    def is_stuck(self) -> bool:
+        return self.repeat_count >= _STUCK_REPEAT_COUNT
 
     def select_sample(self) -> NDArray[np.float32]:
-        """Return the rows as of the last refresh."""
-        return self.features[self.indices < self.refresh_index]
+        """Return the feature rows as of the last refresh, oldest first."""
+        return self.rows["features"][_mark_sample(self.rows["index"], self.refresh_index)]
 
     def count_rows_until_refresh(self) -> int:
-        """Return how many more rows cause the next refresh; at least 1."""
-        interval = min(max(self.refresh_index, MIN_ROW_COUNT), _MAX_REFRESH_INTERVAL)
-        return self.refresh_index + interval - self.total_row_count
+        """Return how many more accepted rows cause the next refresh; at least 1."""
+        return _find_refresh_indices(self.total_row_count)[1] - self.total_row_count
 
-    def add_rows(self, rows: NDArray[np.float32]) -> "UnlabelledRows":
-        total_row_count = self.total_row_count + len(rows)
-        must_refresh = len(rows) >= self.count_rows_until_refresh()
-        refresh_index = total_row_count if must_refresh else self.refresh_index
-        # A power of two, so that each sample is a subset of the rows that the last one kept.
-        stride = 1 << (max(min(refresh_index, MAX_SPAN) - 1, 0) // MAX_ROW_COUNT).bit_length()
-        indices = np.concatenate([self.indices, np.arange(self.total_row_count, total_row_count)])
-        is_kept = (indices % stride == 0) & (indices >= refresh_index - MAX_SPAN)
-        is_old_kept, is_new_kept = np.split(is_kept, [len(self.indices)])
-        features = np.concatenate([self.features[is_old_kept], rows[is_new_kept]])
-        return UnlabelledRows(features, indices[is_kept], total_row_count, refresh_index)
+    def find_faults(self, features: NDArray[np.float32]) -> Booleans:
+        """Mark the rows of a stuck or dead sensor, if `features` continue the stream."""
+        return (self._count_repeats(features) >= _STUCK_REPEAT_COUNT) | _find_dead_rows(features)
 
-    def to_arrays(self) -> Arrays:
-        return {name: np.asarray(value) for name, value in self._asdict().items()}
+    def add_rows(self, features: NDArray[np.float32]) -> "UnlabelledRows":
+        """Return the state after `features`. Repeated and dead rows are not accepted."""
+        if not len(features):
+            return self
+        repeat_counts = self._count_repeats(features)
+        accepted = np.flatnonzero((repeat_counts == 0) & ~_find_dead_rows(features))
+        total_row_count = self.total_row_count + len(accepted)
+        indices = np.append(self.rows["index"], np.arange(self.total_row_count, total_row_count))
+        current_index, next_index = _find_refresh_indices(total_row_count)
+        is_kept = _mark_sample(indices, current_index) | _mark_sample(indices, next_index)
+        is_old_kept, is_new_kept = np.split(is_kept, [len(self.rows)])
+        new = np.empty(is_new_kept.sum(), self.rows.dtype)
+        new["index"] = indices[len(self.rows) :][is_new_kept]
+        new["features"] = features[accepted[is_new_kept]]
+        rows = np.concatenate([self.rows[is_old_kept], new]) if len(new) else self.rows
+        return UnlabelledRows(rows, total_row_count, features[-1].copy(), int(repeat_counts[-1]))
 
-    @classmethod
-    def from_arrays(cls, arrays: Arrays) -> "UnlabelledRows":
-        counts = int(arrays["total_row_count"]), int(arrays["refresh_index"])
-        return cls(arrays["features"], arrays["indices"], *counts)
+    def _count_repeats(self, features: NDArray[np.float32]) -> Integers:
+        """Return, for each row, the number of equal rows directly before it."""
+        positions = np.arange(len(features))
+        if features.shape[1] < _MIN_CHECKED_FEATURE_COUNT:
+            return np.zeros_like(positions)
+        is_changed = np.append(
+            (features[:1] != self.last_row).any(axis=1), (features[1:] != features[:-1]).any(axis=1)
+        )
+        starts = np.where(is_changed, positions, -1 - self.repeat_count)
+        return np.asarray(positions - np.maximum.accumulate(starts))
+
+
+def _find_dead_rows(features: NDArray[np.float32]) -> Booleans:
+    """Mark the rows in which every feature has the same value, such as 0 or a saturated one."""
+    is_flat = (features == features[:, :1]).all(axis=1)
+    return np.asarray(is_flat & (features.shape[1] >= _MIN_CHECKED_FEATURE_COUNT))
+
+
+def _find_refresh_indices(row_count: int) -> tuple[int, int]:
+    """Return the stream lengths of the last refresh and of the next one."""
+    interval = (1 << row_count.bit_length()) // 16
+    interval = min(max(interval, _MIN_REFRESH_INTERVAL), _MAX_REFRESH_INTERVAL)
+    last_index = row_count // interval * interval
+    return last_index, last_index + interval
+
+
+def _mark_sample(indices: Integers, refresh_index: int) -> Booleans:
+    """Mark the row `indices` that are in the sample of a stream of `refresh_index` rows."""
+    runs = np.arange(max(refresh_index - MAX_SPAN, 0), refresh_index, RUN_LENGTH) // RUN_LENGTH
+    # Multiples of higher powers of two win, then later runs. The sample is therefore spread
+    # evenly, and never needs a run that an earlier sample dropped.
+    priorities = np.where(runs, runs & -runs, MAX_SPAN)
+    selected = runs[np.argsort(priorities, kind="stable")[-MAX_ROW_COUNT // RUN_LENGTH :]]
+    is_recent = (indices >= refresh_index - RECENT_ROW_COUNT) & (indices < refresh_index)
+    return np.asarray(np.isin(indices // RUN_LENGTH, selected, kind="sort") | is_recent)

@@ -7,7 +7,6 @@ import pytest
 
 from protoblend.site.encoder import create_encoder
 from protoblend.site.model.estimator import SiteModel
-from protoblend.site.model.unlabelled import MAX_ROW_COUNT, MAX_SPAN, UnlabelledRows
 from tests.support.toy_site import ALL_CLASSES, FEATURE_COUNT, ToySite, create_blend
 
 ENCODER = create_encoder(FEATURE_COUNT)
@@ -51,7 +50,7 @@ def test_unlabelled_rows_locate_counts_that_were_never_labelled():
     assert site.compute_mae(model, ALL_CLASSES[9:]) < 0.8 * mae
 
 
-def test_unlabelled_rows_never_reach_an_upload():
+def test_unlabelled_rows_never_reach_a_prototype():
     site = ToySite()
     model = site.train(60)
     model.apply_blend(create_blend(ENCODER, ToySite(seed=99).means))
@@ -62,7 +61,7 @@ def test_unlabelled_rows_never_reach_an_upload():
     features, labels = site.draw(10)
     for item in (model, reference):
         item.add_samples(features, labels)
-    assert model.build_upload() == reference.build_upload()
+    assert model.build_upload().prototypes == reference.build_upload().prototypes
 
 
 @pytest.mark.parametrize("kind", ["one_count", "stuck_sensor", "noise", "glitches", "stale"])
@@ -96,7 +95,7 @@ def test_site_with_correlated_noise_waits_for_more_rows():
 
 def test_counts_do_not_depend_on_the_order_of_the_rows():
     site = ToySite()
-    model, rows = site.train(60), site.draw(300)[0]
+    model, rows = site.train(60), site.draw(320)[0]
     other = copy.copy(model)
     model.add_unlabelled_rows(rows)
     other.add_unlabelled_rows(rows[::-1])
@@ -131,17 +130,4 @@ def test_restored_model_keeps_its_adaptation(tmp_path):
     model.save(tmp_path / "model")
     restored = SiteModel.load(tmp_path / "model")
     assert site.compute_mae(restored) == site.compute_mae(model)
-    assert restored.count_rows_until_adaptation() == 150
-
-
-@pytest.mark.parametrize("batch_size", [7, 1000, 30_000])
-def test_sample_is_bounded_and_spans_the_recent_rows(batch_size):
-    unlabelled, stream = UnlabelledRows.create_empty(1), np.arange(30_000, dtype=np.float32)
-    for start in range(0, len(stream), batch_size):
-        unlabelled = unlabelled.add_rows(stream[start : start + batch_size, None])
-        assert len(unlabelled.select_sample()) <= MAX_ROW_COUNT
-        assert len(unlabelled.features) <= 2 * MAX_ROW_COUNT
-    sample = unlabelled.select_sample()[:, 0]
-    assert set(np.diff(sample)) == {MAX_SPAN / MAX_ROW_COUNT}
-    assert len(sample) == MAX_ROW_COUNT
-    assert sample[-1] > len(stream) - MAX_SPAN / 3
+    assert restored.count_rows_until_adaptation() == 6

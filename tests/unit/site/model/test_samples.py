@@ -2,9 +2,8 @@ import numpy as np
 import pytest
 
 from protoblend.site.encoder import create_encoder
-from protoblend.site.model import window
+from protoblend.site.model import samples
 from protoblend.site.model.estimator import SiteModel
-from protoblend.site.model.window import SampleWindow
 
 SAMPLE_COUNT = 150
 # With one-hot features, a prototype shows the weight of every sample in it.
@@ -25,7 +24,7 @@ def test_changing_three_samples_between_uploads_is_not_enough():
 
 @pytest.mark.parametrize("seed", range(5))
 def test_no_combination_of_uploads_isolates_a_sample(seed, tmp_path, monkeypatch):
-    monkeypatch.setattr(window, "WINDOW_SIZE", 40)
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 40)
     rng = np.random.default_rng(seed)
     labels = rng.choice(3, SAMPLE_COUNT, p=[0.7, 0.2, 0.1])
     model, position, saved_position, prototypes = SiteModel(create_encoder(SAMPLE_COUNT)), 0, 0, []
@@ -55,16 +54,3 @@ def test_class_is_published_in_blocks_of_three():
         counts.append(model.build_upload().sample_counts)
     assert counts == [(), (), (3,), (3,), (3,), (6,), (6,)]
     assert model.build_upload().get_prototypes().tolist() == [[2.5]]
-
-
-def test_window_is_bounded_and_keeps_a_rare_class():
-    samples = SampleWindow.create_empty(1).add_samples(np.zeros((5, 1)), [20] * 5, None)
-    samples = samples.add_samples(np.arange(10_000)[:, None], np.zeros(10_000), None)
-    assert np.bincount(samples.labels)[[0, 20]].tolist() == [2050, 5]
-    assert samples.features[-1] == 9999
-
-
-def test_large_batch_sorted_by_label_keeps_its_class_frequencies():
-    labels = np.repeat([0, 1, 2], [6000, 3000, 1000])
-    samples = SampleWindow.create_empty(1).add_samples(np.zeros((10_000, 1)), labels, None)
-    assert np.bincount(samples.labels) / 2048 == pytest.approx([0.6, 0.3, 0.1], abs=0.005)

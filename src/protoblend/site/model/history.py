@@ -5,21 +5,23 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.site.archive import Arrays, add_prefix, select_prefix
-from protoblend.site.model.calibration import ClassMeans
-from protoblend.site.model.noise import Floats
+from protoblend.site.model.arrays import ClassMeans, Floats
 
 # For each later blend. The retained support halves in about 700 rounds, or five days.
 _SUPPORT_DECAY = 0.999
 _MIN_SUPPORT = 0.01
 
 
-class BlendMemory(NamedTuple):
-    """Blends in the counter's coordinates. `retained` is None until a second blend arrives."""
+class BlendHistory(NamedTuple):
+    """Blends in the classifier's coordinates."""
 
     round: int
+    # Identifies the site's tags and the cluster's settings. Empty if they are unknown.
+    context: str
     latest: ClassMeans
-    retained: ClassMeans | None = None
+    retained: ClassMeans | None
+    # `[row, dimension]`: see `Blend.fleet_deviations`.
+    fleet_deviations: Floats
 
     def list_candidates(self) -> list[ClassMeans]:
         """Return the latest blend with the classes that it left out, then each blend alone."""
@@ -27,27 +29,13 @@ class BlendMemory(NamedTuple):
             return [self.latest]
         if np.isin(self.retained.labels, self.latest.labels).all():
             return [self.latest, self.retained]
-        return [_complete(self.latest, self.retained), self.latest, self.retained]
+        return [_complete_blend(self.latest, self.retained), self.latest, self.retained]
 
-    def map_means(self, convert: Callable[[Floats], Floats]) -> "BlendMemory":
-        """Return the same blends in other coordinates."""
-        blends = [blend for blend in (self.latest, self.retained) if blend is not None]
-        return BlendMemory(
-            self.round, *(blend._replace(means=convert(blend.means)) for blend in blends)
-        )
-
-    def to_arrays(self) -> Arrays:
-        arrays = {"round": np.array(self.round)} | add_prefix("latest", self.latest._asdict())
-        return arrays | add_prefix("retained", self.retained._asdict() if self.retained else {})
-
-    @classmethod
-    def from_arrays(cls, arrays: Arrays) -> "BlendMemory":
-        retained = select_prefix("retained", arrays)
-        return cls(
-            int(arrays["round"]),
-            ClassMeans(**select_prefix("latest", arrays)),
-            ClassMeans(**retained) if retained else None,
-        )
+    def convert_coordinates(self, convert: Callable[[Floats], Floats]) -> "BlendHistory":
+        """Return the same blends in other coordinates. Fleet deviations are dropped."""
+        latest = self.latest._replace(means=convert(self.latest.means))
+        retained = self.retained and self.retained._replace(means=convert(self.retained.means))
+        return BlendHistory(self.round, self.context, latest, retained, latest.means[:0])
 
 
 def decay_support(blend: ClassMeans) -> ClassMeans:
@@ -55,7 +43,7 @@ def decay_support(blend: ClassMeans) -> ClassMeans:
     return blend._replace(counts=np.maximum(blend.counts * _SUPPORT_DECAY, _MIN_SUPPORT))
 
 
-def _complete(blend: ClassMeans, other: ClassMeans) -> ClassMeans:
+def _complete_blend(blend: ClassMeans, other: ClassMeans) -> ClassMeans:
     is_shared = np.isin(other.labels, blend.labels)
     shared, extra = other.select(is_shared), other.select(~is_shared)
     # Two blends differ by an offset, which their shared classes measure.

@@ -1,0 +1,28 @@
+"""Array types that the parts of the site model share."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+Floats = NDArray[np.float64]
+Integers = NDArray[np.int64]
+Booleans = NDArray[np.bool_]
+
+
+class ClassMeans(NamedTuple):
+    """Mean rows, each with its class and its sample count (for a blend, its support)."""
+
+    labels: Integers
+    counts: Floats
+    means: Floats
+
+    def select(self, indices: slice | Booleans) -> "ClassMeans":
+        return ClassMeans(self.labels[indices], self.counts[indices], self.means[indices])
+
+
+def compute_class_means(rows: Floats, labels: Integers) -> ClassMeans:
+    """Return the mean of each class that has a row."""
+    classes, counts = np.unique(labels, return_counts=True)
+    weights = (labels == classes[:, None]) / counts[:, None]
+    return ClassMeans(classes, counts.astype(np.float64), weights @ rows)

@@ -1,0 +1,61 @@
+"""The mean embedding of a site's unlabelled rows, from which the cluster chooses its peers."""
+
+import hashlib
+from typing import NamedTuple
+
+import numpy as np
+
+from protoblend.protocol.limits import MIN_UNLABELLED_COUNT
+from protoblend.site.encoder import FeatureEncoder
+from protoblend.site.model.arrays import Floats
+from protoblend.site.model.unlabelled import UnlabelledRows
+
+DAY_SECONDS = 86400.0
+# A row is left out if its squared distance to the median exceeds this multiple of most rows'.
+_GLITCH_RATIO = 1e4
+
+
+class SharedMean(NamedTuple):
+    """The published mean. Times are Unix seconds."""
+
+    space: str
+    embedding: Floats
+    row_count: int
+    # The length of the stream when it was computed.
+    refresh_index: int
+    first_published_at: float
+    published_at: float
+
+
+def update_shared_mean(
+    mean: SharedMean | None, unlabelled: UnlabelledRows, encoder: FeatureEncoder, now: float
+) -> SharedMean | None:
+    """Return the mean to publish at `now`.
+
+    It changes whenever the stream has doubled on the first day, and later at most once a day.
+    """
+    if mean is not None and mean.space == encoder.space:
+        # After the clock is set back, the day starts again.
+        mean = mean._replace(published_at=min(mean.published_at, now))
+        is_first_day = 0 <= now - mean.first_published_at < DAY_SECONDS
+        has_doubled = is_first_day and unlabelled.refresh_index >= 2 * mean.refresh_index
+        is_due = has_doubled or now - mean.published_at >= DAY_SECONDS
+        if not is_due or unlabelled.refresh_index == mean.refresh_index:
+            return mean
+    features = unlabelled.select_sample()
+    if len(features) < MIN_UNLABELLED_COUNT:
+        return mean
+    rows = encoder.encode(features)
+    distances = np.square(rows - np.median(rows, axis=0)).sum(axis=1)
+    rows = rows[distances <= _GLITCH_RATIO * np.quantile(distances, 0.9)]
+    if len(np.unique(rows, axis=0)) < MIN_UNLABELLED_COUNT:
+        return mean
+    # Means may share rows with each other and with prototypes. With secret weights that differ
+    # in every mean, no difference of uploads cancels those rows and leaves a single one.
+    seed = int.from_bytes(hashlib.sha256(features.tobytes()).digest())
+    weights = np.random.default_rng(seed).uniform(0.5, 1.5, len(rows))
+    first_published_at = now if mean is None else mean.first_published_at
+    embedding = weights @ rows / weights.sum()
+    return SharedMean(
+        encoder.space, embedding, len(rows), unlabelled.refresh_index, first_published_at, now
+    )

@@ -1,0 +1,239 @@
+"""Everything that a site model knows, and its two stored forms: a file, and records."""
+
+import functools
+import hashlib
+import io
+import weakref
+import zipfile
+from collections.abc import Callable, Iterator, Mapping
+from typing import Literal, NamedTuple, cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.site.archive import Arrays, add_prefix, select_prefix
+from protoblend.site.encoder import Encoder, FeatureEncoder
+from protoblend.site.model.arrays import ClassMeans
+from protoblend.site.model.history import BlendHistory
+from protoblend.site.model.samples import SampleWindow, create_sample_dtype
+from protoblend.site.model.shared_mean import SharedMean
+from protoblend.site.model.unlabelled import UnlabelledRows, create_row_dtype
+
+Mode = Literal["sharing", "shadow", "none"]
+FORMAT_NAME = "protoblend-site-model"
+FORMAT_VERSION = 2
+_DIGESTS_PER_RECORD = 128
+# An encoder is immutable and can be large, so its record is built once.
+_ENCODER_RECORDS: weakref.WeakKeyDictionary[Encoder, tuple[str, bytes]] = (
+    weakref.WeakKeyDictionary()
+)
+
+
+class ModelState(NamedTuple):
+    """Immutable. It holds no fitted value: the classifier is a function of it."""
+
+    encoder: FeatureEncoder
+    window: SampleWindow
+    unlabelled: UnlabelledRows
+    history: BlendHistory | None = None
+    shared_mean: SharedMean | None = None
+    mode: Mode = "sharing"
+    capacity: int | None = None
+    shares_unlabelled_mean: bool = True
+    # Identifies the tags of the last upload.
+    tags_digest: str = ""
+    # For how many rounds the site has trained an encoder with `trains_locally`.
+    training_round_count: int = 0
+
+
+class _OpaqueEncoder(NamedTuple):
+    """Stands in for an encoder whose parameters the state does not hold."""
+
+    space: str
+    feature_count: int
+    dimension: int
+
+
+def export_arrays(state: ModelState) -> Arrays:
+    """Return the arrays of a model file."""
+    encoder = state.encoder.to_arrays() if isinstance(state.encoder, Encoder) else {}
+    return (
+        _export_header(state)
+        | add_prefix("encoder", encoder)
+        | _export_history(state.history)
+        | _export_mean(state.shared_mean)
+        | {"samples": state.window.samples, "digests": state.window.digests}
+        | {"rows": state.unlabelled.rows}
+    )
+
+
+def import_arrays(arrays: Arrays, encoder: FeatureEncoder | None) -> ModelState:
+    """Invert `export_arrays`, or read version 1. `encoder` replaces one that is not stored."""
+    if int(arrays["format_version"]) == 1:
+        return _import_version_1(arrays)
+    space, feature_count = str(arrays["space"]), len(arrays["last_row"])
+    if stored := select_prefix("encoder", arrays):
+        encoder = Encoder.from_arrays(stored)
+    elif encoder is None:
+        raise ValueError(f"it needs its encoder, of space {space}, which it does not hold")
+    elif (encoder.space, encoder.feature_count) != (space, feature_count):
+        # The caller switches to `encoder` at once, which never encodes with the old one.
+        encoder = cast(FeatureEncoder, _OpaqueEncoder(space, feature_count, 0))
+    samples = arrays["samples"].view(create_sample_dtype(feature_count))
+    rows = arrays["rows"].view(create_row_dtype(feature_count))
+    digests = arrays["digests"].view("<i8")
+    if [len(samples), len(digests), len(rows)] != arrays["lengths"].tolist():
+        raise ValueError("samples or rows are missing")
+    row_counts = int(arrays["total_row_count"]), int(arrays["repeat_count"])
+    history, mean = select_prefix("history", arrays), select_prefix("mean", arrays)
+    scalars = {name: array.item() for name, array in mean.items() if array.ndim == 0}
+    return ModelState(
+        encoder,
+        SampleWindow(samples, digests),
+        UnlabelledRows(rows, row_counts[0], arrays["last_row"], row_counts[1]),
+        _import_history(history) if history else None,
+        SharedMean(**scalars, embedding=mean["embedding"]) if mean else None,
+        cast(Mode, str(arrays["mode"])),
+        None if arrays["capacity"] < 0 else int(arrays["capacity"]),
+        bool(arrays["shares_unlabelled_mean"]),
+        str(arrays["tags_digest"]),
+        int(arrays["training_round_count"]),
+    )
+
+
+class StateRecords(Mapping[str, bytes]):
+    """`state` as small records, for a store that writes only what changed.
+
+    A key never maps to other bytes in a later state of the same model. Values are built on access.
+    """
+
+    def __init__(self, state: ModelState) -> None:
+        parts = [
+            _encode_part("header", _export_header(state)),
+            _encode_part("history", _export_history(state.history)),
+            _encode_part("mean", _export_mean(state.shared_mean)),
+        ]
+        if isinstance(encoder := state.encoder, Encoder):
+            if encoder not in _ENCODER_RECORDS:
+                arrays = add_prefix("encoder", encoder.to_arrays())
+                _ENCODER_RECORDS[encoder] = _encode_part("encoder", arrays)
+            parts.append(_ENCODER_RECORDS[encoder])
+        self._readers: dict[str, Callable[[], bytes]] = {
+            key: functools.partial(bytes, value) for key, value in parts
+        }
+        samples, digests = state.window
+        rows = state.unlabelled.rows
+        versions = digests[samples["index"]] ^ samples["status"] << 32
+        self._add_table("samples", samples, samples["index"], versions)
+        row_hashes = rows["features"].view("<u4").sum(axis=1, dtype=np.int64)
+        self._add_table("rows", rows, rows["index"], row_hashes)
+        starts = np.arange(0, len(digests), _DIGESTS_PER_RECORD)
+        self._add_table(
+            "digests", digests, starts, np.add.reduceat(digests, starts), _DIGESTS_PER_RECORD
+        )
+
+    def _add_table(
+        self,
+        name: str,
+        table: NDArray[np.generic],
+        indices: NDArray[np.int64],
+        versions: NDArray[np.int64],
+        step: int = 1,
+    ) -> None:
+        keys = zip(indices.tolist(), versions.view(np.uint64).tolist(), strict=True)
+        for start, (index, version) in zip(range(0, len(table), step), keys, strict=True):
+            self._readers[f"{name}/{index:012x}-{version:x}"] = table[start : start + step].tobytes
+
+    def __getitem__(self, key: str) -> bytes:
+        return self._readers[key]()
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._readers)
+
+    def __len__(self) -> int:
+        return len(self._readers)
+
+
+def import_records(records: Mapping[str, bytes], encoder: FeatureEncoder | None) -> ModelState:
+    """Invert `StateRecords`. Raises `ValueError` if records are corrupt or missing."""
+    tables = {"samples": bytearray(), "digests": bytearray(), "rows": bytearray()}
+    arrays: Arrays = {}
+    try:
+        for key in sorted(records):
+            if (name := key.partition("/")[0]) in tables:
+                tables[name] += records[key]
+            else:
+                arrays |= np.lib.npyio.NpzFile(io.BytesIO(records[key]), allow_pickle=False)
+        if int(arrays["version"]) != FORMAT_VERSION:
+            raise ValueError(f"their version is {arrays['version']}; expected {FORMAT_VERSION}")
+        arrays |= {name: np.frombuffer(table, np.uint8) for name, table in tables.items()}
+        return import_arrays(arrays | {"format_version": arrays["version"]}, encoder)
+    except (KeyError, ValueError, TypeError, EOFError, zipfile.BadZipFile) as error:
+        raise ValueError(f"cannot read the site model's records: {error}") from None
+
+
+def _encode_part(name: str, arrays: Arrays) -> tuple[str, bytes]:
+    """Return a key with a hash of the content, and the arrays in `.npz` format."""
+    buffer = io.BytesIO()
+    with zipfile.ZipFile(buffer, "w") as archive:
+        for array_name, array in arrays.items():
+            # `ZipInfo` has a fixed date, so equal arrays give equal bytes.
+            with archive.open(zipfile.ZipInfo(f"{array_name}.npy"), "w") as file:
+                np.lib.format.write_array(file, array, allow_pickle=False)
+    return f"{name}/{hashlib.sha256(buffer.getbuffer()).hexdigest()[:16]}", buffer.getvalue()
+
+
+def _export_header(state: ModelState) -> Arrays:
+    values = {
+        "version": FORMAT_VERSION,
+        "space": state.encoder.space,
+        "mode": state.mode,
+        "capacity": -1 if state.capacity is None else state.capacity,
+        "shares_unlabelled_mean": state.shares_unlabelled_mean,
+        "tags_digest": state.tags_digest,
+        "training_round_count": state.training_round_count,
+        "lengths": [*map(len, state.window), len(state.unlabelled.rows)],
+        "total_row_count": state.unlabelled.total_row_count,
+        "last_row": state.unlabelled.last_row,
+        "repeat_count": state.unlabelled.repeat_count,
+    }
+    return {name: np.asarray(value) for name, value in values.items()}
+
+
+def _export_mean(mean: SharedMean | None) -> Arrays:
+    values = mean._asdict() if mean else {}
+    return {f"mean.{name}": np.asarray(value) for name, value in values.items()}
+
+
+def _export_history(history: BlendHistory | None) -> Arrays:
+    if history is None:
+        return {}
+    arrays = {"round": np.array(history.round), "context": np.array(history.context)}
+    arrays |= {"fleet_deviations": history.fleet_deviations}
+    arrays |= add_prefix("latest", history.latest._asdict())
+    arrays |= add_prefix("retained", history.retained._asdict() if history.retained else {})
+    return add_prefix("history", arrays)
+
+
+def _import_history(arrays: Arrays) -> BlendHistory:
+    latest, retained = ClassMeans(**select_prefix("latest", arrays)), None
+    if retained_arrays := select_prefix("retained", arrays):
+        retained = ClassMeans(**retained_arrays)
+    # Version 1 has neither a context nor fleet deviations.
+    context = str(arrays.get("context", ""))
+    deviations = arrays.get("fleet_deviations", latest.means[:0])
+    return BlendHistory(int(arrays["round"]), context, latest, retained, deviations)
+
+
+def _import_version_1(arrays: Arrays) -> ModelState:
+    encoder = Encoder.from_arrays(select_prefix("encoder", arrays))
+    unlabelled = UnlabelledRows.create_empty(encoder.feature_count)
+    history = select_prefix("memory", arrays)
+    return ModelState(
+        encoder,
+        SampleWindow.import_samples(**select_prefix("window", arrays)),
+        unlabelled.add_rows(arrays["unlabelled.features"]),
+        _import_history(history) if history else None,
+        mode=cast(Mode, str(arrays["mode"])),
+        training_round_count=int(arrays["training_round_count"]),
+    )
