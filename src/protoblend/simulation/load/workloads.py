@@ -7,7 +7,7 @@ from typing import Protocol
 import numpy as np
 
 from protoblend.protocol.blends import Blend
-from protoblend.protocol.uploads import Upload
+from protoblend.protocol.uploads import Upload, downgrade_upload
 from protoblend.simulation.fleets.fleet import SyntheticSite
 from protoblend.simulation.fleets.scenarios import (
     DEFAULT_GENERATOR,
@@ -103,6 +103,9 @@ class ModelWorkload:
         self._added_sample_count = sample_count
         upload = self._model.build_upload(self._tags)
         self._recorder.add_content(upload)
+        if upload.unlabelled_count:
+            # The client sends this form to a round of algorithm version 1.
+            self._recorder.add_content(downgrade_upload(upload, 1))
         return upload
 
     def accept_blend(self, blend: HeldBlend, is_first_round: bool) -> None:
