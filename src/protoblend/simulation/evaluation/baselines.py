@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.simulation.evaluation.sources import SiteData, SiteInfo
-from protoblend.site.encoder import Encoder
+from protoblend.site.encoder import FeatureEncoder
 
 # Candidates for the ridge penalty, as multiples of the feature count.
 _RIDGE_PENALTIES = np.geomspace(1e-2, 1e2, 9)
@@ -54,7 +54,7 @@ def predict_ridge(site: SiteData) -> NDArray[np.int64]:
 
 
 def predict_nearest_mean(
-    site: SiteData, encoder: Encoder, blend: Blend | None
+    site: SiteData, encoder: FeatureEncoder, blend: Blend | None
 ) -> NDArray[np.int64]:
     """Use the blend's prototypes as they are, and the site's own means for the other classes."""
     prototypes = np.zeros((CLASS_COUNT, encoder.dimension))

@@ -167,7 +167,9 @@ def _is_csv(path: Path | None) -> bool:
 
 
 def _open_csv_fleet(path: Path, options: EvaluateOptions, error_console: Console) -> CsvFleet:
-    fleet = load_fleet_csv(path, options.columns, options.test_from)
+    fleet = load_fleet_csv(
+        path, options.columns, options.test_from, has_encoder=bool(options.encoder_path)
+    )
     for message in fleet.invalid_row_messages:
         error_console.print(f"Warning: skipped {message}")
     if fleet.counter_names:

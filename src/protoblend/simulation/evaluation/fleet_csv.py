@@ -35,7 +35,7 @@ class _SiteRows:
 class CsvFleet:
     """Rows before `test_start` (Unix seconds) are for training. Later ones are counted in order."""
 
-    def __init__(self, reader: RowReader, test_from: str | None) -> None:
+    def __init__(self, reader: RowReader, test_from: str | None, drops_counters: bool) -> None:
         if not reader.header.time_indices:
             raise ValueError("the header names no time column; pass --time-column")
         self.invalid_row_count = 0
@@ -44,9 +44,9 @@ class CsvFleet:
         self._features, self._labels, self._times, row_numbers = self._read_rows(reader)
         self._site_ids = sorted(self._sites)
 
-        is_counter = np.any(
-            [find_counter_columns(np.array(site.first_rows)) for site in self._sites.values()], 0
-        )
+        is_counter = np.zeros(len(reader.feature_names), bool)
+        for site in self._sites.values() if drops_counters else ():
+            is_counter |= find_counter_columns(np.array(site.first_rows))
         self._feature_indices = np.flatnonzero(~is_counter | is_counter.all())
         self.feature_names = [reader.feature_names[index] for index in self._feature_indices]
         self.counter_names = sorted({*reader.feature_names} - {*self.feature_names})
@@ -155,14 +155,21 @@ def format_time(seconds: float) -> str:
 
 
 def load_fleet_csv(
-    path: str | Path, columns: ColumnOptions | None = None, test_from: str | None = None
+    path: str | Path,
+    columns: ColumnOptions | None = None,
+    test_from: str | None = None,
+    *,
+    has_encoder: bool = False,
 ) -> CsvFleet:
-    """Read a fleet. Raises `ValueError` with the path. Invalid rows are skipped and counted."""
+    """Read a fleet. Raises `ValueError` with the path. Invalid rows are skipped and counted.
+
+    Columns that count rows are left out, unless `columns` or an encoder determines the features.
+    """
     columns = columns or ColumnOptions()
     try:
         with open(path, encoding="utf-8-sig", errors="replace") as file:
             reader = RowReader(file, columns._replace(site=columns.site or SITE_COLUMN))
-            return CsvFleet(reader, test_from)
+            return CsvFleet(reader, test_from, not (has_encoder or columns.features))
     except OSError as error:
         raise ValueError(f"cannot read {path}: {error.strerror or error}") from None
     except ValueError as error:

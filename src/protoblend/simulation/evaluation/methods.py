@@ -14,7 +14,7 @@ from protoblend.protocol.uploads import Upload
 from protoblend.simulation.evaluation.baselines import predict_nearest_mean, predict_ridge
 from protoblend.simulation.evaluation.results import UNCALIBRATED_SUFFIX
 from protoblend.simulation.evaluation.sources import SiteData
-from protoblend.site.encoder import Encoder
+from protoblend.site.encoder import FeatureEncoder
 from protoblend.site.model.estimator import SiteModel
 
 EVALUATION_ROUND = 1
@@ -39,7 +39,7 @@ class SitePredictions(NamedTuple):
 class SiteRunner:
     """Takes a site through its life: samples and unlabelled rows, upload, blend, test rows."""
 
-    encoder: Encoder
+    encoder: FeatureEncoder
     use_tags: bool
     # Whether the site model receives unlabelled rows.
     adapts: bool
@@ -80,8 +80,8 @@ class SiteRunner:
                     model.apply_blend(blend)
                 intervals = result.intervals[method] = np.zeros((row_count, 2), np.int8)
                 for batch in self._feed_test_rows(model, site):
-                    counts[batch] = model.predict(site.test_features[batch])
-                    intervals[batch] = _predict_interval(model, site.test_features[batch])
+                    estimates = model.estimate_counts(site.test_features[batch])
+                    counts[batch], intervals[batch, 0], intervals[batch, 1] = estimates
         return result
 
     def _feed_test_rows(self, model: SiteModel, site: SiteData) -> Iterator[slice]:
@@ -107,14 +107,7 @@ def _stream_rows(model: SiteModel, rows: NDArray[np.float32]) -> Iterator[slice]
         start = batch.stop
 
 
-def _predict_interval(model: SiteModel, features: NDArray[np.float32]) -> NDArray[np.int64]:
-    if not hasattr(model, "predict_interval"):
-        return np.repeat(model.predict(features)[:, None], 2, axis=1)
-    bounds = model.predict_interval(features)
-    return np.column_stack(bounds[-2:]) if isinstance(bounds, tuple) else np.asarray(bounds)
-
-
-def _create_oracle_blend(site: SiteData, encoder: Encoder) -> Blend:
+def _create_oracle_blend(site: SiteData, encoder: FeatureEncoder) -> Blend:
     assert site.compute_true_means is not None
     return Blend(
         site_id=site.info.site_id,

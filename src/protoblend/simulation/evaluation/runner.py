@@ -25,7 +25,7 @@ from protoblend.simulation.evaluation.results import (
     Evaluation,
 )
 from protoblend.simulation.evaluation.sources import FleetSource, SiteData, SiteInfo
-from protoblend.site.encoder import Encoder, create_encoder
+from protoblend.site.encoder import FeatureEncoder, create_encoder
 
 _MAX_BATCH_SIZE = 64
 _BATCHES_PER_PROCESS = 6
@@ -56,7 +56,7 @@ class FleetEvaluator:
         peer_parameters: Mapping[str, float] | None = None,
         use_tags: bool = True,
         adapts: bool = True,
-        encoder: Encoder | None = None,
+        encoder: FeatureEncoder | None = None,
         report_progress: ProgressReporter = lambda fraction: None,
     ) -> None:
         self._peer_parameters = dict(peer_parameters or {})
@@ -221,7 +221,7 @@ def run_evaluation(
     peer_parameters: Mapping[str, float] | None = None,
     use_tags: bool = True,
     adapts: bool = True,
-    encoder: Encoder | None = None,
+    encoder: FeatureEncoder | None = None,
 ) -> Evaluation:
     """Predict every test row with each of `methods`.
 
