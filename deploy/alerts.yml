@@ -116,7 +116,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "The mean gain of a cohort is {{ $value | humanize }}: blends raise its counting error"
+          summary: "The mean gain of a cohort is {{ $value | printf \"%.2f\" }}: blends raise its counting error"
       - alert: ProtoblendParticipationDropped
         expr: >-
           max by (job) (protoblend_closed_round_sites)

@@ -178,7 +178,7 @@ def _describe_outcomes(fleet: GroupOutcome, cohorts: list[GroupOutcome]) -> list
     opening = {"helping": "Sharing helps", "hurting": "Sharing hurts"}.get(
         fleet.verdict, "Sharing has no clear effect"
     )
-    margin = "" if fleet.gain_margin is None else f" ± {fleet.gain_margin:.2f}"
+    margin = f" ± {fleet.gain_margin:.2f}" if (fleet.gain_margin or 0) >= _MIN_GAIN else ""
     sentences = [
         f"{opening}: at the sites that measure it, blends {'lower' if fleet.gain >= 0 else 'raise'}"
         f" the counting error by {abs(fleet.gain):.2f}{margin} people.",

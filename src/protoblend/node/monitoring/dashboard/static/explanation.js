@@ -60,7 +60,8 @@ export async function loadMorePeers() {
   if (current === selection) renderExplanation(current.explanation);
 }
 
-const formatPath = ({ siteId }, query) => `sites/${encodeURIComponent(siteId)}/explanation?${query}`;
+const formatPath = ({ siteId }, query) =>
+  `sites/${encodeURIComponent(siteId)}/explanation?${query}`;
 
 async function updateExplanation(query, merge) {
   const current = selection;
@@ -97,7 +98,12 @@ function renderExplanation({ site, receipts, strategy, space, tags, sample_count
     : "The site has not been in a closed round.";
   setContent(
     "explanation",
-    createElement("h3", {}, site.site_id, rows.length ? `: blend of round ${site.latest_round}` : ""),
+    createElement(
+      "h3",
+      {},
+      site.site_id,
+      rows.length ? `: blend of round ${site.latest_round}` : "",
+    ),
     createElement("p", { class: "chips" }, ...chips.map((chip) => createElement("bdi", {}, chip))),
     createElement("p", { class: "note" }, `Receipts: ${uploads.join("; ") || "none"}`),
     rows.length ? table : createPlaceholder(absence),
@@ -117,7 +123,11 @@ function createClassRows({ label, support, peers, peer_count, unfilled_reason },
     sampleCount ?? "",
     support ? formatCount(support) : "",
     peer_count ? toggle : "",
-    createElement("span", { class: "muted" }, ...(unfilled_reason ? [`Left out: ${unfilled_reason}`] : heaviest)),
+    createElement(
+      "span",
+      { class: "muted" },
+      ...(unfilled_reason ? [`Left out: ${unfilled_reason}`] : heaviest),
+    ),
   ]);
   if (!isExpanded || !peer_count) return [row];
   const list = createElement("td", { colspan: 5, class: "peers muted" }, ...peers.map(createPeer));

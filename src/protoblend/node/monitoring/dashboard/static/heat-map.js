@@ -39,16 +39,19 @@ function renderPlaceholder(text) {
 function createHeatMap(cohorts, hasOther) {
   const head = [
     createElement("th", { class: "corner" }, "Row learns from column"),
-    ...[...cohorts.map(createCohortLabel), ...(hasOther ? [createElement("span", {}, "other")] : [])].map(
-      (label) => createElement("th", { scope: "col" }, label),
-    ),
+    ...[
+      ...cohorts.map(createCohortLabel),
+      ...(hasOther ? [createElement("span", {}, "other")] : []),
+    ].map((label) => createElement("th", { scope: "col" }, label)),
   ];
   const rows = cohorts.map((cohort) =>
     createElement(
       "tr",
       {},
       createElement("th", { scope: "row" }, createCohortLabel(cohort)),
-      ...cohort.shares.map((share, index) => createCell(cohort, formatCohort(cohorts[index]), share)),
+      ...cohort.shares.map((share, index) =>
+        createCell(cohort, formatCohort(cohorts[index]), share),
+      ),
       ...(hasOther ? [createCell(cohort, "other peers", getOtherShare(cohort))] : []),
     ),
   );

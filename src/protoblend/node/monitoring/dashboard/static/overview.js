@@ -89,7 +89,10 @@ function renderLatencies(latencies) {
   if (!newest) {
     setContent("latency", "Unknown");
     setContent("latency-note", "Measured on sites that wait for a close");
-    return setContent("latencies", createPlaceholder("No site has waited for a blend since the nodes started."));
+    return setContent(
+      "latencies",
+      createPlaceholder("No site has waited for a blend since the nodes started."),
+    );
   }
   const level = newest.max_seconds > MAX_LATENCY_SECONDS ? "bad" : "";
   setContent("latency", createElement("span", { class: level }, formatSeconds(newest.p99_seconds)));
@@ -140,7 +143,9 @@ function renderOutcomes({ status, uploads, refusals, loads }) {
     createElement("span", {}, formatCount(count)),
   ]);
   setContent("outcomes", createElement("div", { class: "bars" }, ...cells));
-  const missing = status.nodes.map(({ name }) => name).filter((name) => !Object.hasOwn(loads, name));
+  const missing = status.nodes
+    .map(({ name }) => name)
+    .filter((name) => !Object.hasOwn(loads, name));
   const note = `Counts and latencies leave out ${missing.join(", ")}, which did not answer.`;
   setContent("outcomes-note", missing.length ? note : "");
 }

@@ -32,7 +32,8 @@ export async function refreshReport(overview) {
   if (shown?.since === since && shown.round >= overview.summarized_round) return;
   if (!overview.status.has_commit_log) {
     shown = null;
-    for (const id of ["report", "cohorts", "visits"]) setContent(id, createPlaceholder(UNKNOWN_ROUNDS));
+    for (const id of ["report", "cohorts", "visits"])
+      setContent(id, createPlaceholder(UNKNOWN_ROUNDS));
     return;
   }
   const report = await fetchJson(`report?since=${86400 * PERIOD_DAYS[since]}`);
@@ -43,10 +44,17 @@ export async function refreshReport(overview) {
   renderVisits(report);
 }
 
-const formatGain = (gain) => (gain === null ? "–" : `${gain < 0 ? "−" : "+"}${Math.abs(gain).toFixed(2)}`);
+const formatGain = (gain) =>
+  gain === null ? "–" : `${gain < 0 ? "−" : "+"}${Math.abs(gain).toFixed(2)}`;
 
 const formatTime = (seconds) =>
   `${new Date(1000 * seconds).toISOString().slice(0, 16).replace("T", " ")} UTC`;
+
+function formatRanges(numbers) {
+  const starts = numbers.filter((number) => !numbers.includes(number - 1));
+  const ends = numbers.filter((number) => !numbers.includes(number + 1));
+  return starts.map((start, i) => (start < ends[i] ? `${start} to ${ends[i]}` : start)).join(", ");
+}
 
 function renderSummary({ summary, fleet, round_count }) {
   const [answer, ...details] = summary;
@@ -56,11 +64,15 @@ function renderSummary({ summary, fleet, round_count }) {
   ];
   if (fleet.participating_site_count) {
     const legend = Object.entries(SHARE_LEVELS).map(([name, level]) =>
-      createElement("span", { class: `key ${level}` }, createElement("span", {}, `${formatPercent(fleet[`${name}_share`])} ${name}`)),
+      createElement(
+        "span",
+        { class: `key ${level}` },
+        createElement("span", {}, `${formatPercent(fleet[`${name}_share`])} ${name}`),
+      ),
     );
     content.push(createShareBar(fleet), createElement("p", { class: "keys" }, ...legend));
   }
-  if (fleet.gain !== null) {
+  if (fleet.gain !== null && fleet.history.length > 1) {
     const range = getGainRange([fleet]);
     const times = [fleet.history[0].first_closed_at, fleet.history.at(-1).last_closed_at];
     content.push(
@@ -83,7 +95,11 @@ function renderCohorts({ fleet, cohorts }) {
   const rows = ranked.map((cohort) =>
     createRow(JSON.stringify([cohort.scope, cohort.room_type, cohort.hardware]), [
       cohort.scope === "other" ? "Smaller cohorts" : createCohortLabel(cohort),
-      createElement("b", { class: LEVELS[cohort.verdict] ?? "muted", title: cohort.verdict }, formatGain(cohort.gain)),
+      createElement(
+        "b",
+        { class: LEVELS[cohort.verdict] ?? "muted", title: cohort.verdict },
+        formatGain(cohort.gain),
+      ),
       createElement(
         "span",
         { class: `trend ${LEVELS[cohort.trend] ?? "muted"}` },
@@ -95,8 +111,20 @@ function renderCohorts({ fleet, cohorts }) {
       formatPercent(cohort.participation),
     ]),
   );
-  const headings = ["Cohort", "Gain", "Trend", "Helped", "Hurt", "Unmeasured", "Sites", "Took part"];
-  setContent("cohorts", rows.length ? createTable(headings, rows) : createPlaceholder("No cohort yet."));
+  const headings = [
+    "Cohort",
+    "Gain",
+    "Trend",
+    "Helped",
+    "Hurt",
+    "Unmeasured",
+    "Sites",
+    "Took part",
+  ];
+  setContent(
+    "cohorts",
+    rows.length ? createTable(headings, rows) : createPlaceholder("No cohort yet."),
+  );
 }
 
 function renderVisits({ labelling_visits }) {
@@ -104,7 +132,7 @@ function renderVisits({ labelling_visits }) {
     createRow(visit.site_id, [
       index + 1,
       createSiteLink(visit.site_id),
-      createElement("b", { class: "counts" }, visit.counts.join(", ")),
+      createElement("b", { class: "counts" }, formatRanges(visit.counts)),
       createCohortLabel(visit),
       createElement("span", { class: "reason" }, visit.reason),
     ]),

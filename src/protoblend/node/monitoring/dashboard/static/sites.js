@@ -64,7 +64,8 @@ function renderPage({ round, total_count, sites, category_counts, unexamined_sit
   const offset = (view.page - 1) * PAGE_SIZE;
   const range = `${formatCount(offset + 1)} to ${formatCount(offset + rows.length)} of `;
   let note = `${rows.length ? range : ""}${formatCount(total_count)}`;
-  note += round === null || ["silent", "excluded"].includes(view.list) ? "." : ` in round ${round}.`;
+  note +=
+    round === null || ["silent", "excluded"].includes(view.list) ? "." : ` in round ${round}.`;
   if (unexamined_site_count) {
     const count = formatCount(unexamined_site_count);
     note += ` A node did not report, so ${count} sites were not checked for faults or peers.`;

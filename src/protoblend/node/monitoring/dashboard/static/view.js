@@ -32,6 +32,8 @@ export function getView() {
 /** Adds a history entry, unless nothing changes. */
 export function changeView(changes) {
   const entries = Object.entries({ ...getView(), ...changes });
-  const parameters = new URLSearchParams(entries.filter(([name, value]) => value !== DEFAULTS[name]));
+  const parameters = new URLSearchParams(
+    entries.filter(([name, value]) => value !== DEFAULTS[name]),
+  );
   if (`${parameters}` !== location.hash.slice(1)) history.pushState(null, "", `#${parameters}`);
 }
