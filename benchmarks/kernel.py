@@ -81,10 +81,8 @@ def time_kernel(uploads, arguments):
     record = RoundRecord(round=1, strategy=arguments.strategy)
     prepared = PreparedRound(record, uploads, "", arguments.threads)
     prepared_time = CLOCKS[arguments.clock]()
-    site_ids = prepared.sort_sites(site_ids)
-    starts = range(0, len(site_ids), prepared.tile_size)
     with ThreadPoolExecutor(arguments.threads) as executor:
-        tiles = [site_ids[start : start + prepared.tile_size] for start in starts]
+        tiles = prepared.split_tiles(site_ids)
         blends = list(itertools.chain.from_iterable(executor.map(prepared.compute_blends, tiles)))
     end_time = CLOCKS[arguments.clock]()
     checked = blends[:: max(len(blends) // CHECKED_SITE_COUNT, 1)]

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from protoblend.aggregation.native.jit import map_ranges
-from protoblend.aggregation.sites import CLASS_BITS, TILE_SIZE, SiteTable
+from protoblend.aggregation.sites import CLASS_BITS, TILE_SIZE, SiteTable, split_tiles
 from protoblend.aggregation.strategies import create_blender, validate_parameters
 from protoblend.protocol.limits import CLASS_COUNT, MAX_DIMENSION, MAX_SAMPLE_COUNT
 from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION, Strategy
@@ -46,18 +46,18 @@ def aggregate(
     values = _convert_array("prototypes", prototypes)
     table = _build_table(values, _convert_array("sample_counts", sample_counts), algorithm_version)
     blender = create_blender(strategy, parameters or {}, table, thread_count)
-    order = np.argsort(blender.sort_keys, kind="stable")
+    tiles = split_tiles(blender, np.arange(len(values)), TILE_SIZE)
     result = Aggregate(np.zeros(values.shape, np.float32), np.zeros(values.shape[:2]))
 
-    def blend_range(start: int, stop: int) -> None:
-        sites = order[start:stop]
+    def blend_tile(index: int, _: int) -> None:
+        sites = tiles[index]
         tile = blender.compute_tile(sites)
         result.support[sites] = tile.support[:, : values.shape[1]]
         for site, rows, support in zip(sites, tile.rows, tile.support, strict=True):
             (labels,) = support.nonzero()
             result.blends[site, labels] = rows[: len(labels)]
 
-    map_ranges(blend_range, len(order), TILE_SIZE, thread_count)
+    map_ranges(blend_tile, len(tiles), 1, thread_count)
     return result
 
 
@@ -109,4 +109,7 @@ def _build_table(
     is_present = sample_counts > 0
     addresses = (rows.ctypes.data + row_indices * (4 * dimension)) * is_present
     masks, tags = is_present @ CLASS_BITS, [dict[str, str]()] * site_count
-    return SiteTable(dimension, addresses, sample_counts, masks, tags, rows, algorithm_version)
+    means = np.zeros(site_count, np.int64)
+    return SiteTable(
+        dimension, addresses, sample_counts, masks, means, tags, rows, algorithm_version
+    )

@@ -9,14 +9,14 @@ from protoblend.aggregation.arithmetic import MAX_FLOAT32
 from protoblend.aggregation.rounds import PreparedRound
 from protoblend.aggregation.strategies import SUPPORTED_ALGORITHM_VERSIONS
 from protoblend.protocol.blends import PEERS_ONLY_TAG, encode_blend
-from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.limits import CLASS_COUNT, MIN_UNLABELLED_COUNT
 from protoblend.protocol.rounds import RoundRecord, Strategy
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, create_upload
 
 # By algorithm version. The digest of a released version never changes.
 GOLDEN_DIGESTS = {
     1: "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2",
-    2: "2936a54a3784d96d5f2570235c222a3412820da6f32a5894a7d1cef63624a99c",
+    2: "f40043092d1ca10dd33ca59f8abdc1a978702ed329badbc53448d1ab8aab4c17",
 }
 _COHORT_COUNT = 5
 
@@ -44,11 +44,17 @@ def compute_golden_digest(algorithm_version: int) -> str:
     uploads |= _build_uploads("subnormal", 12, 4, 2.0**-145, separation=3)
     # Sums overflow and are clamped.
     uploads |= _build_uploads("huge", 12, 4, 2.0**112, separation=3)
+    rounds = [(strategy, dict[str, float](), uploads) for strategy in get_args(Strategy)]
+    if algorithm_version >= 2:
+        uploads |= _build_uploads("means", 60, 7, 1.0, separation=1, has_means=True)
+        cell_uploads = _build_uploads("cells", 800, 7, 1.0, separation=2, has_means=True)
+        rounds.append(("peer", {"all_pairs_limit": 0, "candidate_count": 32}, cell_uploads))
     digest = hashlib.sha256()
-    for strategy in get_args(Strategy):
+    for strategy, parameters, uploads in rounds:
         record = RoundRecord(
             round=1,
             strategy=strategy,
+            parameters=parameters,
             algorithm_version=algorithm_version,
             excluded_sites=("regular-7",),
         )
@@ -58,7 +64,12 @@ def compute_golden_digest(algorithm_version: int) -> str:
 
 
 def _build_uploads(
-    space: str, site_count: int, dimension: int, scale: float, separation: int
+    space: str,
+    site_count: int,
+    dimension: int,
+    scale: float,
+    separation: int,
+    has_means: bool = False,
 ) -> dict[str, Upload]:
     """Return cohorts of uneven size. SHAKE, unlike NumPy's generators, is fixed forever."""
     shape = (site_count + _COHORT_COUNT, CLASS_COUNT, dimension + 1)
@@ -79,12 +90,22 @@ def _build_uploads(
             rows += np.arange(CLASS_COUNT)[:, None] * noise[site, 0, 1:] // (1 + site % 7)
         if site % 11 == 6:
             counts[-1], rows[-1] = 3, rows[-1] * 6
+        # Small cohorts far from the others, with more sites than one candidate list holds.
+        if space == "cells" and site % 5 < 2:
+            rows = rows + 9 * noise[site // 20, :, 1:]
         # Tags-only sites match both tags, or the room type alone.
         classes = np.flatnonzero(counts >= 3) if site % 13 != 1 else np.arange(0)
         tags = {ROOM_TYPE_TAG: str(cohort), HARDWARE_TAG: str(site % 7 if site % 2 else 0)}
         tags |= {PEERS_ONLY_TAG: ""} if site % 4 == 0 else {}
         values = np.clip(rows[classes] * scale, -MAX_FLOAT32, MAX_FLOAT32)
+        has_mean = has_means and site % 3 != 0
         uploads[f"{space}-{site}"] = create_upload(
-            space, classes.tolist(), counts[classes].tolist(), values, tags
+            space,
+            classes.tolist(),
+            counts[classes].tolist(),
+            values,
+            tags,
+            unlabelled_mean=rows[:16].sum(axis=0) * (scale / 16) if has_mean else None,
+            unlabelled_count=MIN_UNLABELLED_COUNT if has_mean else None,
         )
     return uploads

@@ -1,4 +1,4 @@
-"""Every peer's quantized rows, laid out for `multiply_block`."""
+"""Peers' quantized rows, laid out for `multiply_block`."""
 
 from typing import NamedTuple
 
@@ -14,7 +14,7 @@ from protoblend.aggregation.quantization import (
     allocate_queries,
     quantize_queries,
 )
-from protoblend.aggregation.sites import CLASS_BITS, SiteTable
+from protoblend.aggregation.sites import ROW_BITS, ROW_COUNT
 from protoblend.protocol.limits import CLASS_COUNT
 
 # XOR with this adds BYTE_OFFSET to each of the four int8 levels in a word.
@@ -22,58 +22,69 @@ _BYTE_SIGN_BITS = 0x80808080
 _MIN_GROUPS_PER_THREAD = 16
 
 
+class SiteRows(NamedTuple):
+    """Rows to pack. A site has one for each class, and may have one more at MEAN_ROW."""
+
+    # `[site, row]`: both are 0 for an absent row.
+    addresses: Integers
+    weights: Floats
+    # `[site]`: bit r is set if other sites may use the site's row r.
+    masks: Integers
+
+
 class Panels(NamedTuple):
-    """Every shared row. Peers form groups of LANE_COUNT, with a panel for each class they hold."""
+    """Some peers' rows. Peers form groups of LANE_COUNT, with a panel for each row they hold."""
 
     quantizer: Quantizer
     # `[group, lane]`: the site index, or -1 for padding.
     group_sites: Integers
-    # `[class, group + 1]`: the first panel of the class in this group or a later one.
+    # `[row, group + 1]`: the first panel of the row in this group or a later one.
     offsets: Integers
     # `[panel]`
     groups: Integers
     # `[panel, word, lane]`
     values: Words
-    # `[panel, lane]`, 0 where the lane's site lacks the class.
+    # `[panel, lane]`, 0 where the lane's site lacks the row.
     scales: Floats
     squared_norms: Floats
-    # `[site, class]`: the same by site.
-    site_scales: Floats
-    site_squared_norms: Floats
-    # `[group, class, lane]`: 0 where the lane's site lacks the class.
+    # `[group, row, lane]`: 0 where the lane's site lacks the row.
     weights: Floats
+
+    def scatter_to_sites(self, values: Floats, output: Floats) -> None:
+        """Copy the `[panel, lane]` `values` to the `[site, row]` `output`."""
+        rows = np.repeat(np.arange(ROW_COUNT), self.offsets[:, -1] - self.offsets[:, 0])
+        indices = self.group_sites[self.groups] * ROW_COUNT + rows[:, None]
+        is_site = indices >= 0
+        output.ravel()[indices[is_site]] = values[is_site]
 
 
 def build_panels(
-    table: SiteTable, quantizer: Quantizer, weights: Floats, thread_count: int
+    rows: SiteRows, peers: Integers, quantizer: Quantizer, thread_count: int = 1
 ) -> Panels:
-    """Quantize and pack the shared rows of `table`. `weights` is `[site, class]`."""
-    peers = np.flatnonzero(table.class_masks)
-    masks = table.class_masks[peers]
+    """Quantize and pack the `rows` of `peers`."""
+    peers, masks = peers.copy(), rows.masks[peers]
     _order_peers(masks, peers, np.empty(CLASS_COUNT + 1, np.int64))
     group_count = -(-len(peers) // LANE_COUNT)
     group_sites = np.full((group_count, LANE_COUNT), -1)
     group_sites.ravel()[: len(peers)] = peers
     group_masks = np.bitwise_or.reduceat(masks, np.arange(0, len(peers), LANE_COUNT))
-    has_panel = CLASS_BITS[:, None] & group_masks != 0
+    has_panel = ROW_BITS[:, None] & group_masks != 0
     starts = np.concatenate([[0], has_panel.cumsum()])
     panel_count = int(starts[-1])
     panels = Panels(
         quantizer,
         group_sites,
-        starts[np.arange(CLASS_COUNT)[:, None] * group_count + np.arange(group_count + 1)],
+        starts[np.arange(ROW_COUNT)[:, None] * group_count + np.arange(group_count + 1)],
         np.nonzero(has_panel)[1].copy(),
         allocate_aligned((panel_count, quantizer.word_count, LANE_COUNT), np.int32),
         allocate_aligned((panel_count, LANE_COUNT), np.float64),
         allocate_aligned((panel_count, LANE_COUNT), np.float64),
-        np.zeros(table.addresses.shape),
-        np.zeros(table.addresses.shape),
-        allocate_aligned((group_count, CLASS_COUNT, LANE_COUNT), np.float64),
+        allocate_aligned((group_count, ROW_COUNT, LANE_COUNT), np.float64),
     )
 
     def pack_range(start: int, stop: int) -> None:
         scratch = allocate_queries(LANE_COUNT, quantizer)
-        _pack_groups(panels, table.addresses, weights, start, stop, scratch)
+        _pack_groups(panels, rows.addresses, rows.weights, start, stop, scratch)
 
     range_size = max(-(-group_count // thread_count), _MIN_GROUPS_PER_THREAD)
     map_ranges(pack_range, group_count, range_size, thread_count)
@@ -119,7 +130,7 @@ def _pack_groups(
     for group in range(start, stop):
         sites = panels.group_sites[group]
         quantize_queries(rows, sites, addresses, panels.quantizer)
-        for label in range(CLASS_COUNT):
+        for label in range(ROW_COUNT):
             for lane in range(LANE_COUNT):
                 panels.weights[group, label, lane] = 0.0
             if rows.row_counts[label] == 0:
@@ -134,8 +145,6 @@ def _pack_groups(
                 panels.scales[panel, lane] = rows.scales[label, row]
                 panels.squared_norms[panel, lane] = rows.squared_norms[label, row]
                 panels.weights[group, label, lane] = weights[sites[lane], label]
-                panels.site_scales[sites[lane], label] = rows.scales[label, row]
-                panels.site_squared_norms[sites[lane], label] = rows.squared_norms[label, row]
                 source, target = rows.values[label, row], panels.values[panel, :, lane]
                 for word in range(len(source)):
                     target[word] = source[word] ^ sign_bits

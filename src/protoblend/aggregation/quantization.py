@@ -19,7 +19,7 @@ from protoblend.aggregation.native.products import (
     has_byte_products,
 )
 from protoblend.aggregation.native.simd import LANE_COUNT, allocate_aligned, prefetch_row, view_row
-from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.aggregation.sites import ROW_COUNT
 
 Words = NDArray[np.int32]
 
@@ -68,9 +68,9 @@ def create_quantizer(centers: Floats, feature_weights: Floats, is_coarse: bool) 
 def allocate_queries(query_count: int, quantizer: Quantizer) -> Queries:
     """Return the buffers that `quantize_queries` fills."""
     # `multiply_block` reads a whole block of rows, and the extra products are ignored.
-    shape = (CLASS_COUNT, query_count + BLOCK_ROW_COUNT)
+    shape = (ROW_COUNT, query_count + BLOCK_ROW_COUNT)
     return Queries(
-        row_counts=np.empty(CLASS_COUNT, np.int64),
+        row_counts=np.empty(ROW_COUNT, np.int64),
         values=np.empty((*shape, quantizer.word_count), np.int32),
         members=np.empty(shape, np.int64),
         biases=np.empty(shape, np.int32),
@@ -89,7 +89,7 @@ def quantize_queries(
     """Fill `queries` with the rows at `addresses[sites]`. A site of -1 is padding."""
     queries.row_counts[:] = 0
     for query in range(len(sites)):
-        for label in range(CLASS_COUNT):
+        for label in range(addresses.shape[1]):
             if query + 1 < len(sites) and sites[query + 1] >= 0:
                 prefetch_row(addresses[sites[query + 1], label], len(queries.centered_row))
             if sites[query] >= 0 and addresses[sites[query], label] != 0:

@@ -7,7 +7,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.aggregation.sites import TILE_SIZE, Blender, TileBlends, build_site_table
+from protoblend.aggregation.arithmetic import Integers
+from protoblend.aggregation.sites import (
+    BATCH_SIZE,
+    TILE_SIZE,
+    Blender,
+    TileBlends,
+    build_site_table,
+    split_tiles,
+)
 from protoblend.aggregation.strategies import create_blender, validate_parameters
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.explanations import ClassExplanation, PeerWeight
@@ -17,6 +25,7 @@ from protoblend.protocol.uploads import Upload
 
 # `fedapa` and `fedproto` blend every holder; an explanation lists this many of the heaviest.
 MAX_EXPLAINED_PEER_COUNT = 256
+_SITE_BIT_COUNT = 32
 
 
 class _Space(NamedTuple):
@@ -45,8 +54,8 @@ class PreparedRound:
         self._round = record.round
         self._input_digest = input_digest
         self._spaces: list[_Space] = []
-        # Each site's space index, its sort key there and its index there.
-        self._locations: dict[str, tuple[int, int, int]] = {}
+        # Each site's space index, shifted above its index in that space.
+        self._locations: dict[str, int] = {}
         excluded_sites = set(record.excluded_sites)
         for (name, dimension), site_ids in _group_by_space(uploads).items():
             table = build_site_table(
@@ -56,27 +65,29 @@ class PreparedRound:
                 record.algorithm_version,
             )
             blender = create_blender(record.strategy, record.parameters, table, thread_count)
-            locations = zip(
-                itertools.repeat(len(self._spaces)), blender.sort_keys.tolist(), itertools.count()
-            )
-            self._locations.update(zip(site_ids, locations, strict=True))
+            for start in range(0, len(site_ids), BATCH_SIZE):
+                locations = itertools.count(len(self._spaces) << _SITE_BIT_COUNT | start)
+                batch = site_ids[start : start + BATCH_SIZE]
+                self._locations.update(zip(batch, locations, strict=False))
             self._spaces.append(_Space(name, site_ids, blender))
 
+    def split_tiles(self, site_ids: Iterable[str]) -> list[list[str]]:
+        """Return `site_ids` in the groups that are cheapest to pass to `compute_blends`."""
+        return [
+            [space.site_ids[site] for site in sites.tolist()]
+            for space, sites in self._list_tiles(site_ids)
+        ]
+
     def sort_sites(self, site_ids: Iterable[str]) -> list[str]:
-        """Return `site_ids` in the order in which consecutive tiles are cheapest."""
-        return sorted(site_ids, key=self._locations.__getitem__)
+        """Return `site_ids` in the order of `split_tiles`."""
+        return [site_id for tile in self.split_tiles(site_ids) for site_id in tile]
 
     def compute_blends(self, site_ids: Sequence[str]) -> list[Blend]:
         """Return the blends of `site_ids` in their order, computed on the calling thread."""
         blends: dict[str, Blend] = {}
-        locations = sorted(self._locations[site_id] for site_id in site_ids)
-        for space_index, group in itertools.groupby(locations, key=lambda location: location[0]):
-            space = self._spaces[space_index]
-            sites = [site for _, _, site in group]
-            for start in range(0, len(sites), self.tile_size):
-                tile_sites = sites[start : start + self.tile_size]
-                tile = space.blender.compute_tile(np.array(tile_sites))
-                blends.update(self._build_blends(space, tile_sites, tile))
+        for space, sites in self._list_tiles(site_ids):
+            tile = space.blender.compute_tile(sites)
+            blends.update(self._build_blends(space, sites.tolist(), tile))
         return [blends[site_id] for site_id in site_ids]
 
     def explain_blend(self, site_id: str, peer_offset: int = 0) -> list[ClassExplanation]:
@@ -84,7 +95,7 @@ class PreparedRound:
 
         Each class lists up to `MAX_EXPLAINED_PEER_COUNT` peers, after the `peer_offset` heaviest.
         """
-        space_index, _, site = self._locations[site_id]
+        space_index, site = divmod(self._locations[site_id], 1 << _SITE_BIT_COUNT)
         space = self._spaces[space_index]
         support = space.blender.compute_tile(np.array([site])).support[0].tolist()
         explanations = []
@@ -103,6 +114,16 @@ class PreparedRound:
                 ClassExplanation(label, support[label], weights, peers.unfilled_reason, peer_count)
             )
         return explanations
+
+    def _list_tiles(self, site_ids: Iterable[str]) -> list[tuple[_Space, Integers]]:
+        # Unlike `map`, a generator lets other threads take the GIL.
+        locations = np.fromiter((self._locations[site_id] for site_id in site_ids), np.int64)
+        space_indices, sites = np.divmod(np.sort(locations), 1 << _SITE_BIT_COUNT)
+        return [
+            (space, tile)
+            for index, space in enumerate(self._spaces)
+            for tile in split_tiles(space.blender, sites[space_indices == index], self.tile_size)
+        ]
 
     def _build_blends(self, space: _Space, sites: list[int], tile: TileBlends) -> dict[str, Blend]:
         # A memoryview copies without releasing the GIL, which is slow to get back on a busy node.

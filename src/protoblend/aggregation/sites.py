@@ -1,7 +1,6 @@
 """The sites of one space as arrays, and the interface that every strategy implements."""
 
 import ctypes
-import functools
 import itertools
 import struct
 from collections.abc import Sequence
@@ -13,7 +12,6 @@ from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import compile_kernel
-from protoblend.aggregation.native.simd import view_row
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.uploads import Upload
 
@@ -22,7 +20,14 @@ TILE_SIZE = 192
 SAMPLE_COUNT_CAP = 1000.0
 NO_HOLDER_REASON = "no peer in this space holds the class"
 CLASS_BITS = 1 << np.arange(CLASS_COUNT)
-_MEDIAN_SAMPLE_SIZE = 31
+# Sites are compared by a row for each class, and by one more: the mean of all their embeddings.
+MEAN_ROW = CLASS_COUNT
+ROW_COUNT = CLASS_COUNT + 1
+ROW_BITS = 1 << np.arange(ROW_COUNT)
+# A tile of one cell may have this many times TILE_SIZE sites, which share the packing of its rows.
+_CELL_TILE_FACTOR = 4
+# Bounds the time for which one call into C holds the GIL.
+BATCH_SIZE = 8192
 
 
 @dataclass(frozen=True)
@@ -36,21 +41,17 @@ class SiteTable:
     sample_counts: Floats
     # `[site]`: bit c is set if other sites may use the site's class c.
     class_masks: Integers
+    # `[site]`: the address of the float32 unlabelled mean, or 0 if the site has none.
+    mean_addresses: Integers
     tags: Sequence[dict[str, str]]
     # Keeps the memory behind `addresses` alive.
     owner: object
     # Selects the variant of the rule that every step applies to these sites.
     algorithm_version: int
 
-    @functools.cached_property
-    def is_shared(self) -> NDArray[np.bool_]:
-        """`[site, class]`: the bits of `class_masks`."""
-        return (self.class_masks[:, None] & CLASS_BITS).astype(np.bool_)
-
-    def select_sites(self, sites: Integers) -> "SiteTable":
-        arrays = self.addresses[sites], self.sample_counts[sites], self.class_masks[sites]
-        tags = [self.tags[site] for site in sites]
-        return SiteTable(self.dimension, *arrays, tags, self.owner, self.algorithm_version)
+    def list_holders(self, label: int) -> Integers:
+        """Return the sites whose class `label` other sites may use, ascending."""
+        return np.flatnonzero(self.class_masks & 1 << label)
 
 
 class TileBlends(NamedTuple):
@@ -75,44 +76,85 @@ class Blender(Protocol):
 
     # `[site]`: tiles are cheapest when their sites are in ascending order of this key.
     sort_keys: Integers
+    # Whether each distinct sort key in a tile has a large fixed cost.
+    uses_cells: bool
 
     def compute_tile(self, sites: Integers) -> TileBlends: ...
 
     def explain_site(self, site: int) -> list[ClassPeers]: ...
 
 
+def split_tiles(blender: Blender, sites: Integers, tile_size: int) -> list[Integers]:
+    """Return `sites` in the tiles that `blender` computes most cheaply."""
+    sites = sites[np.argsort(blender.sort_keys[sites], kind="stable")]
+    groups = [sites]
+    if blender.uses_cells:
+        groups = np.split(sites, np.flatnonzero(np.diff(blender.sort_keys[sites])) + 1)
+        tile_size *= _CELL_TILE_FACTOR
+    return [
+        group[start : start + tile_size]
+        for group in groups
+        for start in range(0, len(group), tile_size)
+    ]
+
+
 def build_site_table(
     uploads: Sequence[Upload], dimension: int, excluded_sites: list[int], algorithm_version: int
 ) -> SiteTable:
-    """Return the table of `uploads`, each of which has `dimension` or no classes."""
-    payloads = [upload.prototypes for upload in uploads]
-    classes = [bytes(upload.classes) for upload in uploads]
-    row_counts = list(map(len, classes))
-    counts = list(itertools.chain.from_iterable([upload.sample_counts for upload in uploads]))
+    """Return the table of `uploads`, each of which has `dimension` or no rows."""
     shape = len(uploads), CLASS_COUNT
-    addresses, sample_counts = np.empty(shape, np.int64), np.empty(shape)
-    masks = np.empty(len(uploads), np.int64)
-    pointers = (ctypes.c_char_p * len(payloads))()
-    pointers[:] = [*payloads]
+    table = SiteTable(
+        dimension,
+        np.empty(shape, np.int64),
+        np.empty(shape),
+        np.empty(len(uploads), np.int64),
+        np.zeros(len(uploads), np.int64),
+        [upload.tags for upload in uploads],
+        uploads,
+        algorithm_version,
+    )
+    for start in range(0, len(uploads), BATCH_SIZE):
+        batch = slice(start, start + BATCH_SIZE)
+        if not _add_uploads(table, uploads[batch], batch):
+            raise ValueError(
+                f"an upload does not have one row of {dimension} for each class and unlabelled mean"
+            )
+    table.class_masks[excluded_sites] = 0
+    return table
+
+
+def _add_uploads(table: SiteTable, uploads: Sequence[Upload], sites: slice) -> bool:
+    """Fill the `sites` of `table`. Return False if an upload's fields disagree in size."""
+    payloads = [upload.prototypes for upload in uploads]
+    means = [upload.unlabelled_mean for upload in uploads]
+    classes = [bytes(upload.classes) for upload in uploads]
+    row_counts, mean_sizes = list(map(len, classes)), list(map(len, means))
+    counts = list(itertools.chain.from_iterable([upload.sample_counts for upload in uploads]))
+    row_size_bytes = 4 * table.dimension
+    if table.algorithm_version >= 2 and any(mean_sizes):
+        table.mean_addresses[sites] = _get_addresses(means) * np.greater(mean_sizes, 0)
     # Kernels do not check bounds, so these checks are what keeps their reads inside the payloads.
-    if (
-        list(map(len, payloads)) != [4 * dimension * row_count for row_count in row_counts]
-        or len(counts) != sum(row_counts)
-        or not _fill_table(
+    return (
+        list(map(len, payloads)) == [row_size_bytes * row_count for row_count in row_counts]
+        and set(mean_sizes) <= {0, row_size_bytes}
+        and len(counts) == sum(row_counts)
+        and _fill_table(
             np.frombuffer(b"".join(classes), np.uint8),
             np.frombuffer(struct.pack(f"{len(counts)}q", *counts), np.int64),
             np.array(row_counts, np.int64),
-            np.frombuffer(bytes(pointers), np.int64),
-            4 * dimension,
-            addresses,
-            sample_counts,
-            masks,
+            _get_addresses(payloads),
+            row_size_bytes,
+            table.addresses[sites],
+            table.sample_counts[sites],
+            table.class_masks[sites],
         )
-    ):
-        raise ValueError(f"an upload's prototypes are not one row of {dimension} for each class")
-    masks[excluded_sites] = 0
-    tags = [upload.tags for upload in uploads]
-    return SiteTable(dimension, addresses, sample_counts, masks, tags, payloads, algorithm_version)
+    )
+
+
+def _get_addresses(payloads: list[bytes]) -> Integers:
+    pointers = (ctypes.c_char_p * len(payloads))()
+    pointers[:] = [*payloads]
+    return np.frombuffer(bytes(pointers), np.int64)
 
 
 @compile_kernel
@@ -153,40 +195,3 @@ def allocate_tile(site_count: int, dimension: int) -> TileBlends:
     """Return uninitialized blends."""
     rows = np.empty((site_count, CLASS_COUNT, dimension), np.float32)
     return TileBlends(rows, np.empty((site_count, CLASS_COUNT)))
-
-
-def compute_class_medians(table: SiteTable, sites: Integers) -> NDArray[np.float32]:
-    """Return each class's coordinate-wise median over a sample of its holders among `sites`."""
-    rows = np.empty((CLASS_COUNT, table.dimension, _MEDIAN_SAMPLE_SIZE), np.float32)
-    middles = np.empty(CLASS_COUNT, np.int64)
-    _sample_rows(table.addresses, table.class_masks, sites, rows, middles)
-    rows.sort()
-    medians: NDArray[np.float32] = rows[np.arange(CLASS_COUNT), :, middles] + np.float32(0)
-    return medians
-
-
-@compile_kernel
-def _sample_rows(
-    addresses: Integers,
-    masks: Integers,
-    sites: Integers,
-    rows: NDArray[np.float32],
-    middles: Integers,
-) -> None:
-    """Copy evenly spaced holders' rows to the columns of `rows[label]`, and pad with infinity."""
-    for label in range(CLASS_COUNT):
-        holder_count = 0
-        for site in sites:
-            holder_count += masks[site] >> label & 1
-        sample_size = min(holder_count, _MEDIAN_SAMPLE_SIZE)
-        middles[label] = max(sample_size - 1, 0) // 2
-        rows[label] = np.inf if holder_count else 0.0
-        holder_index = column = 0
-        for site in sites:
-            if masks[site] >> label & 1:
-                if holder_index * sample_size >= column * holder_count and column < sample_size:
-                    row = view_row(addresses[site, label], rows.shape[1])
-                    for index in range(len(row)):
-                        rows[label, index, column] = row[index]
-                    column += 1
-                holder_index += 1

@@ -41,6 +41,8 @@ def validate_parameters(
         raise ValueError(f"strategy is {strategy!r}; expected one of {', '.join(_STRATEGIES)}")
     ranges = _STRATEGIES[strategy].parameter_ranges
     for key, value in parameters.items():
+        if algorithm_version == 1 and key in rule.VERSION_2_PARAMETERS:
+            raise ValueError(f"parameter {key!r} needs algorithm_version 2 or later")
         if key not in ranges:
             raise ValueError(
                 f"parameter {key!r} is unknown; strategy {strategy!r} has "

@@ -29,12 +29,20 @@ def format_site_id(index):
     return f"site-{index:05d}"
 
 
-def build_uploads(prototypes, sample_counts, space="encoder-1", tags=None):
+def build_uploads(prototypes, sample_counts, space="encoder-1", tags=None, means=None):
+    """`means` maps a site's index to its unlabelled mean."""
     uploads = {}
     for index, (rows, counts) in enumerate(zip(prototypes, sample_counts, strict=True)):
         classes = np.flatnonzero(counts)
+        mean = (means or {}).get(index)
         uploads[format_site_id(index)] = create_upload(
-            space, classes.tolist(), counts[classes].tolist(), rows[classes], tags and tags[index]
+            space,
+            classes.tolist(),
+            counts[classes].tolist(),
+            rows[classes],
+            tags and tags[index],
+            unlabelled_mean=mean,
+            unlabelled_count=None if mean is None else 256,
         )
     return uploads
 
@@ -46,6 +54,11 @@ def prepare_round(uploads, thread_count=1, **record_fields):
 def compute_blends(uploads, **record_fields):
     blends = prepare_round(uploads, **record_fields).compute_blends(list(uploads))
     return dict(zip(uploads, blends, strict=True))
+
+
+def list_peers(prepared, site_id):
+    explanations = prepared.explain_blend(site_id)
+    return {int(peer.site_id[-5:]) for item in explanations for peer in item.peers}
 
 
 def digest_blends(blends):

@@ -9,13 +9,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__, __cpu_features__
 
 from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG
 from tests.unit.aggregation.fleets import (
-    STRATEGIES,
     build_uploads,
     compute_blends,
     digest_blends,
@@ -24,6 +24,13 @@ from tests.unit.aggregation.fleets import (
 )
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[3]
+# Fields of the round's record.
+VARIANTS = {
+    "peer": {},
+    "cells": {"parameters": {"all_pairs_limit": 0, "candidate_count": 32}},
+    "fedapa": {"strategy": "fedapa"},
+    "fedproto": {"strategy": "fedproto"},
+}
 
 
 def build_round():
@@ -33,21 +40,24 @@ def build_round():
         prototypes, sample_counts = generate_fleet(site_count, dimension)
         sample_counts[5::31] = 0
         prototypes[10:15], sample_counts[10:15] = prototypes[10], sample_counts[10]
+        prototypes[20::6] += np.random.default_rng(1).normal(size=prototypes[20::6].shape)
+        means = {site: prototypes[site].mean(axis=0) for site in range(0, site_count, 2)}
         tags = [
             {"room_type": str(site % 3)} | ({PEERS_ONLY_TAG: ""} if site % 2 else {})
             for site in range(site_count)
         ]
-        for site_id, upload in build_uploads(prototypes, sample_counts, space, tags).items():
+        space_uploads = build_uploads(prototypes, sample_counts, space, tags, means)
+        for site_id, upload in space_uploads.items():
             uploads[f"{space}-{site_id}"] = upload
     return uploads
 
 
-def digest_round(uploads, strategy):
-    return digest_blends(compute_blends(uploads, strategy=strategy).values())
+def digest_round(uploads, variant):
+    return digest_blends(compute_blends(uploads, **VARIANTS[variant]).values())
 
 
-def digest_all_strategies():
-    return " ".join(digest_round(build_round(), strategy) for strategy in STRATEGIES)
+def digest_all_variants():
+    return " ".join(digest_round(build_round(), variant) for variant in VARIANTS)
 
 
 @pytest.fixture(scope="module")
@@ -55,18 +65,18 @@ def uploads():
     return build_round()
 
 
-@pytest.mark.parametrize("strategy", STRATEGIES)
-def test_upload_order(uploads, strategy):
+@pytest.mark.parametrize("variant", VARIANTS)
+def test_upload_order(uploads, variant):
     shuffled = dict(random.Random(0).sample(list(uploads.items()), len(uploads)))
-    assert digest_round(shuffled, strategy) == digest_round(uploads, strategy)
+    assert digest_round(shuffled, variant) == digest_round(uploads, variant)
 
 
-@pytest.mark.parametrize("strategy", STRATEGIES)
+@pytest.mark.parametrize("variant", VARIANTS)
 @pytest.mark.parametrize("tile_size", [1, 7, 1000])
-def test_tile_size(uploads, strategy, tile_size):
-    prepared = prepare_round(uploads, strategy=strategy)
+def test_tile_size(uploads, variant, tile_size):
+    prepared = prepare_round(uploads, **VARIANTS[variant])
     prepared.tile_size = tile_size
-    assert digest_blends(prepared.compute_blends(list(uploads))) == digest_round(uploads, strategy)
+    assert digest_blends(prepared.compute_blends(list(uploads))) == digest_round(uploads, variant)
 
 
 def test_tile_with_more_holders_than_the_buffer():
@@ -78,24 +88,24 @@ def test_tile_with_more_holders_than_the_buffer():
     assert prepared.compute_blends(list(uploads)) == expected
 
 
-@pytest.mark.parametrize("strategy", STRATEGIES)
-def test_shard_split_across_nodes(uploads, strategy):
+@pytest.mark.parametrize("variant", VARIANTS)
+def test_shard_split_across_nodes(uploads, variant):
     site_ids = random.Random(1).sample(list(uploads), len(uploads))
     blends = []
     for node in range(5):
-        prepared = prepare_round(uploads, strategy=strategy)
+        prepared = prepare_round(uploads, **VARIANTS[variant])
         blends += prepared.compute_blends(prepared.sort_sites(site_ids[node::5]))
-    assert digest_blends(blends) == digest_round(uploads, strategy)
+    assert digest_blends(blends) == digest_round(uploads, variant)
 
 
-@pytest.mark.parametrize("strategy", STRATEGIES)
+@pytest.mark.parametrize("variant", VARIANTS)
 @pytest.mark.parametrize("thread_count", [2, 7])
-def test_thread_count(uploads, strategy, thread_count):
-    prepared = prepare_round(uploads, thread_count, strategy=strategy)
+def test_thread_count(uploads, variant, thread_count):
+    prepared = prepare_round(uploads, thread_count, **VARIANTS[variant])
     with ThreadPoolExecutor(thread_count) as executor:
         tiles = executor.map(prepared.compute_blends, [list(uploads)[i::20] for i in range(20)])
     assert digest_blends(blend for tile in tiles for blend in tile) == digest_round(
-        uploads, strategy
+        uploads, variant
     )
 
 
@@ -124,11 +134,11 @@ def list_environments():
 
 @pytest.mark.parametrize("variables", list_environments())
 def test_cpu_features(variables):
-    expected = digest_all_strategies()
+    expected = digest_all_variants()
     script = (
         "from protoblend.aggregation import verify_golden_digest;"
         "from tests.unit.aggregation.test_determinism import *;"
-        "verify_golden_digest(); print(digest_all_strategies())"
+        "verify_golden_digest(); print(digest_all_variants())"
     )
     process = subprocess.run(
         [sys.executable, "-c", script],

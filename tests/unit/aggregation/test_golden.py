@@ -5,8 +5,9 @@ import pytest
 
 from protoblend.aggregation import golden, verify_golden_digest
 from protoblend.aggregation.peer import blender as peer
-from protoblend.aggregation.peer import rule
-from protoblend.aggregation.peer.search import survey
+from protoblend.aggregation.peer import cold_start, rule
+from protoblend.aggregation.peer.cold_start import list_required_tags
+from protoblend.aggregation.peer.search import cells, survey
 from protoblend.protocol.rounds import RoundRecord
 
 
@@ -20,13 +21,11 @@ def test_other_bytes_are_rejected(monkeypatch):
 @pytest.mark.parametrize("name", rule.PeerParameters._fields)
 def test_digest_depends_on_parameter(monkeypatch, name):
     value = rule.PeerParameters._field_defaults[name]
-    parameters = {
-        name: value + 1 if isinstance(rule.PARAMETER_RANGES[name][0], int) else 1.2 * value
-    }
+    value = value + 1 if isinstance(rule.PARAMETER_RANGES[name][0], int) else 1.2 * value
 
-    def create_record(strategy, **fields):
-        changes = parameters if strategy == "peer" else {}
-        return RoundRecord(strategy=strategy, parameters=changes, **fields)
+    def create_record(strategy, parameters, **fields):
+        changes = {name: value} if strategy == "peer" else {}
+        return RoundRecord(strategy=strategy, parameters=parameters | changes, **fields)
 
     monkeypatch.setattr(golden, "RoundRecord", create_record)
     assert golden.compute_golden_digest(2) != golden.GOLDEN_DIGESTS[2]
@@ -41,7 +40,13 @@ def test_digest_depends_on_parameter(monkeypatch, name):
         (survey, "_MIN_COARSE_PEER_COUNT", 10_000),
         (survey, "_COARSE_SITE_SHARE", 0.0),
         (peer, "PEERS_ONLY_TAG", "unused"),
-        (peer, "list_required_tags", lambda tags, f=peer.list_required_tags: f(tags)[:1]),
+        (cold_start, "list_required_tags", lambda tags, f=list_required_tags: f(tags)[:1]),
+        (cells, "_CELL_SHARE", 0.3),
+        (cells, "_CLASS_SHARE", 0.3),
+        (cells, "_MAX_OUTLIER_SHARE", 0),
+        (cells, "_MAX_REMOTE_SHARE", 1),
+        (cells, "_ITERATION_COUNT", 1),
+        (cells, "_OUTLIER_RATIO", 3.0),
         (peer, "invert_counts", lambda counts: 1 / np.maximum(counts, 1)),
         (golden, "RoundRecord", lambda excluded_sites, **fields: RoundRecord(**fields)),
     ],

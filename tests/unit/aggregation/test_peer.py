@@ -11,13 +11,9 @@ from tests.unit.aggregation.fleets import (
     compute_blends,
     format_site_id,
     generate_fleet,
+    list_peers,
     prepare_round,
 )
-
-
-def list_peers(prepared, site_id):
-    explanations = prepared.explain_blend(site_id)
-    return {int(peer.site_id[-5:]) for item in explanations for peer in item.peers}
 
 
 def test_peers_are_other_sites_of_the_same_cohort():

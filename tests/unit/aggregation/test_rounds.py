@@ -105,6 +105,11 @@ def test_invalid_parameters_are_named(strategy, parameters, message):
         validate_parameters(strategy, parameters)
 
 
+def test_version_1_refuses_the_parameters_of_version_2():
+    with pytest.raises(ValueError, match="'all_pairs_limit' needs algorithm_version 2"):
+        validate_parameters("peer", {"all_pairs_limit": 0}, 1)
+
+
 def test_unknown_algorithm_version_is_refused():
     with pytest.raises(ValueError, match="algorithm_version is 99"):
         prepare_round({}, algorithm_version=99)
@@ -117,6 +122,7 @@ def test_unknown_algorithm_version_is_refused():
         {"classes": (1, 1)},
         {"classes": (1, 0)},
         {"classes": (0, 21)},
+        {"unlabelled_mean": b"1234", "unlabelled_count": 256},
         {"sample_counts": (5,)},
         {"sample_counts": (5, 0)},
     ],

@@ -58,12 +58,19 @@ def draw_uploads(draw):
         rows = magnitudes * rng.choice([-1, 1], shape)
         jitter = draw(st.sampled_from([0, 1e-7, 0.5]))
         tags = draw(st.sampled_from([{}, {"room_type": "bus"}, {PEERS_ONLY_TAG: ""}]))
+        mean = draw(st.sampled_from([None, *MAGNITUDES[::2]]))
+        mean_fields = {"unlabelled_mean": [mean] * dimension, "unlabelled_count": 256}
         for copy in range(draw(st.sampled_from([1, 1, 2, 5, 40]))):
             counts = rng.choice(
                 [limits.MIN_SAMPLE_COUNT, 50, limits.MAX_SAMPLE_COUNT], len(classes)
             )
             uploads[f"site-{copy}-{template}"] = create_upload(
-                space, classes, counts.tolist(), rows * (1 - jitter * rng.random(shape)), tags
+                space,
+                classes,
+                counts.tolist(),
+                rows * (1 - jitter * rng.random(shape)),
+                tags,
+                **({} if mean is None else mean_fields),
             )
     return uploads
 
@@ -75,6 +82,8 @@ def test_any_round(strategy, uploads, data):
     ranges = PARAMETER_RANGES.get(strategy, {})
     bounds = {key: st.sampled_from(values) for key, values in ranges.items()}
     parameters = data.draw(st.fixed_dictionaries({}, optional=bounds))
+    if strategy == "peer" and data.draw(st.booleans()):
+        parameters |= {"all_pairs_limit": 0, "candidate_count": 32}
     excluded_sites = tuple(uploads)[:: data.draw(st.sampled_from([1, 3, 1000]))][1:]
     check_round(uploads, strategy=strategy, parameters=parameters, excluded_sites=excluded_sites)
 

@@ -33,7 +33,7 @@ from protoblend.aggregation.native.simd import (
     sum_lanes,
     view_row,
 )
-from protoblend.aggregation.panels import Panels, build_panels
+from protoblend.aggregation.panels import Panels, SiteRows, build_panels
 from protoblend.aggregation.quantization import (
     Queries,
     allocate_queries,
@@ -83,6 +83,8 @@ class _Workspace(NamedTuple):
 class FedApaBlender:
     """Replaces the fleet mean by the softmax blend for each class that a site holds."""
 
+    uses_cells = False
+
     def __init__(self, table: SiteTable, parameters: FedApaParameters, thread_count: int) -> None:
         self._table = table
         self._temperature = parameters.temperature
@@ -90,8 +92,8 @@ class FedApaBlender:
         self.sort_keys = self._means.sort_keys
         centers = np.zeros((CLASS_COUNT, table.dimension))
         quantizer = create_quantizer(centers, np.ones(table.dimension), is_coarse=False)
-        inverse_counts = invert_counts(table.sample_counts)
-        self._panels = build_panels(table, quantizer, inverse_counts, thread_count)
+        rows = SiteRows(table.addresses, invert_counts(table.sample_counts), table.class_masks)
+        self._panels = build_panels(rows, np.flatnonzero(rows.masks), quantizer, thread_count)
 
     def compute_tile(self, sites: Integers) -> TileBlends:
         return self._blend_sites(sites, np.empty((CLASS_COUNT, 0)))

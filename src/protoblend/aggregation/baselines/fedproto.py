@@ -25,8 +25,10 @@ class FedProtoParameters(NamedTuple):
 class FedProtoBlender:
     """Gives every site the same blend, which includes the site's own prototypes."""
 
+    uses_cells = False
+
     def __init__(self, table: SiteTable, parameters: FedProtoParameters, thread_count: int) -> None:
-        self._holders = [np.flatnonzero(column) for column in table.is_shared.T]
+        self._holders = [table.list_holders(label) for label in range(CLASS_COUNT)]
         self.sort_keys = np.zeros(len(table.addresses), np.int64)
         means = np.zeros((CLASS_COUNT, table.dimension))
         self._support = np.zeros(CLASS_COUNT)

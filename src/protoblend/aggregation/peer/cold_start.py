@@ -1,15 +1,37 @@
-"""Which peers stand in for a site that uploads only tags."""
+"""Blends for sites that upload no class, and the least number of peers that such a blend needs."""
 
+import functools
 from collections import defaultdict
 
 import numpy as np
 
 from protoblend.aggregation.arithmetic import Integers
-from protoblend.aggregation.sites import SiteTable
+from protoblend.aggregation.panels import build_panels
+from protoblend.aggregation.peer import rule
+from protoblend.aggregation.peer.blending.tiles import Fleet, Tile, blend_tile
+from protoblend.aggregation.peer.search.distances import SITE_MASK, compute_keys
+from protoblend.aggregation.peer.search.signatures import Centroids, Signatures
+from protoblend.aggregation.peer.search.survey import compute_bandwidths, sample_evenly
+from protoblend.aggregation.quantization import Quantizer
+from protoblend.aggregation.sites import SiteTable, TileBlends, allocate_tile
 from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, STATUS_TAG_PREFIX
 
 Tag = tuple[str, str]
+
+# A site is behind a cold start if it has this share of the largest weight in some class.
+_MIN_CONTRIBUTION = 0.1
+
+
+def count_contributors(tile: Tile, queries: Integers) -> Integers:
+    """Return the number of sites that are behind the blend of each of `queries`."""
+    is_selected = np.arange(tile.weights.shape[2]) < tile.selection.counts[:, queries, None]
+    weights = np.where(is_selected, tile.weights[:, queries], 0.0)
+    contributes = weights > _MIN_CONTRIBUTION * weights.max(axis=2, keepdims=True)
+    sites = np.where(contributes, tile.selection.keys[:, queries] & SITE_MASK, -1)
+    sites = np.sort(sites.astype(np.int32).swapaxes(0, 1).reshape(len(queries), -1))
+    counts: Integers = np.count_nonzero(np.diff(sites, prepend=np.int32(-1)), axis=1)
+    return counts
 
 
 def list_required_tags(tags: dict[str, str]) -> list[tuple[Tag, ...]]:
@@ -26,16 +48,79 @@ def list_required_tags(tags: dict[str, str]) -> list[tuple[Tag, ...]]:
     return [required, required[:1]] if len(keys) == 2 else [required]
 
 
-class TagIndex:
-    """The peers of one space by tag."""
+class TagBlender:
+    """Gives a site the blend of the median peer that has its tags. Thread-safe."""
 
-    def __init__(self, table: SiteTable) -> None:
-        self._sites_by_tag: dict[Tag, set[int]] = defaultdict(set)
-        for site in np.flatnonzero(table.class_masks).tolist():
-            for tag in table.tags[site].items():
-                self._sites_by_tag[tag].add(site)
+    def __init__(
+        self, table: SiteTable, signatures: Signatures, quantizer: Quantizer, fleet: Fleet
+    ) -> None:
+        self._table = table
+        self._signatures = signatures
+        self._quantizer = quantizer
+        self._fleet = fleet
+        # By required tags. None if too few peers match them.
+        self._blends: dict[tuple[Tag, ...], TileBlends | None] = {}
 
-    def find_peers(self, required_tags: tuple[Tag, ...]) -> Integers:
-        """Return the peers that have all `required_tags`, ascending. No tags match no peer."""
-        site_sets = [self._sites_by_tag.get(tag, set()) for tag in required_tags]
-        return np.array(sorted(set.intersection(*site_sets)) if site_sets else [], np.int64)
+    @functools.cached_property
+    def empty_tile(self) -> Tile:
+        """A blend with no class."""
+        return self._blend_keys(0, np.empty(0, np.int64), np.empty((1, 0), np.int64), 0.0)
+
+    def get_blend(self, site: int) -> TileBlends:
+        """Return the blend of `site`, which holds no class. Sites with equal tags share it."""
+        for tags in list_required_tags(self._table.tags[site]):
+            if tags not in self._blends:
+                tile = self._blend_median(site, self._find_peers(tags))
+                self._blends[tags] = tile.blends if tile else None
+            if blend := self._blends[tags]:
+                return blend
+        return self.empty_tile.blends
+
+    def compute_tile(self, site: int) -> Tile:
+        """Return the blend of `get_blend` with its holders and weights, which are not cached."""
+        for tags in list_required_tags(self._table.tags[site]):
+            if tile := self._blend_median(site, self._find_peers(tags)):
+                return tile
+        return self.empty_tile
+
+    @functools.cached_property
+    def _peers_by_tag(self) -> dict[Tag, Integers]:
+        peers_by_tag = defaultdict(list)
+        for site in self._signatures.peers.tolist():
+            for tag in self._table.tags[site].items():
+                if not tag[0].startswith(STATUS_TAG_PREFIX):
+                    peers_by_tag[tag].append(site)
+        return {tag: np.array(sites) for tag, sites in peers_by_tag.items()}
+
+    def _find_peers(self, tags: tuple[Tag, ...]) -> Integers:
+        """Return the peers that have all `tags`, ascending. No tags match no peer."""
+        if not tags or not all(tag in self._peers_by_tag for tag in tags):
+            return np.empty(0, np.int64)
+        peers, *other_lists = sorted((self._peers_by_tag[tag] for tag in tags), key=len)
+        for others in other_lists:
+            peers = peers[others.take(others.searchsorted(peers), mode="clip") == peers]
+        return peers
+
+    def _blend_median(self, site: int, peers: Integers) -> Tile | None:
+        """Blend the `peers` nearest to their median, which a minority of wrong tags cannot move.
+
+        Returns None if fewer than `min_cold_start_peers` sites would be behind the blend.
+        """
+        parameters = self._fleet.parameters
+        if len(peers) < parameters.min_cold_start_peers:
+            return None
+        if self._table.algorithm_version >= 2:
+            max_count = max(parameters.all_pairs_limit, parameters.candidate_count)
+            peers = sample_evenly(peers, int(max_count))
+        centroid = Centroids(self._signatures, [peers])
+        panels = build_panels(self._signatures.rows, peers, self._quantizer)
+        keys = compute_keys(panels, centroid.rows, np.array([site]), parameters)
+        scale = max(self._fleet.scale, rule.compute_finite_median(compute_bandwidths(keys)))
+        tile = self._blend_keys(site, panels.group_sites.ravel(), keys, scale)
+        contributor_count = count_contributors(tile, np.array([0]))[0]
+        return tile if contributor_count >= parameters.min_cold_start_peers else None
+
+    def _blend_keys(self, site: int, peers: Integers, keys: Integers, scale: float) -> Tile:
+        limits = rule.compute_distance_limits(scale, np.zeros(1), self._fleet.parameters)
+        output = allocate_tile(1, self._table.dimension)
+        return blend_tile(self._fleet, np.array([site]), peers, keys, limits, output)

@@ -47,6 +47,10 @@ class PeerParameters(NamedTuple):
     masking: float = 1.0
     # A site that uploads only tags gets no blend from fewer sites than this.
     min_cold_start_peers: float = 2.0
+    # A space of up to this many sites compares all pairs, and a larger one searches by cells.
+    all_pairs_limit: float = 16384.0
+    # The number of sites nearest to a cell's centroid with which its members are compared.
+    candidate_count: float = 2048.0
 
 
 PARAMETER_RANGES = {
@@ -60,7 +64,11 @@ PARAMETER_RANGES = {
     "alignment": (0.0, 0.99),
     "masking": (0.0, 1e3),
     "min_cold_start_peers": (1, 256),
+    "all_pairs_limit": (0, 2**31),
+    "candidate_count": (32, 16384),
 }
+# The parameters that algorithm version 1 lacks.
+VERSION_2_PARAMETERS = frozenset({"all_pairs_limit", "candidate_count"})
 
 
 class Neighborhood(NamedTuple):

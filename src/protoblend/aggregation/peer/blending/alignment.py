@@ -66,7 +66,8 @@ def summarize_sites(
     thread_count: int,
 ) -> Rows:
     """Return `-alignment` times each site's mean row and class shares, each padded with zeros."""
-    centers = quantizer.centers[np.bitwise_or.reduce(table.class_masks) & CLASS_BITS != 0]
+    is_held = np.bitwise_or.reduce(table.class_masks) & CLASS_BITS != 0
+    centers = quantizer.centers[:CLASS_COUNT][is_held]
     center = np.zeros(table.dimension) + compute_lower_median(centers, default=0.0)
     magnitudes = np.abs((centers - center) * quantizer.feature_weights).max(axis=1)
     typical_magnitude = float(compute_lower_median(magnitudes, default=0.0))

@@ -48,7 +48,7 @@ from protoblend.aggregation.peer.search.selection import (
     find_smallest_keys,
     select_holders,
 )
-from protoblend.aggregation.sites import TileBlends, allocate_tile
+from protoblend.aggregation.sites import TileBlends
 from protoblend.protocol.limits import CLASS_COUNT
 
 
@@ -59,7 +59,7 @@ class Fleet(NamedTuple):
     parameters: PeerParameters
     scale: float
     feature_weights: Rows
-    masks: ClassMasks
+    class_masks: NDArray[np.int32]
     # `[class, site]` of HOLDER_DTYPE.
     holders: NDArray[np.void]
     # `[site, ...]`
@@ -79,6 +79,7 @@ class Tile(NamedTuple):
 
 
 class _Workspace(NamedTuple):
+    masks: ClassMasks
     holders: Holders
     buffer: HolderBuffer
     # `[query, class]`: the results of `find_dominant_holder`.
@@ -92,16 +93,24 @@ class _Workspace(NamedTuple):
     calibration: Calibration
 
 
-def blend_tile(fleet: Fleet, sites: Integers, keys: Integers, distance_limits: Floats) -> Tile:
-    """Return the blends of `sites` from their `[query, peer]` keys and `[query]` limits."""
+def blend_tile(
+    fleet: Fleet,
+    sites: Integers,
+    peers: Integers,
+    keys: Integers,
+    distance_limits: Floats,
+    blends: TileBlends,
+) -> Tile:
+    """Write the `blends` of `sites`, given their `keys` to `peers` and their `distance_limits`."""
     dimension, list_size = len(fleet.feature_weights), int(fleet.parameters.peer_count)
     tile = Tile(
-        allocate_tile(len(sites), dimension),
+        blends,
         allocate_selection(len(sites), keys.shape[1], list_size),
         np.empty((CLASS_COUNT, len(sites), list_size)),
         np.empty((len(sites), len(Neighborhood._fields))),
     )
     workspace = _Workspace(
+        ClassMasks(fleet.class_masks, fleet.class_masks[peers]),
         Holders(*np.empty((len(Holders._fields), list_size))),
         allocate_holder_buffer(len(fleet.summaries), dimension, list_size),
         np.empty((len(sites), CLASS_COUNT), np.int64),
@@ -132,7 +141,7 @@ def _blend_tile(
         for field in range(len(neighborhood)):
             tile.neighborhoods[query, field] = neighborhood[field]
         max_key = encode_key(neighborhood.cutoff, SITE_MASK)
-        select_holders(keys[query], max_key, fleet.masks, selection, query)
+        select_holders(keys[query], max_key, work.masks, selection, query)
 
     # Class by class, so that consecutive sites find their common peers' rows in the cache.
     for label in range(CLASS_COUNT):

@@ -1,4 +1,4 @@
-"""The pooled distance from each site of a tile to every peer.
+"""The pooled distance from each site of a tile to every candidate peer.
 
 A distance and the peer's site index are packed into one int64 key: the top 40 bits of the float64
 distance, then the index. Keys are unique, and they order by distance with ties by site id.
@@ -22,12 +22,13 @@ from protoblend.aggregation.native.simd import (
     load_lanes,
     store_lanes,
 )
-from protoblend.aggregation.panels import Panels
+from protoblend.aggregation.panels import Panels, SiteRows
 from protoblend.aggregation.peer.rule import PeerParameters, pool_distance
 from protoblend.aggregation.quantization import Queries, allocate_queries, quantize_queries
-from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.aggregation.sites import ROW_COUNT
 
-SITE_MASK = (1 << 24) - 1
+SITE_BIT_COUNT = 24
+SITE_MASK = (1 << SITE_BIT_COUNT) - 1
 # The key of a site itself, of padding and of a peer with no shared class. Its distance is infinite.
 NO_PEER_KEY = 0x7FF << 52
 # The sums of a tile against this many groups stay in the L2 cache.
@@ -37,10 +38,9 @@ _CHUNK_SIZE = _CHUNK_GROUP_COUNT * LANE_COUNT
 
 class _Workspace(NamedTuple):
     queries: Queries
-    # `[query, class]`, and their sum.
-    reliabilities: Floats
+    # `[query]`: the sum of its reliabilities.
     own_evidence: Floats
-    # `[query]` and `[query, k]`: the classes that each query holds.
+    # `[query]` and `[query, k]`: the rows that each query holds.
     label_counts: Integers
     labels: Integers
     # The arguments of `pool_distance` for one chunk of peers: `[query, peer]` and `[peer]`.
@@ -49,29 +49,25 @@ class _Workspace(NamedTuple):
 
 
 def compute_keys(
-    panels: Panels,
-    addresses: Integers,
-    reliabilities: Floats,
-    rows: Integers,
-    own_sites: Integers,
-    parameters: PeerParameters,
+    panels: Panels, queries: SiteRows, own_sites: Integers, parameters: PeerParameters
 ) -> Integers:
     """Return `[query, peer]` keys, with peers in the order of `panels.group_sites`.
 
-    Query q is row `rows[q]` of `addresses` and `reliabilities`, and is not its own peer
-    `own_sites[q]`.
+    Query q is not its own peer `own_sites[q]`.
     """
+    rows = np.arange(len(own_sites))
     keys = allocate_aligned((len(rows), panels.group_sites.size), np.int64)
     workspace = _Workspace(
         allocate_queries(len(rows), panels.quantizer),
-        np.empty((len(rows), CLASS_COUNT)),
         np.empty(len(rows)),
         np.empty(len(rows), np.int64),
-        np.empty((len(rows), CLASS_COUNT), np.int64),
+        np.empty((len(rows), ROW_COUNT), np.int64),
         allocate_aligned((len(rows), _CHUNK_SIZE), np.float64),
         allocate_aligned((_CHUNK_SIZE,), np.float64),
     )
-    _compute_keys(panels, addresses, reliabilities, rows, own_sites, parameters, workspace, keys)
+    _compute_keys(
+        panels, queries.addresses, queries.weights, rows, own_sites, parameters, workspace, keys
+    )
     return keys
 
 
@@ -93,19 +89,19 @@ def encode_key(distance: float, site: int) -> int:
 def _compute_keys(
     panels: Panels,
     addresses: Integers,
-    all_reliabilities: Floats,
+    reliabilities: Floats,
     rows: Integers,
     sites: Integers,
     parameters: PeerParameters,
     workspace: _Workspace,
     keys: Integers,
 ) -> None:
-    queries, reliabilities, own_evidence, label_counts, labels, sums, evidence = workspace
+    queries, own_evidence, label_counts, labels, sums, evidence = workspace
     quantize_queries(queries, rows, addresses, panels.quantizer)
     for query in range(len(rows)):
         own_evidence[query], label_counts[query] = 0.0, 0
-        for label in range(CLASS_COUNT):
-            reliabilities[query, label] = reliability = all_reliabilities[rows[query], label]
+        for label in range(ROW_COUNT):
+            reliability = reliabilities[query, label]
             own_evidence[query] += reliability
             labels[query, label_counts[query]] = label
             label_counts[query] += reliability > 0
@@ -114,7 +110,7 @@ def _compute_keys(
     group_count = len(panels.group_sites)
     for first_group in range(0, group_count, _CHUNK_GROUP_COUNT):
         stop_group = min(first_group + _CHUNK_GROUP_COUNT, group_count)
-        for label in range(CLASS_COUNT):
+        for label in range(ROW_COUNT):
             _add_class(panels, queries, reliabilities, label, first_group, stop_group, sums)
         peers = panels.group_sites[first_group:stop_group].flat
         weights = panels.weights[first_group:stop_group]
@@ -178,7 +174,7 @@ def _add_class(
                 panel_index, group = (first_panel + offset) * LANE_COUNT, groups[offset]
                 scales = load_lanes(panels.scales, panel_index)
                 squared_norms = load_lanes(panels.squared_norms, panel_index)
-                weights = load_lanes(panels.weights, (group * CLASS_COUNT + label) * LANE_COUNT)
+                weights = load_lanes(panels.weights, (group * ROW_COUNT + label) * LANE_COUNT)
                 for row in range(first_row, min(first_row + BLOCK_ROW_COUNT, row_count)):
                     query = members[np.uint64(row)]
                     block_index = (row - first_row) * BLOCK_PANEL_COUNT + offset

@@ -7,19 +7,17 @@ import numpy as np
 from protoblend.aggregation.arithmetic import Floats, Integers, compute_lower_median
 from protoblend.aggregation.native.jit import compile_kernel, map_ranges
 from protoblend.aggregation.native.simd import view_row
-from protoblend.aggregation.panels import Panels, build_panels
+from protoblend.aggregation.panels import Panels, SiteRows, build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
     SITE_MASK,
     compute_keys,
-    decode_distance,
     decode_distances,
 )
-from protoblend.aggregation.peer.search.selection import find_smallest_keys
-from protoblend.aggregation.quantization import create_quantizer
-from protoblend.aggregation.sites import SiteTable, compute_class_medians
-from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.aggregation.peer.search.signatures import Signatures
+from protoblend.aggregation.quantization import Quantizer, create_quantizer
+from protoblend.aggregation.sites import ROW_COUNT
 
 _SAMPLE_SIZE = 96
 # Below this many peers, 8-bit levels would save a few milliseconds at most.
@@ -28,111 +26,135 @@ _MIN_COARSE_PEER_COUNT = 512
 # class is below this share of the site's bandwidth. See journal/exact-arithmetic.md.
 _MAX_COARSE_ERROR = 0.01
 _COARSE_SITE_SHARE = 0.95
+# The peers that one thread packs at a time, if the space's panels are not kept.
+_BLOCK_SIZE = 2048
 
 
 class Survey(NamedTuple):
-    # Evenly spaced peers.
+    # Evenly spaced peers, in an order that keeps similar ones together.
     sample: Integers
-    panels: Panels
+    quantizer: Quantizer
+    # Every peer's rows, if they were requested.
+    panels: Panels | None
+    # `[site, row]`: of each shared row after quantization.
+    squared_norms: Floats
     fleet_scale: float
     # The median distance between sampled sites.
     typical_distance: float
-    # `[site]`: the rank of the nearest sampled site. Sites with close keys have peers in common.
-    sort_keys: Integers
 
 
 def estimate_space_statistics(
-    table: SiteTable, reliabilities: Floats, parameters: rule.PeerParameters, thread_count: int
+    signatures: Signatures, parameters: rule.PeerParameters, keeps_panels: bool, thread_count: int
 ) -> Survey:
     """Quantize the space with as few bits as resolve its distances, and measure its scale."""
-    peers = np.flatnonzero(table.class_masks)
-    sample_size = min(_SAMPLE_SIZE, len(peers))
-    sample = peers[np.arange(sample_size) * len(peers) // max(sample_size, 1)]
-    centers = compute_class_medians(table, peers).astype(np.float64)
-    feature_weights, sample_ranks = _compare_sample(
-        table.select_sites(sample), reliabilities[sample], centers, parameters
-    )
+    sample = sample_evenly(signatures.peers, _SAMPLE_SIZE)
+    centers = signatures.compute_medians(signatures.peers).astype(np.float64)
+    feature_weights, ranks = _compare_sample(signatures, sample, centers, parameters)
+    sample = sample[np.argsort(ranks)]
 
-    def build_survey(is_coarse: bool) -> tuple[Survey, Floats]:
+    def build_survey(is_coarse: bool) -> tuple[Survey, bool]:
+        """Return the survey, and whether its levels resolve the sample's distances."""
         quantizer = create_quantizer(centers, feature_weights, is_coarse)
-        panels = build_panels(table, quantizer, reliabilities, thread_count)
-        column_sites = panels.group_sites.ravel()[: len(peers)]
-        is_sampled = np.zeros(len(table.addresses), np.bool_)
-        is_sampled[sample] = True
-        sampled_columns = np.flatnonzero(is_sampled[column_sites])
-        bandwidths = np.empty(sample_size)
-        pair_keys = np.empty((sample_size, sample_size), np.int64)
-
-        def measure_range(start: int, stop: int) -> Integers:
-            sites = sample[start:stop]
-            keys = compute_keys(panels, table.addresses, reliabilities, sites, sites, parameters)
-            bandwidths[start:stop] = compute_bandwidths(keys)
-            nearest = np.empty(len(peers), np.int64)
-            _reduce_keys(
-                keys, sample_ranks[start:stop], sampled_columns, nearest, pair_keys[start:stop]
-            )
-            return nearest
-
-        sort_keys = np.full(len(table.addresses), -1)
-        if results := map_ranges(
-            measure_range, sample_size, -(-sample_size // thread_count), thread_count
-        ):
-            sort_keys[column_sites] = np.min(results, axis=0) & SITE_MASK
+        panels, squared_norms, bandwidths = _scan_peers(
+            signatures, sample, quantizer, parameters, keeps_panels, thread_count
+        )
+        sample_panels, pair_keys = _compare_pairs(signatures, sample, quantizer, parameters)
         fleet_scale, typical_distance = map(
             rule.compute_finite_median, (bandwidths, decode_distances(pair_keys.ravel()))
         )
-        return Survey(sample, panels, fleet_scale, typical_distance, sort_keys), bandwidths
-
-    if len(peers) >= _MIN_COARSE_PEER_COUNT:
-        survey, bandwidths = build_survey(is_coarse=True)
+        scales = np.zeros((len(sample), ROW_COUNT))
+        sample_panels.scatter_to_sites(sample_panels.scales, scales)
         # Rounding to a step of `scale` has variance scale^2 / 12 in each coordinate.
-        scales = survey.panels.site_scales[sample].max(axis=1)
-        is_resolved = scales * scales * (table.dimension / 12) <= _MAX_COARSE_ERROR * bandwidths
-        if is_resolved.sum() >= _COARSE_SITE_SHARE * sample_size:
+        errors = np.square(scales.max(axis=1)) * (signatures.dimension / 12)
+        resolved_count = np.count_nonzero(errors <= _MAX_COARSE_ERROR * bandwidths)
+        survey = Survey(sample, quantizer, panels, squared_norms, fleet_scale, typical_distance)
+        return survey, bool(resolved_count >= _COARSE_SITE_SHARE * len(sample))
+
+    if len(signatures.peers) >= _MIN_COARSE_PEER_COUNT:
+        survey, is_resolved = build_survey(is_coarse=True)
+        if is_resolved:
             return survey
         del survey
     return build_survey(is_coarse=False)[0]
 
 
+def sample_evenly(sites: Integers, max_count: int) -> Integers:
+    """Return up to `max_count` evenly spaced `sites`."""
+    count = min(max_count, len(sites))
+    return sites[np.arange(count) * len(sites) // max(count, 1)]
+
+
 def compute_bandwidths(keys: Integers) -> Floats:
     """Return each row's distance of rank BANDWIDTH_RANK, its largest of fewer, or infinity."""
-    bandwidths = np.empty(len(keys))
-    _find_bandwidths(keys, np.empty(rule.BANDWIDTH_RANK, np.int64), bandwidths)
-    return bandwidths
+    nearest = _select_nearest(keys)
+    largest = np.where(nearest < NO_PEER_KEY, nearest, -1).max(axis=1, initial=-1)
+    return decode_distances(np.where(largest < 0, NO_PEER_KEY, largest))
 
 
-@compile_kernel
-def _find_bandwidths(keys: Integers, nearest: Integers, bandwidths: Floats) -> None:
-    for row in range(len(keys)):
-        count = find_smallest_keys(keys[row], NO_PEER_KEY - 1, nearest)
-        bandwidths[row] = decode_distance(nearest[count - 1]) if count else np.inf
+def _select_nearest(keys: Integers) -> Integers:
+    """Return each row's BANDWIDTH_RANK smallest keys, in any order."""
+    if keys.shape[1] <= rule.BANDWIDTH_RANK:
+        return keys
+    return np.partition(keys, rule.BANDWIDTH_RANK - 1)[:, : rule.BANDWIDTH_RANK].copy()
 
 
-@compile_kernel
-def _reduce_keys(
-    keys: Integers, ranks: Integers, columns: Integers, nearest: Integers, column_keys: Integers
-) -> None:
-    """Set `nearest` to each column's smallest key, labelled with its row's rank. Copy `columns`."""
-    nearest[:] = NO_PEER_KEY | SITE_MASK
-    for row in range(len(keys)):
-        row_keys, rank = keys[row], ranks[row]
-        for column in range(len(nearest)):
-            nearest[column] = min(nearest[column], row_keys[column] & ~SITE_MASK | rank)
-        for index in range(len(columns)):
-            column_keys[row, index] = row_keys[columns[index]]
+def _scan_peers(
+    signatures: Signatures,
+    sample: Integers,
+    quantizer: Quantizer,
+    parameters: rule.PeerParameters,
+    keeps_panels: bool,
+    thread_count: int,
+) -> tuple[Panels | None, Floats, Floats]:
+    """Return the panels if `keeps_panels`, the squared norms, and the bandwidths of `sample`."""
+    peers, squared_norms = signatures.peers, np.zeros(signatures.rows.addresses.shape)
+
+    def find_nearest(panels: Panels, sites: Integers) -> Integers:
+        queries = signatures.select_queries(sites)
+        return _select_nearest(compute_keys(panels, queries, sites, parameters))
+
+    def pack_peers(start: int, stop: int, thread_count: int = 1) -> Panels:
+        panels = build_panels(signatures.rows, peers[start:stop], quantizer, thread_count)
+        panels.scatter_to_sites(panels.squared_norms, squared_norms)
+        return panels
+
+    if keeps_panels:
+        panels = pack_peers(0, len(peers), thread_count)
+        parts = map_ranges(
+            lambda start, stop: find_nearest(panels, sample[start:stop]),
+            len(sample),
+            -(-len(sample) // thread_count),
+            thread_count,
+        )
+        keys = np.concatenate(parts) if parts else np.empty((0, 0), np.int64)
+        return panels, squared_norms, compute_bandwidths(keys)
+    parts = map_ranges(
+        lambda start, stop: find_nearest(pack_peers(start, stop), sample),
+        len(peers),
+        _BLOCK_SIZE,
+        thread_count,
+    )
+    return None, squared_norms, compute_bandwidths(np.concatenate(parts, axis=1))
+
+
+def _compare_pairs(
+    signatures: Signatures, sample: Integers, quantizer: Quantizer, parameters: rule.PeerParameters
+) -> tuple[Panels, Integers]:
+    """Return the panels of `sample` and the keys within it. Both name a site by its position."""
+    positions = np.arange(len(sample))
+    panels = build_panels(signatures.select_rows(sample), positions, quantizer)
+    return panels, compute_keys(panels, signatures.select_queries(sample), positions, parameters)
 
 
 def _compare_sample(
-    sample: SiteTable, reliabilities: Floats, centers: Floats, parameters: rule.PeerParameters
+    signatures: Signatures, sample: Integers, centers: Floats, parameters: rule.PeerParameters
 ) -> tuple[Floats, Integers]:
     """Return the feature weights and the sites' ranks, from the distances within `sample`."""
-    quantizer = create_quantizer(centers, np.ones(sample.dimension), False)
-    panels = build_panels(sample, quantizer, reliabilities, 1)
-    sites = np.arange(len(reliabilities))
-    keys = compute_keys(panels, sample.addresses, reliabilities, sites, sites, parameters)
+    quantizer = create_quantizer(centers, np.ones(signatures.dimension), False)
+    _, keys = _compare_pairs(signatures, sample, quantizer, parameters)
     ranks = np.full(len(keys), -1)
     _rank_sites(keys, np.full(len(keys), NO_PEER_KEY), ranks)
-    return _weigh_features(sample, reliabilities, keys), ranks
+    return _weigh_features(signatures.select_rows(sample), signatures.dimension, keys), ranks
 
 
 @compile_kernel
@@ -151,16 +173,16 @@ def _rank_sites(keys: Integers, distances: Integers, ranks: Integers) -> None:
             distances[key & SITE_MASK] = min(distances[key & SITE_MASK], key)
 
 
-def _weigh_features(sample: SiteTable, reliabilities: Floats, keys: Integers) -> Floats:
+def _weigh_features(sample: SiteRows, dimension: int, keys: Integers) -> Floats:
     """Return 1 over each feature's spread between nearest neighbors in `sample`.
 
     Otherwise the features with the largest units would decide every distance.
     """
     nearest_keys = keys.min(axis=1, initial=NO_PEER_KEY)
     sites = np.flatnonzero(nearest_keys < NO_PEER_KEY)
-    squares = np.zeros((len(sites), sample.dimension))
-    _pool_squares(sample.addresses, reliabilities, sites, nearest_keys[sites] & SITE_MASK, squares)
-    variances = np.zeros(sample.dimension) + compute_lower_median(squares, default=0.0)
+    squares = np.zeros((len(sites), dimension))
+    _pool_squares(sample.addresses, sample.weights, sites, nearest_keys[sites] & SITE_MASK, squares)
+    variances = np.zeros(dimension) + compute_lower_median(squares, default=0.0)
     return 1 / np.sqrt(variances + compute_lower_median(variances[variances > 0], default=1.0))
 
 
@@ -168,10 +190,10 @@ def _weigh_features(sample: SiteTable, reliabilities: Floats, keys: Integers) ->
 def _pool_squares(
     addresses: Integers, reliabilities: Floats, sites: Integers, others: Integers, squares: Floats
 ) -> None:
-    """Add each pair's squared differences, averaged over its shared classes, to `squares`."""
+    """Add each pair's squared differences, averaged over its shared rows, to `squares`."""
     for pair in range(len(sites)):
         site, other, total, evidence = sites[pair], others[pair], squares[pair], 0.0
-        for label in range(CLASS_COUNT):
+        for label in range(ROW_COUNT):
             weight = reliabilities[site, label] * reliabilities[other, label]
             if weight > 0:
                 evidence += weight

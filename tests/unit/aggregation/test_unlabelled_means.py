@@ -1,0 +1,81 @@
+"""A site with few labels or none finds its peers by its unlabelled mean."""
+
+import numpy as np
+import pytest
+
+from protoblend.protocol.uploads import create_upload
+from tests.unit.aggregation.fleets import (
+    build_uploads,
+    compute_blends,
+    format_site_id,
+    generate_fleet,
+    list_peers,
+    prepare_round,
+)
+
+SITE_ID = format_site_id(0)
+
+
+def build_fleet():
+    """Return prototypes, sample counts and unlabelled means. Site i is in cohort i % 3."""
+    prototypes, sample_counts = generate_fleet(120, 32)
+    prototypes += np.random.default_rng(1).normal(size=(3, 1, 32))[np.arange(120) % 3]
+    return prototypes, sample_counts, dict(enumerate(prototypes[:, :10].mean(axis=1)))
+
+
+@pytest.mark.parametrize("parameters", [{}, {"all_pairs_limit": 0, "candidate_count": 64}])
+@pytest.mark.parametrize("peers_have_means", [True, False])
+@pytest.mark.parametrize("own_tags", [{}, {"room_type": "0"}, {"room_type": "1"}])
+def test_site_without_labels_finds_its_cohort(own_tags, peers_have_means, parameters):
+    prototypes, sample_counts, means = build_fleet()
+    sample_counts[0] = 0
+    tags = [own_tags] + [{"room_type": str(site % 3)} for site in range(1, 120)]
+    means = means if peers_have_means else {0: means[0]}
+    uploads = build_uploads(prototypes, sample_counts, tags=tags, means=means)
+    prepared = prepare_round(uploads, parameters=parameters)
+    assert {peer % 3 for peer in list_peers(prepared, SITE_ID)} == {0}
+    (blend,) = prepared.compute_blends([SITE_ID])
+    assert len(blend.classes) >= 19
+    expected = prototypes[3::3].mean(axis=0)[list(blend.classes)]
+    assert np.abs(blend.get_prototypes() - expected).mean() < 0.15
+
+
+def test_mean_separates_cohorts_whose_empty_rooms_look_alike():
+    prototypes, sample_counts, means = build_fleet()
+    prototypes[:, 0] = 0.2 * np.random.default_rng(2).normal(size=(120, 32))
+    sample_counts[:, 0], sample_counts[0, 1:] = 100, 0
+    for site_means, expected in (None, {0, 1, 2}), (means, {0}):
+        prepared = prepare_round(build_uploads(prototypes, sample_counts, means=site_means))
+        assert {peer % 3 for peer in list_peers(prepared, SITE_ID)} == expected
+
+
+def test_sites_without_labels_change_no_other_blend():
+    prototypes, sample_counts, means = build_fleet()
+    sample_counts[:60] = 0
+    uploads = build_uploads(prototypes, sample_counts, means=means)
+    labelled = dict(list(uploads.items())[60:])
+    assert compute_blends(uploads).items() >= compute_blends(labelled).items()
+
+
+@pytest.mark.parametrize("tags", [{}, {"room_type": "1"}])
+def test_site_unlike_every_peer_falls_back_to_its_tags(tags):
+    prototypes, sample_counts, means = build_fleet()
+    sample_counts[0], means[0] = 0, means[0] + 100
+    fleet_tags = [tags] + [{"room_type": str(site % 3)} for site in range(1, 120)]
+    prepared = prepare_round(build_uploads(prototypes, sample_counts, tags=fleet_tags, means=means))
+    assert {peer % 3 for peer in list_peers(prepared, SITE_ID)} == ({1} if tags else set())
+    assert bool(prepared.compute_blends([SITE_ID])[0].classes) == bool(tags)
+
+
+@pytest.mark.parametrize("classes", [[], [9]])
+def test_mean_of_one_site_gives_no_blend(classes):
+    fields = {"unlabelled_mean": [1.0, 2.0], "unlabelled_count": 256}
+    uploads = {
+        "holder": create_upload("a", [0, 1], [9, 9], [[1, 1], [1, 3]], **fields),
+        "reader": create_upload(
+            "a", classes, [9] * len(classes), [[0, 0]] * len(classes), **fields
+        ),
+    }
+    assert compute_blends(uploads)["reader"].classes == ()
+    assert "fewer than 2" in prepare_round(uploads).explain_blend("reader")[0].unfilled_reason
+    assert compute_blends(uploads, parameters={"min_cold_start_peers": 1})["reader"].classes
