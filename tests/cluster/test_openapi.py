@@ -22,7 +22,7 @@ EXAMPLE_COUNT = 15
 # The front ends serve these operations.
 SITE_TOKENS = ("site", "any")
 SITE_ID = "site-0"
-DISRUPTIVE_OPERATIONS = {"remove_node"}
+DISRUPTIVE_OPERATIONS = {"remove_node", "set_node_keys"}
 CHECKS = [
     checks.status_code_conformance,
     checks.content_type_conformance,

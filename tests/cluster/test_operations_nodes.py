@@ -5,6 +5,7 @@ import ssl
 from protoblend.config.cluster import load_cluster
 from protoblend.config.node import load_node_bundle
 from tests.support.cluster import create_own_certificate, run_cli, run_cli_json, wait_until
+from tests.support.credentials import list_open_ports
 from tests.support.operations import assert_receipts_exist, enroll_sites, get_nodes, run_round
 
 
@@ -24,6 +25,7 @@ def test_nodes_are_added_removed_and_replaced_without_loss(start_cluster):
     result = run_cli("nodes", "replace", "node2", *option, expected_status=1)
     assert "not a majority" in result.stderr
     run_cli("nodes", "remove", "node1", *option)
+    assert list_open_ports(load_cluster(local.directory), local.directory / "node1") == []
     assert "node4 has joined" in run_cli("nodes", "add", *option).stdout
     assert "worker1 has joined" in run_cli("nodes", "add", "--worker", *option).stdout
     run_cli("nodes", "replace", "node2", *option)

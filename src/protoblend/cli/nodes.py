@@ -6,6 +6,7 @@ import typer
 
 from protoblend.cli.options import ClusterOption, call_cluster, create_group
 from protoblend.cli.output import print_line, print_notice
+from protoblend.cli.secrets import rotate_node_keys
 
 app = create_group("Add, remove and replace the nodes of a running cluster.")
 
@@ -47,15 +48,22 @@ def add_node(
 
 @app.command("remove")
 def remove_node(name: NameArgument, cluster: ClusterOption) -> None:
-    """Remove a node, running or not. Its name is never used again."""
+    """Remove a node, running or not, and rotate the other nodes' keys so that they refuse it."""
     from protoblend.admin.provisioning import nodes
     from protoblend.config.cluster import load_cluster
 
     changed_paths = call_cluster(cluster, lambda client: nodes.remove_node(client, name))
     for path in [] if load_cluster(cluster).config.is_local else changed_paths:
         print_line(f"Copy the updated {path} to that worker before its next start.")
-    print_line(f"{name} is removed. Delete its bundle, which holds the cluster's secrets.")
+    print_line(f"{name} is removed. Erase its disk, which holds uploads and its server key.")
     _print_fault_tolerance(cluster)
+    if call_cluster(cluster, lambda client: client.get_feature_level()) == 1:
+        print_line(
+            "The other nodes accept its certificate until all are upgraded and you run "
+            "`protoblend secrets rotate nodes`."
+        )
+    else:
+        rotate_node_keys(cluster)
 
 
 @app.command("replace")

@@ -1,7 +1,7 @@
 """`protoblend secrets`."""
 
 from protoblend.cli.options import ClusterOption, call_cluster, create_group
-from protoblend.cli.output import print_line
+from protoblend.cli.output import print_line, print_notice
 
 app = create_group("Replace the secrets of a running cluster.")
 rotate_app = create_group("Replace a secret. No site needs a change.")
@@ -26,3 +26,20 @@ def rotate_site_key(cluster: ClusterOption) -> None:
     call_cluster(cluster, rotation.rotate_site_key)
     print_line("Later tokens come from a new key. Every issued token stays valid.")
     print_line("If those have leaked too, replace them with `protoblend sites rotate`.")
+
+
+@rotate_app.command("nodes")
+def rotate_node_keys(cluster: ClusterOption) -> None:
+    """Give every node new keys, and make the nodes refuse all earlier node certificates."""
+    from protoblend.admin.provisioning import node_rotation
+    from protoblend.config.cluster import load_cluster
+
+    silent_names = call_cluster(
+        cluster, lambda client: node_rotation.rotate_node_keys(client, print_notice)
+    )
+    print_line("The nodes have new keys, and refuse every earlier node certificate.")
+    if silent_names and not load_cluster(cluster).config.is_local:
+        print_line(
+            f"No answer from {', '.join(silent_names)}. Such a node is refused too, until you run "
+            f"`protoblend secrets rotate nodes` again or copy its bundle from {cluster} to it."
+        )

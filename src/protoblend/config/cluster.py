@@ -30,6 +30,8 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
     trusted_certificates: Annotated[str, msgspec.Meta(pattern=r"^[^/]+$")] = (
         DEFAULT_FILES.ca_certificate
     )
+    # Further host names in the generated server certificates, such as a load balancer's.
+    extra_names: list[str] | None = None
     # A removed node's name is never used again.
     removed_node_names: list[str] = []
     nodes: Annotated[list[NodeAddress], msgspec.Meta(min_length=1)]

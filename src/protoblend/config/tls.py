@@ -3,6 +3,7 @@
 import ssl
 from pathlib import Path
 
+from protoblend.config.generations import read_required_generation
 from protoblend.config.node import ConfigError, NodeBundle
 
 
@@ -25,6 +26,9 @@ class NodeTls:
             )
         }
         self._loaded_contents: dict[ssl.SSLContext, list[bytes]] = {}
+        self._bundle = bundle
+        # The certificate generation that other nodes must present, or None for any.
+        self.generation: str | None = None
         self.reload_changed_files()
 
     def reload_changed_files(self) -> None:
@@ -41,3 +45,4 @@ class NodeTls:
                     self._loaded_contents[context] = contents
             except OSError as error:
                 raise ConfigError(f"cannot load {', '.join(map(str, paths))}: {error}") from None
+        self.generation = read_required_generation(self._bundle)

@@ -142,7 +142,7 @@ class Supervisor:
         filler = asyncio.create_task(self._write_while_learner(learner_id))
         try:
             while (exit_status := process.get_exit_status()) is None:
-                if keeper.status is None or watchdog.done():
+                if keeper.status is None or watchdog.done() or process.is_outdated():
                     break
                 if learner_id is not None and learner_id == await self._get_member_id():
                     learner_id = None

@@ -14,6 +14,7 @@ import uvloop
 
 from protoblend.config.node import PID_FILE, NodeBundle, load_node_bundle
 from protoblend.config.tls import NodeTls
+from protoblend.node.access.node_keys import create_callee_check
 from protoblend.node.frontend.server import start_servers
 from protoblend.node.monitoring.logs import configure_logging, log_loop_error
 from protoblend.node.node import Node
@@ -21,6 +22,7 @@ from protoblend.node.pid_file import PidFile
 from protoblend.node.process import configure_process
 from protoblend.runtime.files import create_directory
 from protoblend.runtime.tasks import run_periodically
+from protoblend.storage.key_pairs import finish_installation
 
 logger = logging.getLogger(__name__)
 
@@ -43,6 +45,7 @@ async def _serve(bundle: NodeBundle) -> None:
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
     asyncio.get_running_loop().set_exception_handler(log_loop_error)
+    finish_installation(bundle)
     tls = NodeTls(bundle)
     create_directory(bundle.data_directory)
     pid_file = PidFile(bundle.data_directory / PID_FILE)
@@ -63,6 +66,7 @@ async def _serve(bundle: NodeBundle) -> None:
         timeout=aiohttp.ClientTimeout(),
         cookie_jar=aiohttp.DummyCookieJar(),
         skip_auto_headers=("Accept-Encoding", "User-Agent"),
+        middlewares=[create_callee_check(tls)],
         read_bufsize=_READ_BUFFER_SIZE_BYTES,
     ) as session:
         node = Node(bundle, session)

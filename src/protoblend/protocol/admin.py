@@ -24,6 +24,8 @@ POST   /v1/admin/operators                     NewOperator -> OperatorToken
 DELETE /v1/admin/operators/{name}              -> 204
 PUT    /v1/admin/secrets/admin                 OperatorToken -> 204
 POST   /v1/admin/secrets/sites                 -> 204
+GET    /v1/admin/secrets/node                  -> NodeKeyState of the answering node
+PUT    /v1/admin/secrets/node                  NodeKeys -> 204
 GET    /v1/admin/audit                         -> list[AuditEntry], oldest first
 """
 
@@ -179,6 +181,26 @@ class OperatorSummary(msgspec.Struct):
     role: OperatorRole
     # When its token was issued, in Unix seconds.
     created_at: float | None = None
+
+
+class KeyPair(msgspec.Struct, forbid_unknown_fields=True):
+    """Both in PEM."""
+
+    certificate: str
+    key: str
+
+
+class NodeKeys(msgspec.Struct, forbid_unknown_fields=True):
+    node: KeyPair
+    server: KeyPair
+
+
+class NodeKeyState(msgspec.Struct):
+    name: str
+    # The certificate generation that the node requires of other nodes.
+    generation: str | None
+    # None until the node has read the commit log.
+    feature_level: int | None
 
 
 class AuditEntry(msgspec.Struct, frozen=True, gc=False):

@@ -27,6 +27,7 @@ from protoblend.config.cluster import (
     ClusterConfig,
     load_cluster,
 )
+from protoblend.config.generations import create_generation
 from protoblend.config.node import RESTORE_FILE
 from protoblend.protocol.rounds import Manifest
 from protoblend.runtime.files import PUBLIC_MODE, SECRET_MODE, sync_path, write_file
@@ -135,11 +136,12 @@ def _write_bundles(old_cluster: Cluster, directory: Path, config: ClusterConfig)
     write_file(
         directory / config.trusted_certificates, old_cluster.ca_path.read_bytes(), PUBLIC_MODE
     )
+    bundles.write_generation(directory, create_generation())
     options = bundles.read_node_options(old_cluster)
     if config.is_local or old_cluster.config.is_local:
         options.pop("etcd_program", None)
     for node in config.nodes:
-        bundles.write_bundle(directory, bundles.create_node_config(config, node, options))
+        bundles.write_bundle(directory, config, bundles.create_node_config(config, node, options))
     write_toml(directory / CLUSTER_CONFIG_FILE, config)
     cluster = load_cluster(directory)
     _keep_own_certificates(old_cluster, cluster)

@@ -18,6 +18,8 @@ from protoblend.protocol.admin import (
     Cohort,
     NewOperator,
     NodeAddress,
+    NodeKeys,
+    NodeKeyState,
     NodeStatus,
     OperatorRole,
     OperatorSummary,
@@ -193,6 +195,13 @@ class AdminClient:
     async def rotate_site_key(self) -> None:
         await self._transport.request("POST", "/v1/admin/secrets/sites")
         await self.save_registry()
+
+    async def get_node_key_state(self, node: NodeAddress) -> NodeKeyState:
+        body = await self._transport.request_once(node, "GET", "/v1/admin/secrets/node")
+        return msgspec.json.decode(body, type=NodeKeyState)
+
+    async def set_node_keys(self, node: NodeAddress, keys: NodeKeys) -> None:
+        await self._transport.request("PUT", "/v1/admin/secrets/node", keys, nodes=[node])
 
     async def list_audit_entries(self) -> list[AuditEntry]:
         body = await self._transport.request("GET", "/v1/admin/audit")

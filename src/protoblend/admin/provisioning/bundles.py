@@ -22,6 +22,7 @@ from protoblend.config.cluster import (
     load_cluster,
     read_token,
 )
+from protoblend.config.generations import Generations, create_generation
 from protoblend.config.node import (
     ADMIN_VERIFIER_FILE,
     NODE_CONFIG_FILE,
@@ -29,15 +30,17 @@ from protoblend.config.node import (
     NodeConfig,
     load_node_bundle,
 )
-from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.admin import NodeAddress, NodeKeys
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.protocol.tokens import compute_verifier, create_operator_token
-from protoblend.runtime.files import write_file
+from protoblend.runtime.files import PUBLIC_MODE, write_file
 
 AGGREGATOR_COUNTS = (1, 3, 5, 7)
 # A cluster directory has `token.secret` only if it was created for feature level 1.
 _LEVEL_1_SECRET_FILES = (DEFAULT_FILES.token_secret, DEFAULT_FILES.admin_token)
 _IDENTITY_FILES = (DEFAULT_FILES.ca_certificate, CA_KEY_FILE, DEFAULT_FILES.admin_token)
+# The certificate generation of new bundles. Without the file, nodes require none.
+_GENERATION_FILE = "nodes.generation"
 _NODE_SPECIFIC_FIELDS = {"cluster_id", "node", "aggregators", "commit_log", "listen_host", "files"}
 
 
@@ -62,9 +65,10 @@ def create_cluster(
             raise AdminError(f"{directory / name} already exists; choose a new cluster directory")
     directory.mkdir(parents=True, exist_ok=True)
     certificates.create_authority(directory)
+    write_generation(directory, create_generation())
     write_file(directory / DEFAULT_FILES.admin_token, create_operator_token().encode())
     for node_config in node_configs:
-        write_bundle(directory, node_config)
+        write_bundle(directory, config, node_config)
     write_toml(directory / CLUSTER_CONFIG_FILE, config)
     return load_cluster(directory)
 
@@ -135,25 +139,56 @@ def find_etcd() -> str:
     return str(Path(path).absolute())
 
 
-def write_bundle(cluster_directory: Path, config: NodeConfig) -> None:
+def write_bundle(
+    cluster_directory: Path, cluster_config: ClusterConfig, config: NodeConfig
+) -> None:
     """Write everything that one node needs. The CA's key is not part of it."""
     authority = certificates.load_authority(cluster_directory)
     directory = cluster_directory / config.node.name
     directory.mkdir(mode=0o700)
     files = config.files
     certificates.write_certificates(directory / files.ca_certificate, [authority.certificate])
-    for certificate_name, key_name, usages in certificates.list_key_pairs(files):
-        key = certificates.create_key(directory / key_name)
-        certificate = authority.issue_certificate(
-            key, config.node.name, get_hosts(config.node), usages
-        )
-        certificates.write_certificates(directory / certificate_name, [certificate])
+    generation_path = cluster_directory / _GENERATION_FILE
+    generation = generation_path.read_text().strip() if generation_path.exists() else None
+    generations = Generations(generation, [generation] if generation else [])
+    keys = issue_node_keys(authority, cluster_config, config.node, generations)
+    for pair, key_name, certificate_name in (
+        (keys.node, files.node_key, files.node_certificate),
+        (keys.server, files.server_key, files.server_certificate),
+    ):
+        write_file(directory / key_name, pair.key.encode())
+        write_file(directory / certificate_name, pair.certificate.encode(), PUBLIC_MODE)
     if (cluster_directory / DEFAULT_FILES.token_secret).exists():
         for name in _LEVEL_1_SECRET_FILES:
             write_file(directory / name, (cluster_directory / name).read_bytes())
     else:
         _write_admin_verifier(cluster_directory, directory)
     write_toml(directory / NODE_CONFIG_FILE, config)
+
+
+def write_generation(cluster_directory: Path, generation: str) -> None:
+    write_file(cluster_directory / _GENERATION_FILE, generation.encode())
+
+
+def issue_node_keys(
+    authority: certificates.CertificateAuthority,
+    config: ClusterConfig,
+    node: NodeAddress,
+    generations: Generations,
+) -> NodeKeys:
+    node_key, server_key = certificates.generate_key(), certificates.generate_key()
+    node_chain = authority.issue_node_chain(node_key, node, config.nodes, generations)
+    server_certificate = authority.issue_certificate(
+        server_key, node.name, list_server_names(config, node), certificates.SERVER_USAGES
+    )
+    return NodeKeys(
+        certificates.encode_key_pair(node_key, node_chain),
+        certificates.encode_key_pair(server_key, [server_certificate]),
+    )
+
+
+def list_server_names(config: ClusterConfig, node: NodeAddress) -> list[str]:
+    return [*get_hosts(node), *(config.extra_names or ())]
 
 
 def _write_admin_verifier(cluster_directory: Path, bundle_directory: Path) -> None:

@@ -15,7 +15,8 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from protoblend.admin.errors import AdminError
 from protoblend.config.cluster import CA_KEY_FILE, DEFAULT_FILES
-from protoblend.config.node import NodeFiles
+from protoblend.config.generations import Generations, format_mailbox
+from protoblend.protocol.admin import KeyPair, NodeAddress
 from protoblend.runtime.files import PUBLIC_MODE, write_file
 
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
@@ -24,6 +25,7 @@ CERTIFICATE_LIFETIME = timedelta(days=2 * 365)
 CLOCK_SKEW_ALLOWANCE = timedelta(days=7)
 SERVER_USAGES = (ExtendedKeyUsageOID.SERVER_AUTH,)
 NODE_USAGES = (ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH)
+_LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
 
 @dataclass(frozen=True)
@@ -39,25 +41,61 @@ class CertificateAuthority:
         usages: Iterable[x509.ObjectIdentifier],
     ) -> x509.Certificate:
         """Sign a certificate for `key` that is valid for `hosts` and the loopback addresses."""
-        all_hosts = dict.fromkeys([*hosts, "localhost", "127.0.0.1", "::1"])
+        names = map(_convert_host, dict.fromkeys([*hosts, *_LOOPBACK_HOSTS]))
+        return self._sign_leaf(key, name, names, usages)
+
+    def issue_node_chain(
+        self,
+        key: ec.EllipticCurvePrivateKey,
+        node: NodeAddress,
+        all_nodes: Iterable[NodeAddress],
+        generations: Generations,
+    ) -> list[x509.Certificate]:
+        """Return the contents of `node.pem`: the certificate, then its etcd's client trust anchor.
+
+        etcd's JSON gateway fails under `--client-cert-allowed-hostname`. So the anchor is a copy of
+        the CA's certificate with name constraints, which admit one generation.
+        """
+        # Every certificate without a generation has all loopback names. One of them marks it.
+        marker = "localhost" if any(other.host == "::1" for other in all_nodes) else "::1"
+        hosts = dict.fromkeys([node.host, *_LOOPBACK_HOSTS, *generations.presented])
+        mailbox = format_mailbox(generations.required)
+        names = [*(_convert_host(host) for host in hosts if host != marker), mailbox]
+        leaf = self._sign_leaf(key, node.name, names, NODE_USAGES)
+        if generations.required is None:
+            return [leaf]
+        excluded_name = (
+            x509.IPAddress(ipaddress.ip_network(marker))
+            if marker == "::1"
+            else x509.DNSName(marker)
+        )
+        subject = self.certificate.subject
+        anchor = (
+            _start_certificate(subject, self.key, self.key, AUTHORITY_LIFETIME, is_authority=True)
+            .issuer_name(subject)
+            .add_extension(x509.NameConstraints([mailbox], [excluded_name]), critical=True)
+            .sign(self.key, hashes.SHA256())
+        )
+        return [leaf, anchor]
+
+    def _sign_leaf(
+        self,
+        key: ec.EllipticCurvePrivateKey,
+        name: str,
+        alternative_names: Iterable[x509.GeneralName],
+        usages: Iterable[x509.ObjectIdentifier],
+    ) -> x509.Certificate:
+        subject = _create_name(name)
         return (
-            _start_certificate(name, key, self.key, CERTIFICATE_LIFETIME, is_authority=False)
+            _start_certificate(subject, key, self.key, CERTIFICATE_LIFETIME, is_authority=False)
             .issuer_name(self.certificate.subject)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
-            .add_extension(x509.SubjectAlternativeName(map(_convert_host, all_hosts)), False)
+            .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
             .sign(self.key, hashes.SHA256())
         )
 
     def has_issued(self, certificate: x509.Certificate) -> bool:
         return certificate.issuer == self.certificate.subject
-
-
-def list_key_pairs(files: NodeFiles) -> list[tuple[str, str, Iterable[x509.ObjectIdentifier]]]:
-    """Return the certificate path, key path and usages of each of a node's key pairs."""
-    return [
-        (files.node_certificate, files.node_key, NODE_USAGES),
-        (files.server_certificate, files.server_key, SERVER_USAGES),
-    ]
 
 
 def create_authority(directory: Path) -> CertificateAuthority:
@@ -66,7 +104,7 @@ def create_authority(directory: Path) -> CertificateAuthority:
     # A unique name lets one trust store hold the CAs of several clusters.
     name = f"protoblend CA {secrets.token_hex(4)}"
     certificate = (
-        _start_certificate(name, key, key, AUTHORITY_LIFETIME, is_authority=True)
+        _start_certificate(_create_name(name), key, key, AUTHORITY_LIFETIME, is_authority=True)
         .issuer_name(_create_name(name))
         .sign(key, hashes.SHA256())
     )
@@ -79,15 +117,23 @@ def load_authority(directory: Path) -> CertificateAuthority:
     return CertificateAuthority(certificate, load_generated_key(directory / CA_KEY_FILE))
 
 
+def generate_key() -> ec.EllipticCurvePrivateKey:
+    return ec.generate_private_key(ec.SECP256R1())
+
+
 def create_key(path: Path) -> ec.EllipticCurvePrivateKey:
-    key = ec.generate_private_key(ec.SECP256R1())
+    key = generate_key()
     write_key(path, key)
     return key
 
 
 def write_key(path: Path, key: PrivateKeyTypes) -> None:
+    write_file(path, _encode_key(key))
+
+
+def _encode_key(key: PrivateKeyTypes) -> bytes:
     key_format, encryption = serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-    write_file(path, key.private_bytes(serialization.Encoding.PEM, key_format, encryption))
+    return key.private_bytes(serialization.Encoding.PEM, key_format, encryption)
 
 
 def load_key(path: Path) -> PrivateKeyTypes:
@@ -105,8 +151,15 @@ def load_generated_key(path: Path) -> ec.EllipticCurvePrivateKey:
 
 
 def write_certificates(path: Path, certificates: Iterable[x509.Certificate]) -> None:
-    parts = [certificate.public_bytes(serialization.Encoding.PEM) for certificate in certificates]
-    write_file(path, b"".join(parts), PUBLIC_MODE)
+    write_file(path, _encode_certificates(certificates), PUBLIC_MODE)
+
+
+def encode_key_pair(key: PrivateKeyTypes, chain: Iterable[x509.Certificate]) -> KeyPair:
+    return KeyPair(_encode_certificates(chain).decode(), _encode_key(key).decode())
+
+
+def _encode_certificates(certificates: Iterable[x509.Certificate]) -> bytes:
+    return b"".join(item.public_bytes(serialization.Encoding.PEM) for item in certificates)
 
 
 def load_certificates(path: Path) -> list[x509.Certificate]:
@@ -128,7 +181,7 @@ def _create_name(common_name: str) -> x509.Name:
 
 
 def _start_certificate(
-    name: str,
+    subject: x509.Name,
     key: ec.EllipticCurvePrivateKey,
     issuer_key: ec.EllipticCurvePrivateKey,
     lifetime: timedelta,
@@ -151,7 +204,7 @@ def _start_certificate(
     issuer_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key())
     return (
         x509.CertificateBuilder()
-        .subject_name(_create_name(name))
+        .subject_name(subject)
         .public_key(key.public_key())
         .serial_number(x509.random_serial_number())
         .not_valid_before(now - CLOCK_SKEW_ALLOWANCE)

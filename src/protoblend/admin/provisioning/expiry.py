@@ -9,7 +9,7 @@ import msgspec
 from cryptography import x509
 
 from protoblend.admin.client.tls import create_client_context
-from protoblend.admin.provisioning.certificates import list_key_pairs, load_certificates
+from protoblend.admin.provisioning.certificates import load_certificates
 from protoblend.config.cluster import DEFAULT_FILES, Cluster
 
 WARNING_SECONDS = 30 * 86400
@@ -26,7 +26,7 @@ def list_file_expiries(cluster: Cluster) -> list[CertificateExpiry]:
     paths = [Path(DEFAULT_FILES.ca_certificate)] + [
         Path(node.name, certificate_name)
         for node in cluster.nodes
-        for certificate_name, _, _ in list_key_pairs(DEFAULT_FILES)
+        for certificate_name in (DEFAULT_FILES.node_certificate, DEFAULT_FILES.server_certificate)
     ]
     return [
         CertificateExpiry(str(path), _get_expiry(load_certificates(cluster.directory / path)[0]))

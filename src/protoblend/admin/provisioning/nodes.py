@@ -50,7 +50,9 @@ def add_node(
     if public_url is not None:
         node = set_public_url(node, public_url)
     options = read_node_options(cluster)
-    write_bundle(cluster.directory, create_node_config(cluster.config, node, options))
+    write_bundle(
+        cluster.directory, cluster.config, create_node_config(cluster.config, node, options)
+    )
     update_cluster(cluster, nodes=[*cluster.nodes, node])
     return node
 

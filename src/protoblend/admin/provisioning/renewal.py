@@ -7,8 +7,10 @@ from pathlib import Path
 
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import certificates
-from protoblend.admin.provisioning.bundles import get_hosts, update_cluster
+from protoblend.admin.provisioning.bundles import get_hosts, list_server_names, update_cluster
+from protoblend.admin.provisioning.certificates import SERVER_USAGES
 from protoblend.config.cluster import Cluster
+from protoblend.config.generations import get_generations
 from protoblend.config.node import NodeBundle, load_node_bundle
 
 TRUSTED_CERTIFICATES_FILE = "trusted.pem"
@@ -24,13 +26,18 @@ def renew_certificates(cluster: Cluster) -> list[Path]:
     renewed = {}
     for bundle in _load_bundles(cluster, []):
         files, node = bundle.config.files, bundle.config.node
-        for certificate_name, key_name, usages in certificates.list_key_pairs(files):
-            path = bundle.resolve_path(certificate_name)
-            if authority.has_issued(certificates.load_certificates(path)[0]):
-                key = certificates.load_generated_key(bundle.resolve_path(key_name))
-                renewed[path] = authority.issue_certificate(key, node.name, get_hosts(node), usages)
-    for path, certificate in renewed.items():
-        certificates.write_certificates(path, [certificate])
+        path = bundle.resolve_path(files.node_certificate)
+        if authority.has_issued(certificate := certificates.load_certificates(path)[0]):
+            key = certificates.load_generated_key(bundle.resolve_path(files.node_key))
+            generations = get_generations(certificate)
+            renewed[path] = authority.issue_node_chain(key, node, cluster.nodes, generations)
+        path = bundle.resolve_path(files.server_certificate)
+        if authority.has_issued(certificates.load_certificates(path)[0]):
+            key = certificates.load_generated_key(bundle.resolve_path(files.server_key))
+            hosts = list_server_names(cluster.config, node)
+            renewed[path] = [authority.issue_certificate(key, node.name, hosts, SERVER_USAGES)]
+    for path, chain in renewed.items():
+        certificates.write_certificates(path, chain)
     return list(renewed)
 
 

@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from protoblend.config.generations import read_required_generation
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.etcd.exits import find_exit_message
 
@@ -107,6 +108,11 @@ class EtcdProcess:
                 f"{prefix}cert-file": bundle.resolve_path(config.files.node_certificate),
                 f"{prefix}key-file": bundle.resolve_path(config.files.node_key),
             }
+        self._bundle, self._generation = bundle, read_required_generation(bundle)
+        if self._generation is not None:
+            # The certificate's file ends with a trust anchor that admits only this generation.
+            options["trusted-ca-file"] = options["cert-file"]
+            options["peer-cert-allowed-hostname"] = self._generation
         launcher = [sys.executable, "-I", "-S", "-c", _LAUNCHER, str(os.getpid())]
         flags = [f"--{name}={value}" for name, value in options.items()]
         self._process = subprocess.Popen(
@@ -133,6 +139,14 @@ class EtcdProcess:
         """Return why the member has exited, or "" if it did not say."""
         await asyncio.to_thread(self._reader.join, _STOP_TIMEOUT_SECONDS)
         return find_exit_message(self._lines.copy())
+
+    def is_outdated(self) -> bool:
+        """Return whether the node requires another generation, which etcd reads only at start."""
+        try:
+            return read_required_generation(self._bundle) != self._generation
+        except ConfigError:
+            # The certificate is being copied. Until it is whole, the member keeps running.
+            return False
 
     def get_exit_status(self) -> int | None:
         return self._process.poll()

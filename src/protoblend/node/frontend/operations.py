@@ -202,6 +202,18 @@ OPERATIONS = {
         {204: None},
         errors=(ErrorCode.CHANGE_REFUSED,),
     ),
+    "get_node_key_state": Operation(
+        "GET /v1/admin/secrets/node",
+        "Get the certificate generation that this node requires of other nodes",
+        {200: admin.NodeKeyState},
+    ),
+    "set_node_keys": Operation(
+        "PUT /v1/admin/secrets/node",
+        "Replace this node's keys by newer ones from the cluster's CA",
+        {204: None},
+        request=admin.NodeKeys,
+        errors=(ErrorCode.CHANGE_REFUSED,),
+    ),
     "list_audit_entries": Operation(
         "GET /v1/admin/audit", "List who changed what and when", {200: list[admin.AuditEntry]}
     ),

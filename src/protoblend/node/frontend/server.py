@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from aiohttp import web
 
 from protoblend.config.tls import NodeTls
+from protoblend.node.access.node_keys import create_caller_check
 from protoblend.node.frontend.context import NODE
 from protoblend.node.frontend.listener import Listener, bind_socket
 from protoblend.node.frontend.problems import report_problems
@@ -49,7 +50,9 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     activity = Activity(node, live_nodes)
     fleet = Fleet(node.follower, node.scheduler, node.clock, live_nodes, node.is_kernel_verified)
     peer_application = _create_application(node, create_peer_routes(node, activity, fleet))
+    peer_application.middlewares.insert(0, create_caller_check(tls))
     application = _create_application(node, [*API_ROUTES, *dashboard.page_routes])
+    application[admin_access.TLS] = tls
     application[dashboard.ACTIVITY] = activity
     application[dashboard.FLEET] = fleet
     config = node.config

@@ -1,0 +1,120 @@
+"""Operators, the audit log, the inventory, and what a stolen bundle is worth."""
+
+import os
+import shutil
+import time
+
+import pytest
+
+from protoblend.config.cluster import TOKEN_VARIABLE, load_cluster
+from tests.support.api_client import ApiClient
+from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json
+from tests.support.credentials import find_exposed_tokens, list_open_ports
+from tests.support.operations import call_until_answered, enroll_sites, run_round, send_uploads
+
+
+@pytest.fixture(scope="module")
+def local(start_module_cluster):
+    return start_module_cluster(3)
+
+
+@pytest.fixture(scope="module")
+def option(local):
+    return ["--cluster", local.directory]
+
+
+def test_operators_have_roles_and_their_changes_are_audited(local, option):
+    def run_as(token, *arguments, **options):
+        return run_cli(*arguments, *option, env=os.environ | {TOKEN_VARIABLE: token}, **options)
+
+    start_time = time.time()
+    admin_token = run_cli("operators", "add", "ana", "--role", "admin", *option).stdout.strip()
+    viewer_token = run_as(admin_token, "operators", "add", "bo", "--role", "viewer").stdout.strip()
+    assert "is a viewer" in run_as(viewer_token, "sites", "enroll", "a", expected_status=1).stderr
+    run_as(admin_token, "settings", "set", "--upload-retention", 500)
+    api = ApiClient(local.cluster)
+    response = api.send_request("POST", "/v1/admin/sites", {"site_ids": ["a"]}, token=admin_token)
+    api.change_sites(["a"])
+    assert api.tokens == response.message
+    for name, expected in (("ana", 204), ("admin", 409), ("ana", 404)):
+        path = f"/v1/admin/operators/{name}"
+        assert api.send_request("DELETE", path, token=api.cluster.admin_token).status == expected
+    for url in api.cluster.urls:
+        assert api.send_request("GET", "/v1/admin/status", token=admin_token, url=url).status == 401
+    operators = run_cli_json("operators", "list", *option)
+    assert {item["name"]: item["role"] for item in operators} == {"admin": "admin", "bo": "viewer"}
+    entries = [entry for entry in run_cli_json("audit", *option) if entry["time"] > start_time]
+    assert [(entry["operator"], entry["action"], entry["detail"]) for entry in entries] == [
+        ("admin", "operators add", "ana (admin)"),
+        ("ana", "operators add", "bo (viewer)"),
+        ("ana", "settings set", "upload_retention_rounds=500"),
+        ("ana", "sites enroll", "a"),
+        ("admin", "sites enroll", "a"),
+        ("admin", "operators remove", "ana"),
+    ]
+
+
+def test_the_inventory_keeps_tags_and_forgets_deleted_sites(local, option, tmp_path):
+    api = ApiClient(local.cluster)
+
+    def list_site_ids(query):
+        return [site["site_id"] for site in api.call_admin("GET", f"/v1/admin/sites?{query}")]
+
+    rows = ["site_id,room_type,hardware", "x-3,bus,ax200", "x-1,bus,ax210", "x-2,hôtel,ax200"]
+    (tmp_path / "sites.csv").write_text("\n".join(rows), encoding="utf-8")
+    tokens = run_cli_json("sites", "enroll", "--file", tmp_path / "sites.csv", *option)
+    (site,) = run_cli_json("sites", "list", "--room-type", "hôtel", "--no-revoked", *option)
+    assert (site["site_id"], site["hardware"]) == ("x-2", "ax200")
+    send_uploads(local.cluster, {site_id: tokens[site_id] for site_id in ("x-1", "x-3")})
+    assert list_site_ids("room_type=bus") == ["x-1", "x-3"]
+    assert list_site_ids("prefix=x-&silent=true") == ["x-2"]
+
+    closes_at = api.call_admin("GET", "/v1/rounds/current")["closes_at"]
+    retention_rounds = api.call_admin("GET", "/v1/admin/settings")["upload_retention_rounds"]
+    deletion = run_cli_json("sites", "delete", "x-3", *option)
+    assert deletion["uploads_expire_at"] == closes_at + retention_rounds * MANUAL_ROUND_SECONDS
+    api.close_round()
+    assert list_site_ids("prefix=x-") == ["x-1", "x-2"]
+    explanation = api.call_admin("GET", "/v1/admin/sites/x-1/explanation")
+    assert explanation["classes"]
+    assert "x-3" not in str(explanation)
+    api.change_sites(["x-3"])
+    assert api.get_blend("x-3").status == 204
+    assert api.send_request("GET", "/v1/sites/x-3/blend", token=tokens["x-3"]).status == 401
+
+
+def test_a_stolen_bundle_holds_no_token_and_is_refused_after_the_rotations(local, option, tmp_path):
+    old_cluster = local.cluster
+    tokens = enroll_sites(old_cluster)
+    run_round(old_cluster, tokens)
+    stolen_bundle = shutil.copytree(local.directory / "node1", tmp_path / "stolen")
+    assert find_exposed_tokens(stolen_bundle, [*tokens.values(), old_cluster.admin_token]) == []
+    assert len(list_open_ports(old_cluster, stolen_bundle)) == 9
+
+    for secret in ("nodes", "admin", "sites"):
+        run_cli("secrets", "rotate", secret, *option)
+    cluster = load_cluster(local.directory)
+    assert list_open_ports(cluster, stolen_bundle) == []
+    assert len(list_open_ports(cluster, local.directory / "node1")) == 9
+    for name in ("server.key", "node.key"):
+        assert (stolen_bundle / name).read_text() != (local.directory / "node1" / name).read_text()
+    path = "/v1/admin/status"
+    for name in local.node_names:
+        assert (
+            call_until_answered(cluster, old_cluster.admin_token, "GET", path, None, name)[0] == 401
+        )
+    assert enroll_sites(cluster) == tokens
+    run_round(cluster, tokens)
+
+    # The admin token alone cannot bring the stolen keys back.
+    keys = {
+        name: {
+            "certificate": (stolen_bundle / f"{name}.pem").read_text(),
+            "key": (stolen_bundle / f"{name}.key").read_text(),
+        }
+        for name in ("node", "server")
+    }
+    status, problem = call_until_answered(
+        cluster, cluster.admin_token, "PUT", "/v1/admin/secrets/node", keys
+    )
+    assert (status, "older than" in problem["detail"]) == (422, True)
