@@ -1,8 +1,8 @@
 """Gives every node new keys, and makes the nodes refuse all earlier node certificates.
 
 First each node gets a certificate of both the old and the new generation. Then, one node at a
-time, it gets one that also requires the new generation, and restarts its etcd member. Every two
-nodes accept each other throughout, so an interrupted rotation is simply run again.
+time, it gets one that also requires the new generation, and restarts its etcd member. Node ports
+and etcd's peer ports accept both throughout, so an interrupted rotation is simply run again.
 """
 
 import asyncio

@@ -1,0 +1,110 @@
+"""Rotations and upgrades under load. No site may notice them."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from protoblend.admin.client.api import AdminClient
+from protoblend.admin.provisioning.launcher import LocalCluster
+from protoblend.commit_log.commands import NEWEST_VERSIONS
+from protoblend.config.cluster import TOKEN_VARIABLE, load_cluster
+from protoblend.protocol.admin import Versions
+from tests.support.api_client import create_upload_body
+from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json, wait_until
+from tests.support.credentials import find_exposed_tokens, list_open_ports
+from tests.support.faults.load import run_load
+from tests.support.operations import call_until_answered, enroll_sites, run_round
+from tests.support.released import create_released_environment
+
+pytestmark = pytest.mark.fault_matrix
+
+
+async def rotate_secrets(directory, *secrets):
+    for secret in secrets:
+        await asyncio.to_thread(run_cli, "secrets", "rotate", secret, "--cluster", directory)
+
+
+@pytest.mark.parametrize("has_down_node", [False, True])
+async def test_secrets_rotate_under_load(create_cluster, monkeypatch, tmp_path, has_down_node):
+    cluster = await create_cluster(worker_count=1)
+    directory = cluster.local.directory
+    stolen_bundle = shutil.copytree(directory / "worker1", tmp_path / "stolen")
+    monkeypatch.setenv(TOKEN_VARIABLE, await cluster.admin.add_operator("load", "admin"))
+    async with AdminClient(load_cluster(directory), 60) as cluster.admin, run_load(cluster) as load:
+        if has_down_node:
+            await cluster.kill_nodes("node2")
+        await rotate_secrets(directory, "nodes", "admin", "sites")
+        await load.wait_for_full_round()
+        if has_down_node:
+            cluster.start_nodes("node2")
+        await cluster.wait_until_ready()
+        await load.wait_for_full_round()
+        assert await asyncio.to_thread(list_open_ports, cluster.local.cluster, stolen_bundle) == []
+
+
+@pytest.fixture
+def released_cluster(tmp_path):
+    """Three aggregators and a worker, created and run by the released version."""
+    directory = tmp_path / "cluster"
+    arguments = ["--workers", 1, "--round-interval", MANUAL_ROUND_SECONDS, "--detach"]
+    try:
+        run_cli("cluster", "up", directory, *arguments, env=create_released_environment())
+        yield LocalCluster(directory)
+    finally:
+        LocalCluster(directory).stop()
+
+
+def restart_node(local, name, environment=None):
+    local.stop([name])
+    local.start_node(name, environment)
+    local.wait_until_ready([name])
+
+
+async def test_a_released_cluster_upgrades_and_recovers_from_a_theft(released_cluster, tmp_path):
+    local, cluster = released_cluster, released_cluster.cluster
+    option = ["--cluster", local.directory]
+    tokens = enroll_sites(cluster)
+    path = "/v1/sites/bus-0/rounds/1/uploads/0"
+    upload = create_upload_body()
+    assert call_until_answered(cluster, tokens["bus-0"], "PUT", path, upload, "worker1")[0] == 201
+    stolen_bundle = shutil.copytree(local.directory / "worker1", tmp_path / "stolen")
+    all_tokens = [*tokens.values(), cluster.admin_token]
+    assert find_exposed_tokens(stolen_bundle, all_tokens) == all_tokens
+
+    # The worker is down before any node of this version starts, and holds the cluster back.
+    local.stop(["worker1"])
+    restart_node(local, "node3")
+    run_cli("settings", "set", "--algorithm-version", 1, *option)
+    restart_node(local, "node1")
+    restart_node(local, "node2")
+    await asyncio.sleep(3)
+    assert "Waiting for worker1: start it" in run_cli("settings", "show", *option).stdout
+    result = run_cli("operators", "add", "ana", "--role", "viewer", *option, expected_status=1)
+    assert "needs feature level 2" in result.stderr
+    restart_node(local, "worker1", create_released_environment())
+    tokens |= enroll_sites(cluster, 8)
+    run_round(cluster, tokens)
+
+    restart_node(local, "worker1")
+    await wait_until(lambda: not list(local.directory.glob("*/token.secret")))
+    async with AdminClient(cluster) as admin:
+
+        async def has_versions(expected):
+            return (await admin.get_versions()).current == expected
+
+        assert await has_versions(Versions(NEWEST_VERSIONS.feature_level, 1))
+        run_cli("settings", "set", "--algorithm-version", "auto", *option)
+        await wait_until(lambda: has_versions(NEWEST_VERSIONS))
+    await wait_until(lambda: not list(local.directory.glob("*/admin.token")))
+    for name in local.node_names:
+        assert find_exposed_tokens(local.directory / name, all_tokens) == []
+
+    assert len(list_open_ports(cluster, stolen_bundle)) == 10
+    await rotate_secrets(local.directory, "nodes", "admin", "sites")
+    cluster = load_cluster(local.directory)
+    assert list_open_ports(cluster, stolen_bundle) == []
+    assert enroll_sites(cluster, 8) == tokens
+    run_round(cluster, tokens)
+    new_tokens = run_cli_json("sites", "rotate", "bus-0", *option)
+    assert find_exposed_tokens(stolen_bundle, new_tokens.values()) == []
