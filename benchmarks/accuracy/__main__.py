@@ -31,7 +31,10 @@ def measure_part(part: str, options: argparse.Namespace) -> Iterator[Result]:
     match part:
         case "recordings":
             figures = recordings.measure_recordings(
-                options.wical, process_count=options.processes, cache_directory=options.cache
+                options.wical,
+                targets.TARGET_CASES,
+                process_count=options.processes,
+                cache_directory=options.cache,
             )
             yield from targets.check_recordings(figures)
         case "agents":

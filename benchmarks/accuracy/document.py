@@ -39,10 +39,11 @@ def measure_recorded_tables(options: argparse.Namespace) -> Iterator[tuple[str, 
     for case, column in figures.items():
         column["peer, in order"] = streamed[case]["peer"]
     links = {case.name: column for case, column in figures.items() if case.split == "links"}
-    others = {" ".join(case): column for case, column in figures.items() if case.split != "links"}
     yield "links", format_table("Labels", links, [*_ROWS, *_DETAIL_ROWS])
     rows = [*_ROWS[:2], "local boosted", *_ROWS[2:], *_DETAIL_ROWS]
-    yield "others", format_table("Split and labels", others, rows)
+    for name, splits in (("others", ("days", "paper")), ("stress", wical.STRESS_SPLITS)):
+        columns = {" ".join(case): figures[case] for case in figures if case.split in splits}
+        yield name, format_table("Split and labels", columns, rows)
 
     del links["30 empty"]
     curves = {row: [column[row] for column in links.values()] for row in _METHODS}

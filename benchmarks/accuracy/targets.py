@@ -10,11 +10,12 @@ import numpy as np
 from benchmarks.accuracy.recordings import Figures
 from benchmarks.accuracy.references import measure_central_trees
 from benchmarks.accuracy.results import Result
-from benchmarks.accuracy.wical import LABELLINGS, Case
+from benchmarks.accuracy.wical import CASES, LABELLINGS, STRESS_SPLITS, Case
 from protoblend.simulation.evaluation import SyntheticFleet, run_evaluation
 from protoblend.simulation.fleets.fleet import Scenario
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 
+TARGET_CASES = [case for case in CASES if case.split not in STRESS_SPLITS]
 _MAX_MAES = {
     Case("links", "0"): 1.4,
     Case("links", "30 empty"): 1.4,
@@ -31,7 +32,7 @@ MAX_WRONG_TAG_RATIO = 1.15
 
 
 def check_recordings(figures: Figures) -> Iterator[Result]:
-    """`figures` needs every case, with the scikit-learn models."""
+    """`figures` needs the `TARGET_CASES`, with the scikit-learn models."""
     for case, column in figures.items():
         name, mae = " ".join(case), column["peer"]
         if case in _MAX_MAES:

@@ -24,6 +24,8 @@ _RUN_LENGTH = 8
 # The least frequent count keeps at least this share of its rows.
 _MIN_ROW_SHARE = 0.15
 _DAY_PART = 0.45
+_GAIN_CHANGE_DB = 2.0
+_EMPTY_SHARE = 0.9
 
 
 class Labelling(NamedTuple):
@@ -52,10 +54,13 @@ class Case(NamedTuple):
     name: str
 
 
+# Harder variants of `links`. See `_create_stress_fleets`.
+STRESS_SPLITS = ("rooms", "gain", "empty")
 CASES = (
     *(Case("links", name) for name in LABELLINGS),
     *(Case("days", name) for name in ("0", "10", "30", "100 all")),
     *(Case("paper", room) for room in ROOM_CAPACITIES),
+    *(Case(split, name) for split in STRESS_SPLITS for name in ("0", "30")),
 )
 
 
@@ -89,6 +94,9 @@ def create_fleets(
         for day in range(DAY_COUNT):
             yield _create_paper_fleet(clone_directory, case.name, day, seed, is_stream)
         return
+    if case.split in STRESS_SPLITS:
+        yield from _create_stress_fleets(clone_directory, case, seed, is_stream)
+        return
     if case.split == "links":
         choices = itertools.product(range(DAY_COUNT - 1), range(LINK_COUNT))
     else:
@@ -109,6 +117,57 @@ def create_fleets(
                 site = _create_site(f"{room}-{index}", train, test, labelling, rng, is_stream)
                 sites.append(site if is_target else _remove_test_rows(site))
         yield _index_test_rows(sites)
+
+
+def _create_stress_fleets(
+    clone_directory: Path, case: Case, seed: int, is_stream: bool
+) -> Iterator[MemoryFleet]:
+    """Change the fleets of `links`.
+
+    `rooms`: a target's only peers are the other room's links, and all have the same room type.
+    `gain`: a target's test rows are 2 dB stronger or weaker.
+    `empty`: 90% of a target's test rows show the empty room, which it has not labelled.
+    """
+    fleets = create_fleets(clone_directory, Case("links", case.name), seed, is_stream)
+    for index, fleet in enumerate(fleets):
+        donors = [site for site in fleet.sites if not len(site.test_labels)]
+        targets = [site for site in fleet.sites if len(site.test_labels)]
+        if case.split == "rooms":
+            for target in targets:
+                peers = [site for site in donors if site.tags != target.tags]
+                tags = target.tags
+                yield _index_test_rows(
+                    [dataclasses.replace(s, tags=tags) for s in (target, *peers)]
+                )
+            continue
+        if case.split == "gain":
+            gain = np.float32(10 ** ((-1) ** (index + seed) * _GAIN_CHANGE_DB / 20))
+            targets = [
+                dataclasses.replace(s, test_features=gain * s.test_features) for s in targets
+            ]
+        else:
+            day, link = divmod(index, LINK_COUNT)
+            for target_index, site in enumerate(targets):
+                days = split_links(clone_directory, site.info.room_type)[link]
+                empty_rows = np.concatenate(np.delete(days, day, axis=0)[:, 0])
+                targets[target_index] = _fill_with_empty_rows(site, empty_rows)
+        yield _index_test_rows([*targets, *donors])
+
+
+def _fill_with_empty_rows(site: SiteData, empty_rows: np.ndarray) -> SiteData:
+    """Spread runs of the site's first occupied test rows evenly among `empty_rows`."""
+    count = round(len(empty_rows) * (1 - _EMPTY_SHARE) / _EMPTY_SHARE)
+    occupied = np.flatnonzero(site.test_labels)[:count]
+    indices = np.arange(count) // _RUN_LENGTH * _RUN_LENGTH * len(empty_rows) // count
+    is_kept = site.train_labels != 0
+    return dataclasses.replace(
+        site,
+        train_features=site.train_features[is_kept],
+        train_labels=site.train_labels[is_kept],
+        train_times=site.train_times[is_kept],
+        test_features=np.insert(empty_rows, indices, site.test_features[occupied], axis=0),
+        test_labels=np.insert(np.zeros(len(empty_rows), int), indices, site.test_labels[occupied]),
+    )
 
 
 def _create_paper_fleet(
