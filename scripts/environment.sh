@@ -91,6 +91,14 @@ install_node() {
     ln -sf "$PWD"/.venv/lib/python3*/site-packages/playwright/driver/node "$tools_directory/bin/node"
 }
 
+install_haproxy() {
+    has_program haproxy && return
+    unpack_debian_package haproxy usr/sbin/haproxy haproxy && return
+    echo "Could not get HAProxy through apt-get. The load balancer tests fail until" \
+        "a program named haproxy is on PATH." >&2
+    return 1
+}
+
 install_chromium() {
     has_program chromium && return
     unpack_debian_package chromium usr/lib/chromium/chromium chromium chromium-common && return

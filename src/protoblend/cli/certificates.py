@@ -10,6 +10,13 @@ from protoblend.cli.output import format_time, print_json, print_line, print_tab
 
 app = create_group("Check, renew and replace TLS certificates.")
 
+ExtraNamesOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--extra-name", metavar="HOST", help="Another name in the server certificates. Repeatable."
+    ),
+]
+
 
 @app.command("list")
 def list_certificates(cluster: ClusterOption, as_json: JsonOption = False) -> None:
@@ -29,13 +36,29 @@ def list_certificates(cluster: ClusterOption, as_json: JsonOption = False) -> No
 
 
 @app.command("renew")
-def renew_certificates(cluster: ClusterOption) -> None:
+def renew_certificates(cluster: ClusterOption, extra_names: ExtraNamesOption = None) -> None:
     """Reissue the generated certificates for two years. Sites need no change."""
     from protoblend.admin.provisioning import renewal
     from protoblend.config.cluster import load_cluster
 
     loaded_cluster = load_cluster(cluster)
-    _print_changed_files(renewal.renew_certificates(loaded_cluster), loaded_cluster.config.is_local)
+    if extra_names:
+        loaded_cluster = renewal.add_extra_names(loaded_cluster, extra_names)
+    print_changed_files(renewal.renew_certificates(loaded_cluster), loaded_cluster.config.is_local)
+
+
+@app.command("issue")
+def issue_certificate(
+    cluster: ClusterOption,
+    hosts: Annotated[list[str], typer.Argument(metavar="HOST...", help="The balancer's names.")],
+    output: Annotated[Path, typer.Option(metavar="PEM", help="For the certificate and its key.")],
+) -> None:
+    """Issue a certificate for a load balancer that terminates TLS. Sites already trust it."""
+    from protoblend.admin.provisioning import renewal
+    from protoblend.config.cluster import load_cluster
+
+    renewal.issue_balancer_certificate(load_cluster(cluster), hosts, output)
+    print_line(f"Wrote {output}, which is valid for two years. Keep it private.")
 
 
 @app.command("install")
@@ -56,13 +79,13 @@ def install_certificate(
 
     loaded_cluster = load_cluster(cluster)
     paths = renewal.install_certificate(loaded_cluster, names or [], certificate, key, ca)
-    _print_changed_files(paths, loaded_cluster.config.is_local)
+    print_changed_files(paths, loaded_cluster.config.is_local)
     print_line(f"{load_cluster(cluster).ca_path} holds every CA that a site has to trust.")
 
 
-def _print_changed_files(paths: list[Path], is_local: bool) -> None:
+def print_changed_files(paths: list[Path], is_local: bool) -> None:
     for path in paths:
         print_line(f"Wrote {path}")
     if not is_local:
         print_line("Copy each file into its node's bundle on that machine.")
-    print_line("Running nodes load the new files by themselves.")
+    print_line("Running nodes load new certificates by themselves.")

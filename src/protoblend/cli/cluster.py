@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from protoblend.admin.errors import AdminError
+from protoblend.cli.certificates import ExtraNamesOption
 from protoblend.cli.options import call_cluster, create_group
 from protoblend.cli.output import format_count, print_line, print_notice, print_table
 
@@ -31,7 +32,8 @@ PublicUrlsOption = Annotated[
     typer.Option(
         "--public-url",
         metavar="URL",
-        help="Where sites reach a node, if not at HOST:PORT. One for each node, in order.",
+        help="Where sites reach a node, if not at HOST:PORT. One for each node, in order, or "
+        "a load balancer's for all.",
     ),
 ]
 
@@ -107,6 +109,7 @@ def initialize_cluster(
     ] = None,
     workers: WorkerHostsOption = None,
     public_urls: PublicUrlsOption = None,
+    extra_names: ExtraNamesOption = None,
     round_interval: IntervalOption = None,
 ) -> None:
     """Write one bundle for each machine. A node uses PORT (default 7443) to PORT+3."""
@@ -115,7 +118,13 @@ def initialize_cluster(
 
     settings = parse_settings({"round_interval_seconds": round_interval})
     cluster = create_cluster(
-        directory, hosts + (more_hosts or []), workers or [], settings, None, public_urls or []
+        directory,
+        hosts + (more_hosts or []),
+        workers or [],
+        settings,
+        None,
+        public_urls or [],
+        extra_names or [],
     )
     print_bundles(cluster)
 

@@ -4,6 +4,7 @@ from typing import Annotated
 
 import typer
 
+from protoblend.cli.certificates import print_changed_files
 from protoblend.cli.options import ClusterOption, call_cluster, create_group
 from protoblend.cli.output import print_line, print_notice
 from protoblend.cli.secrets import rotate_node_keys
@@ -73,6 +74,24 @@ def replace_node(name: NameArgument, cluster: ClusterOption) -> None:
 
     call_cluster(cluster, lambda client: nodes.replace_node(client, name))
     print_line(f"{name} has caught up and rejoined.")
+
+
+@app.command("set-public-url")
+def set_public_url(
+    url: Annotated[str, typer.Argument(metavar="URL", help="Such as a load balancer's.")],
+    cluster: ClusterOption,
+    names: Annotated[
+        list[str] | None, typer.Argument(metavar="[NAME]...", help="[default: every node]")
+    ] = None,
+) -> None:
+    """Change where sites reach the nodes, and add that name to the generated certificates."""
+    from protoblend.admin.provisioning import nodes
+    from protoblend.config.cluster import load_cluster
+
+    loaded_cluster = load_cluster(cluster)
+    paths = nodes.change_public_url(loaded_cluster, names or [], url)
+    print_changed_files(paths, loaded_cluster.config.is_local)
+    print_line("Run `protoblend cluster restart`, after which the nodes announce the new URL.")
 
 
 def _print_fault_tolerance(directory: ClusterOption) -> None:

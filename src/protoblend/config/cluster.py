@@ -1,6 +1,7 @@
 """A cluster directory: `cluster.toml`, the CA, the secrets and one bundle for each node."""
 
 import os
+from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal
@@ -59,7 +60,16 @@ class Cluster:
 
     @property
     def urls(self) -> list[str]:
-        return [node.url for node in self.nodes]
+        return list(dict.fromkeys(node.url for node in self.nodes))
+
+    @property
+    def balancer_urls(self) -> list[str]:
+        """The public URLs that several nodes share."""
+        return [url for url, count in Counter(node.url for node in self.nodes).items() if count > 1]
+
+    def get_direct_url(self, node: NodeAddress) -> str:
+        """Return the URL at which only `node` answers."""
+        return node.format_url(node.port) if node.url in self.balancer_urls else node.url
 
     @property
     def ca_path(self) -> Path:

@@ -1,5 +1,6 @@
 """A node bundle: `node.toml`, its certificates and secrets, and the data directory."""
 
+import math
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
@@ -19,6 +20,9 @@ PID_FILE = "node.pid"
 RESTORE_FILE = "restore.snapshot"
 # In the bundle. It identifies the admin until the node has read the operators from the commit log.
 ADMIN_VERIFIER_FILE = "admin.verifier"
+
+# Below the default timeouts of Debian's HAProxy (50 s) and of nginx (60 s).
+_BALANCED_POLL_SECONDS = 45.0
 
 _Config = TypeVar("_Config", bound=msgspec.Struct)
 
@@ -79,10 +83,18 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     front_end_count: Annotated[int, msgspec.Meta(ge=1, le=256)] | msgspec.UnsetType = msgspec.UNSET
     # The node stores no upload while its disk has less free space than this.
     min_free_disk_bytes: Annotated[int, msgspec.Meta(ge=0)] = 512 << 20
+    # Ends long polls early. By default, only a node that shares its public URL does so.
+    max_poll_seconds: Annotated[float, msgspec.Meta(ge=1)] | None = None
     log_level: Literal["debug", "info", "warning", "error"] = "info"
     # Read once, when the cluster first starts. Later changes go through the commit log.
     initial_settings: RoundSettings = RoundSettings()
     files: NodeFiles = NodeFiles()
+
+    @property
+    def poll_limit_seconds(self) -> float:
+        others = (other for other in self.aggregators if other.name != self.node.name)
+        is_balanced = any(other.url == self.node.url for other in others)
+        return self.max_poll_seconds or (_BALANCED_POLL_SECONDS if is_balanced else math.inf)
 
     def __post_init__(self) -> None:
         validate_addresses("node", [self.node])

@@ -78,10 +78,11 @@ class FailureDetector:
 
     async def send_heartbeats(self) -> None:
         aggregators = self._list_aggregators()
+        aggregator_names = {address.name for address in aggregators}
         self._discover_peers(aggregators)
         for name, peer in list(self.peers.items()):
             silence_seconds = time.monotonic() - max(peer.discovered_time, peer.response_time)
-            if silence_seconds > _FORGET_TIMEOUT_SECONDS and peer.address not in aggregators:
+            if silence_seconds > _FORGET_TIMEOUT_SECONDS and name not in aggregator_names:
                 del self.peers[name]
             elif not peer.is_exchanging:
                 peer.is_exchanging = True

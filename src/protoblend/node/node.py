@@ -138,7 +138,13 @@ class Node:
             self.name, self.follower, self.scheduler, old_rounds, self.owners, cache, self.peers
         )
         self._delivery = Delivery(
-            self.follower, self.authenticator, self.blends, self.owners, self.clock, self.metrics
+            self.follower,
+            self.authenticator,
+            self.blends,
+            self.owners,
+            self.clock,
+            self.metrics,
+            config.poll_limit_seconds,
         )
         dispatcher = Dispatcher(
             self.authenticator,

@@ -164,7 +164,7 @@ class Replicator:
         write_count = self._write_counts[address.name]
         if write_count >= _MAX_WRITES_IN_FLIGHT_PER_NODE or (
             write_count >= _MAX_WRITES_IN_FLIGHT_PER_SILENT_NODE
-            and address not in self._list_live_nodes()
+            and all(node.name != address.name for node in self._list_live_nodes())
         ):
             raise UnavailableError(f"node {address.name} is behind on writes")
         self._write_counts[address.name] += 1

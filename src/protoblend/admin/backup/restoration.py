@@ -68,7 +68,9 @@ def create_restored_cluster(
         _require_stopped_nodes(old_cluster)
         config = msgspec.structs.replace(old_cluster.config, cluster_id=bundles.create_cluster_id())
     config = msgspec.structs.replace(
-        config, trusted_certificates=old_cluster.config.trusted_certificates
+        config,
+        trusted_certificates=old_cluster.config.trusted_certificates,
+        extra_names=old_cluster.config.extra_names,
     )
     directory = directory.resolve()
     directory.parent.mkdir(parents=True, exist_ok=True)

@@ -84,6 +84,13 @@ class AdminClient:
             )
         return msgspec.json.decode(body, type=NodeStatus)
 
+    async def get_balancer_status(self, url: str, timeout_seconds: float = 1.5) -> NodeStatus:
+        """Return the view of the node that the balancer at `url` chooses, in one attempt."""
+        body = await self._transport.request_once(
+            url, "GET", "/v1/admin/status", None, timeout_seconds, timeout_seconds
+        )
+        return msgspec.json.decode(body, type=NodeStatus)
+
     async def get_settings(self) -> RoundSettings:
         body = await self._transport.request("GET", "/v1/admin/settings")
         return msgspec.json.decode(body, type=RoundSettings)

@@ -39,9 +39,17 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
     """Ask all nodes at once. A node is ready only if it says so itself."""
     nodes = client.cluster.nodes
     answers = await asyncio.gather(*(_request_status(client, node) for node in nodes))
+    if not any(isinstance(answer, NodeStatus) for answer in answers):
+        view = await _request_balancer_status(client)
+        # Each summary of a live node is that node's own heartbeat.
+        live_names = {summary.name for summary in view.nodes if summary.pid} if view else set()
+        answers = [
+            view if view and node.name in live_names else answer
+            for node, answer in zip(nodes, answers, strict=True)
+        ]
     best_view = max(
         (answer for answer in answers if isinstance(answer, NodeStatus)),
-        key=lambda view: (view.has_quorum, view.has_commit_log, view.round or 0),
+        key=_rank_view,
         default=NodeStatus(
             name="",
             cluster_id=None,
@@ -81,8 +89,25 @@ async def _request_status(client: AdminClient, node: NodeAddress) -> NodeStatus 
     except ProblemError as error:
         return error.detail
     if (status.cluster_id, status.name) != (client.cluster.config.cluster_id, node.name):
-        return f"{node.url} answers as {status.name} of cluster {status.cluster_id}"
+        url = client.cluster.get_direct_url(node)
+        return f"{url} answers as {status.name} of cluster {status.cluster_id}"
     return status
+
+
+async def _request_balancer_status(client: AdminClient) -> NodeStatus | None:
+    """Return the best view behind the balancers, which may still choose dead nodes."""
+    cluster = client.cluster
+    results = await asyncio.gather(
+        *(client.get_balancer_status(url) for url in cluster.balancer_urls for _ in cluster.nodes),
+        return_exceptions=True,
+    )
+    views = [result for result in results if isinstance(result, NodeStatus)]
+    own_views = [view for view in views if view.cluster_id == cluster.config.cluster_id]
+    return max(own_views, key=_rank_view, default=None)
+
+
+def _rank_view(view: NodeStatus) -> tuple[bool, bool, int]:
+    return view.has_quorum, view.has_commit_log, view.round or 0
 
 
 def _summarize_node(

@@ -1,9 +1,11 @@
 """The TLS context with which an operator connects to nodes."""
 
 import ssl
+from urllib.parse import urlsplit
 
-from protoblend.config.cluster import Cluster
+from protoblend.config.cluster import DEFAULT_FILES, Cluster
 from protoblend.config.node import ConfigError
+from protoblend.protocol.admin import NodeAddress
 
 
 def create_client_context(cluster: Cluster) -> ssl.SSLContext:
@@ -11,3 +13,9 @@ def create_client_context(cluster: Cluster) -> ssl.SSLContext:
         return ssl.create_default_context(cafile=cluster.ca_path)
     except OSError as error:
         raise ConfigError(f"cannot load CA certificates from {cluster.ca_path}: {error}") from None
+
+
+def get_certificate_name(cluster: Cluster, node: NodeAddress) -> str | None:
+    """Return the name to verify. An operator's own certificate may have only the public one."""
+    has_own_certificates = cluster.config.trusted_certificates != DEFAULT_FILES.ca_certificate
+    return urlsplit(node.url if has_own_certificates else cluster.get_direct_url(node)).hostname

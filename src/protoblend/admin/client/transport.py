@@ -8,7 +8,7 @@ from collections.abc import Sequence
 import aiohttp
 import msgspec
 
-from protoblend.admin.client.tls import create_client_context
+from protoblend.admin.client.tls import create_client_context, get_certificate_name
 from protoblend.config.cluster import Cluster
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError, decode_problem
@@ -16,6 +16,9 @@ from protoblend.protocol.messages import JSON_MEDIA_TYPE
 
 _CONNECT_TIMEOUT_SECONDS = 1.5
 _RETRY_DELAY_SECONDS = 0.25
+
+# A node, or the URL of a load balancer.
+Target = NodeAddress | str
 
 
 class NodeUnreachableError(UnavailableError):
@@ -31,7 +34,10 @@ class AdminTransport:
     the connect timeout, and never receives a request that it could apply much later."""
 
     def __init__(self, cluster: Cluster, retry_seconds: float) -> None:
-        self._nodes = sorted(cluster.nodes, key=lambda node: node.role != "aggregator")
+        self._cluster = cluster
+        nodes = sorted(cluster.nodes, key=lambda node: node.role != "aggregator")
+        # A balancer comes second, for an operator who cannot reach the nodes themselves.
+        self._targets: list[Target] = [nodes[0], *cluster.balancer_urls, *nodes[1:]]
         self._retry_seconds = retry_seconds
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=create_client_context(cluster), force_close=True),
@@ -58,7 +64,8 @@ class AdminTransport:
         deadline = time.monotonic() + self._retry_seconds
         for pass_number in itertools.count(1):
             errors: dict[str, ProblemError] = {}
-            for node in list(nodes or self._nodes):
+            for node in list(nodes or self._targets):
+                name = node if isinstance(node, str) else node.name
                 connect_timeout_seconds = pass_number * _CONNECT_TIMEOUT_SECONDS
                 try:
                     body = await self.request_once(
@@ -69,14 +76,15 @@ class AdminTransport:
                         raise
                     if not is_idempotent and not isinstance(error, NodeUnreachableError):
                         raise UnavailableError(
-                            f"{node.name} may or may not have applied the change "
+                            f"{name} may or may not have applied the change "
                             f"({error.detail}); run the command again"
                         ) from None
-                    errors[node.name] = error
+                    errors[name] = error
                 else:
-                    self._nodes.sort(key=lambda other: other != node)
+                    self._targets.sort(key=lambda other: other != node)
                     return body
-            is_down = all(
+            # A balancer fails in the same way when it has chosen a dead node.
+            is_down = errors.keys().isdisjoint(self._cluster.balancer_urls) and all(
                 isinstance(error, NodeUnreachableError) and not error.is_timeout
                 for error in errors.values()
             )
@@ -88,18 +96,22 @@ class AdminTransport:
 
     async def request_once(
         self,
-        node: NodeAddress,
+        node: Target,
         method: str,
         path: str,
         message: object = None,
         timeout_seconds: float = 20.0,
         connect_timeout_seconds: float = _CONNECT_TIMEOUT_SECONDS,
     ) -> bytes:
-        """Return one node's response body. Raises `ProblemError`."""
+        """Return one node's or balancer's response body. Raises `ProblemError`."""
+        url = node if isinstance(node, str) else self._cluster.get_direct_url(node)
         try:
             async with self._session.request(
                 method,
-                node.url + path,
+                url + path,
+                server_hostname=get_certificate_name(self._cluster, node)
+                if isinstance(node, NodeAddress)
+                else None,
                 data=None if message is None else msgspec.json.encode(message),
                 headers={} if message is None else {"Content-Type": JSON_MEDIA_TYPE},
                 timeout=aiohttp.ClientTimeout(
@@ -112,9 +124,9 @@ class AdminTransport:
             detail = f"its certificate is not trusted: {error.certificate_error}"
             raise NodeUnreachableError(detail, is_timeout=False) from None
         except aiohttp.ClientConnectorError:
-            raise NodeUnreachableError(f"cannot connect to {node.url}", is_timeout=False) from None
+            raise NodeUnreachableError(f"cannot connect to {url}", is_timeout=False) from None
         except aiohttp.ConnectionTimeoutError:
-            detail = f"no TLS connection to {node.url} within {connect_timeout_seconds:g} s"
+            detail = f"no TLS connection to {url} within {connect_timeout_seconds:g} s"
             raise NodeUnreachableError(detail, is_timeout=True) from None
         except TimeoutError:
             raise UnavailableError(f"no response within {timeout_seconds:g} s") from None

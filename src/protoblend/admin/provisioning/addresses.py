@@ -52,6 +52,11 @@ def set_public_url(node: NodeAddress, url: str) -> NodeAddress:
     return msgspec.structs.replace(node, public_url=f"https://{endpoint}")
 
 
+def parse_hosts(texts: Sequence[str]) -> list[str]:
+    """Return the DNS names and IP addresses in `texts`, without ports."""
+    return [_parse_endpoint(text)[0] for text in texts]
+
+
 def get_listen_host(host: str) -> str:
     """Return the address that a node at `host` binds. A loopback node stays unreachable."""
     address = _parse_ip_address(host)

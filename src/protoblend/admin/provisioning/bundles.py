@@ -1,5 +1,6 @@
 """Creates a cluster directory and its node bundles."""
 
+import itertools
 import secrets
 import shutil
 from collections.abc import Mapping, Sequence
@@ -11,7 +12,12 @@ import msgspec
 
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import certificates
-from protoblend.admin.provisioning.addresses import create_address, get_listen_host, set_public_url
+from protoblend.admin.provisioning.addresses import (
+    create_address,
+    get_listen_host,
+    parse_hosts,
+    set_public_url,
+)
 from protoblend.admin.provisioning.toml import write_toml
 from protoblend.config.cluster import (
     CA_KEY_FILE,
@@ -51,13 +57,15 @@ def create_cluster(
     settings: RoundSettings | None = None,
     node_options: Mapping[str, Any] | None = None,
     public_urls: Sequence[str] = (),
+    extra_names: Sequence[str] = (),
 ) -> Cluster:
     """Write a CA, secrets and one bundle for each host. A host of None is a local node.
 
-    `node_options` overrides fields of every `NodeConfig`. `public_urls` is empty or has one URL
-    for each node, aggregators first.
+    `node_options` overrides fields of every `NodeConfig`. `public_urls` is empty, a load
+    balancer's URL, or one URL for each node, aggregators first.
     """
     config = plan_cluster(aggregator_hosts, worker_hosts, public_urls)
+    config = msgspec.structs.replace(config, extra_names=parse_hosts(extra_names) or None)
     options = {"initial_settings": settings or RoundSettings(), **(node_options or {})}
     node_configs = [create_node_config(config, node, options) for node in config.nodes]
     for name in [CLUSTER_CONFIG_FILE, *_IDENTITY_FILES, *(node.name for node in config.nodes)]:
@@ -87,9 +95,9 @@ def plan_cluster(
     for host in worker_hosts:
         nodes.append(create_address(host, "worker", nodes))
     if public_urls:
-        if len(public_urls) != len(nodes):
+        if len(public_urls) not in (1, len(nodes)):
             raise AdminError(f"got {len(public_urls)} public URLs for {len(nodes)} nodes")
-        nodes = list(map(set_public_url, nodes, public_urls))
+        nodes = list(map(set_public_url, nodes, itertools.cycle(public_urls)))
     if len(nodes) == 1:
         nodes = [msgspec.structs.replace(nodes[0], etcd_client_port=0, etcd_peer_port=0)]
     return ClusterConfig(

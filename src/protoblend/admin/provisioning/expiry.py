@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 import msgspec
 from cryptography import x509
 
-from protoblend.admin.client.tls import create_client_context
+from protoblend.admin.client.tls import create_client_context, get_certificate_name
 from protoblend.admin.provisioning.certificates import load_certificates
 from protoblend.config.cluster import DEFAULT_FILES, Cluster
 
@@ -38,20 +38,22 @@ def list_file_expiries(cluster: Cluster) -> list[CertificateExpiry]:
 def list_served_expiries(cluster: Cluster) -> list[CertificateExpiry]:
     context = create_client_context(cluster)
 
-    def fetch_expiry(url: str) -> CertificateExpiry:
+    def fetch_expiry(url: str, name: str | None) -> CertificateExpiry:
         parts = urlsplit(url)
         try:
             with (
                 socket.create_connection((parts.hostname, parts.port or 443), 2) as connection,
-                context.wrap_socket(connection, server_hostname=parts.hostname) as stream,
+                context.wrap_socket(connection, server_hostname=name or parts.hostname) as stream,
             ):
                 certificate = x509.load_der_x509_certificate(stream.getpeercert(True) or b"")
         except OSError:
             return CertificateExpiry(url, None)
         return CertificateExpiry(url, _get_expiry(certificate))
 
-    with ThreadPoolExecutor(len(cluster.urls)) as executor:
-        return list(executor.map(fetch_expiry, cluster.urls))
+    names = {cluster.get_direct_url(n): get_certificate_name(cluster, n) for n in cluster.nodes}
+    names |= dict.fromkeys(cluster.balancer_urls)
+    with ThreadPoolExecutor(len(names)) as executor:
+        return list(executor.map(fetch_expiry, names, names.values()))
 
 
 def _get_expiry(certificate: x509.Certificate) -> float:

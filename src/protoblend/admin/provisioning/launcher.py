@@ -138,6 +138,8 @@ class LocalCluster:
     def is_ready(self, name: str) -> bool:
         node = self.cluster.get_node(name)
         context = create_client_context(self.cluster)
+        # The operator's own certificate may be for the public name alone.
+        context.check_hostname = False
         connection = http.client.HTTPSConnection(node.host, node.port, timeout=2, context=context)
         try:
             connection.request("GET", "/readyz")

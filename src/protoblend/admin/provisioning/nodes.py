@@ -2,6 +2,7 @@
 
 import shutil
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -13,11 +14,14 @@ from protoblend.admin.provisioning.addresses import create_address, set_public_u
 from protoblend.admin.provisioning.bundles import (
     AGGREGATOR_COUNTS,
     create_node_config,
+    get_hosts,
+    list_bundles,
     read_node_options,
     update_cluster,
     write_bundle,
 )
 from protoblend.admin.provisioning.launcher import LocalCluster
+from protoblend.admin.provisioning.renewal import renew_certificates
 from protoblend.admin.provisioning.toml import write_toml
 from protoblend.commit_log.state import MIN_VOTER_COUNT
 from protoblend.config.cluster import Cluster
@@ -47,6 +51,8 @@ def add_node(
     if not cluster.config.is_local and host is None:
         raise AdminError(f"the nodes of {cluster.directory} run on their own machines; pass --host")
     node = create_address(host, role, cluster.nodes, cluster.config.removed_node_names)
+    if public_url is None and cluster.urls == cluster.balancer_urls[:1]:
+        public_url = cluster.urls[0]
     if public_url is not None:
         node = set_public_url(node, public_url)
     options = read_node_options(cluster)
@@ -55,6 +61,26 @@ def add_node(
     )
     update_cluster(cluster, nodes=[*cluster.nodes, node])
     return node
+
+
+def change_public_url(cluster: Cluster, names: Sequence[str], url: str) -> list[Path]:
+    """Give the nodes `names` (default: all) the public URL `url`. Return the changed files."""
+    selected = [cluster.get_node(name) for name in names] or cluster.nodes
+    nodes = {n.name: set_public_url(n, url) if n in selected else n for n in cluster.nodes}
+    # Sites that still have an earlier URL must be able to verify it.
+    old_names = [get_hosts(node)[-1] for node in selected if node.public_url]
+    extra_names = list(dict.fromkeys([*(cluster.config.extra_names or ()), *old_names]))
+    cluster = update_cluster(cluster, nodes=list(nodes.values()), extra_names=extra_names or None)
+    paths = []
+    for bundle in list_bundles(cluster):
+        config = bundle.config
+        aggregators = [nodes.get(other.name, other) for other in config.aggregators]
+        paths.append(bundle.directory / NODE_CONFIG_FILE)
+        write_toml(
+            paths[-1],
+            msgspec.structs.replace(config, node=nodes[config.node.name], aggregators=aggregators),
+        )
+    return paths + renew_certificates(cluster)
 
 
 async def start_local_node(client: AdminClient, name: str) -> None:

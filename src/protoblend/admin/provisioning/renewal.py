@@ -7,11 +7,13 @@ from pathlib import Path
 
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import certificates
+from protoblend.admin.provisioning.addresses import parse_hosts
 from protoblend.admin.provisioning.bundles import get_hosts, list_server_names, update_cluster
 from protoblend.admin.provisioning.certificates import SERVER_USAGES
 from protoblend.config.cluster import Cluster
 from protoblend.config.generations import get_generations
 from protoblend.config.node import NodeBundle, load_node_bundle
+from protoblend.runtime.files import write_file
 
 TRUSTED_CERTIFICATES_FILE = "trusted.pem"
 
@@ -39,6 +41,21 @@ def renew_certificates(cluster: Cluster) -> list[Path]:
     for path, chain in renewed.items():
         certificates.write_certificates(path, chain)
     return list(renewed)
+
+
+def add_extra_names(cluster: Cluster, hosts: Sequence[str]) -> Cluster:
+    """Make later server certificates valid for `hosts` too."""
+    names = dict.fromkeys([*(cluster.config.extra_names or ()), *parse_hosts(hosts)])
+    return update_cluster(cluster, extra_names=list(names))
+
+
+def issue_balancer_certificate(cluster: Cluster, hosts: Sequence[str], path: Path) -> None:
+    key = certificates.generate_key()
+    certificate = certificates.load_authority(cluster.directory).issue_certificate(
+        key, "load balancer", parse_hosts(hosts), SERVER_USAGES
+    )
+    pair = certificates.encode_key_pair(key, [certificate])
+    write_file(path, (pair.certificate + pair.key).encode())
 
 
 def install_certificate(

@@ -31,16 +31,16 @@ _IDLE_SECONDS = 1.0
 
 
 def format_owners(owners: Owners, site_id: str) -> str:
-    return ", ".join([owner.address.url for owner in owners.get_owners(site_id)])
+    return ", ".join({owner.address.url: None for owner in owners.get_owners(site_id)})
 
 
 class _Poll:
     __slots__ = ("after", "arrival_round", "call", "deadline", "lost_round", "task", "timer")
 
-    def __init__(self, call: SiteCall, query: messages.GetBlend) -> None:
+    def __init__(self, call: SiteCall, query: messages.GetBlend, limit_seconds: float) -> None:
         self.call = call
         self.after = max(query.after, 0)
-        self.deadline = time.monotonic() + query.wait_seconds
+        self.deadline = time.monotonic() + min(query.wait_seconds, limit_seconds)
         self.arrival_round = 0
         # A retained round that has no blends, because one of its uploads is lost.
         self.lost_round = 0
@@ -57,6 +57,7 @@ class Delivery:
         owners: Owners,
         clock: RoundClock,
         metrics: Metrics,
+        poll_limit_seconds: float,
     ) -> None:
         self._follower = follower
         self._authenticator = authenticator
@@ -64,6 +65,7 @@ class Delivery:
         self._owners = owners
         self._clock = clock
         self._metrics = metrics
+        self._poll_limit_seconds = poll_limit_seconds
         self._waits = SharedWaits()
         # The polls that wait for a close, oldest first.
         self._waiting: dict[_Poll, None] = {}
@@ -71,7 +73,7 @@ class Delivery:
 
     def start_poll(self, call: SiteCall, query: messages.GetBlend) -> None:
         """Answer with the blend of the site's latest closed round, once that is above `after`."""
-        poll = _Poll(call, query)
+        poll = _Poll(call, query, self._poll_limit_seconds)
         call.on_end = functools.partial(self._end_poll, poll)
 
         def check_first(state: ClusterState) -> None:

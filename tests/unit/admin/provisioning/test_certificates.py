@@ -2,12 +2,20 @@ import subprocess
 import time
 
 import pytest
+from cryptography import x509
 
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.bundles import create_cluster
-from protoblend.admin.provisioning.renewal import install_certificate, renew_certificates
+from protoblend.admin.provisioning.certificates import load_certificates
+from protoblend.admin.provisioning.nodes import add_node
+from protoblend.admin.provisioning.renewal import (
+    add_extra_names,
+    install_certificate,
+    renew_certificates,
+)
 from protoblend.config.cluster import load_cluster
+from protoblend.config.node import load_node_bundle
 from tests.support.cluster import create_own_certificate
 
 
@@ -71,3 +79,17 @@ def test_unusable_own_certificate_changes_nothing(cluster, tmp_path):
         with pytest.raises(AdminError, match=message):
             install_certificate(cluster, [], *paths)
     assert {path: path.read_bytes() for path in cluster.directory.rglob("*.*")} == contents
+
+
+def test_a_balancer_and_extra_names_are_in_every_server_certificate(tmp_path):
+    urls, names = ["https://lb.example"], ["10.0.0.9"]
+    cluster = create_cluster(tmp_path, ["a", "b", "c"], public_urls=urls, extra_names=names)
+    cluster = add_extra_names(cluster, ["LB2.example"])
+    renew_certificates(cluster)
+    assert add_node(load_cluster(tmp_path), "worker", "d").url == "https://lb.example"
+    for name in ("node1", "worker1"):
+        certificate = load_certificates(tmp_path / name / "server.pem")[0]
+        extension = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
+        expected = {"lb.example", "lb2.example", "10.0.0.9"}
+        assert expected <= {str(entry.value) for entry in extension.value}
+        assert load_node_bundle(tmp_path / name).config.poll_limit_seconds < 50
