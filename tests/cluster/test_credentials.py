@@ -7,7 +7,7 @@ import time
 import pytest
 
 from protoblend.config.cluster import TOKEN_VARIABLE, load_cluster
-from tests.support.api_client import ApiClient
+from tests.support.api_client import MSGPACK, ApiClient
 from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json
 from tests.support.credentials import find_exposed_tokens, list_open_ports
 from tests.support.operations import call_until_answered, enroll_sites, run_round, send_uploads
@@ -66,7 +66,11 @@ def test_the_inventory_keeps_tags_and_forgets_deleted_sites(local, option, tmp_p
     (site,) = run_cli_json("sites", "list", "--room-type", "hôtel", "--no-revoked", *option)
     assert (site["site_id"], site["hardware"]) == ("x-2", "ax200")
     send_uploads(local.cluster, {site_id: tokens[site_id] for site_id in ("x-1", "x-3")})
-    assert list_site_ids("room_type=bus") == ["x-1", "x-3"]
+    assert api.call_admin("GET", "/v1/admin/sites", headers={"Accept": MSGPACK}) == api.call_admin(
+        "GET", "/v1/admin/sites"
+    )
+    assert list_site_ids("hardware=other") == []
+    assert list_site_ids("room_type=Bus") == ["x-1", "x-3"]
     assert list_site_ids("prefix=x-&silent=true") == ["x-2"]
 
     closes_at = api.call_admin("GET", "/v1/rounds/current")["closes_at"]

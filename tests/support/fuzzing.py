@@ -18,7 +18,7 @@ from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.outcomes import Period, Tally
 from protoblend.commit_log.state import decode_state, encode_state
 from protoblend.commit_log.voters import Membership, Voter
-from protoblend.protocol import limits, uploads
+from protoblend.protocol import limits, tokens, uploads
 from protoblend.protocol.admin import AuditEntry, Cohort, NodeAddress
 from protoblend.protocol.blends import Blend, decode_blend, encode_blend
 from protoblend.protocol.errors import ProblemError
@@ -189,7 +189,18 @@ def check_checkpoint(payload):
     return False
 
 
+def check_site_token(token):
+    try:
+        site_id, generation = tokens.parse_site_token(token)
+    except ValueError:
+        return False
+    canonical_token = tokens.create_site_token(b"key", site_id, generation)
+    assert tokens.parse_site_token(canonical_token) == (site_id, generation)
+    return True
+
+
 TARGETS = {
+    "site-token": Target([tokens.create_site_token(b"key", "bus-1", 7)], check_site_token),
     **{f"upload-{name}": create_upload_target(media) for name, media in MEDIA_TYPES.items()},
     "blend-json": Target([encode_blend(BLEND, JSON_MEDIA_TYPE)], check_json_blend),
     "blend-msgpack": Target([encode_blend(BLEND)], check_blend_response),

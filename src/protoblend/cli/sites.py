@@ -87,7 +87,7 @@ def enroll_sites(
 
     The file's room_type and hardware columns are kept in the inventory.
     """
-    sites = _collect_sites(site_ids, file)
+    sites = _collect_sites(site_ids, file, keeps_tags=True)
 
     async def enroll(client: "AdminClient") -> dict[str, str]:
         cohorts = {
@@ -150,11 +150,15 @@ def _register_action(action: "SiteAction", help_text: str, participle: str | Non
             print_line(f"{participle.capitalize()} {format_count(len(all_ids), 'site')}.")
 
 
-def _collect_sites(site_ids: list[str] | None, file: Path | None) -> "dict[str, Cohort]":
+def _collect_sites(
+    site_ids: list[str] | None, file: Path | None, *, keeps_tags: bool = False
+) -> "dict[str, Cohort]":
     from protoblend.admin.provisioning.site_list import read_sites
     from protoblend.protocol.admin import Cohort
 
-    sites = dict.fromkeys(site_ids or [], Cohort()) | (read_sites(file) if file else {})
+    sites = dict.fromkeys(site_ids or [], Cohort()) | (
+        read_sites(file, keeps_tags=keeps_tags) if file else {}
+    )
     if not sites:
         raise AdminError("no site was given; pass SITE_ID arguments or --file SITES.csv")
     return sites

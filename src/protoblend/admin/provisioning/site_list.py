@@ -3,6 +3,7 @@
 import csv
 import io
 import re
+import unicodedata
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -17,6 +18,7 @@ MAX_FILE_SIZE_BYTES = 256 << 20
 _MAX_HEADER_LINE = 50
 _DELIMITERS = ",;\t|"
 _SUMMARY_LABELS = {"total", "total:", "totals", "subtotal", "sum"}
+_UNKNOWN_COHORT = Cohort()
 _WORD_SEPARATOR = r"[\s_-]*"
 _COLUMN_NAMES = ("site_id", "room_type", "hardware")
 _COLUMN_PATTERNS = [
@@ -25,7 +27,7 @@ _COLUMN_PATTERNS = [
 ]
 
 
-def read_sites(path: Path) -> dict[str, Cohort]:
+def read_sites(path: Path, *, keeps_tags: bool = True) -> dict[str, Cohort]:
     """Return the distinct sites in file order, each with its tags. Raises `AdminError`."""
     with path.open("rb") as file:
         content = file.read(MAX_FILE_SIZE_BYTES + 1)
@@ -37,7 +39,9 @@ def read_sites(path: Path) -> dict[str, Cohort]:
     for line_number, (site_id, room_type, hardware) in _read_rows(path, text):
         try:
             _validate_site_id(site_id)
-            earlier = sites.get(site_id, Cohort())
+            earlier = sites.setdefault(site_id, _UNKNOWN_COHORT)
+            if not keeps_tags:
+                continue
             sites[site_id] = Cohort(
                 _merge_tags("room_type", earlier.room_type, room_type),
                 _merge_tags("hardware", earlier.hardware, hardware),
@@ -60,6 +64,7 @@ def _validate_site_id(site_id: str) -> None:
 
 def _merge_tags(column_name: str, earlier_tag: str, tag: str) -> str:
     """Return the tag of a site that may have an earlier row. Raises `ValueError`."""
+    tag = unicodedata.normalize("NFC", tag)
     if len(tag) > MAX_TAG_LENGTH:
         raise ValueError(f"{column_name} has {len(tag)} characters; the limit is {MAX_TAG_LENGTH}")
     if "\N{REPLACEMENT CHARACTER}" in tag:

@@ -1,8 +1,9 @@
 """What every route needs: the node, the caller's identity, parameters, bodies and responses."""
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Mapping
+from collections.abc import AsyncIterable, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -100,6 +101,32 @@ def create_response(
     media_type = choose_media_type(request.headers.get(hdrs.ACCEPT, ""))
     body = encode_message(message, media_type)
     return web.Response(body=body, status=status, content_type=media_type, headers=headers)
+
+
+async def send_list(
+    request: web.Request, batches: AsyncIterable[Sequence[object]]
+) -> web.StreamResponse:
+    """Send one array of all items, without encoding or copying the whole of it in one step."""
+    media_type = choose_media_type(request.headers.get(hdrs.ACCEPT, ""))
+    is_msgpack = media_type == MSGPACK_MEDIA_TYPE
+    parts: list[bytes] = []
+    item_count = 0
+    async for batch in batches:
+        if is_msgpack:
+            parts.append(b"".join(map(msgspec.msgpack.encode, batch)))
+        elif batch:
+            parts.append((b"," if parts else b"") + msgspec.json.encode(batch)[1:-1])
+        item_count += len(batch)
+    # 0xdd starts a MessagePack array with a 32-bit length.
+    parts = [b"\xdd" + item_count.to_bytes(4), *parts] if is_msgpack else [b"[", *parts, b"]"]
+    response = web.StreamResponse()
+    response.content_type, response.content_length = media_type, sum(map(len, parts))
+    with contextlib.suppress(ConnectionError):
+        await response.prepare(request)
+        for part in parts:
+            await response.write(part)
+            await asyncio.sleep(0)
+    return response
 
 
 def create_msgpack_response(message: object) -> web.Response:

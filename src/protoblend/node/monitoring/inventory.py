@@ -1,8 +1,11 @@
 """The enrolled sites, as operators see them."""
 
 import asyncio
+import functools
 import heapq
 import itertools
+import unicodedata
+from collections.abc import AsyncIterator, Callable
 
 from protoblend.commit_log.state import ClusterState
 from protoblend.protocol.admin import SiteDeletion, SiteFilter, SiteSummary
@@ -24,35 +27,47 @@ def summarize_site(state: ClusterState, site_id: str) -> SiteSummary:
     )
 
 
-async def list_sites(state: ClusterState, site_filter: SiteFilter) -> list[SiteSummary]:
-    """Return the matching sites by identifier. One sort of a million would block the loop."""
+async def iterate_sites(
+    state: ClusterState, site_filter: SiteFilter
+) -> AsyncIterator[list[SiteSummary]]:
+    """Yield the matching sites by identifier. One sort of a million would block the loop."""
+    is_match = _create_predicate(state, site_filter)
     site_ids = list(state.sites)
     sorted_runs = []
     for start in range(0, len(site_ids), _SITES_PER_STEP):
-        run = site_ids[start : start + _SITES_PER_STEP]
-        sorted_runs.append(sorted(s for s in run if _is_match(state, s, site_filter)))
+        sorted_runs.append(
+            tuple(sorted(filter(is_match, site_ids[start : start + _SITES_PER_STEP])))
+        )
         await asyncio.sleep(0)
-    summaries = []
-    for index, site_id in enumerate(heapq.merge(*sorted_runs), 1):
-        if site_id in state.sites:
-            summaries.append(summarize_site(state, site_id))
-        if index % _SITES_PER_STEP == 0:
-            await asyncio.sleep(0)
-    return summaries
+    sorted_ids = heapq.merge(*sorted_runs)
+    while batch := list(itertools.islice(sorted_ids, _SITES_PER_STEP)):
+        yield [summarize_site(state, site_id) for site_id in batch if site_id in state.sites]
+        await asyncio.sleep(0)
 
 
-def _is_match(state: ClusterState, site_id: str, expected: SiteFilter) -> bool:
-    site = state.sites.get(site_id)
-    if site is None or not site_id.startswith(expected.prefix):
-        return False
-    cohort = state.cohorts[site.cohort_index]
-    return (
-        expected.room_type in (None, cohort.room_type)
-        and expected.hardware in (None, cohort.hardware)
-        and expected.revoked in (None, site.revoked)
-        and expected.excluded in (None, site_id in state.excluded_sites)
-        and (expected.silent is None or expected.silent == _is_silent(state, site_id))
-    )
+def _create_predicate(state: ClusterState, expected: SiteFilter) -> Callable[[str], bool]:
+    @functools.cache
+    def is_cohort_match(index: int) -> bool:
+        cohort = state.cohorts[index]
+        pairs = (expected.room_type, cohort.room_type), (expected.hardware, cohort.hardware)
+        return all(text is None or _fold_tag(text) == _fold_tag(tag) for text, tag in pairs)
+
+    def is_match(site_id: str) -> bool:
+        site = state.sites.get(site_id)
+        return (
+            site is not None
+            and site_id.startswith(expected.prefix)
+            and is_cohort_match(site.cohort_index)
+            and expected.revoked in (None, site.revoked)
+            and expected.excluded in (None, site_id in state.excluded_sites)
+            and (expected.silent is None or expected.silent == _is_silent(state, site_id))
+        )
+
+    return is_match
+
+
+def _fold_tag(tag: str) -> str:
+    return unicodedata.normalize("NFKC", tag).casefold()
 
 
 def _is_silent(state: ClusterState, site_id: str) -> bool:

@@ -45,7 +45,7 @@ def test_invalid_file_names_the_cause(tmp_path, content, message):
 
 
 def test_room_type_and_hardware_are_kept(tmp_path):
-    content = "Hardware;Site ID;Room Type\nax200;a; hôtel \n;b\n;c;bus\nax210;c;\n"
+    content = "Hardware;Site ID;Room Type\nax200;a; ho\u0302tel \n;b\n;c;bus\nax210;c;\n"
     (tmp_path / "sites.csv").write_text(content, encoding="utf-8")
     expected = {"a": Cohort("hôtel", "ax200"), "b": Cohort(), "c": Cohort("bus", "ax210")}
     assert read_sites(tmp_path / "sites.csv") == expected

@@ -17,14 +17,14 @@ _MAX_AUDITED_SITE_COUNT = 50
 
 
 @routes.get("/v1/admin/sites")
-async def list_sites(request: web.Request) -> web.Response:
+async def list_sites(request: web.Request) -> web.StreamResponse:
     node = await context.authorize_viewer(request)
     try:
         site_filter = msgspec.convert(dict(request.query), SiteFilter, strict=False)
     except msgspec.ValidationError as error:
         raise ProblemError(ErrorCode.INVALID_PARAMETER, str(error)[:300]) from None
-    summaries = await inventory.list_sites(await node.follower.synchronize(), site_filter)
-    return context.create_response(request, summaries)
+    batches = inventory.iterate_sites(await node.follower.synchronize(), site_filter)
+    return await context.send_list(request, batches)
 
 
 @routes.post("/v1/admin/sites")
