@@ -21,6 +21,7 @@ if importlib.util.find_spec("protoblend.cli.cluster_commands"):
     add_cluster_commands(app)
 site_app = create_group("Run a site.")
 site_app.command("run")(site_run.run_site)
+site_app.command("reset")(site_run.reset_site)
 app.add_typer(site_app, name="site")
 
 

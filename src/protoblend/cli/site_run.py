@@ -1,4 +1,4 @@
-"""`protoblend site run`."""
+"""`protoblend site run` and `protoblend site reset`."""
 
 import os
 from pathlib import Path
@@ -6,9 +6,14 @@ from typing import Annotated
 
 import typer
 
-from protoblend.cli.output import format_count, print_notice
+from protoblend.cli.output import format_count, print_line
+from protoblend.errors import ExpectedError
 
 TOKEN_VARIABLE = "PROTOBLEND_TOKEN"
+
+StateOption = Annotated[
+    Path, typer.Option("--state", help="The directory for the model, outbox and last blend.")
+]
 
 
 def run_site(
@@ -23,18 +28,20 @@ def run_site(
         ),
     ],
     ca: Annotated[Path, typer.Option(envvar="PROTOBLEND_CA", help="The cluster's ca.pem.")],
-    state_directory: Annotated[
-        Path, typer.Option("--state", help="The directory for the model, outbox and last blend.")
-    ],
+    state_directory: StateOption,
     input_path: Annotated[
         str, typer.Argument(metavar="ROWS.csv", help="Default: standard input.")
     ] = "-",
     token_file: Annotated[
-        Path | None, typer.Option(help=f"The site's token. Default: ${TOKEN_VARIABLE}.")
+        Path | None,
+        typer.Option(help=f"The site's token, read for every request. Default: ${TOKEN_VARIABLE}."),
     ] = None,
     encoder_path: Annotated[
         Path | None,
-        typer.Option("--encoder", help="An encoder file. Default: one that needs no training."),
+        typer.Option(
+            "--encoder",
+            help="An encoder file or ONNX model. Default: the last one, or a built-in one.",
+        ),
     ] = None,
     tags: Annotated[
         list[str] | None, typer.Option("--tag", metavar="KEY=VALUE", help="Such as room_type=bus.")
@@ -45,51 +52,121 @@ def run_site(
     wait: Annotated[
         bool, typer.Option("--wait", help="After the last row, wait for the round's blend.")
     ] = False,
+    capacity: Annotated[
+        int | None, typer.Option(min=1, help="The most people that the room holds.")
+    ] = None,
+    details: Annotated[
+        bool, typer.Option("--details", help="Also print each count's 80% interval.")
+    ] = False,
+    unlabelled_mean: Annotated[
+        bool, typer.Option(help="Share one mean of many unlabelled rows, to find similar sites.")
+    ] = True,
+    proxy: Annotated[
+        str | None, typer.Option(metavar="URL", envvar="PROTOBLEND_PROXY", help="An HTTP proxy.")
+    ] = None,
+    label_column: Annotated[str, typer.Option(metavar="NAME", help="The true counts.")] = "label",
+    time_column: Annotated[
+        str | None, typer.Option(metavar="NAME", help="Default: time, timestamp or similar.")
+    ] = None,
+    time_format: Annotated[
+        str | None, typer.Option(metavar="FORMAT", help="Such as '%d/%m/%Y %H:%M'.")
+    ] = None,
+    feature_columns: Annotated[
+        str | None,
+        typer.Option(metavar="NAME,...", help="Default: the numeric columns, except identifiers."),
+    ] = None,
+    ignored_columns: Annotated[
+        list[str] | None,
+        typer.Option("--ignore-column", metavar="NAME", help="Repeat it, or use commas."),
+    ] = None,
 ) -> None:
     """Learn from labelled rows, count the others, and join every round.
 
-    The input is CSV with a header: `label` (0 to 20, or empty), optionally `time` (Unix seconds or
+    The input is CSV with a header: `label` (0 to 20, or empty), optionally `time` (Unix time or
     ISO 8601), and one column for each feature. An invalid row is reported and skipped, and makes
     the exit status 1.
     """
+    import functools
     import logging
     import sys
 
+    from protoblend.site.agent.columns import ColumnOptions
+    from protoblend.site.agent.features import match_features
+    from protoblend.site.agent.processor import RowProcessor
     from protoblend.site.agent.rows import RowReader
     from protoblend.site.agent.runner import run_agent
-    from protoblend.site.encoder import Encoder, create_encoder
-    from protoblend.site.errors import SiteError
+    from protoblend.site.onnx_encoder import load_encoder
     from protoblend.site.site import Site
+    from protoblend.site.state.store import SiteStore
 
     if not token_file and TOKEN_VARIABLE not in os.environ:
         raise typer.BadParameter(f"pass it or set {TOKEN_VARIABLE}", param_hint="--token-file")
     if invalid_tags := [tag for tag in tags or [] if "=" not in tag]:
         raise typer.BadParameter(f"{invalid_tags[0]!r} is not KEY=VALUE", param_hint="--tag")
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    columns = ColumnOptions(
+        label_column,
+        time_column,
+        time_format,
+        features=feature_columns.split(",") if feature_columns else None,
+        ignored=[name for names in ignored_columns or () for name in names.split(",")],
+    )
     # Never closed: the thread that reads it may be blocked in a read when the command ends.
     source = sys.stdin.fileno() if input_path == "-" else input_path
-    lines = open(source, encoding="utf-8-sig", errors="replace")  # noqa: SIM115
+    stream = open(source, encoding="utf-8-sig", errors="replace")  # noqa: SIM115
     try:
-        reader = RowReader(lines)
-        encoder = (
-            Encoder.load(encoder_path)
-            if encoder_path
-            else create_encoder(len(reader.feature_names))
-        )
-        with Site(
-            site_id,
-            token_file.read_text("utf-8-sig") if token_file else os.environ[TOKEN_VARIABLE],
-            ",".join(urls),
-            ca=ca,
-            encoder=encoder,
-            state_directory=state_directory,
-            tags=dict(tag.split("=", 1) for tag in tags or []),
-            mode="shadow" if shadow else "sharing",
-        ) as site:
-            invalid_row_count = run_agent(site, reader, sys.stdout, wait_for_blend=wait)
-    except (SiteError, ValueError) as error:
-        print_notice(f"Error: {error}")
-        raise typer.Exit(1) from None
-    if invalid_row_count:
-        print_notice(f"Error: skipped {format_count(invalid_row_count, 'invalid row')}")
-        raise typer.Exit(1)
+        encoder = load_encoder(encoder_path) if encoder_path else None
+        with SiteStore(state_directory) as store:
+            reader = RowReader(stream, columns)
+            with Site(
+                site_id,
+                functools.partial(token_file.read_text, "utf-8-sig")
+                if token_file
+                else os.environ[TOKEN_VARIABLE],
+                ",".join(urls),
+                ca=ca,
+                encoder=match_features(reader, columns, store, encoder),
+                state_directory=store,
+                tags=dict(tag.split("=", 1) for tag in tags or []),
+                mode="shadow" if shadow else "sharing",
+                capacity=capacity,
+                shares_unlabelled_mean=unlabelled_mean,
+                proxy=proxy,
+            ) as site:
+                processor = RowProcessor(
+                    site,
+                    reader.feature_names,
+                    store.released_row_digests,
+                    drops_counters=not (feature_columns or store.has_own_encoder),
+                    has_details=details,
+                )
+                invalid_count = run_agent(site, reader, processor, sys.stdout, wait_for_blend=wait)
+    except ValueError as error:
+        raise ExpectedError(str(error)) from None
+    if invalid_count:
+        raise ExpectedError(f"skipped {format_count(invalid_count, 'invalid row')}")
+
+
+def reset_site(
+    state_directory: StateOption,
+    keep_labels: Annotated[
+        bool,
+        typer.Option(
+            "--keep-labels", help="Forget only the site id and rounds, for a new id or cluster."
+        ),
+    ] = False,
+) -> None:
+    """Start a moved device afresh. Stop its agent first.
+
+    The site forgets its labels, blends and columns, and keeps its encoder. The previous state stays
+    in the directory, in a file named `state-*.log.replaced-N`.
+    """
+    from protoblend.site.state.store import SiteStore
+
+    if not state_directory.is_dir():
+        raise ExpectedError(f"state directory {state_directory} does not exist")
+    with SiteStore(state_directory) as store:
+        store.reset(keeps_labels=keep_labels)
+        store.save()
+    kept = "labels and encoder" if keep_labels else "encoder"
+    print_line(f"Reset the site in {state_directory}. It keeps its {kept}.")

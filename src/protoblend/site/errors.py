@@ -13,10 +13,11 @@ An invalid argument raises `ValueError` before anything is stored or sent.
 import contextlib
 from collections.abc import Iterator
 
+from protoblend.errors import ExpectedError
 from protoblend.protocol.errors import Problem, ProblemError
 
 
-class SiteError(Exception):
+class SiteError(ExpectedError):
     """The base of every exception that the SDK defines."""
 
 

@@ -1,38 +1,37 @@
 """A whole site: the model that counts, joined to the client that shares its prototypes."""
 
-import asyncio
-import fcntl
 import logging
-import random
-import threading
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
 from os import PathLike
-from pathlib import Path
-from typing import BinaryIO, Literal, Self
+from typing import Literal, Self
 
+import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.messages import Receipt
-from protoblend.protocol.uploads import Upload
+from protoblend.protocol.uploads import MODE_TAG, Upload
 from protoblend.site.client.asynchronous import DEFAULT_TIMEOUT_SECONDS, AsyncSiteClient
 from protoblend.site.client.blocking import BackgroundLoop
 from protoblend.site.client.outcomes import RoundResult
 from protoblend.site.client.tls import CertificateAuthority
+from protoblend.site.client.tokens import TokenSource
 from protoblend.site.client.transport import Observer
-from protoblend.site.encoder import Encoder, convert_features
-from protoblend.site.errors import (
-    ClusterUnavailableError,
-    SiteError,
-    StateError,
-    raise_problems_as_value_errors,
-)
-from protoblend.site.model.estimator import SiteModel
+from protoblend.site.encoder import FeatureEncoder, convert_features
+from protoblend.site.errors import StateError, raise_problems_as_value_errors
+from protoblend.site.model import CountEstimates, SiteModel
+from protoblend.site.onnx_encoder import OnnxEncoder, load_encoder
+from protoblend.site.rounds import RoundRunner
+from protoblend.site.state.saved_model import SavedModel
+from protoblend.site.state.store import SiteStore
 
-# After a failure that needs an operator, such as a revoked token or a full disk.
-ERROR_DELAY_SECONDS = 60.0
+_SENSOR_WARNING = "the sensor is stuck or dead, so its rows get no count"
+_MOVED_WARNING = (
+    "the rows no longer match the labelled room, so the site has stopped publishing prototypes. "
+    "If the device was moved, run `protoblend site reset`"
+)
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -40,57 +39,77 @@ _logger = logging.getLogger("protoblend.site")
 class Site:
     """Counts people, learns from labelled samples and takes part in rounds. Thread-safe.
 
-    `state_directory` keeps the model, the outbox and the last blend; one `Site` at a time may use
-    it. In `mode` "shadow" the site receives blends and reports their gain, but counts without
-    them. `add_samples` and `predict` never need the network. See `AsyncSiteClient` for the other
-    parameters.
+    `encoder` may be the path of an encoder file or an ONNX model. `state_directory` keeps the
+    model, the outbox and the last blend; one `Site` at a time may use it. In `mode` "shadow" the
+    site receives blends and reports their gain, but counts without them. No count exceeds
+    `capacity`. Without `shares_unlabelled_mean`, only labelled rows affect an upload. Counting
+    needs neither the network nor a writable disk. See `AsyncSiteClient` for the other parameters.
     """
 
     def __init__(
         self,
         site_id: str,
-        token: str,
+        token: TokenSource,
         urls: str | Sequence[str],
         *,
         ca: CertificateAuthority,
-        encoder: Encoder,
-        state_directory: str | PathLike[str],
+        encoder: FeatureEncoder | str | PathLike[str],
+        state_directory: str | PathLike[str] | SiteStore,
         tags: Mapping[str, str] | None = None,
         mode: Literal["sharing", "shadow"] = "sharing",
+        capacity: int | None = None,
+        shares_unlabelled_mean: bool = True,
         observer: Observer | None = None,
+        proxy: str | None = None,
     ) -> None:
         if mode not in ("sharing", "shadow"):
             raise ValueError(f"mode is {mode!r}; expected 'sharing' or 'shadow'")
+        encoder = load_encoder(encoder) if isinstance(encoder, str | PathLike) else encoder
         self._tags = dict(tags or {})
         with raise_problems_as_value_errors():
-            SiteModel(encoder).build_upload(self._tags)
-        self.encoder = encoder
-        self.state_directory = directory = Path(state_directory)
-        self._model_path = directory / "model.npz"
-        self._model_lock = threading.RLock()
-        self._lock_file = _lock_directory(directory)
+            SiteModel(encoder, capacity=capacity).build_upload(self._tags)
+        self._store = (
+            state_directory
+            if isinstance(state_directory, SiteStore)
+            else SiteStore(state_directory)
+        )
+        self.state_directory = self._store.directory
         try:
-            state_path = directory / "client.sqlite"
+            self._store.set_site_id(site_id)
+            model = _prepare_model(self._store, encoder)
+            model.mode, model.capacity = mode, capacity
+            model.shares_unlabelled_mean = shares_unlabelled_mean
+            self._state = SavedModel(self._store)
             self._client = AsyncSiteClient(
-                site_id, token, urls, ca=ca, state_path=state_path, observer=observer
+                site_id, token, urls, ca=ca, state_path=self._state, observer=observer, proxy=proxy
             )
-            self._model = _load_model(self._model_path, encoder)
-            self._model.mode = mode
-            # The process may have stopped between saving a blend and saving the model.
-            if self._client.last_blend:
-                self._model.apply_blend(self._client.last_blend)
+            # Saving now repairs a damaged copy, and reports a disk that cannot be written.
+            with self._state.change_store():
+                pass
         except BaseException:
-            self._lock_file.close()
+            self._store.close()
             raise
-        self._may_have_missed_blend = True
+        self._rounds = RoundRunner(self._client, token, self._build_upload)
         self._background_rounds: Future[None] | None = None
+        self._active_warnings: set[str] = set()
         self._loop = BackgroundLoop()
+
+    @property
+    def encoder(self) -> FeatureEncoder:
+        with self._state.lock_model() as model:
+            return model.encoder
 
     @property
     def can_predict(self) -> bool:
         """Whether the site has a labelled sample or a blend to count with."""
-        with self._model_lock:
-            return self._model.can_predict
+        with self._state.lock_model() as model:
+            return model.can_predict
+
+    @property
+    def is_moved(self) -> bool:
+        """Whether recent rows come from another room than the labelled samples."""
+        with self._state.lock_model() as model:
+            return model.is_moved
 
     @property
     def last_blend(self) -> Blend | None:
@@ -103,61 +122,88 @@ class Site:
         times: ArrayLike | None = None,
         *,
         save: bool = True,
-    ) -> None:
-        """Learn from ground-truth samples. With `save=False`, call `save` after the last batch."""
-        with self._model_lock:
-            self._model.add_samples(features, labels, times)
-            if save:
-                self.save()
+    ) -> int:
+        """Learn from ground-truth samples, and return how many were new.
+
+        With `save=False`, call `save` after the last batch. After a `StateError` the samples are in
+        use, and the next save that succeeds includes them.
+        """
+        with self._state.lock_model() as model:
+            if len(indices := np.flatnonzero(_find_invalid_rows(model, features))):
+                raise ValueError(f"the encoder's output for features[{indices[0]}] is not finite")
+            new_sample_count = model.add_samples(features, labels, times)
+        if save:
+            self.save()
+        return new_sample_count
+
+    def add_unlabelled_rows(self, features: ArrayLike) -> None:
+        """Adapt to unlabelled rows without counting them, as a site must before its first blend."""
+        with self._state.lock_model() as model:
+            self._add_unlabelled_rows(model, features)
 
     def predict(self, features: ArrayLike) -> NDArray[np.int64]:
         """Return the count for each row of `features`. Raises `ValueError` unless `can_predict`.
 
-        The counter also adapts to these rows, which stay at the site and never become labels.
+        The counter also adapts to these rows, which stay at the site and never become labels. If
+        some come from a stuck or dead sensor, the result is a masked array without their counts.
         """
-        with self._model_lock:
-            if not self._model.can_predict:
-                raise ValueError("the site has neither a labelled sample nor a blend to count with")
-            self._model.add_unlabelled_rows(features)
-            return self._model.predict(features)
+        with self._state.lock_model() as model:
+            is_faulty = self._add_unlabelled_rows(model, features)
+            _require_counter(model)
+            return _mask_counts(model.predict(features), is_faulty)
+
+    def predict_interval(self, features: ArrayLike) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+        """Return the inclusive bounds of each row's 80% interval. The counter does not adapt."""
+        with self._state.lock_model() as model:
+            _require_counter(model)
+            is_faulty = model.find_sensor_faults(features) | _find_invalid_rows(model, features)
+            low, high = model.predict_interval(features)
+        return _mask_counts(low, is_faulty), _mask_counts(high, is_faulty)
 
     def predict_in_order(self, features: ArrayLike) -> NDArray[np.int64]:
         """Return what `predict` gives for one row at a time: no count depends on a later row."""
-        rows = convert_features(features, self.encoder.feature_count)
-        counts = [np.empty(0, np.int64)]
-        with self._model_lock:
-            while len(rows):
+        return self.estimate_counts(features).counts
+
+    def estimate_counts(self, features: ArrayLike) -> CountEstimates:
+        """Return the counts of `predict_in_order`, with their 80% intervals."""
+        with self._state.lock_model() as model:
+            _require_counter(model)
+            rows = convert_features(features, model.encoder.feature_count)
+            estimates, is_faulty = np.empty((3, len(rows)), np.int64), np.empty(len(rows), bool)
+            start = 0
+            while start < len(rows):
                 # The row that causes an adaptation goes alone, after the rows before it.
-                row_count = max(self._model.count_rows_until_adaptation() - 1, 1)
-                counts.append(self.predict(rows[:row_count]))
-                rows = rows[row_count:]
-        return np.concatenate(counts)
+                batch = slice(start, start + max(model.count_rows_until_adaptation() - 1, 1))
+                is_faulty[batch] = self._add_unlabelled_rows(model, rows[batch])
+                estimates[:, batch] = model.estimate_counts(rows[batch])
+                start = batch.stop
+        return CountEstimates(*(_mask_counts(values, is_faulty) for values in estimates))
+
+    def select_features(self, indices: Sequence[int]) -> None:
+        """Keep only these columns of every sample, and switch to their default encoder."""
+        with self._state.change_store() as store:
+            store.select_features(indices)
 
     def save(self) -> None:
-        """Write the model to the state directory."""
-        with self._model_lock:
-            try:
-                self._model.save(self._model_path)
-            except OSError as error:
-                raise StateError(f"cannot write model file {self._model_path}: {error}") from error
+        """Write all changes to the state directory. Raises `StateError`."""
+        self._state.save()
 
     def fetch_blend(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> Blend | None:
         """Learn from the site's newest blend, without waiting for a close."""
-        return self._apply_blend(self._loop.run(self._client.fetch_blend(timeout_seconds)))
+        return self._loop.run(self._client.fetch_blend(timeout_seconds))
 
     def send_upload(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> Receipt:
         """Send the current prototypes, without waiting for their blend."""
-        self._may_have_missed_blend = True
-        return self._loop.run(self._client.send_upload(self._build_upload, timeout_seconds))
+        return self._loop.run(self._rounds.send_upload(timeout_seconds))
 
     def run_round(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> RoundResult:
         """Send the current prototypes, wait for the round to close and learn from the blend."""
-        return self._loop.run(self._run_round(timeout_seconds))
+        return self._loop.run(self._rounds.run_round(timeout_seconds))
 
     def start(self) -> None:
         """Take part in every round from a background thread. Failures are logged and retried."""
         if self._background_rounds is None:
-            self._background_rounds = self._loop.submit(self._run_rounds())
+            self._background_rounds = self._loop.submit(self._rounds.run_rounds())
 
     def stop(self) -> None:
         """End the background rounds."""
@@ -167,7 +213,7 @@ class Site:
 
     def close(self) -> None:
         self._loop.close(self._client)
-        self._lock_file.close()
+        self._store.close()
 
     def __enter__(self) -> Self:
         return self
@@ -175,67 +221,58 @@ class Site:
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    async def _run_round(self, timeout_seconds: float) -> RoundResult:
-        if self._may_have_missed_blend:
-            self._apply_blend(await self._client.fetch_blend(timeout_seconds))
-        self._may_have_missed_blend = True
-        result = await self._client.run_round(self._build_upload, timeout_seconds)
-        self._apply_blend(result.blend)
-        self._may_have_missed_blend = False
-        return result
+    def _add_unlabelled_rows(self, model: SiteModel, features: ArrayLike) -> NDArray[np.bool_]:
+        """Returns which rows must get no count."""
+        rows = convert_features(features, model.encoder.feature_count)
+        is_faulty = _find_invalid_rows(model, rows)
+        valid_rows = rows[~is_faulty]
+        is_faulty[~is_faulty] = model.find_sensor_faults(valid_rows)
+        model.add_unlabelled_rows(valid_rows)
+        self._set_warning(_SENSOR_WARNING, bool(is_faulty.any()))
+        self._set_warning(_MOVED_WARNING, model.is_moved)
+        return is_faulty
 
-    async def _run_rounds(self) -> None:
-        while True:
-            try:
-                blend = (await self._run_round(DEFAULT_TIMEOUT_SECONDS)).blend
-                _logger.info("round %d: blend with %d classes", blend.round, len(blend.classes))
-                # Random delays keep a fleet's requests away from the delivery of its blends.
-                await asyncio.sleep(random.uniform(0, 1))
-                current = await self._client.get_current_round()
-                await asyncio.sleep(random.uniform(0, current.seconds_until_close / 2))
-            except ClusterUnavailableError as error:
-                _logger.warning("offline, counting with the saved model: %s", error)
-            except Exception as error:
-                _logger.error("round failed: %s", error, exc_info=not isinstance(error, SiteError))
-                await asyncio.sleep(ERROR_DELAY_SECONDS)
+    def _set_warning(self, message: str, is_active: bool) -> None:
+        """Log `message` once each time that its condition begins."""
+        if not is_active:
+            self._active_warnings.discard(message)
+        elif message not in self._active_warnings:
+            self._active_warnings.add(message)
+            _logger.warning(message)
 
     def _build_upload(self) -> Upload:
-        # The model records what it has published. Saving that first keeps uploads from before and
-        # after a crash from differing by fewer samples than the privacy rule allows.
-        with self._model_lock:
-            upload = self._model.build_upload(self._tags)
-            self.save()
+        upload = self._state.build_upload(self._tags)
+        if self._client.schedule.has_foreign_upload:
+            return msgspec.structs.replace(upload, tags=upload.tags | {MODE_TAG: "duplicate"})
         return upload
 
-    def _apply_blend(self, blend: Blend | None) -> Blend | None:
-        if blend:
-            with self._model_lock:
-                self._model.apply_blend(blend)
-                self.save()
-        return blend
 
-
-def _lock_directory(directory: Path) -> BinaryIO:
-    try:
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        lock_file = (directory / "lock").open("wb")
-    except OSError as error:
-        raise StateError(f"cannot use state directory {directory}: {error}") from error
-    try:
-        fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        lock_file.close()
-        raise StateError(f"state directory {directory} is in use by another site") from None
-    return lock_file
-
-
-def _load_model(path: Path, encoder: Encoder) -> SiteModel:
-    if not path.exists():
-        return SiteModel(encoder)
-    try:
-        model = SiteModel.load(path)
-        if model.encoder.space != encoder.space:
+def _prepare_model(store: SiteStore, encoder: FeatureEncoder) -> SiteModel:
+    model = store.model
+    if model is None or (
+        model.encoder.feature_count != encoder.feature_count and not model.can_predict
+    ):
+        store.replace_model(model := SiteModel(encoder))
+    elif model.encoder.space != encoder.space:
+        try:
             model.set_encoder(encoder)
-    except (OSError, ValueError) as error:
-        raise StateError(f"cannot use model file {path}: {error}") from error
+        except ValueError as error:
+            raise StateError(f"cannot use the model in {store.directory}: {error}") from error
     return model
+
+
+def _require_counter(model: SiteModel) -> None:
+    if not model.can_predict:
+        raise ValueError("the site has neither a labelled sample nor a blend to count with")
+
+
+def _find_invalid_rows(model: SiteModel, features: ArrayLike) -> NDArray[np.bool_]:
+    if isinstance(model.encoder, OnnxEncoder):
+        return model.encoder.find_invalid_rows(features)
+    return np.zeros(np.shape(features)[:1], bool)
+
+
+def _mask_counts(counts: NDArray[np.int64], is_faulty: NDArray[np.bool_]) -> NDArray[np.int64]:
+    if not is_faulty.any():
+        return counts
+    return np.ma.MaskedArray(np.where(is_faulty, -1, counts), is_faulty, fill_value=-1)

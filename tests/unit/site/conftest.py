@@ -1,9 +1,12 @@
+import asyncio
 import contextlib
 
 import numpy as np
 import pytest
 
 from protoblend import AsyncSiteClient, create_upload
+from protoblend.cli.main import app
+from protoblend.errors import ExpectedError
 from tests.support.mock_cluster import SITE_ID, TOKEN, MockCluster, write_server_certificates
 
 
@@ -16,6 +19,26 @@ def certificate_directory(tmp_path_factory):
 async def cluster(certificate_directory):
     async with MockCluster(certificate_directory) as cluster:
         yield cluster
+
+
+@pytest.fixture
+def call_agent(cluster, tmp_path, capsys):
+    """An async function that runs the agent in this process, and returns its output."""
+
+    async def call(text, *options, state="state", expected_error=None):
+        (tmp_path / "rows.csv").write_text(text)
+        arguments = ["site", "run", tmp_path / "rows.csv", "--state", tmp_path / state, *options]
+        arguments += ["--site-id", SITE_ID, "--url", ",".join(cluster.urls)]
+        arguments += ["--ca", cluster.ca_path, "--token-file", tmp_path / "token"]
+        if isinstance(expected_error, str):
+            expected_error = pytest.raises(ExpectedError, match=expected_error)
+        capsys.readouterr()
+        with expected_error or contextlib.nullcontext():
+            await asyncio.to_thread(app, list(map(str, arguments)), standalone_mode=False)
+        return capsys.readouterr().out
+
+    (tmp_path / "token").write_text(TOKEN)
+    return call
 
 
 @pytest.fixture

@@ -1,13 +1,19 @@
 import asyncio
 import contextlib
+import errno
+import os
+import shutil
 
 import numpy as np
 import pytest
 
-from protoblend import ClusterUnavailableError, Site, SiteModel, StateError, create_encoder
+from protoblend import ClusterUnavailableError, Site, StateError, create_encoder
+from protoblend.protocol.deltas import DELTA_UPLOADS_HEADER
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.uploads import MODE_TAG
-from protoblend.site import site as site_module
+from protoblend.site import rounds
+from protoblend.site.state.store import SiteStore
+from tests.support.agent_rows import draw_features
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import (
     SITE_ID,
@@ -20,6 +26,20 @@ from tests.support.toy_site import FEATURE_COUNT, ToySite
 
 LABELS = np.repeat([0, 1, 2, 3], [9, 6, 4, 2])
 FEATURES = np.float32(LABELS[:, None] + np.random.default_rng(0).normal(0, 0.05, (len(LABELS), 8)))
+
+
+def load_saved_model(directory):
+    """Read a copy, because the site holds the directory's lock."""
+    with SiteStore(shutil.copytree(directory, directory / "copy")) as store:
+        return store.model
+
+
+def fail_sync(descriptor):
+    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+
+def get_latest_upload(cluster):
+    return cluster.uploads[max(cluster.uploads)]
 
 
 @pytest.fixture
@@ -53,7 +73,7 @@ async def test_site_adapts_to_the_rows_that_it_counts(create_site, tmp_path):
         site.add_samples(*samples)
     toy.means += 3 * toy.rng.normal(size=FEATURE_COUNT) + toy.means[11] - toy.means[9]
     rows, labels = toy.draw(150)
-    stale_mae = np.abs(SiteModel.load(tmp_path / "a/model.npz").predict(rows) - labels).mean()
+    stale_mae = np.abs(load_saved_model(tmp_path / "a").predict(rows) - labels).mean()
     assert np.abs(sites[0].predict(rows) - labels).mean() < 0.7 * stale_mae
     single_counts = [sites[1].predict(row[None])[0] for row in rows]
     assert sites[2].predict_in_order(rows).tolist() == single_counts
@@ -78,7 +98,7 @@ async def test_model_is_saved_before_its_upload_is_sent(cluster, create_site, tm
     cluster.set_fault(lose_upload_response)
     with pytest.raises(ClusterUnavailableError):
         await asyncio.to_thread(site.send_upload, 1)
-    assert SiteModel.load(tmp_path / "model.npz").build_upload() == cluster.uploads[1, 1]
+    assert load_saved_model(tmp_path).build_upload() == cluster.uploads[1, 1]
 
 
 async def test_round_after_a_restart_first_fetches_the_missed_blend(cluster, create_site):
@@ -93,7 +113,7 @@ async def test_round_after_a_restart_first_fetches_the_missed_blend(cluster, cre
 
 
 async def test_background_rounds_outlast_a_refusal(cluster, create_site, monkeypatch, caplog):
-    monkeypatch.setattr(site_module, "ERROR_DELAY_SECONDS", 0.05)
+    monkeypatch.setattr(rounds, "ERROR_DELAY_SECONDS", 0.05)
     cluster.set_fault(answer_with(lambda: build_problem_response(ErrorCode.UNAUTHORIZED)))
     site = create_site(mode="shadow", tags={"room_type": "bus"})
     site.start()
@@ -122,12 +142,124 @@ async def test_state_directory_has_one_user(create_site):
         create_site()
 
 
-async def test_corrupt_model_is_refused_and_releases_the_directory(create_site, tmp_path):
-    (tmp_path / "model.npz").write_text("corrupt")
-    with pytest.raises(StateError, match=r"model\.npz"):
-        create_site()
-    (tmp_path / "model.npz").unlink()
-    assert not create_site().can_predict
+async def test_refused_encoder_releases_the_directory(create_site):
+    with create_site() as site:
+        site.add_samples(FEATURES, LABELS)
+    with pytest.raises(StateError, match="feature_count 9"):
+        create_site(encoder=create_encoder(9))
+    assert create_site().can_predict
+
+
+@pytest.mark.parametrize("is_background", [False, True])
+async def test_blend_that_cannot_be_fetched_stops_no_upload(
+    cluster, create_site, monkeypatch, is_background
+):
+    async def refuse_blends(request, handler):
+        is_blend = request.path.endswith("/blend")
+        return build_problem_response(ErrorCode.UNAVAILABLE) if is_blend else await handler(request)
+
+    monkeypatch.setattr(rounds, "MISSED_BLEND_TIMEOUT_SECONDS", 0.1)
+    cluster.set_fault(refuse_blends)
+    site = create_site()
+    if is_background:
+        cluster.close_time = 0
+        site.start()
+        for round_number in (1, 2, 3):
+            await wait_until(lambda key=(round_number, 1): key in cluster.uploads)
+            cluster.round += 1
+    else:
+        task = asyncio.create_task(asyncio.to_thread(site.run_round))
+        await wait_until(lambda: cluster.uploads)
+        cluster.set_fault(None)
+        cluster.close_round()
+        assert (await task).blend.round == 1
+
+
+async def test_repeated_samples_change_no_upload(cluster, create_site):
+    features, labels = draw_features([2, 2, 2, 2, 7], seed=0, feature_count=8), [2, 2, 2, 2, 7]
+    for times in (None, None, np.arange(5), None):
+        with create_site() as site:
+            site.add_samples(features, labels, times)
+            await asyncio.to_thread(site.send_upload)
+    assert len(cluster.uploads) == 1
+    assert cluster.uploads[1, 1].sample_counts == (3,)
+
+
+async def test_full_disk_stops_neither_counts_nor_rounds(cluster, create_site, monkeypatch):
+    site = create_site()
+    site.add_samples(FEATURES[:15], LABELS[:15])
+    await asyncio.to_thread(site.send_upload)
+    cluster.close_round()
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", fail_sync)
+        with pytest.raises(StateError, match="No space left"):
+            site.add_samples(FEATURES[15:], LABELS[15:])
+        assert site.predict(FEATURES).tolist() == LABELS.tolist()
+        await asyncio.to_thread(site.send_upload)
+        assert cluster.uploads[2, 1].prototypes == cluster.uploads[1, 1].prototypes
+        assert (await asyncio.to_thread(site.fetch_blend)).round == 1
+    await asyncio.to_thread(site.send_upload)
+    assert get_latest_upload(cluster).classes == (0, 1, 2)
+    site.close()
+    assert create_site().add_samples(FEATURES, LABELS) == 0
+
+
+async def test_labelled_row_appends_a_few_kilobytes(create_site, tmp_path):
+    labels = np.arange(2100) % 21
+    features = draw_features(labels, seed=0, feature_count=256)
+    site = create_site(encoder=create_encoder(256))
+    site.add_samples(features[:-1], labels[:-1])
+    contents = {path: path.read_bytes() for path in tmp_path.glob("*.log")}
+    site.add_samples(features[-1:], labels[-1:])
+    for path, content in contents.items():
+        assert path.read_bytes().startswith(content)
+        assert 1024 < path.stat().st_size - len(content) < 10_000
+
+
+async def test_unchanged_prototypes_are_sent_as_a_delta(cluster, create_site):
+    cluster.extra_round_headers = {DELTA_UPLOADS_HEADER: "1"}
+    site = create_site(encoder=create_encoder(256))
+    site.add_samples(draw_features(LABELS, seed=0, feature_count=256), LABELS)
+    for _ in range(2):
+        await asyncio.to_thread(site.send_upload)
+        cluster.close_round()
+    assert cluster.uploads[2, 1] == cluster.uploads[1, 1]
+    assert len(cluster.bodies[-1]) < 200
+    cluster.uploads.clear()
+    await asyncio.to_thread(site.send_upload)
+    assert len(cluster.bodies[-1]) > len(cluster.uploads[3, 1].prototypes) == 3 * 1024
+
+
+async def test_second_device_with_the_id_tells_its_user_and_the_operator(
+    cluster, create_site, tmp_path, caplog
+):
+    first, second = (create_site(state_directory=tmp_path / name) for name in "ab")
+    first.add_samples(FEATURES, LABELS)
+    for site in (first, second):
+        await asyncio.to_thread(site.send_upload)
+    assert "another device has uploaded with this site id" in caplog.text
+    assert get_latest_upload(cluster).tags[MODE_TAG] == "duplicate"
+    cluster.close_round()
+    await asyncio.to_thread(second.send_upload)
+    assert get_latest_upload(cluster).tags[MODE_TAG] == "sharing"
+
+
+async def test_capacity_limits_counts_and_intervals(create_site):
+    site = create_site(capacity=2)
+    site.add_samples(FEATURES, LABELS)
+    low, high = site.predict_interval(FEATURES)
+    counts = site.predict(FEATURES)
+    assert counts.tolist() == np.minimum(LABELS, 2).tolist()
+    assert ((low <= counts) & (counts <= high) & (high <= 2)).all()
+
+
+async def test_dead_sensor_gets_no_count_and_one_warning(create_site, caplog):
+    site = create_site()
+    site.add_samples(FEATURES, LABELS)
+    for _ in range(2):
+        assert site.predict(np.zeros((3, 8))).tolist() == 3 * [None]
+    assert caplog.text.count("stuck or dead") == 1
+    assert site.predict(FEATURES[-1:]).tolist() == [3]
 
 
 async def test_invalid_tags_are_refused_at_once(create_site):

@@ -1,0 +1,69 @@
+"""Matches the input's columns to the features and the encoder that the site has saved."""
+
+import logging
+
+from protoblend.site.agent.columns import ColumnOptions, format_names, normalize_name
+from protoblend.site.agent.rows import RowReader
+from protoblend.site.encoder import FeatureEncoder, create_encoder
+from protoblend.site.state.store import SiteStore
+
+_logger = logging.getLogger("protoblend.site")
+
+
+def match_features(
+    reader: RowReader, options: ColumnOptions, store: SiteStore, encoder: FeatureEncoder | None
+) -> FeatureEncoder:
+    """Select the features in `reader` and `store`, and return the encoder for them.
+
+    `encoder` is the user's choice. Without one, the saved encoder stays in use.
+    Raises `ValueError` if the input does not fit the encoder or the saved samples.
+    """
+    model = store.model if store.model and store.model.can_predict else None
+    if encoder is None and store.model and store.has_own_encoder:
+        encoder = store.model.encoder
+    names = _choose_names(reader, options, store, has_samples=model is not None)
+    # Version 0.1 saved no names, and took every column except `label` and `time` as a feature.
+    all_names = [name for name in reader.header.names if name not in ("", "label", "time")]
+    saved_names = store.settings.feature_names or all_names
+    is_migrated = model and not store.settings.feature_names
+    if is_migrated and encoder and len(names) < encoder.feature_count == len(all_names):
+        names = all_names
+    if encoder and encoder.feature_count != len(names):
+        raise ValueError(
+            f"the header names {len(names)} features; the encoder takes {encoder.feature_count}. "
+            "Select them with --feature-columns or --ignore-column"
+        )
+    if model and model.encoder.feature_count != len(names):
+        if model.encoder.feature_count != len(saved_names) or not set(names) <= set(saved_names):
+            raise ValueError(
+                f"the header names {len(names)} features; the saved samples have "
+                f"{model.encoder.feature_count}. After a change of hardware, run "
+                "`protoblend site reset`"
+            )
+        store.select_features([saved_names.index(name) for name in names])
+    store.settings.feature_names = names
+    reader.select_features(names)
+    used_names = {*names, *(reader.header.names[index] for index in reader.header.time_indices)}
+    used_names |= {"", normalize_name(options.label), *map(normalize_name, options.ignored)}
+    if unused_names := [name for name in reader.header.names if name not in used_names]:
+        _logger.info("ignoring the column %s", format_names(unused_names))
+    return encoder or create_encoder(len(names))
+
+
+def _choose_names(
+    reader: RowReader, options: ColumnOptions, store: SiteStore, *, has_samples: bool
+) -> list[str]:
+    ignored_names = set(map(normalize_name, options.ignored))
+    saved_names = [name for name in store.settings.feature_names or () if name not in ignored_names]
+    if options.features is not None:
+        # Other names take the saved features' positions, as after a rename.
+        is_same_set = set(reader.feature_names) == set(saved_names)
+        return saved_names if is_same_set else reader.feature_names
+    missing_names = sorted(set(saved_names).difference(reader.header.names))
+    if missing_names and has_samples:
+        raise ValueError(
+            f"the header lacks the feature {format_names(missing_names)} of the saved model. If "
+            "columns were renamed, list them in their old order with --feature-columns; after a "
+            "change of hardware, run `protoblend site reset`"
+        )
+    return saved_names if saved_names and not missing_names else reader.feature_names

@@ -1,0 +1,117 @@
+"""How a site takes part in rounds. No blend, however late or damaged, stops its uploads."""
+
+import asyncio
+import contextlib
+import logging
+import random
+from collections.abc import Callable
+
+from protoblend.protocol.blends import Blend
+from protoblend.protocol.messages import Receipt
+from protoblend.protocol.uploads import Upload
+from protoblend.site.client.asynchronous import DEFAULT_TIMEOUT_SECONDS, AsyncSiteClient
+from protoblend.site.client.outcomes import RoundResult
+from protoblend.site.client.tokens import TokenSource, read_token
+from protoblend.site.errors import AuthenticationError, ClusterUnavailableError, SiteError
+
+# After a failure that needs an operator, such as a revoked token.
+ERROR_DELAY_SECONDS = 60.0
+MISSED_BLEND_TIMEOUT_SECONDS = 5.0
+# How long after the close a late blend may delay the next round's upload.
+_MAX_BLEND_DELAY_SECONDS = 30.0
+_POLL_INTERVAL_SECONDS = 1.0
+
+_logger = logging.getLogger("protoblend.site")
+
+
+class RoundRunner:
+    """`client` hands each blend to its storage, so no method here needs to apply one."""
+
+    def __init__(
+        self, client: AsyncSiteClient, token: TokenSource, build_upload: Callable[[], Upload]
+    ) -> None:
+        self._client = client
+        self._token = token
+        self._build_upload = build_upload
+        self._may_have_missed_blend = True
+
+    async def send_upload(self, timeout_seconds: float) -> Receipt:
+        self._may_have_missed_blend = True
+        return await self._client.send_upload(self._build_upload, timeout_seconds)
+
+    async def run_round(self, timeout_seconds: float) -> RoundResult:
+        await self._fetch_missed_blend(timeout_seconds)
+        return RoundResult(await self.send_upload(timeout_seconds), await self._wait_for_blend())
+
+    async def run_rounds(self) -> None:
+        """Upload in every round until cancelled."""
+        async with asyncio.TaskGroup() as polls:
+            while True:
+                token = self._read_token()
+                try:
+                    await self._fetch_missed_blend(DEFAULT_TIMEOUT_SECONDS)
+                    receipt = await self.send_upload(DEFAULT_TIMEOUT_SECONDS)
+                    poll = polls.create_task(self._receive_blend())
+                    await self._wait_for_upload_time(receipt.round, poll)
+                except Exception as error:
+                    log_failure(error)
+                    if not isinstance(error, ClusterUnavailableError):
+                        await self._wait_for_new_token(token)
+
+    async def _fetch_missed_blend(self, timeout_seconds: float) -> None:
+        if self._may_have_missed_blend:
+            # Offline, this raises, and the blend is fetched once the site is online again.
+            current = await self._client.get_current_round(timeout_seconds)
+            limit_seconds = max(_POLL_INTERVAL_SECONDS, current.seconds_until_close / 2)
+            try:
+                await self._client.fetch_blend(min(MISSED_BLEND_TIMEOUT_SECONDS, limit_seconds))
+            except SiteError as error:
+                _logger.warning("going on without the last round's blend: %s", error)
+
+    async def _wait_for_blend(self) -> Blend:
+        blend = await self._client.wait_for_blend()
+        self._may_have_missed_blend = False
+        return blend
+
+    async def _receive_blend(self) -> None:
+        try:
+            log_blend(await self._wait_for_blend())
+        except Exception as error:
+            log_failure(error)
+
+    async def _wait_for_upload_time(self, round_number: int, poll: asyncio.Task[None]) -> None:
+        """Return in the first half of a later round, even if `poll` is still running."""
+        remaining_seconds = self._client.schedule.seconds_until_close
+        delay_seconds = min(_MAX_BLEND_DELAY_SECONDS, remaining_seconds / 4)
+        await asyncio.wait([poll], timeout=remaining_seconds + delay_seconds)
+        while True:
+            # Random delays keep a fleet's requests away from the delivery of its blends.
+            await asyncio.sleep(random.uniform(0, _POLL_INTERVAL_SECONDS))
+            current = await self._client.get_current_round()
+            if current.round != round_number or poll.done():
+                break
+            await asyncio.wait([poll], timeout=current.seconds_until_close + _POLL_INTERVAL_SECONDS)
+        await asyncio.sleep(random.uniform(0, current.seconds_until_close / 2))
+
+    async def _wait_for_new_token(self, previous_token: str | None) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(ERROR_DELAY_SECONDS):
+                while self._read_token() == previous_token:
+                    await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+    def _read_token(self) -> str | None:
+        try:
+            return read_token(self._token)
+        except AuthenticationError:
+            return None
+
+
+def log_blend(blend: Blend) -> None:
+    _logger.info("round %d: blend with %d classes", blend.round, len(blend.classes))
+
+
+def log_failure(error: Exception) -> None:
+    if isinstance(error, ClusterUnavailableError):
+        _logger.warning("offline, counting with the saved model: %s", error)
+    else:
+        _logger.error("round failed: %s", error, exc_info=not isinstance(error, SiteError))

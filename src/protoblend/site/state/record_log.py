@@ -1,0 +1,206 @@
+"""A set of immutable records on disk, as two copies of an append-only, checksummed log.
+
+A file is a sequence of transactions, each of which adds and removes records. The first one holds
+the whole set. Invariants: a key always names the same content; `save` returns only once both
+copies are synced; any prefix of a copy is a state that was saved; and a damaged copy is renamed,
+never overwritten. See journal/site-state.md.
+"""
+
+import contextlib
+import errno
+import itertools
+import logging
+import os
+import struct
+import zlib
+from collections.abc import Mapping
+from pathlib import Path
+from typing import IO, NamedTuple
+
+import msgspec
+
+from protoblend.runtime.files import open_atomically
+from protoblend.site.errors import StateError
+
+FILE_NAMES = ("state-a.log", "state-b.log")
+FORMAT_VERSION = 1
+# The magic, the format version, and the payload's size and CRC-32. Its own CRC-32 follows.
+_HEADER = struct.Struct("<6sHII")
+_HEADER_SIZE_BYTES = _HEADER.size + 4
+_MAGIC = b"PBSITE"
+# A copy is rewritten at this multiple of its live size, which adds half to the bytes written.
+_COMPACTION_RATIO = 3
+_MIN_GARBAGE_BYTES = 1 << 20
+
+_logger = logging.getLogger("protoblend.site")
+
+
+class _Transaction(msgspec.Struct, array_like=True):
+    # Increases with every save, so the newer copy has the higher one.
+    serial: int
+    added: dict[str, bytes]
+    removed: list[str]
+
+
+class LogContent(NamedTuple):
+    """The intact prefix of a file. `serial` is 0 if there is none."""
+
+    records: dict[str, bytes]
+    serial: int = 0
+    size_bytes: int = 0
+    # A transaction that a kill cut short is no damage.
+    is_damaged: bool = False
+
+
+class RecordLog:
+    """Not thread-safe. `load` writes nothing, so it works on a full or read-only disk."""
+
+    def __init__(self, directory: Path) -> None:
+        self._copies = [_Copy(directory / name) for name in FILE_NAMES]
+        self._serial = 0
+
+    def load(self) -> dict[str, bytes]:
+        """Return the records of the newest intact transaction in either copy."""
+        contents = [copy.load() for copy in self._copies]
+        newest = max(contents, key=lambda content: content.serial)
+        self._serial = newest.serial
+        for copy, content in zip(self._copies, contents, strict=True):
+            if content.serial < newest.serial:
+                copy.require_rewrite()
+        return newest.records
+
+    def save(self, records: Mapping[str, bytes]) -> None:
+        """Make `records` the stored set. Only the values of new keys are read and written."""
+        self._serial += 1
+        keys, errors = set(records), []
+        for copy in self._copies:
+            try:
+                copy.save(records, keys, self._serial)
+            except OSError as error:
+                errors.append(f"cannot write state file {copy.path}: {error.strerror or error}")
+        if errors:
+            raise StateError(errors[0])
+
+    def archive_records(self, suffix: str) -> None:
+        """Let keys take other content. The next save keeps the old file as `NAME.suffix-N`."""
+        for copy in self._copies:
+            copy.require_rewrite()
+        # One copy is enough, and a damaged one is kept anyway.
+        copy = max(self._copies, key=lambda copy: copy.archive_suffix is None)
+        copy.archive_suffix = copy.archive_suffix or suffix
+
+
+class _Copy:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        # If set, the file is renamed with this suffix before it is replaced.
+        self.archive_suffix: str | None = None
+        # None if the file must be rewritten.
+        self._keys: set[str] | None = None
+        self._size_bytes = 0
+        self._max_size_bytes = 0
+
+    def load(self) -> LogContent:
+        try:
+            with self.path.open("rb") as file:
+                content = read_log(file, str(self.path))
+        except (FileNotFoundError, NotADirectoryError):
+            # A file that appears later, as on a disk that is mounted late, must not be lost.
+            content, self.archive_suffix = LogContent({}), "replaced"
+        except OSError as error:
+            if error.errno not in (errno.EIO, errno.EISDIR, errno.EBADMSG):
+                raise StateError(f"cannot read state file {self.path}: {error.strerror}") from error
+            content = LogContent({}, is_damaged=True)
+        if content.is_damaged:
+            _logger.warning("%s is damaged after byte %d", self.path, content.size_bytes)
+            self.archive_suffix = "damaged"
+        elif content.serial:
+            self._keys, self._size_bytes = set(content.records), content.size_bytes
+            self._set_max_size(sum(map(len, content.records.values())))
+        return content
+
+    def require_rewrite(self) -> None:
+        self._keys = None
+
+    def save(self, records: Mapping[str, bytes], keys: set[str], serial: int) -> None:
+        if self._keys is None or not self._is_file_complete():
+            self._rewrite(records, serial)
+        elif keys != self._keys:
+            added = {key: records[key] for key in keys - self._keys}
+            self._append(_Transaction(serial, added, list(self._keys - keys)))
+            self._keys = keys
+            if self._size_bytes > self._max_size_bytes:
+                # The disk may have room for appends only. Then try again after more of them.
+                self._max_size_bytes = self._size_bytes + _MIN_GARBAGE_BYTES
+                with contextlib.suppress(OSError):
+                    self._rewrite(records, serial)
+
+    def _is_file_complete(self) -> bool:
+        return self.path.is_file() and self.path.stat().st_size >= self._size_bytes
+
+    def _set_max_size(self, live_size_bytes: int) -> None:
+        self._max_size_bytes = _COMPACTION_RATIO * live_size_bytes + _MIN_GARBAGE_BYTES
+
+    def _append(self, transaction: _Transaction) -> None:
+        with self.path.open("r+b") as file:
+            # An earlier append may have been cut short.
+            if file.seek(0, os.SEEK_END) != self._size_bytes:
+                file.truncate(file.seek(self._size_bytes))
+            size_bytes = _write_transaction(file, transaction)
+        self._size_bytes += size_bytes
+
+    def _rewrite(self, records: Mapping[str, bytes], serial: int) -> None:
+        with open_atomically(self.path) as file:
+            size_bytes = _write_transaction(file, _Transaction(serial, dict(records), []))
+            if self.archive_suffix:
+                archive_file(self.path, self.archive_suffix)
+            # If the next steps fail, either file may be in place.
+            self.archive_suffix = self._keys = None
+        self._keys, self._size_bytes = set(records), size_bytes
+        self._set_max_size(size_bytes)
+
+
+def read_log(file: IO[bytes], name: str) -> LogContent:
+    """Replay the intact transactions. Raises `StateError` for another format version."""
+    content = LogContent({})
+    while len(header := file.read(_HEADER_SIZE_BYTES)) == _HEADER_SIZE_BYTES:
+        magic, format_version, size_bytes, checksum = _HEADER.unpack_from(header)
+        if magic != _MAGIC or header != _add_checksum(header[: _HEADER.size]):
+            return content._replace(is_damaged=True)
+        if format_version != FORMAT_VERSION:
+            raise StateError(
+                f"state file {name} has format version {format_version}; expected {FORMAT_VERSION}"
+            )
+        if len(payload := file.read(size_bytes)) < size_bytes:
+            break
+        if zlib.crc32(payload) != checksum:
+            return content._replace(is_damaged=True)
+        transaction = msgspec.msgpack.decode(payload, type=_Transaction)
+        content.records.update(transaction.added)
+        for key in transaction.removed:
+            content.records.pop(key, None)
+        content = LogContent(content.records, transaction.serial, file.tell())
+    # The first transaction is written atomically, so a kill cannot cut it short.
+    return content._replace(is_damaged=not content.serial)
+
+
+def archive_file(path: Path, suffix: str) -> None:
+    """Rename `path`, if it exists, to the first free `NAME.suffix-N`."""
+    if path.exists():
+        targets = (path.with_name(f"{path.name}.{suffix}-{n}") for n in itertools.count(1))
+        target = path.rename(next(target for target in targets if not target.exists()))
+        _logger.info("kept %s as %s", path, target.name)
+
+
+def _add_checksum(content: bytes) -> bytes:
+    return content + zlib.crc32(content).to_bytes(4, "little")
+
+
+def _write_transaction(file: IO[bytes], transaction: _Transaction) -> int:
+    """Write and sync at the file's position. Returns the number of bytes."""
+    payload = msgspec.msgpack.encode(transaction)
+    header = _HEADER.pack(_MAGIC, FORMAT_VERSION, len(payload), zlib.crc32(payload))
+    file.writelines([_add_checksum(header), payload])
+    file.flush()
+    os.fsync(file.fileno())
+    return _HEADER_SIZE_BYTES + len(payload)

@@ -1,0 +1,90 @@
+"""Shares a site's model and store between its callers and its client.
+
+Privacy invariant: no upload depends on a sample that is not on disk. Otherwise a restart could
+publish the same block with one sample replaced.
+"""
+
+import contextlib
+import logging
+import threading
+from collections.abc import Iterator, Mapping
+
+import msgspec
+
+from protoblend.protocol.blends import Blend
+from protoblend.protocol.uploads import Upload, create_upload, downgrade_upload
+from protoblend.site.client.state import Outbox
+from protoblend.site.errors import StateError
+from protoblend.site.model import SiteModel
+from protoblend.site.state.store import SiteStore
+
+_logger = logging.getLogger("protoblend.site")
+
+
+class SavedModel:
+    """Thread-safe. A `ClientStorage` whose writes never fail, so rounds outlast a failed disk."""
+
+    def __init__(self, store: SiteStore) -> None:
+        self._store = store
+        # Counting takes only the first lock, so it never waits for the disk.
+        self._model_lock = threading.RLock()
+        self._disk_lock = threading.RLock()
+        self._has_failed = False
+
+    @contextlib.contextmanager
+    def lock_model(self) -> Iterator[SiteModel]:
+        with self._model_lock:
+            assert self._store.model
+            yield self._store.model
+
+    @contextlib.contextmanager
+    def change_store(self) -> Iterator[SiteStore]:
+        """Save when the block ends. A failure is logged, and the next save catches up."""
+        with self._disk_lock:
+            with self._model_lock:
+                yield self._store
+            with contextlib.suppress(StateError):
+                self.save()
+
+    def save(self) -> None:
+        """Raises `StateError`."""
+        with self._disk_lock:
+            with self._model_lock:
+                records = self._store.export_records()
+            try:
+                self._store.save(records)
+            except StateError as error:
+                if not self._has_failed:
+                    _logger.error("counting goes on, but a restart loses new labels: %s", error)
+                self._has_failed = True
+                raise
+            if self._has_failed:
+                _logger.info("the state is saved again")
+            self._has_failed = False
+
+    def build_upload(self, tags: Mapping[str, str]) -> Upload:
+        """Return the current prototypes or, if they cannot be saved, the last published ones."""
+        with self._disk_lock:
+            with self.change_store(), self.lock_model() as model:
+                upload, shares_mean = model.build_upload(tags), model.shares_unlabelled_mean
+            if not self._has_failed:
+                return upload
+            previous = self._store.upload
+        if previous is None or previous.space != upload.space or not upload.classes:
+            return create_upload(upload.space, [], [], [], upload.tags)
+        previous = previous if shares_mean else downgrade_upload(previous, 1)
+        return msgspec.structs.replace(previous, tags=upload.tags)
+
+    def read_state(self) -> tuple[Outbox, Blend | None]:
+        return self._store.outbox, self._store.blend
+
+    def write_outbox(self, outbox: Outbox) -> None:
+        with self.change_store() as store:
+            store.set_outbox(outbox)
+
+    def write_blend(self, blend: Blend) -> None:
+        with self.change_store() as store, self.lock_model() as model:
+            if store.blend is None or blend.round > store.blend.round:
+                store.blend = blend
+                if blend.round >= store.settings.min_blend_round:
+                    model.apply_blend(blend)

@@ -1,0 +1,110 @@
+"""Which columns decide a count, across restarts."""
+
+import io
+
+import numpy as np
+import pytest
+
+from protoblend import create_encoder
+from protoblend.cli.main import app
+from protoblend.site.agent import runner
+from tests.support.agent_rows import FEATURE_COUNT, draw_features, format_rows, parse_counts
+
+LABELS = np.repeat(np.arange(5), 9).tolist()
+TRAINING_FEATURES = draw_features(LABELS, seed=0)
+TRAINING_TEXT = format_rows(TRAINING_FEATURES, LABELS)
+COUNTS = [3, 0, 4, 1, 2, 0]
+FEATURES = draw_features(COUNTS, seed=1)
+
+
+def get_latest_upload(cluster):
+    return cluster.uploads[max(cluster.uploads)]
+
+
+async def test_columns_are_matched_by_name_after_a_restart(call_agent):
+    await call_agent(TRAINING_TEXT)
+    text = format_rows(FEATURES, order=range(FEATURE_COUNT)[::-1], rssi=COUNTS[::-1])
+    assert parse_counts(await call_agent(text)) == COUNTS
+
+
+async def test_renamed_columns_are_refused_until_they_are_listed(call_agent):
+    await call_agent(TRAINING_TEXT)
+    text = format_rows(FEATURES).replace("f", "csi")
+    await call_agent(text, expected_error="lacks the feature 'f0'")
+    names = ",".join(f"csi{index}" for index in range(FEATURE_COUNT))
+    assert parse_counts(await call_agent(text, "--feature-columns", names)) == COUNTS
+    assert parse_counts(await call_agent(text)) == COUNTS
+
+
+async def test_column_that_is_ignored_later_keeps_the_labels(cluster, call_agent):
+    await call_agent(TRAINING_TEXT)
+    assert parse_counts(await call_agent(format_rows(FEATURES), "--ignore-column", "f3")) == COUNTS
+    assert get_latest_upload(cluster).dimension == FEATURE_COUNT - 1
+
+
+async def test_restart_without_the_option_keeps_the_encoder(cluster, call_agent, tmp_path):
+    encoder = create_encoder(FEATURE_COUNT, dimension=24, seed=1)
+    encoder.save(tmp_path / "encoder.npz")
+    await call_agent(TRAINING_TEXT, "--encoder", tmp_path / "encoder.npz")
+    assert parse_counts(await call_agent(format_rows(FEATURES))) == COUNTS
+    assert {upload.space for upload in cluster.uploads.values()} == {encoder.space}
+
+
+@pytest.mark.parametrize("name", ["timestamp", "device_id", "unusual_name"])
+async def test_counter_decides_no_count(cluster, call_agent, name):
+    await call_agent(format_rows(TRAINING_FEATURES, LABELS, **{name: range(100, 145)}))
+    assert (
+        parse_counts(await call_agent(format_rows(FEATURES, **{name: range(9000, 9006)}))) == COUNTS
+    )
+    upload = get_latest_upload(cluster)
+    assert (upload.space, upload.sample_counts) == (create_encoder(FEATURE_COUNT).space, (9,) * 5)
+
+
+async def test_counts_do_not_depend_on_the_batch_size(call_agent, monkeypatch):
+    random = np.random.default_rng(0)
+    counts = random.integers(0, 9, 300)
+    labels = [count if random.random() < 0.3 else None for count in counts]
+    text = format_rows(draw_features(counts, seed=2, slope=0.03), labels)
+    outputs = []
+    for name, split_rows in {"all": lambda rows: [rows], "single": zip}.items():
+        monkeypatch.setattr(runner, "_read_batches", lambda rows, f=split_rows: f(list(rows)))
+        outputs.append(await call_agent(text, "--details", "--shadow", state=name))
+    assert outputs[0] == outputs[1]
+    assert len(set(parse_counts(outputs[0]))) > 5
+
+
+async def test_details_and_capacity(call_agent):
+    await call_agent(TRAINING_TEXT)
+    text = format_rows(np.concatenate([FEATURES, 0 * FEATURES[:1]]), time=range(7))
+    output = await call_agent(text, "--details", "--capacity", "3")
+    assert output.startswith("row,time,count,low,high\n")
+    assert output.endswith("7,6,,,\n")
+    _, _, counts, low, high = np.genfromtxt(io.StringIO(output), delimiter=",")[1:-1].T
+    assert counts.tolist() == np.minimum(COUNTS, 3).tolist()
+    assert ((low <= counts) & (counts <= high) & (high <= 3)).all()
+
+
+async def test_reset_forgets_the_labels_and_their_blend(cluster, call_agent, tmp_path):
+    await call_agent(TRAINING_TEXT)
+    cluster.close_round()
+    app(["site", "reset", "--state", str(tmp_path / "state")], standalone_mode=False)
+    assert parse_counts(await call_agent(format_rows(FEATURES))) == len(COUNTS) * [None]
+    assert get_latest_upload(cluster).classes == ()
+    (old_state,) = (tmp_path / "state").glob("*.replaced-1")
+    (tmp_path / "restored").mkdir()
+    old_state.rename(tmp_path / "restored/state-a.log")
+    assert parse_counts(await call_agent(format_rows(FEATURES), state="restored")) == COUNTS
+
+
+async def test_reset_that_keeps_labels_joins_a_new_cluster(cluster, call_agent, tmp_path):
+    cluster.round = 50
+    await call_agent(TRAINING_TEXT)
+    cluster.close_round()
+    await call_agent(format_rows(FEATURES))
+    cluster.round, cluster.uploads = 1, {}
+    app(
+        ["site", "reset", "--keep-labels", "--state", str(tmp_path / "state")],
+        standalone_mode=False,
+    )
+    assert parse_counts(await call_agent(format_rows(FEATURES))) == COUNTS
+    assert cluster.uploads[1, 1].sample_counts == (9,) * 5

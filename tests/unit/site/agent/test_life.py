@@ -1,0 +1,118 @@
+"""A seeded state machine: each step is one run of the agent, with random input and faults."""
+
+import contextlib
+import errno
+import os
+import random
+
+import numpy as np
+import pytest
+
+from protoblend import AuthenticationError, StateError, create_encoder
+from protoblend.site.state.record_log import FILE_NAMES
+from protoblend.site.state.store import SiteStore
+from tests.support.agent_rows import draw_features, format_rows, parse_counts
+from tests.support.mock_cluster import TOKEN
+
+# There are fewer samples than features, so the samples are linearly independent.
+SAMPLE_COUNT, FEATURE_COUNT, STEP_COUNT = 60, 80, 25
+
+
+def damage_file(path, generator):
+    content = path.read_bytes()
+    offset = generator.randrange(len(content))
+    match generator.choice(["delete", "zero", "truncate", "overwrite"]):
+        case "delete":
+            path.unlink()
+        case "zero":
+            path.write_bytes(bytes(len(content)))
+        case "truncate":
+            path.write_bytes(content[:offset])
+        case "overwrite":
+            path.write_bytes(content[:offset] + generator.randbytes(16) + content[offset + 16 :])
+
+
+def create_failing_sync(generator):
+    """Return an `fsync` that soon fails for good, and tears the write that it should sync."""
+    remaining_count, real_sync = generator.randrange(12), os.fsync
+
+    def sync(descriptor):
+        nonlocal remaining_count
+        remaining_count -= 1
+        if remaining_count >= 0:
+            return real_sync(descriptor)
+        with contextlib.suppress(OSError):
+            os.ftruncate(descriptor, os.fstat(descriptor).st_size - 1)
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    return sync
+
+
+def read_saved_rows(directory):
+    with SiteStore(directory) as store:
+        return set(map(bytes, store.model.get_samples()[0]))
+
+
+def compute_sample_weights(uploads, features):
+    """Return the weight of each sample in each prototype that was ever uploaded."""
+    prototypes = np.concatenate([upload.get_prototypes() for upload in uploads if upload.classes])
+    embeddings = create_encoder(FEATURE_COUNT).encode(features)
+    weights = np.linalg.lstsq(embeddings.T, prototypes.T, rcond=None)[0].T
+    assert np.allclose(weights @ embeddings, prototypes, atol=1e-3)
+    return weights
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_no_label_is_lost_no_sample_is_isolated_and_counts_continue(
+    cluster, call_agent, tmp_path, monkeypatch, seed
+):
+    generator = random.Random(seed)
+    labels = np.array([0, 1, 2] * 3 + generator.choices(range(3), k=SAMPLE_COUNT - 9))
+    features = draw_features(labels, seed, FEATURE_COUNT)
+    await call_agent(format_rows(features[:9], labels[:9]), "--shadow")
+    confirmed_rows, sent_count = set(map(bytes, features[:9])), 9
+    for step in range(STEP_COUNT):
+        fault = generator.choice(["none", "disk", "disk", "damage", "token", "close"])
+        new_indices = range(sent_count, min(sent_count + generator.randrange(5), SAMPLE_COUNT))
+        indices = [*new_indices, *generator.choices(range(sent_count), k=generator.randrange(6))]
+        generator.shuffle(indices)
+        sent_count = new_indices.stop
+        rows = [*features[indices], *draw_features([2, 0, 1], [seed, step], FEATURE_COUNT)]
+        text = format_rows(
+            np.array(rows),
+            [*labels[indices], None, None, None],
+            order=generator.sample(range(FEATURE_COUNT), FEATURE_COUNT),
+            **generator.choice([{}, {"time": range(60 * step, 60 * step + len(rows))}]),
+        )
+        (tmp_path / "token").write_text("rotated" if fault == "token" else TOKEN)
+        if fault == "close":
+            cluster.close_round()
+        if fault == "damage":
+            # A start on a working disk has repaired any earlier damage.
+            await call_agent(text.partition("\n")[0], "--shadow")
+            damage_file(tmp_path / "state" / generator.choice(FILE_NAMES), generator)
+        errors = {"disk": [StateError], "token": [AuthenticationError]}.get(fault, [])
+        is_confirmed = fault == "token"
+
+        @contextlib.contextmanager
+        def record_outcome(errors=errors):
+            nonlocal is_confirmed
+            with contextlib.suppress(*errors):
+                yield
+                is_confirmed = True
+
+        with monkeypatch.context() as patch:
+            if fault == "disk":
+                patch.setattr(os, "fsync", create_failing_sync(generator))
+            output = await call_agent(text, "--shadow", expected_error=record_outcome())
+        assert parse_counts(output) == [2, 0, 1], (step, fault)
+        if is_confirmed:
+            confirmed_rows |= set(map(bytes, features[indices]))
+        assert confirmed_rows <= read_saved_rows(tmp_path / "state"), (step, fault)
+
+    # Prototypes weigh samples in disjoint groups of three, so no combination of them isolates one.
+    weights = compute_sample_weights(cluster.uploads.values(), features)
+    _, singular_values, directions = np.linalg.svd(weights, full_matrices=False)
+    leverages = np.square(directions[singular_values > 1e-3]).sum(axis=0)
+    assert (leverages > 0.01).sum() > 20
+    assert leverages.max() < 1 / 3 + 0.01

@@ -1,0 +1,96 @@
+import errno
+import os
+
+import pytest
+
+from protoblend import StateError
+from protoblend.site.state import record_log
+from protoblend.site.state.record_log import FILE_NAMES, RecordLog
+
+STATES = [{"a": b"1"}, {"a": b"1", "b": b"2"}, {"b": b"2", "c": b"3"}]
+
+
+def open_log(directory):
+    log = RecordLog(directory)
+    return log, log.load()
+
+
+@pytest.fixture
+def paths(tmp_path):
+    log, _ = open_log(tmp_path)
+    for state in STATES:
+        log.save(state)
+    return [tmp_path / name for name in FILE_NAMES]
+
+
+def fail_sync(descriptor):
+    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+
+def test_every_truncation_is_a_saved_state_that_can_be_extended(paths, tmp_path):
+    content, states = paths[0].read_bytes(), []
+    for size_bytes in range(len(content) + 1):
+        for path in paths:
+            path.write_bytes(content[:size_bytes])
+        log, state = open_log(tmp_path)
+        states += [state] * (state not in states)
+        log.save(state | {"d": b"4"})
+        assert open_log(tmp_path)[1] == state | {"d": b"4"}
+    assert states == [{}, *STATES]
+
+
+@pytest.mark.parametrize("index", [0, 1])
+def test_any_flipped_bit_loses_nothing_and_the_copy_is_kept(paths, tmp_path, index):
+    content = paths[index].read_bytes()
+    for offset in range(len(content)):
+        damaged = content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1 :]
+        paths[index].write_bytes(damaged)
+        log, state = open_log(tmp_path)
+        assert state == STATES[-1]
+        log.save(state)
+        assert (tmp_path / f"{FILE_NAMES[index]}.damaged-{offset + 1}").read_bytes() == damaged
+    paths[1 - index].unlink()
+    assert open_log(tmp_path)[1] == STATES[-1]
+
+
+def test_save_after_a_failure_writes_what_the_failed_one_lost(paths, tmp_path, monkeypatch):
+    log, state = open_log(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", fail_sync)
+        with pytest.raises(StateError, match="No space left"):
+            log.save(state | {"d": b"4", "e": b"5"})
+    log.save(state | {"d": b"4"})
+    assert open_log(tmp_path)[1] == state | {"d": b"4"}
+
+
+def test_file_deleted_while_open_is_written_again(paths, tmp_path):
+    log, state = open_log(tmp_path)
+    for path in paths:
+        path.unlink()
+    log.save(state)
+    assert open_log(tmp_path)[1] == state
+
+
+def test_files_that_appear_after_the_load_are_kept(tmp_path):
+    late_log, _ = open_log(tmp_path)
+    open_log(tmp_path)[0].save(STATES[0])
+    content = (tmp_path / FILE_NAMES[0]).read_bytes()
+    late_log.save(STATES[2])
+    assert (tmp_path / f"{FILE_NAMES[0]}.replaced-1").read_bytes() == content
+
+
+def test_removed_records_leave_the_disk(tmp_path):
+    log, _ = open_log(tmp_path)
+    for index in range(40):
+        log.save({str(index): bytes([index]) * 100_000})
+        assert max(path.stat().st_size for path in tmp_path.iterdir()) < 1_500_000
+    assert open_log(tmp_path)[1] == {"39": bytes([39]) * 100_000}
+    assert {path.stat().st_mode & 0o777 for path in tmp_path.iterdir()} == {0o600}
+
+
+def test_later_format_is_refused(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(record_log, "FORMAT_VERSION", 2)
+        open_log(tmp_path)[0].save(STATES[0])
+    with pytest.raises(StateError, match="format version 2; expected 1"):
+        open_log(tmp_path)
