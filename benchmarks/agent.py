@@ -1,0 +1,256 @@
+"""Time the site agent and `Site`, and measure an agent's memory, flash writes and traffic.
+
+    python benchmarks/agent.py --sections speed flash
+    python benchmarks/agent.py --sections traffic --round-seconds 600 --rounds 3
+
+`--baseline PYTHON` alternates with the agent of another environment. Every count is checked.
+"""
+
+import argparse
+import asyncio
+import collections
+import contextlib
+import csv
+import itertools
+import json
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+from interface_support import print_times, record_time, require_equal
+
+import protoblend
+from protoblend.admin.client.api import AdminClient
+from protoblend.admin.provisioning.launcher import LocalCluster
+from protoblend.protocol.rounds import RoundSettings
+
+WINDOW_ROW_COUNT = 2100
+# Name: feature count, labelled rows, unlabelled rows, and whether they are shuffled together.
+FILES = {
+    "10 rows of 64": (64, 5, 5, False),
+    "100,000 rows of 64": (64, WINDOW_ROW_COUNT, 98_000, False),
+    "20,000 rows of 512": (512, WINDOW_ROW_COUNT, 18_000, False),
+    "5,000 rows of 256, labels first": (256, 500, 4500, False),
+    "5,000 rows of 256, interleaved": (256, 500, 4500, True),
+}
+_random = np.random.default_rng(0)
+_site_numbers = itertools.count()
+
+
+def draw_features(labels, feature_count):
+    means = np.random.default_rng(1).normal(size=(21, feature_count)).cumsum(axis=0)
+    return 50 + means[labels] + _random.normal(0, 0.3, (len(labels), feature_count))
+
+
+def format_lines(labels, is_labelled, feature_count):
+    rows = zip(draw_features(labels, feature_count).tolist(), labels, is_labelled, strict=True)
+    return "".join(
+        f"{label if flag else ''},{','.join(f'{value:.4f}' for value in row)}\n"
+        for row, label, flag in rows
+    )
+
+
+def format_header(feature_count):
+    return ",".join(["label", *(f"f{index}" for index in range(feature_count))]) + "\n"
+
+
+async def build_command(local, admin, python=sys.executable):
+    """Return the command of a newly enrolled agent."""
+    [(site_id, token)] = (await admin.change_sites([f"site-{next(_site_numbers)}"])).items()
+    (token_path := local.directory / f"{site_id}.token").write_text(token)
+    options = ["--site-id", site_id, "--token-file", token_path, "--ca", local.cluster.ca_path]
+    options += ["--url", ",".join(local.cluster.urls), "--state", local.directory / site_id]
+    return [python, "-m", "protoblend.cli", "site", "run", *options, "--tag", "room_type=bus"]
+
+
+def read_process_value(pid, file_name, key):
+    return int(re.search(rf"\b{key}:\s*(\d+)", Path(f"/proc/{pid}/{file_name}").read_text())[1])
+
+
+@contextlib.asynccontextmanager
+async def stream_rows(command, feature_count):
+    """Yield an agent with a full window, and a function that has it learn and count."""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
+    process = await asyncio.create_subprocess_exec(*command, **pipes)
+
+    async def send_rows(labelled_count, unlabelled_count=1):
+        labels = _random.integers(21, size=labelled_count + unlabelled_count)
+        is_labelled = np.arange(len(labels)) < labelled_count
+        process.stdin.write(format_lines(labels, is_labelled, feature_count).encode())
+        for label in labels[labelled_count:]:
+            require_equal(int((await process.stdout.readline()).split(b",")[2]), label, "a count")
+
+    try:
+        process.stdin.write(format_header(feature_count).encode())
+        await process.stdout.readline()
+        await send_rows(WINDOW_ROW_COUNT, 1000)
+        yield process, send_rows
+    finally:
+        process.kill()
+        await process.wait()
+
+
+async def measure_speed(local, admin, arguments):
+    for name, (feature_count, labelled_count, unlabelled_count, is_shuffled) in FILES.items():
+        class_count = min(21, labelled_count // 2)
+        labels = np.arange(labelled_count + unlabelled_count) % class_count
+        is_labelled = np.arange(len(labels)) < labelled_count
+        if is_shuffled:
+            _random.shuffle(is_labelled[3 * class_count :])
+        path = local.directory / "rows.csv"
+        path.write_text(
+            format_header(feature_count) + format_lines(labels, is_labelled, feature_count)
+        )
+        for python in arguments.pythons * arguments.repeats:
+            command = await build_command(local, admin, python)
+            with record_time(f"{name}, {python}"):
+                result = subprocess.run(
+                    [*command, path], capture_output=True, text=True, check=True
+                )
+            counts = [int(row["count"]) for row in csv.DictReader(result.stdout.split())]
+            require_equal(counts, labels[~is_labelled].tolist(), f"the counts of {name}")
+        print_times()
+
+
+async def measure_sdk(local, admin, arguments):
+    for feature_count in 64, 512:
+        [(site_id, token)] = (await admin.change_sites([f"sdk-{feature_count}"])).items()
+        options = {"ca": local.cluster.ca_path, "state_directory": local.directory / site_id}
+        options["encoder"] = protoblend.create_encoder(feature_count)
+        labels = np.arange(WINDOW_ROW_COUNT) % 21
+        with protoblend.Site(site_id, token, local.cluster.urls, **options) as site:
+            site.add_samples(draw_features(labels, feature_count), labels)
+            for row_count in [1] * 100 + [WINDOW_ROW_COUNT] * 10:
+                rows = draw_features(labels[:row_count], feature_count)
+                with record_time(f"predict, {row_count} rows of {feature_count}"):
+                    counts = site.predict(rows)
+                require_equal(counts.tolist(), labels[:row_count].tolist(), "the counts")
+            for label in labels[:100]:
+                rows = draw_features([label], feature_count)
+                with record_time(f"add_samples, 1 row of {feature_count}"):
+                    site.add_samples(rows, [label])
+        for _ in range(arguments.repeats):
+            with record_time(f"open Site, {feature_count} features"):
+                protoblend.Site(site_id, token, local.cluster.urls, **options).close()
+        print_times()
+
+
+async def measure_flash(local, admin, arguments):
+    """The bytes that the kernel sends to the disk for one streamed row, including compaction."""
+    for python in arguments.pythons:
+        row_count = 3000 if python == sys.executable else 50
+        async with stream_rows(await build_command(local, admin, python), 256) as (
+            agent,
+            send_rows,
+        ):
+            start_bytes = read_process_value(agent.pid, "io", "write_bytes")
+            for _ in range(row_count):
+                with record_time(f"one label and one count, streamed, {python}"):
+                    await send_rows(1)
+            size_bytes = read_process_value(agent.pid, "io", "write_bytes") - start_bytes
+        print(f"one labelled row of 256 features, {python}: {size_bytes / row_count / 1e3:.1f} kB")
+    print_times()
+
+
+async def measure_traffic(local, admin, arguments):
+    """Counts the bytes that pass a proxy: TLS included, TCP/IP headers not."""
+    totals = collections.Counter()
+
+    async def copy_stream(reader, writer, key):
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while content := await reader.read(1 << 16):
+                totals[key] += len(content)
+                writer.write(content)
+
+    async def start_proxy(name):
+        async def serve_connection(reader, writer):
+            port = int((await reader.readuntil(b"\r\n\r\n")).split()[1].rpartition(b":")[2])
+            node_reader, node_writer = await asyncio.open_connection("127.0.0.1", port)
+            writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+            await asyncio.gather(
+                copy_stream(reader, node_writer, (name, "sent")),
+                copy_stream(node_reader, writer, (name, "received")),
+            )
+
+        server = await asyncio.start_server(serve_connection, "127.0.0.1", 0)
+        return f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+    # Name: feature count, and new labels in each round.
+    cases = {"no new labels": (256, 0), "3 labels a round": (256, 3)}
+    cases |= {"60 labels a round": (256, 60), "512 features": (512, 3)}
+    async with contextlib.AsyncExitStack() as stack:
+        agents = {}
+        for name, (feature_count, _) in [*cases.items(), *((n, (256, 0)) for n in range(3))]:
+            command = [*await build_command(local, admin), "--proxy", await start_proxy(name)]
+            agents[name] = await stack.enter_async_context(stream_rows(command, feature_count))
+        await admin.update_settings(round_interval_seconds=arguments.round_seconds)
+        await admin.close_round()
+        for index in range(arguments.rounds + 1):
+            current = await admin.get_current_round()
+            end_time = time.monotonic() + current.seconds_until_close + 1
+            for name, (_, labelled_count) in cases.items():
+                await agents[name][1](labelled_count, 600)
+            await asyncio.sleep(end_time - time.monotonic())
+            manifest = await admin.get_manifest(current.round)
+            if index == 0:
+                totals.clear()
+                start_bytes = {
+                    n: read_process_value(agents[n][0].pid, "io", "write_bytes") for n in cases
+                }
+            else:
+                require_equal(len(set(manifest.site_ids)), len(agents), "the sites in the round")
+        for name in cases:
+            pid, scale = agents[name][0].pid, 144 / arguments.rounds / 1e6
+            written_bytes = read_process_value(pid, "io", "write_bytes") - start_bytes[name]
+            result = {
+                "sent_mb_a_day": round(totals[name, "sent"] * scale, 2),
+                "received_mb_a_day": round(totals[name, "received"] * scale, 2),
+                "flash_mb_a_day": round(written_bytes * scale),
+                "peak_resident_mb": round(read_process_value(pid, "status", "VmHWM") * 1024 / 1e6),
+            }
+            print(name, json.dumps(result), flush=True)
+
+
+SECTIONS = {
+    "speed": measure_speed,
+    "sdk": measure_sdk,
+    "flash": measure_flash,
+    "traffic": measure_traffic,
+}
+
+
+async def measure_sections(local, arguments):
+    async with AdminClient(local.cluster) as admin:
+        for name in arguments.sections:
+            await SECTIONS[name](local, admin, arguments)
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--sections", nargs="+", choices=SECTIONS, default=list(SECTIONS))
+    parser.add_argument("--baseline", metavar="PYTHON")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--round-seconds", type=float, default=20)
+    arguments = parser.parse_args()
+    arguments.pythons = [sys.executable, *filter(None, [arguments.baseline])]
+    with tempfile.TemporaryDirectory() as directory:
+        settings = RoundSettings(round_interval_seconds=86_400)
+        options = {"compute_thread_count": 1, "front_end_count": 1}
+        local = LocalCluster.create(Path(directory), 3, 0, settings, options)
+        try:
+            local.start()
+            local.wait_until_ready()
+            asyncio.run(measure_sections(local, arguments))
+        finally:
+            local.stop()
+
+
+if __name__ == "__main__":
+    main()
