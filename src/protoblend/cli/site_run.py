@@ -117,7 +117,7 @@ def run_site(
     try:
         encoder = load_encoder(encoder_path) if encoder_path else None
         with SiteStore(state_directory) as store:
-            reader = RowReader(stream, columns)
+            reader = RowReader(stream, columns, reads_ahead=False)
             with Site(
                 site_id,
                 functools.partial(token_file.read_text, "utf-8-sig")
@@ -135,9 +135,9 @@ def run_site(
             ) as site:
                 processor = RowProcessor(
                     site,
-                    reader.feature_names,
+                    reader,
                     store.released_row_digests,
-                    drops_counters=not (feature_columns or store.has_own_encoder),
+                    drops_columns=not (feature_columns or store.has_own_encoder),
                     has_details=details,
                 )
                 invalid_count = run_agent(site, reader, processor, sys.stdout, wait_for_blend=wait)

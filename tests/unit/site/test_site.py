@@ -255,11 +255,12 @@ async def test_capacity_limits_counts_and_intervals(create_site):
 
 async def test_dead_sensor_gets_no_count_and_one_warning(create_site, caplog):
     site = create_site()
-    site.add_samples(FEATURES, LABELS)
+    features = FEATURES + np.arange(20, 28)
+    site.add_samples(features, LABELS)
     for _ in range(2):
         assert site.predict(np.zeros((3, 8))).tolist() == 3 * [None]
     assert caplog.text.count("stuck or dead") == 1
-    assert site.predict(FEATURES[-1:]).tolist() == [3]
+    assert site.predict(features[-1:]).tolist() == [3]
 
 
 async def test_invalid_tags_are_refused_at_once(create_site):

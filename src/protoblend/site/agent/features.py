@@ -21,6 +21,14 @@ def match_features(
     model = store.model if store.model and store.model.can_predict else None
     if encoder is None and store.model and store.has_own_encoder:
         encoder = store.model.encoder
+    # Waiting for the first row delays the first round, so do it only if the header does not fit.
+    consumer = encoder or (model and model.encoder)
+    if (
+        consumer
+        and consumer.feature_count < len(reader.feature_names)
+        and not store.settings.feature_names
+    ):
+        reader.drop_text_columns()
     names = _choose_names(reader, options, store, has_samples=model is not None)
     # Version 0.1 saved no names, and took every column except `label` and `time` as a feature.
     all_names = [name for name in reader.header.names if name not in ("", "label", "time")]

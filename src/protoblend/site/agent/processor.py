@@ -9,34 +9,43 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.site.agent.columns import COUNTER_ROW_COUNT, find_counter_columns, format_names
-from protoblend.site.agent.rows import Row
+from protoblend.site.agent.rows import Row, RowReader
 from protoblend.site.site import Site
 
 _logger = logging.getLogger("protoblend.site")
 
 
 class RowProcessor:
-    """With `drops_counters`, a feature that turns out to be a counter is removed from the site."""
+    """With `drops_columns`, a feature that turns out to be text or a counter leaves the site."""
 
     def __init__(
         self,
         site: Site,
-        feature_names: Sequence[str],
+        reader: RowReader,
         released_row_digests: bytes | None,
         *,
-        drops_counters: bool,
+        drops_columns: bool,
         has_details: bool,
     ) -> None:
         self.header = "row,time,count,low,high" if has_details else "row,time,count"
         self.has_unsaved_samples = False
         self.invalid_row_count = 0
         self._site = site
-        self._feature_names = feature_names
+        self._reader = reader
         self._released_row_digests = np.frombuffer(released_row_digests or b"", "S8")
         self._value_count = 3 if has_details else 1
         self._feature_indices: slice | list[int] = slice(None)
         # None once counters are no longer looked for.
-        self._first_rows: list[Row] | None = [] if drops_counters else None
+        self._first_rows: list[Row] | None = [] if drops_columns else None
+
+    def drop_text_columns(self) -> None:
+        """Call this before the first row is read. A site that counts has already found them."""
+        if self._first_rows is not None and not self._site.can_predict:
+            names = self._reader.feature_names
+            self._reader.drop_text_columns()
+            if text_names := sorted(set(names).difference(self._reader.feature_names)):
+                _logger.info("ignoring the column %s, which holds text", format_names(text_names))
+                self._site.select_features(list(map(names.index, self._reader.feature_names)))
 
     def process_rows(self, rows: Sequence[Row]) -> list[str]:
         """Learn from the labelled rows, without saving. Returns a line for each other row."""
@@ -55,7 +64,7 @@ class RowProcessor:
         if is_counter.any():
             _logger.warning(
                 "ignoring the column %s, which counts rows or time",
-                format_names(list(itertools.compress(self._feature_names, is_counter))),
+                format_names(list(itertools.compress(self._reader.feature_names, is_counter))),
             )
             self._feature_indices = indices = np.flatnonzero(~is_counter).tolist()
             self._site.select_features(indices)

@@ -57,31 +57,38 @@ class RowReader:
     """Reads the header at once, and each row when iterated. Raises `ValueError` on a bad header.
 
     Lines before the header are skipped. A later header, as after a restart of the sensor, replaces
-    it. Features are always returned in the order of `feature_names`.
+    it. Features are always returned in the order of `feature_names`. Without `reads_ahead`, these
+    include columns of text until `drop_text_columns` is called.
     """
 
-    def __init__(self, stream: TextIO, options: ColumnOptions | None = None) -> None:
+    def __init__(
+        self, stream: TextIO, options: ColumnOptions | None = None, *, reads_ahead: bool = True
+    ) -> None:
         self._options = options = options or ColumnOptions()
         self._lines = _read_lines(stream)
         self._peeked_lines = collections.deque[_Line]()
         self._delimiter = ","
         self.header = self._find_header()
         self._has_valid_header = True
-        if options.features is None:
-            indices = self._find_numeric_columns()
-        else:
-            indices = self.header.get_indices(options.features)
-        if not indices:
-            raise ValueError("the header names no numeric feature column")
-        self.select_features([self.header.names[index] for index in indices])
+        names = options.features or [self.header.names[i] for i in self.header.candidate_indices]
+        self.select_features([normalize_name(name) for name in names])
+        if reads_ahead:
+            self.drop_text_columns()
         time_name = "".join(self.header.names[index] for index in self.header.time_indices[-1:])
         self._time_parser = TimeParser(time_name, options.time_format)
 
     def select_features(self, names: Sequence[str]) -> None:
         """Read the columns `names` as features from the next row on."""
+        if not names:
+            raise ValueError("the header names no numeric feature column")
         # With the extra index, `itemgetter` returns a tuple for a single feature too.
         self._get_feature_cells = operator.itemgetter(*self.header.get_indices(names), 0)
         self.feature_names = list(names)
+
+    def drop_text_columns(self) -> None:
+        """Remove the features that hold no number in the first rows, which it may wait for."""
+        if not self._options.features:
+            self.select_features([self.header.names[i] for i in self._find_numeric_columns()])
 
     def __iter__(self) -> Iterator[Row | InvalidRow]:
         row_number = 0
@@ -150,7 +157,8 @@ class RowReader:
 
     def _find_numeric_columns(self) -> list[int]:
         """Read ahead only while some column has held no number."""
-        text_indices = set(self.header.candidate_indices)
+        indices = self.header.get_indices(self.feature_names)
+        text_indices = set(indices)
         lines: list[_Line] = []
         row_count = 0
         while text_indices and row_count < _TEXT_ROW_COUNT:
@@ -162,8 +170,8 @@ class RowReader:
                 # A line without any number, such as one of units, says nothing about a column.
                 row_count += any(map(_is_number, cells))
                 text_indices = {index for index in text_indices if not _is_number(cells[index])}
-        self._peeked_lines.extend(lines)
-        return [i for i in self.header.candidate_indices if i not in text_indices or not row_count]
+        self._peeked_lines.extendleft(reversed(lines))
+        return [index for index in indices if index not in text_indices or not row_count]
 
     def _split_row(self, text: str) -> list[str]:
         cells = _split_line(text, self._delimiter)

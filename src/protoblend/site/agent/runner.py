@@ -35,6 +35,7 @@ def run_agent(
         log_failure(error)
     site.start()
     print(processor.header, file=output, flush=True)
+    processor.drop_text_columns()
     invalid_row_count, next_save_time = 0, 0.0
     for batch in _read_batches(reader):
         for row in batch:

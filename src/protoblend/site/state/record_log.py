@@ -81,10 +81,13 @@ class RecordLog:
         if errors:
             raise StateError(errors[0])
 
-    def archive_records(self, suffix: str) -> None:
-        """Let keys take other content. The next save keeps the old file as `NAME.suffix-N`."""
+    def require_rewrite(self) -> None:
+        """Let keys take other content in the next save."""
         for copy in self._copies:
             copy.require_rewrite()
+
+    def archive_records(self, suffix: str) -> None:
+        """Have the next rewrite keep the old file as `NAME.suffix-N`."""
         # One copy is enough, and a damaged one is kept anyway.
         copy = max(self._copies, key=lambda copy: copy.archive_suffix is None)
         copy.archive_suffix = copy.archive_suffix or suffix

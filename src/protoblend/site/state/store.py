@@ -83,7 +83,8 @@ class SiteStore:
 
     def replace_model(self, model: SiteModel | None) -> None:
         """The next save keeps the previous state in a renamed file."""
-        if self.model:
+        self._log.require_rewrite()
+        if self.model and self.model.can_predict:
             self._log.archive_records("replaced")
         self.model = model
 

@@ -60,6 +60,15 @@ async def test_counter_decides_no_count(cluster, call_agent, name):
     assert (upload.space, upload.sample_counts) == (create_encoder(FEATURE_COUNT).space, (9,) * 5)
 
 
+@pytest.mark.parametrize("has_encoder", [False, True])
+async def test_text_column_is_no_feature(cluster, call_agent, tmp_path, has_encoder):
+    (encoder := create_encoder(FEATURE_COUNT, seed=has_encoder)).save(tmp_path / "encoder.npz")
+    options = has_encoder * ["--encoder", tmp_path / "encoder.npz"]
+    await call_agent(format_rows(TRAINING_FEATURES, LABELS, weather=["wet"] * 45), *options)
+    assert parse_counts(await call_agent(format_rows(FEATURES, weather=["dry"] * 6))) == COUNTS
+    assert get_latest_upload(cluster).space == encoder.space
+
+
 async def test_counts_do_not_depend_on_the_batch_size(call_agent, monkeypatch):
     random = np.random.default_rng(0)
     counts = random.integers(0, 9, 300)
@@ -75,7 +84,7 @@ async def test_counts_do_not_depend_on_the_batch_size(call_agent, monkeypatch):
 
 async def test_details_and_capacity(call_agent):
     await call_agent(TRAINING_TEXT)
-    text = format_rows(np.concatenate([FEATURES, 0 * FEATURES[:1]]), time=range(7))
+    text = format_rows(np.concatenate([FEATURES, np.full_like(FEATURES[:1], -128)]), time=range(7))
     output = await call_agent(text, "--details", "--capacity", "3")
     assert output.startswith("row,time,count,low,high\n")
     assert output.endswith("7,6,,,\n")
