@@ -5,6 +5,14 @@ from typing import Annotated
 
 import typer
 
+from protoblend.cli.column_options import (
+    FeatureColumnsOption,
+    IgnoredColumnsOption,
+    LabelColumnOption,
+    TimeColumnOption,
+    TimeFormatOption,
+    parse_column_options,
+)
 from protoblend.cli.options import JsonOption
 from protoblend.cli.output import print_notice
 
@@ -32,7 +40,7 @@ def evaluate_fleet(
     ] = True,
     encoder_path: Annotated[
         Path | None,
-        typer.Option("--encoder", help="An encoder file. Default: one that needs no training."),
+        typer.Option("--encoder", help="An encoder file or ONNX model. Default: a built-in one."),
     ] = None,
     test_from: Annotated[
         str | None,
@@ -41,20 +49,11 @@ def evaluate_fleet(
     site_column: Annotated[
         str | None, typer.Option(metavar="NAME", help="Default: site or site_id.")
     ] = None,
-    label_column: Annotated[str, typer.Option(metavar="NAME")] = "label",
-    time_column: Annotated[
-        str | None, typer.Option(metavar="NAME", help="Default: a column with a usual name.")
-    ] = None,
-    time_format: Annotated[
-        str | None, typer.Option(metavar="FORMAT", help="Such as '%d/%m/%Y %H:%M:%S'.")
-    ] = None,
-    feature_columns: Annotated[
-        str | None,
-        typer.Option(metavar="NAME,...", help="Default: numeric columns that are no identifiers."),
-    ] = None,
-    ignored_columns: Annotated[
-        list[str] | None, typer.Option("--ignore-column", metavar="NAME", help="Repeatable.")
-    ] = None,
+    label_column: LabelColumnOption = "label",
+    time_column: TimeColumnOption = None,
+    time_format: TimeFormatOption = None,
+    feature_columns: FeatureColumnsOption = None,
+    ignored_columns: IgnoredColumnsOption = None,
     predictions_path: Annotated[
         Path | None,
         typer.Option(
@@ -102,18 +101,12 @@ def evaluate_fleet(
 ) -> None:
     """Measure counting error with and without sharing. Needs no cluster."""
     from protoblend.simulation.evaluation.command import EvaluateOptions, run_evaluate_command
-    from protoblend.site.agent.columns import ColumnOptions
 
     options = EvaluateOptions(
         fleet_path=fleet_path,
-        columns=ColumnOptions(
-            label=label_column,
-            time=time_column,
-            time_format=time_format,
-            site=site_column,
-            features=feature_columns.split(",") if feature_columns else None,
-            ignored=tuple(ignored_columns or ()),
-        ),
+        columns=parse_column_options(
+            label_column, time_column, time_format, feature_columns, ignored_columns
+        )._replace(site=site_column),
         test_from=test_from,
         encoder_path=encoder_path,
         strategy=strategy,

@@ -6,6 +6,14 @@ from typing import Annotated
 
 import typer
 
+from protoblend.cli.column_options import (
+    FeatureColumnsOption,
+    IgnoredColumnsOption,
+    LabelColumnOption,
+    TimeColumnOption,
+    TimeFormatOption,
+    parse_column_options,
+)
 from protoblend.cli.output import format_count, print_line
 from protoblend.errors import ExpectedError
 
@@ -64,21 +72,11 @@ def run_site(
     proxy: Annotated[
         str | None, typer.Option(metavar="URL", envvar="PROTOBLEND_PROXY", help="An HTTP proxy.")
     ] = None,
-    label_column: Annotated[str, typer.Option(metavar="NAME", help="The true counts.")] = "label",
-    time_column: Annotated[
-        str | None, typer.Option(metavar="NAME", help="Default: time, timestamp or similar.")
-    ] = None,
-    time_format: Annotated[
-        str | None, typer.Option(metavar="FORMAT", help="Such as '%d/%m/%Y %H:%M'.")
-    ] = None,
-    feature_columns: Annotated[
-        str | None,
-        typer.Option(metavar="NAME,...", help="Default: the numeric columns, except identifiers."),
-    ] = None,
-    ignored_columns: Annotated[
-        list[str] | None,
-        typer.Option("--ignore-column", metavar="NAME", help="Repeat it, or use commas."),
-    ] = None,
+    label_column: LabelColumnOption = "label",
+    time_column: TimeColumnOption = None,
+    time_format: TimeFormatOption = None,
+    feature_columns: FeatureColumnsOption = None,
+    ignored_columns: IgnoredColumnsOption = None,
 ) -> None:
     """Learn from labelled rows, count the others, and join every round.
 
@@ -90,7 +88,6 @@ def run_site(
     import logging
     import sys
 
-    from protoblend.site.agent.columns import ColumnOptions
     from protoblend.site.agent.features import match_features
     from protoblend.site.agent.processor import RowProcessor
     from protoblend.site.agent.rows import RowReader
@@ -104,12 +101,8 @@ def run_site(
     if invalid_tags := [tag for tag in tags or [] if "=" not in tag]:
         raise typer.BadParameter(f"{invalid_tags[0]!r} is not KEY=VALUE", param_hint="--tag")
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
-    columns = ColumnOptions(
-        label_column,
-        time_column,
-        time_format,
-        features=feature_columns.split(",") if feature_columns else None,
-        ignored=[name for names in ignored_columns or () for name in names.split(",")],
+    columns = parse_column_options(
+        label_column, time_column, time_format, feature_columns, ignored_columns
     )
     # Never closed: the thread that reads it may be blocked in a read when the command ends.
     source = sys.stdin.fileno() if input_path == "-" else input_path

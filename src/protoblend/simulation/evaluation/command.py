@@ -31,7 +31,7 @@ from protoblend.simulation.fleets.scenarios import (
 )
 from protoblend.site.agent.columns import ColumnOptions, format_names
 from protoblend.site.archive import write_archive
-from protoblend.site.encoder import Encoder
+from protoblend.site.onnx_encoder import load_encoder
 
 _DEFAULT_STRATEGY = "peer"
 _ALL_STRATEGIES = "all"
@@ -64,7 +64,7 @@ def run_evaluate_command(options: EvaluateOptions) -> None:
     """
     error_console = Console(stderr=True, markup=False, highlight=False, soft_wrap=True)
     _check_options(options)
-    encoder = Encoder.load(options.encoder_path) if options.encoder_path else None
+    encoder = load_encoder(options.encoder_path) if options.encoder_path else None
     fleet = _open_fleet(options, error_console)
     has_test_labels = fleet.load_site(0).test_labels is not None
     if options.plot_directory is not None:
