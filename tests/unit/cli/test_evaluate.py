@@ -6,6 +6,7 @@ import typer
 from typer.testing import CliRunner
 
 from protoblend.cli.evaluate import evaluate_fleet
+from protoblend.site.encoder import Encoder
 from tests.support.fleet_files import (
     create_fleet_arrays,
     format_fleet_csv,
@@ -70,6 +71,19 @@ def test_csv_gives_the_baselines_a_label_curve_and_a_verdict(tmp_path):
     assert report["verdict"]["savings"][0]["label_count"] == 0
     with np.load(tmp_path / "out.npz") as output:
         assert output["rows"].tolist() == list(range(541, 829))
+
+
+def test_own_encoder_is_used_and_must_fit_the_features(tmp_path):
+    path, encoder_path = save_fleet(tmp_path, create_fleet_arrays()), tmp_path / "encoder.npz"
+    options = ("--encoder", encoder_path, "--strategy", "none", "--json")
+    # Every row gets the same embedding, which leaves the nearest class mean nothing to count with.
+    Encoder(np.zeros((5, 2))).save(encoder_path)
+    methods = json.loads(run_evaluate(path, *options).stdout)["groups"]["healthy"]["methods"]
+    assert methods["local"]["seen"]["mae"] > 1 > methods["ridge"]["seen"]["mae"]
+    Encoder(np.eye(4)).save(encoder_path)
+    assert (
+        "the encoder takes 4 features, but the fleet has 5" in run_evaluate(path, *options).stderr
+    )
 
 
 def test_invalid_rows_are_named_and_the_report_is_printed(tmp_path):

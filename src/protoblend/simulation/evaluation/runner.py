@@ -66,7 +66,13 @@ class FleetEvaluator:
         self._report_progress = report_progress
         first_site = fleet.load_site(0)
         self._has_oracle = first_site.compute_true_means is not None
-        encoder = encoder or create_encoder(first_site.train_features.shape[1])
+        feature_count = first_site.train_features.shape[1]
+        encoder = encoder or create_encoder(feature_count)
+        if encoder.feature_count != feature_count:
+            raise ValueError(
+                f"the encoder takes {encoder.feature_count} features, "
+                f"but the fleet has {feature_count}"
+            )
         self._runner = SiteRunner(encoder, use_tags, adapts)
 
         self._sites: list[SiteInfo] = []
