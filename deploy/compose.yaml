@@ -1,4 +1,4 @@
-# Three aggregators on one Docker host. Setup: docs/operations.md, "Run under Docker Compose".
+# Three aggregators on one Docker host. Setup: docs/deployment.md, "Run under Docker Compose".
 name: protoblend
 
 x-node: &node

@@ -5,6 +5,7 @@ operator token is a random string without a dot.
 """
 
 import base64
+import binascii
 import hashlib
 import hmac
 import secrets
@@ -14,6 +15,7 @@ OPERATOR_TOKEN_PATTERN = r"^[A-Za-z0-9_-]{32,256}$"
 # The operator whose token is `admin.token` in the cluster directory.
 ADMIN_NAME = "admin"
 _VERIFIER_SIZE_BYTES = 16
+_FROM_URL_ALPHABET = bytes.maketrans(b"-_", b"+/")
 
 
 def compute_verifier(token: bytes) -> bytes:
@@ -33,7 +35,9 @@ def create_site_token(key: bytes, site_id: str, generation: int) -> bytes:
 def parse_site_token(token: bytes) -> tuple[str, int]:
     """Return the site and the generation that `token` claims. Raises `ValueError`."""
     _, site_id, generation, _ = token.split(b".")
-    return base64.urlsafe_b64decode(site_id + b"==").decode(), int(generation)
+    return binascii.a2b_base64(site_id.translate(_FROM_URL_ALPHABET) + b"==").decode(), int(
+        generation
+    )
 
 
 def _encode_base64(data: bytes) -> bytes:

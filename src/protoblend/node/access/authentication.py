@@ -19,6 +19,7 @@ from protoblend.replication.follower import LogFollower
 from protoblend.runtime.files import write_file
 
 _OPERATORS_FILE = "operators.msgpack"
+_REFILL_SECONDS = SITE_REQUEST_BURST / SITE_REQUESTS_PER_SECOND
 
 
 class SiteCredential(NamedTuple):
@@ -78,7 +79,7 @@ class Authenticator:
         if token.startswith(tokens.SITE_TOKEN_PREFIX):
             credential = self._authenticate_site(token)
             if credential is not None and is_counted:
-                self._rate_limiter.admit_request(credential)
+                self._rate_limiter.admit_request(credential.site_id)
             return credential
         return self._authenticate_operator(token)
 
@@ -155,22 +156,29 @@ def create_token_error() -> ProblemError:
 
 
 class RateLimiter:
-    """A token bucket for each credential, stored as the time at which it is full.
+    """A token bucket for each site, stored as the time at which it is full.
 
-    Only a current token gets this far, so nobody else can use up a site's requests.
+    Only a current token gets this far, so nobody else can use up a site's requests. A bucket that
+    is unused for one period is full, so only the last two periods are kept.
     """
 
     def __init__(self) -> None:
-        self._full_times: dict[SiteCredential, float] = {}
+        self._full_times: dict[str, float] = {}
+        self._previous_full_times: dict[str, float] = {}
+        self._period_end_time = 0.0
 
-    def admit_request(self, credential: SiteCredential) -> None:
+    def admit_request(self, site_id: str) -> None:
         now = time.monotonic()
-        full_time = max(self._full_times.get(credential, now), now) + 1 / SITE_REQUESTS_PER_SECOND
-        excess_seconds = full_time - now - SITE_REQUEST_BURST / SITE_REQUESTS_PER_SECOND
+        if now > self._period_end_time:
+            self._previous_full_times, self._full_times = self._full_times, {}
+            self._period_end_time = now + _REFILL_SECONDS
+        full_time = self._full_times.get(site_id) or self._previous_full_times.get(site_id, now)
+        full_time = max(full_time, now) + 1 / SITE_REQUESTS_PER_SECOND
+        excess_seconds = full_time - now - _REFILL_SECONDS
         if excess_seconds > 0:
             raise ProblemError(
                 ErrorCode.RATE_LIMITED,
-                f"site {credential.site_id} exceeds {SITE_REQUESTS_PER_SECOND:g} requests a second",
+                f"site {site_id} exceeds {SITE_REQUESTS_PER_SECOND:g} requests a second",
                 retry_after_seconds=math.ceil(excess_seconds),
             )
-        self._full_times[credential] = full_time
+        self._full_times[site_id] = full_time

@@ -1,3 +1,4 @@
+import contextlib
 from types import SimpleNamespace
 
 import pytest
@@ -10,7 +11,7 @@ from protoblend.node.access import authentication, sealing
 from protoblend.node.access.authentication import Authenticator, SiteCredential
 from protoblend.node.access.bundle_secrets import BundleSecrets
 from protoblend.protocol.errors import ProblemError
-from protoblend.protocol.limits import SITE_REQUEST_BURST
+from protoblend.protocol.limits import SITE_REQUEST_BURST, SITE_REQUESTS_PER_SECOND
 from protoblend.protocol.tokens import compute_verifier, create_site_token
 from tests.unit.commit_log.test_state import create_state
 
@@ -90,3 +91,14 @@ def test_secrets_outside_the_bundle_are_not_deleted(cluster, bundle):
     assert not (bundle.directory / "token.secret").exists()
     expected = compute_verifier(cluster.admin_token.encode())
     assert BundleSecrets(load_node_bundle(bundle.directory)).admin_verifier == expected
+
+
+def test_the_rate_limit_holds_across_periods(monkeypatch):
+    limiter, admitted_count = authentication.RateLimiter(), 0
+    for millisecond in range(20_000):
+        monkeypatch.setattr(authentication.time, "monotonic", lambda now=millisecond / 1000: now)
+        with contextlib.suppress(ProblemError):
+            limiter.admit_request("bus-1")
+            admitted_count += 1
+    expected = SITE_REQUEST_BURST + 20 * SITE_REQUESTS_PER_SECOND
+    assert admitted_count == pytest.approx(expected, abs=2)
