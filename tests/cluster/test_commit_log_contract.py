@@ -79,7 +79,7 @@ async def read_entries(log, after_index=0):
 async def test_entries_are_read_in_order_across_pages_and_checkpoints(log):
     entries, index = await read_entries(log)
     assert entries == []
-    expected = [b"entry %d" % number for number in range(260)]
+    expected = [b"entry %d" % number for number in range(650)]
     for number, entry in enumerate(expected):
         page = await log.append(entry, index)
         assert list(page.entries.values())[-1] == entry

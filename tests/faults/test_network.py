@@ -56,7 +56,7 @@ async def test_no_side_has_a_majority(create_cluster, node_count, moment):
 
 @pytest.mark.parametrize(
     ("node_count", "delay_seconds", "loss_probability"),
-    create_matrix((3, 5), (0.005, 0.1), [0.05]),
+    create_matrix((3, 5), (0.005, 0.1), [0.05], quick=["3-0.1-0.05"]),
 )
 async def test_links_are_slow_and_lossy(
     create_cluster, node_count, delay_seconds, loss_probability

@@ -107,7 +107,7 @@ class ScriptedNode:
         self.store, self.buffer = SegmentStore(directory), UploadBuffer()
         self.replica = Replica(address.name, self.store, 0, self.buffer, lambda: address.name)
         self.replicator = Replicator(self.replica, cluster, self._list_live_nodes)
-        self.follower = LogFollower(cluster.log, self.replicator)
+        self.follower = LogFollower(cluster.log, self.replicator, lambda: 0)
         self.reader = RecordReader(self.follower, self.replicator)
         self.archive = ReceiptArchive(self.follower, self.reader)
         copier = SegmentCopier(self.replica, cluster, self._list_live_nodes)

@@ -2,7 +2,7 @@
 
 An entry's index is its etcd revision, and compaction is the only deletion. Each writer overwrites
 a few keys in turn, so one range over all keys usually returns every new entry, and an append and
-its read take one transaction. An entry that was overwritten meanwhile is read at its revision.
+its read take one transaction. Entries that were overwritten meanwhile are read from history.
 See journal/commit-log.md.
 """
 
@@ -19,8 +19,10 @@ from protoblend.commit_log.interface import Checkpoint, CompactedError, LogPage
 from protoblend.protocol.errors import UnavailableError
 
 # etcd allows 128 operations in a transaction.
-_PAGE_SIZE = 120
-_KEYS_PER_WRITER = 6
+_MAX_RANGE_COUNT = 120
+# Above the number of appends that a node has in flight.
+_KEYS_PER_WRITER = 12
+_PAGE_SIZE = 50 * _KEYS_PER_WRITER
 # Big-endian, so that etcd's byte comparison orders checkpoints by index.
 _CHECKPOINT_INDEX = struct.Struct(">Q")
 _CHECKSUM_SIZE_BYTES = 4
@@ -155,13 +157,32 @@ class EtcdLog:
         # Revision 1 is the empty store.
         revisions = range(max(after_index, 1) + 1, min(head_index, after_index + _PAGE_SIZE) + 1)
         if overwritten := [revision for revision in revisions if revision not in items]:
-            items |= await self._read_revisions(overwritten)
+            items |= await self._read_windows(overwritten)
+        missing = [revision for revision in overwritten if revision not in items]
+        for start in range(0, len(missing), _MAX_RANGE_COUNT):
+            items |= await self._read_revisions(missing[start : start + _MAX_RANGE_COUNT])
         entries = {
             revision: items[revision].value[:-_CHECKSUM_SIZE_BYTES]
             for revision in revisions
             if revision in items and items[revision].key.startswith(self._entry_prefix)
         }
         return LogPage(entries, revisions.stop - 1, head_index)
+
+    async def _read_windows(self, revisions: list[int]) -> dict[int, _KeyValue]:
+        """Read `_KEYS_PER_WRITER` revisions with each range, since a writer needs more to overwrite
+        one. A repeated append or a writer with fewer keys can still leave some of them out.
+        """
+        ranges, stop = [], 0
+        for start in revisions:
+            if start > stop:
+                stop = min(start + _KEYS_PER_WRITER - 1, revisions[-1])
+                ranges.append(self._create_range(revision=stop, min_mod_revision=start))
+
+        def validate(result: _Transaction) -> None:
+            _verify_items(result.get_items().values())
+
+        result = await self._client.call("kv/txn", {"success": ranges}, _Transaction, validate)
+        return result.get_items()
 
     async def _read_revisions(self, revisions: list[int]) -> dict[int, _KeyValue]:
         """A revision without an item is skipped once two members agree: it is another program's."""

@@ -102,6 +102,10 @@ class FailureDetector:
         live_peers.sort(key=lambda peer: (peer.address.role != "aggregator", -peer.response_time))
         return [peer.address for peer in live_peers]
 
+    def count_live_workers(self) -> int:
+        """This node is not counted."""
+        return sum(peer.address.role == "worker" and peer.is_live for peer in self.peers.values())
+
     def get_live_heartbeats(self) -> dict[str, Heartbeat]:
         beats = {name: peer.get_live_heartbeat() for name, peer in self.peers.items()}
         return {name: heartbeat for name, heartbeat in beats.items() if heartbeat is not None}

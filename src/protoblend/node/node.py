@@ -88,6 +88,7 @@ class Node:
             if config.commit_log == "etcd"
             else SqliteLog(data_directory / "commit-log.sqlite"),
             self.replicator,
+            self.heartbeats.count_live_workers,
         )
         self.reader = RecordReader(self.follower, self.replicator)
         self.archive = ReceiptArchive(self.follower, self.reader)

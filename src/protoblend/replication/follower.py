@@ -1,13 +1,18 @@
 """Applies the commit log to this node's copy of the state.
 
 One loop polls the log, and every append returns the new entries too.
-A caller of `synchronize` shares only a read that starts after its call,
+A caller of `synchronize` shares only a read or an append that starts after its call,
 so afterwards the state is at least as new as anything that any node had answered before.
 """
 
 import asyncio
+import collections
 import contextlib
+import functools
 import logging
+import math
+import time
+from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
 from protoblend.commit_log.commands import Command, decode_command, encode_command
@@ -16,16 +21,24 @@ from protoblend.commit_log.registry import Refusal
 from protoblend.commit_log.state import ClusterState, Outcome, decode_state
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.replicator import Replicator
-from protoblend.runtime.tasks import Signal
+from protoblend.runtime.tasks import Signal, spawn_task
 from protoblend.storage.segments import SegmentKey
 
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_SECONDS = 0.1
+# On a slow link, this many more reads may overlap the loop's, evenly spaced, so that a request
+# does not wait for one read to end before its own can begin.
+_MAX_OVERLAP_COUNT = 8
+_MIN_OVERLAP_SPACING_SECONDS = 0.02
+# Bounds the rate of reads that etcd gets from all nodes together.
+_READ_SPACING_SECONDS_PER_WORKER = 0.002
 
 
 class LogFollower:
-    def __init__(self, log: CommitLog, replicator: Replicator) -> None:
+    def __init__(
+        self, log: CommitLog, replicator: Replicator, count_workers: Callable[[], int]
+    ) -> None:
         self.log = log
         self.applied_index = 0
         # Why the last read failed, or None if it succeeded.
@@ -35,7 +48,13 @@ class LogFollower:
         self.current_state: ClusterState | None = None
         self._replicator = replicator
         self._read_signal = Signal()
-        self._barriers: list[asyncio.Future[None]] = []
+        self._count_workers = count_workers
+        # The waiting calls of `synchronize`, numbered from 1 in their order of arrival.
+        self._barriers: collections.deque[tuple[int, asyncio.Future[None]]] = collections.deque()
+        self._barrier_count = 0
+        # `_barrier_count` at the start of the newest read.
+        self._covered_count = 0
+        self._is_catching_up = False
         self._outcomes: dict[bytes, list[Outcome]] = {}
 
     @property
@@ -63,7 +82,8 @@ class LogFollower:
         """Apply every entry committed before this call. Raises `UnavailableError`."""
         if self.failure is None:
             barrier = asyncio.get_running_loop().create_future()
-            self._barriers.append(barrier)
+            self._barrier_count += 1
+            self._barriers.append((self._barrier_count, barrier))
             self._read_signal.notify()
             await barrier
         self.require_quorum()
@@ -76,7 +96,7 @@ class LogFollower:
         outcomes = self._outcomes[command.request_id] = []
         try:
             with contextlib.suppress(CompactedError):
-                self._apply_page(await self.log.append(encode_command(command), self.applied_index))
+                await self._apply_call(functools.partial(self.log.append, encode_command(command)))
             if not outcomes:
                 await self.synchronize()
         finally:
@@ -91,24 +111,62 @@ class LogFollower:
             raise ProblemError(ErrorCode.CHANGE_REFUSED, outcome.reason)
 
     async def run(self) -> NoReturn:
+        spacing_seconds = _MIN_OVERLAP_SPACING_SECONDS
         while True:
-            barriers, self._barriers = self._barriers, []
+            start_time = time.monotonic()
+            barrier_count = self._covered_count = self._barrier_count
+            overlap = asyncio.create_task(self._overlap_reads(spacing_seconds))
             try:
                 await self.read_to_head()
                 if self.failure is not None:
                     logger.info("following the commit log from index %d", self.applied_index)
                 self.failure = None
+                self._release_barriers(barrier_count)
             except UnavailableError as error:
                 if self.failure is None:
                     logger.warning("lost the commit log: %s", error.detail)
                 self.failure = error.detail
-                barriers, self._barriers = barriers + self._barriers, []
+                self._release_barriers(math.inf)
                 self.round_signal.notify()
-            for barrier in barriers:
-                if not barrier.done():
-                    barrier.set_result(None)
+            finally:
+                overlap.cancel()
+                self._is_catching_up = False
+            read_seconds = min(time.monotonic() - start_time, 1.0)
+            spacing_seconds = max(read_seconds / _MAX_OVERLAP_COUNT, _MIN_OVERLAP_SPACING_SECONDS)
             if not self._barriers:
                 await self._read_signal.wait(POLL_INTERVAL_SECONDS)
+            next_time = start_time + _READ_SPACING_SECONDS_PER_WORKER * self._count_workers()
+            if next_time > time.monotonic():
+                await asyncio.sleep(next_time - time.monotonic())
+
+    async def _overlap_reads(self, spacing_seconds: float) -> None:
+        """Only the loop's own read decides `failure`, so errors of these are ignored."""
+        spacing_seconds += _READ_SPACING_SECONDS_PER_WORKER * self._count_workers()
+        reads: list[asyncio.Task[None]] = []
+
+        async def read_page() -> None:
+            with contextlib.suppress(CompactedError):
+                await self._apply_call(self.log.read)
+
+        while True:
+            await asyncio.sleep(spacing_seconds)
+            reads = [read for read in reads if not read.done()]
+            is_needed = self._barriers and self._barrier_count > self._covered_count
+            if is_needed and not self._is_catching_up and len(reads) < _MAX_OVERLAP_COUNT:
+                self._covered_count = self._barrier_count
+                reads.append(spawn_task(read_page()))
+
+    async def _apply_call(self, call: Callable[[int], Awaitable[LogPage]]) -> None:
+        barrier_count = self._barrier_count
+        page = await call(self.applied_index)
+        self._apply_page(page)
+        if self.applied_index >= page.head_index:
+            self._release_barriers(barrier_count)
+
+    def _release_barriers(self, last_number: float) -> None:
+        while self._barriers and self._barriers[0][0] <= last_number:
+            if not (barrier := self._barriers.popleft()[1]).done():
+                barrier.set_result(None)
 
     async def read_to_head(self) -> None:
         """Raises `UnavailableError`."""
@@ -124,6 +182,7 @@ class LogFollower:
             page = await self.log.read(self.applied_index)
             head_index = head_index or page.head_index
             self._apply_page(page)
+            self._is_catching_up = self.applied_index < head_index
 
     def _apply_page(self, page: LogPage) -> None:
         """Pages of concurrent calls overlap, but each starts at or below `applied_index`."""

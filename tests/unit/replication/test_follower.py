@@ -25,7 +25,7 @@ class SteppedLog:
 
 @pytest.fixture
 async def follower():
-    follower = LogFollower(SteppedLog(), replicator=None)
+    follower = LogFollower(SteppedLog(), replicator=None, count_workers=lambda: 0)
     follower.current_state = create_initial_state(RoundSettings(), Membership(voters={}), 0, None)
     task = asyncio.create_task(follower.run())
     (await follower.log.reads.get()).set_result(LogPage({}, 0, 0))
@@ -43,6 +43,21 @@ async def test_a_request_does_not_share_a_read_that_began_before_it(follower):
     close = CloseRound(round=1, closed_at=0, is_scheduled=False)
     later_read.set_result(LogPage({1: encode_command(close)}, 1, 1))
     assert (await barrier).round == 2
+
+
+async def test_a_request_does_not_wait_for_a_slow_earlier_read(follower):
+    await follower.log.reads.get()
+    barrier = asyncio.create_task(follower.synchronize())
+    (await follower.log.reads.get()).set_result(LogPage({}, 0, 0))
+    await barrier
+
+
+async def test_an_overlapping_read_that_stops_short_of_the_head_releases_nobody(follower):
+    await follower.log.reads.get()
+    barrier = asyncio.create_task(follower.synchronize())
+    (await follower.log.reads.get()).set_result(LogPage({}, 1, 2))
+    await asyncio.wait([barrier], timeout=0.05)
+    assert not barrier.done()
 
 
 async def test_a_failed_read_fails_the_request(follower):
