@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from protoblend.admin.provisioning.launcher import LocalCluster
-from protoblend.commit_log.state import decode_state
+from protoblend.commit_log.snapshots import decode_state
 from protoblend.config.cluster import load_cluster
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
 from tests.support.cluster import run_cli, run_cli_json, wait_until

@@ -16,7 +16,7 @@ import numpy as np
 from protoblend.commit_log import commands
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.outcomes import Period, Tally
-from protoblend.commit_log.state import decode_state, encode_state
+from protoblend.commit_log.snapshots import decode_state, encode_state
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.protocol import limits, tokens, uploads
 from protoblend.protocol.admin import AuditEntry, Cohort, NodeAddress

@@ -11,7 +11,7 @@ import msgspec
 from protoblend.commit_log.commands import CloseRound, CommitUploads, UploadReference
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.interface import Checkpoint, CompactedError, LogPage
-from protoblend.commit_log.state import encode_state
+from protoblend.commit_log.snapshots import encode_state
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import UnavailableError
@@ -112,7 +112,7 @@ class ScriptedNode:
         self.archive = ReceiptArchive(self.follower, self.reader)
         copier = SegmentCopier(self.replica, cluster, self._list_live_nodes)
         self.repairer = Repairer(self.follower, self.replicator, self.reader, self.archive, copier)
-        self.checkpointer = Checkpointer(self.follower, self.replicator, lambda: True)
+        self.checkpointer = Checkpointer(self.follower, self.replicator, self.archive, lambda: True)
 
     def get_path(self, kind, number):
         return self.directory / f"{number}.{kind}"

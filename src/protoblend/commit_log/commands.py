@@ -5,7 +5,7 @@ round or membership epoch that it applies to, or is deduplicated by its `request
 """
 
 import secrets
-from typing import Any, ClassVar
+from typing import Annotated, Any, ClassVar
 
 import msgspec
 
@@ -18,8 +18,9 @@ from protoblend.protocol.admin import (
     SiteAction,
     Versions,
 )
+from protoblend.protocol.limits import MAX_INTEGER
 from protoblend.protocol.reports import LabellingVisit
-from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION
+from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, NEWEST_ALGORITHM_VERSION
 
 # The newest feature level that this release supports.
 FEATURE_LEVEL = 2
@@ -60,10 +61,14 @@ class Operator(msgspec.Struct, frozen=True):
     sealed_site_keys: bytes = b""
 
 
+Sequence = Annotated[int, msgspec.Meta(ge=0, le=MAX_INTEGER)]
+Digest = Annotated[bytes, msgspec.Meta(min_length=DIGEST_SIZE_BYTES, max_length=DIGEST_SIZE_BYTES)]
+
+
 class UploadReference(msgspec.Struct, frozen=True, array_like=True, gc=False):
     site_id: str
-    sequence: int
-    digest: bytes
+    sequence: Sequence
+    digest: Digest
     # The space's name and dimension.
     space_key: str
 

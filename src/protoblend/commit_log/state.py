@@ -4,6 +4,7 @@ Every node that has applied the same entries holds the same state. It alone deci
 conflicts, limits, closes, retention and membership.
 """
 
+import itertools
 import math
 from typing import Literal
 
@@ -142,10 +143,10 @@ class ClusterState(Registry, kw_only=True):
             strategy=record.strategy,
             closes_at=record.closes_at,
             closed_at=command.closed_at,
-            site_count=len(receipts.digests),
+            site_count=len(receipts.site_ids),
             upload_count=receipts.upload_count,
         )
-        self.latest_rounds.update(dict.fromkeys(receipts.digests, record.round))
+        self.latest_rounds.update(zip(receipts.site_ids, itertools.repeat(record.round)))
         for site_id in record.excluded_sites:
             if site_id not in self.sites:
                 self.latest_rounds.pop(site_id, None)
@@ -267,7 +268,3 @@ def merge_settings(settings: RoundSettings, changes: dict[str, object]) -> Round
     if changes.get("strategy", settings.strategy) != settings.strategy:
         fields["parameters"] = {}
     return msgspec.convert(fields | changes, RoundSettings)
-
-
-encode_state = msgspec.msgpack.Encoder().encode
-decode_state = msgspec.msgpack.Decoder(ClusterState).decode

@@ -9,7 +9,7 @@ from protoblend.commit_log.etcd_client import EtcdClient
 from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.interface import Checkpoint
-from protoblend.commit_log.state import encode_state
+from protoblend.commit_log.snapshots import iterate_state_chunks
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.admission import Admission
@@ -101,7 +101,7 @@ class Role(abc.ABC):
         snapshot = read_restore_snapshot(self._bundle.data_directory)
         state = create_initial_state(config.initial_settings, membership, now, snapshot)
         key = SegmentKey("checkpoint", 0)
-        digest = await self._replicator.write_payload(key, encode_state(state), membership)
+        digest = await self._replicator.write_payload(key, iterate_state_chunks(state), state)
         await log.set_checkpoint(Checkpoint(0, digest))
 
 

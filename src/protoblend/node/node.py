@@ -48,6 +48,7 @@ from protoblend.replication.replica import Replica
 from protoblend.replication.replicator import Replicator
 from protoblend.replication.segment_copy import SegmentCopier
 from protoblend.replication.upload_buffer import UploadBuffer
+from protoblend.replication.worker_feed import WorkerFeed
 from protoblend.runtime.tasks import run_periodically
 from protoblend.storage.blend_cache import BlendCache
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
@@ -94,7 +95,9 @@ class Node:
         self.archive = ReceiptArchive(self.follower, self.reader)
         copier = SegmentCopier(replica, self.peers, self.heartbeats.list_live_nodes)
         self.repairer = Repairer(self.follower, self.replicator, self.reader, self.archive, copier)
-        self.checkpointer = Checkpointer(self.follower, self.replicator, self._is_first_aggregator)
+        self.checkpointer = Checkpointer(
+            self.follower, self.replicator, self.archive, self._is_first_aggregator
+        )
         self.role: Role
         if config.node.role == "worker":
             self.role = WorkerRole(bundle, self.follower, self.replicator, etcd)
@@ -118,8 +121,14 @@ class Node:
         self.issuer = Issuer(secrets, self.follower, self.authenticator)
         self.upgrader = Upgrader(self.follower, self.heartbeats, self.create_heartbeat)
         self.clock = RoundClock(self.follower, self.heartbeats)
+        self._feed = WorkerFeed(
+            self.follower,
+            self.replicator,
+            self.heartbeats.count_live_workers,
+            self.clock.get_seconds_until_close,
+        )
         batcher = UploadBatcher(
-            self.follower, self.replicator, lambda: len(self.owners.serving_nodes) - 1
+            self.follower, self.replicator, self._feed, lambda: len(self.owners.serving_nodes) - 1
         )
         ingest = Ingest(self.follower, self.archive, replica, batcher, self.clock, self.metrics)
 
@@ -177,7 +186,9 @@ class Node:
             run_periodically(self.scheduler.schedule_shards, 0),
         ]
         steps = [
-            (self.inputs.prefetch_uploads, 0.5),
+            (self.inputs.collect_uploads, 0.1),
+            (self.inputs.fetch_overdue_uploads, 1.0),
+            (self._feed.send_uploads, 0),
             (self.blends.cache_absent_site_blends, 0.5),
             (self._delete_expired_segments, 5.0),
             (self.authenticator.save_operators, 0.1),

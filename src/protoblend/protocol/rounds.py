@@ -2,7 +2,8 @@
 
 import bisect
 import hashlib
-from collections.abc import Iterable
+import itertools
+from collections.abc import Iterable, Iterator
 from typing import Annotated, Literal
 
 import msgspec
@@ -63,7 +64,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
         return self.digests[index * DIGEST_SIZE_BYTES : (index + 1) * DIGEST_SIZE_BYTES]
 
     def get_all_digests(self) -> list[bytes]:
-        return [self.get_digest(index) for index in range(len(self.site_ids))]
+        return list(self.iterate_digests())
+
+    def iterate_digests(self) -> Iterator[bytes]:
+        return map(self.get_digest, range(len(self.site_ids)))
 
     def get_site_receipts(self, site_id: str) -> dict[int, bytes]:
         """Return the site's upload digests by sequence."""
@@ -73,11 +77,19 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
     def get_effective_digests(self) -> dict[str, bytes]:
         """Return the digest of each site's highest sequence, sorted by site."""
-        return dict(zip(self.site_ids, self.get_all_digests(), strict=True))
+        return dict(self.iterate_effective_digests())
+
+    def iterate_effective_digests(self) -> Iterator[tuple[str, bytes]]:
+        next_ids = itertools.islice(self.site_ids, 1, None)
+        for index, (site_id, next_id) in enumerate(itertools.zip_longest(self.site_ids, next_ids)):
+            if site_id != next_id:
+                yield site_id, self.get_digest(index)
 
 
 def compute_input_digest(effective_digests: Iterable[tuple[str, bytes]]) -> str:
     """Hash (site_id, upload digest) pairs: for each site in order, its id, 0x00 and the digest."""
-    pairs = sorted(effective_digests)
-    encoded = b"".join([site_id.encode() + b"\0" + digest for site_id, digest in pairs])
-    return hashlib.sha256(encoded).hexdigest()
+    return hashlib.sha256(encode_inputs(sorted(effective_digests))).hexdigest()
+
+
+def encode_inputs(pairs: Iterable[tuple[str, bytes]]) -> bytes:
+    return b"".join([site_id.encode() + b"\0" + digest for site_id, digest in pairs])

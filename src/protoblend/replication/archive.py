@@ -12,37 +12,55 @@ from protoblend.replication.reader import RecordReader
 from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.segments import SegmentKey
 
-# Enough for sites that replay a night of ten-minute rounds.
-_CACHED_MANIFEST_COUNT = 64
+# A night of ten-minute rounds of 4,000 sites takes a fifth of this.
+_MAX_CACHE_SIZE_BYTES = 256 << 20
+# A digest, a sequence and a site identifier of about 20 characters, as Python objects.
+_RECEIPT_SIZE_BYTES = 120
+_MANIFEST_SIZE_BYTES = 4096
 
 
 class ReceiptArchive:
     def __init__(self, follower: LogFollower, reader: RecordReader) -> None:
         self._follower = follower
         self._reader = reader
-        self._manifests: dict[int, asyncio.Task[Manifest]] = {}
+        # From the least to the most recently used, with their sizes in bytes.
+        self._manifests: dict[int, tuple[asyncio.Task[Manifest], int]] = {}
+        self._size_bytes = 0
 
     async def get_receipts(self, round_number: int) -> RoundReceipts | Manifest:
         """`round_number` must not be above the open round. Raises `ProblemError`."""
+        receipts = self._follower.state.get_unsealed_receipts(round_number)
+        return receipts or await self.get_manifest(round_number)
+
+    async def get_manifest(self, round_number: int) -> Manifest:
+        """`round_number` must be below the open round. Raises `ProblemError`."""
         state = self._follower.state
-        if (receipts := state.get_unsealed_receipts(round_number)) is not None:
-            return receipts
-        closed_round = state.closed_rounds.get(round_number)
-        if closed_round is None or closed_round.manifest_digest is None:
+        if (closed_round := state.closed_rounds.get(round_number)) is None:
             raise ProblemError(
                 ErrorCode.RECEIPT_EXPIRED,
                 f"the receipts of round {round_number} are no longer retained",
                 open_round=state.round,
             )
-        task = self._manifests.pop(round_number, None)
+        task = self._remove_manifest(round_number)
         if task is None or (task.done() and task.exception()):
-            task = spawn_task(self.load_manifest(round_number, closed_round.manifest_digest))
-        self._manifests[round_number] = task
-        if len(self._manifests) > _CACHED_MANIFEST_COUNT:
-            del self._manifests[next(iter(self._manifests))]
+            if (digest := closed_round.manifest_digest) is None:
+                receipts = state.unsealed_rounds[round_number]
+                task = spawn_task(asyncio.to_thread(receipts.build_manifest))
+            else:
+                task = spawn_task(self.load_manifest(round_number, digest))
+        size_bytes = _MANIFEST_SIZE_BYTES + closed_round.upload_count * _RECEIPT_SIZE_BYTES
+        while self._manifests and self._size_bytes + size_bytes > _MAX_CACHE_SIZE_BYTES:
+            self._remove_manifest(next(iter(self._manifests)))
+        self._manifests[round_number] = task, size_bytes
+        self._size_bytes += size_bytes
         return task.result() if task.done() else await asyncio.shield(task)
 
     async def load_manifest(self, round_number: int, digest: bytes) -> Manifest:
         """Read a manifest without caching it."""
-        records = await self._reader.read_records(SegmentKey("manifest", round_number), [digest])
-        return msgspec.msgpack.decode(records[digest], type=Manifest)
+        payload = await self._reader.read_payload(SegmentKey("manifest", round_number), digest)
+        return msgspec.msgpack.decode(payload, type=Manifest)
+
+    def _remove_manifest(self, round_number: int) -> asyncio.Task[Manifest] | None:
+        task, size_bytes = self._manifests.pop(round_number, (None, 0))
+        self._size_bytes -= size_bytes
+        return task

@@ -1,6 +1,5 @@
 """Moves closed rounds out of the state into manifests, then checkpoints and compacts the log."""
 
-import asyncio
 import time
 from collections.abc import Callable
 
@@ -8,28 +7,39 @@ import msgspec
 
 from protoblend.commit_log.commands import RecordCheckpoint, SealRound
 from protoblend.commit_log.interface import Checkpoint
-from protoblend.commit_log.state import ClusterState, encode_state
+from protoblend.commit_log.snapshots import iterate_state_chunks
+from protoblend.commit_log.state import ClusterState
+from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.replicator import Replicator
 from protoblend.storage.segments import SegmentKey
 
-# Sealing holds the GIL for up to a second at 100,000 sites, so it waits for blend delivery.
+# Sealing waits for blend delivery.
 _SEAL_DELAY_SECONDS_PER_SITE = 0.0005
-# With more, the responsible node is failing at it, and the others step in.
+_MAX_SEAL_DELAY_SECONDS = 90.0
+# Above this backlog, every aggregator seals rounds.
 _MAX_UNSEALED_ROUND_COUNT = 2
 # Bounds etcd's size and a restart's replay in very long rounds.
-_MAX_ENTRIES_BETWEEN_CHECKPOINTS = 20_000
+_MAX_ENTRIES_BETWEEN_CHECKPOINTS = 5000
+# The pause after a checkpoint, which keeps checkpoints at about 2% of the event loop's time.
+_CHECKPOINT_PAUSE_SECONDS_PER_ROW = 5e-5
 
 
 class Checkpointer:
     """Runs on every aggregator, but only the one that `is_responsible` works. Overlap is safe."""
 
     def __init__(
-        self, follower: LogFollower, replicator: Replicator, is_responsible: Callable[[], bool]
+        self,
+        follower: LogFollower,
+        replicator: Replicator,
+        archive: ReceiptArchive,
+        is_responsible: Callable[[], bool],
     ) -> None:
         self._follower = follower
         self._replicator = replicator
+        self._archive = archive
         self._is_responsible = is_responsible
+        self._next_checkpoint_time = 0.0
         self._seal_times: dict[int, float] = {}
         self._checkpointed_summary: object = None
 
@@ -39,7 +49,8 @@ class Checkpointer:
             return
         self._seal_times = {
             number: self._seal_times.get(number)
-            or time.monotonic() + len(receipts.digests) * _SEAL_DELAY_SECONDS_PER_SITE
+            or time.monotonic()
+            + min(len(receipts.site_ids) * _SEAL_DELAY_SECONDS_PER_SITE, _MAX_SEAL_DELAY_SECONDS)
             for number, receipts in state.unsealed_rounds.items()
         }
         for round_number, seal_time in self._seal_times.items():
@@ -48,27 +59,34 @@ class Checkpointer:
         state = self._follower.state
         entry_count = self._follower.applied_index - max(state.checkpoint_digests)
         summary = _summarize_state(state)
-        if summary != self._checkpointed_summary or entry_count > _MAX_ENTRIES_BETWEEN_CHECKPOINTS:
+        is_due = (
+            summary != self._checkpointed_summary or entry_count > _MAX_ENTRIES_BETWEEN_CHECKPOINTS
+        )
+        if is_due and time.monotonic() >= self._next_checkpoint_time:
             await self.write_checkpoint()
+            row_count = len(state.sites) + state.open_round.upload_count
+            self._next_checkpoint_time = (
+                time.monotonic() + row_count * _CHECKPOINT_PAUSE_SECONDS_PER_ROW
+            )
             self._checkpointed_summary = summary
 
     async def _seal_round(self, round_number: int) -> None:
-        receipts = self._follower.state.unsealed_rounds.get(round_number)
-        if receipts is None:
+        if round_number not in self._follower.state.unsealed_rounds:
             return
-        payload = msgspec.msgpack.encode(await asyncio.to_thread(receipts.build_manifest))
-        membership = self._follower.state.membership
+        payload = msgspec.msgpack.encode(await self._archive.get_manifest(round_number))
+        state = self._follower.state
+        epoch = state.membership.epoch
         key = SegmentKey("manifest", round_number)
-        digest = await self._replicator.write_payload(key, payload, membership)
+        digest = await self._replicator.write_payload(key, [payload], state)
         await self._follower.submit_or_raise(
-            SealRound(round=round_number, epoch=membership.epoch, manifest_digest=digest)
+            SealRound(round=round_number, epoch=epoch, manifest_digest=digest)
         )
 
     async def store_checkpoint(self) -> Checkpoint:
         """Put the applied state on a quorum of disks, where a restore or a recovery finds it."""
         state, index = self._follower.state, self._follower.applied_index
         key = SegmentKey("checkpoint", index)
-        digest = await self._replicator.write_payload(key, encode_state(state), state.membership)
+        digest = await self._replicator.write_payload(key, iterate_state_chunks(state), state)
         return Checkpoint(index, digest)
 
     async def write_checkpoint(self) -> None:

@@ -18,7 +18,8 @@ from typing import NoReturn
 from protoblend.commit_log.commands import Command, decode_command, encode_command
 from protoblend.commit_log.interface import Checkpoint, CommitLog, CompactedError, LogPage
 from protoblend.commit_log.registry import Refusal
-from protoblend.commit_log.state import ClusterState, Outcome, decode_state
+from protoblend.commit_log.snapshots import decode_state
+from protoblend.commit_log.state import ClusterState, Outcome
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.replicator import Replicator
 from protoblend.runtime.tasks import Signal, spawn_task

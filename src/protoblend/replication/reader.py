@@ -4,12 +4,15 @@ A record is lost if this node and every aggregator have read their disks and lac
 decided again for each read, so a copy that reappears is used.
 """
 
-from collections.abc import Collection
+from collections.abc import Awaitable, Collection
+from typing import TypeVar
 
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.replicator import MissingRecordsError, Replicator, split_digests
 from protoblend.storage.segments import SegmentKey
+
+_Result = TypeVar("_Result")
 
 
 class LostRecordsError(ProblemError):
@@ -31,12 +34,10 @@ class RecordReader:
 
     async def read_records(self, key: SegmentKey, digests: Collection[bytes]) -> dict[bytes, bytes]:
         """Return all of `digests`, or raise `LostRecordsError` or `UnavailableError`."""
-        try:
-            return await self._replicator.read(key, digests)
-        except MissingRecordsError as error:
-            if await self.is_lost(error):
-                raise LostRecordsError(key, error.digests) from None
-            raise
+        return await self._classify_failure(key, self._replicator.read(key, digests))
+
+    async def read_payload(self, key: SegmentKey, digest: bytes) -> bytes:
+        return await self._classify_failure(key, self._replicator.read_payload(key, digest))
 
     async def read_intact_records(
         self, key: SegmentKey, digests: list[bytes]
@@ -55,3 +56,11 @@ class RecordReader:
     async def is_lost(self, error: MissingRecordsError) -> bool:
         voters = (await self._follower.synchronize()).membership.voters
         return voters.keys() - {self._replicator.replica.node_name} <= error.answered_names
+
+    async def _classify_failure(self, key: SegmentKey, read: Awaitable[_Result]) -> _Result:
+        try:
+            return await read
+        except MissingRecordsError as error:
+            if await self.is_lost(error):
+                raise LostRecordsError(key, error.digests) from None
+            raise

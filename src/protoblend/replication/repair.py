@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import logging
 import time
-from collections.abc import Collection
+from collections.abc import Iterable
 
 from protoblend.commit_log.state import ClusterState
 from protoblend.protocol.errors import ProblemError, UnavailableError
@@ -12,9 +12,16 @@ from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.reader import LostRecordsError, RecordReader
 from protoblend.replication.replica import StoreRequest
-from protoblend.replication.replicator import MissingRecordsError, Replicator, split_digests
+from protoblend.replication.replicator import (
+    MAX_RECORDS_PER_READ,
+    MissingRecordsError,
+    Replicator,
+    split_digests,
+)
 from protoblend.replication.segment_copy import SegmentCopier
 from protoblend.runtime.files import create_directory
+from protoblend.runtime.tasks import iterate_batches
+from protoblend.storage.parts import list_part_digests
 from protoblend.storage.segments import FileVersion, SegmentKey, SegmentStore
 
 logger = logging.getLogger(__name__)
@@ -25,6 +32,7 @@ _SCRUB_INTERVAL_SECONDS = 24 * 3600.0
 _LOST_RETRY_SECONDS = 60.0
 # One fewer than the replica's writer threads, which leaves one for live uploads.
 _CONCURRENT_ROUND_COUNT = 3
+_DIGESTS_PER_STEP = 8192
 
 
 class Repairer:
@@ -94,17 +102,21 @@ class Repairer:
     async def _repair_segment(self, key: SegmentKey) -> None:
         is_final = key.kind != "uploads" or key.number < self._follower.state.round
         try:
-            expected = await self._list_expected_digests(key)
+            expected = await self._iterate_expected_digests(key)
             # The index of a round that has just closed was built from verified writes.
             rescan = key.number != self._follower.state.newest_closed_round and is_final
             async with self._scan_lock:
                 present = await self._replicator.replica.run_read(
                     lambda: self._store.list_digests(key, rescan=rescan)
                 )
-            missing = set(expected) - present
+            missing: set[bytes] = set()
+            expected_count = 0
+            async for batch in iterate_batches(expected, _DIGESTS_PER_STEP):
+                missing.update(itertools.filterfalse(present.__contains__, batch))
+                expected_count += len(batch)
             if key.kind == "uploads":
-                await self._copy_segment(key, missing, len(expected))
-            await self._fetch_records(key, [digest for digest in expected if digest in missing])
+                await self._copy_segment(key, missing, expected_count)
+            await self._fetch_records(key, list(missing))
         except LostRecordsError:
             # The manifest is lost, so the uploads are unknown. Its own repair reports that.
             return
@@ -124,7 +136,7 @@ class Repairer:
 
     async def _fetch_records(self, key: SegmentKey, digests: list[bytes]) -> None:
         is_lost = False
-        for batch in split_digests(digests):
+        for batch in split_digests(digests, MAX_RECORDS_PER_READ if key.kind == "uploads" else 1):
             try:
                 records = await self._replicator.fetch(key, batch)
             except MissingRecordsError as error:
@@ -147,10 +159,10 @@ class Repairer:
             logger.error("data is lost: %s", error.detail)
             self.lost_segments.add(key)
 
-    async def _list_expected_digests(self, key: SegmentKey) -> Collection[bytes]:
+    async def _iterate_expected_digests(self, key: SegmentKey) -> Iterable[bytes]:
         state = self._follower.state
         if key.kind == "uploads" and (receipts := state.get_unsealed_receipts(key.number)):
-            return receipts.get_all_digests()
+            return receipts.iterate_digests()
         if key.kind == "checkpoint":
             digest = state.checkpoint_digests.get(key.number)
         else:
@@ -159,8 +171,9 @@ class Repairer:
         if digest is None:
             return []
         if key.kind == "uploads":
-            return (await self._archive.load_manifest(key.number, digest)).get_all_digests()
-        return [digest]
+            return (await self._archive.load_manifest(key.number, digest)).iterate_digests()
+        root = (await self._replicator.read(key, [digest]))[digest]
+        return [digest, *list_part_digests(root)]
 
 
 def _list_retained_segments(state: ClusterState) -> list[SegmentKey]:

@@ -12,7 +12,7 @@ import msgspec
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.upload_buffer import UploadBuffer
 from protoblend.runtime.tasks import spawn_task
-from protoblend.storage.checkpoints import find_newest_checkpoint
+from protoblend.storage.parts import find_newest_checkpoint
 from protoblend.storage.records import Records
 from protoblend.storage.segments import SegmentKey, SegmentStore
 
@@ -70,6 +70,11 @@ class Replica:
     def is_stalled(self) -> bool:
         now = time.monotonic()
         return now - min(self._write_start_times.values(), default=now) > _STALL_SECONDS
+
+    async def buffer_records(self, request: StoreRequest) -> StoreResponse:
+        """Keep the records in memory only, as a worker does with those of other nodes."""
+        self._buffer.add_records(request.key, request.records)
+        return StoreResponse(None)
 
     async def store_records(self, request: StoreRequest) -> StoreResponse:
         """Return after fsync. Raises `ProblemError`."""

@@ -3,10 +3,11 @@
 import asyncio
 import collections
 import contextlib
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 import msgspec
 
+from protoblend.commit_log.state import ClusterState
 from protoblend.commit_log.voters import Membership
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
@@ -15,6 +16,7 @@ from protoblend.replication.node_client import NodeClient
 from protoblend.replication.replica import ReadRequest, Replica, StoreRequest, StoreResponse
 from protoblend.runtime.hedging import call_hedged
 from protoblend.runtime.tasks import spawn_task
+from protoblend.storage.parts import PayloadSplitter, join_parts, list_part_digests
 from protoblend.storage.segments import SegmentKey
 
 MAX_RECORDS_PER_READ = 256
@@ -26,9 +28,6 @@ _READ_HEDGE_DELAY_SECONDS = 0.3
 _MAX_WRITES_IN_FLIGHT_PER_NODE = 32
 # Each write to a silent node opens a connection and holds it until the timeout.
 _MAX_WRITES_IN_FLIGHT_PER_SILENT_NODE = 4
-# No quorum waits for a worker, and a message for each write would grow with the square of the
-# cluster's size. At a close, a worker fetches what has not arrived.
-_WORKER_DELAY_SECONDS = 0.25
 
 
 class MissingRecordsError(UnavailableError):
@@ -50,18 +49,13 @@ class Replicator:
         self._peers = peers
         self._list_live_nodes = list_live_nodes
         self._write_counts: collections.Counter[str] = collections.Counter()
-        self._worker_records: dict[SegmentKey, dict[bytes, bytes]] = {}
 
     async def write(
         self, key: SegmentKey, records: dict[bytes, bytes], membership: Membership
     ) -> None:
-        """Send `records` to every node, and return once a quorum of `membership` has fsynced."""
+        """Send `records` to the aggregators, and return once a quorum of `membership` has them."""
         request = StoreRequest(key, records)
         addresses = {name: voter.address for name, voter in membership.all_voters.items()}
-        if any(address.name not in addresses for address in self._list_live_nodes()):
-            if key not in self._worker_records:
-                spawn_task(self._send_to_workers(key, set(addresses)))
-            self._worker_records.setdefault(key, {}).update(records)
         addresses.pop(self.replica.node_name, None)
         encoded = msgspec.msgpack.encode(request)
         pending = {spawn_task(self.replica.store_records(request))}
@@ -85,11 +79,29 @@ class Replicator:
                 f"a majority of aggregators did not store the data ({causes})",
             )
 
-    async def write_payload(self, key: SegmentKey, payload: bytes, membership: Membership) -> bytes:
-        """Write one record, and return its digest."""
-        digest = compute_digest(payload)
-        await self.write(key, {digest: payload}, membership)
-        return digest
+    async def write_payload(
+        self, key: SegmentKey, chunks: Iterable[bytes], state: ClusterState
+    ) -> bytes:
+        """Write a manifest or checkpoint to a quorum of `state`, and return its root's digest."""
+        membership = state.membership
+        if state.feature_level == 1:
+            payload = b"".join(chunks)
+            await self.write(key, {(digest := compute_digest(payload)): payload}, membership)
+            return digest
+        splitter = PayloadSplitter()
+        for chunk in chunks:
+            for records in splitter.add_chunk(chunk):
+                await self.write(key, records, membership)
+            await asyncio.sleep(0)
+        for records in splitter.finish():
+            await self.write(key, records, membership)
+        return next(iter(records))
+
+    def send_to_workers(self, key: SegmentKey, records: dict[bytes, bytes]) -> None:
+        encoded = msgspec.msgpack.encode(StoreRequest(key, records))
+        for address in self._list_live_nodes():
+            if address.role == "worker":
+                spawn_task(self._send(address, encoded))
 
     async def read(self, key: SegmentKey, digests: Collection[bytes]) -> dict[bytes, bytes]:
         """Return all of `digests`, or raise `UnavailableError`.
@@ -120,7 +132,10 @@ class Replicator:
         return records
 
     async def read_payload(self, key: SegmentKey, digest: bytes) -> bytes:
-        return (await self.read(key, [digest]))[digest]
+        """Return an upload, or a manifest or checkpoint with all of its parts."""
+        root = (await self.read(key, [digest]))[digest]
+        parts = [(await self.read(key, [part]))[part] for part in list_part_digests(root)]
+        return await asyncio.to_thread(join_parts, parts) if parts else root
 
     async def fetch(self, key: SegmentKey, digests: Sequence[bytes]) -> dict[bytes, bytes]:
         """Get up to `MAX_RECORDS_PER_READ` records from other nodes, or `MissingRecordsError`."""
@@ -153,13 +168,6 @@ class Replicator:
             return None
         return 0 if self.replica.is_stalled() else _LOCAL_READ_TIMEOUT_SECONDS
 
-    async def _send_to_workers(self, key: SegmentKey, voter_names: set[str]) -> None:
-        await asyncio.sleep(_WORKER_DELAY_SECONDS)
-        encoded = msgspec.msgpack.encode(StoreRequest(key, self._worker_records.pop(key)))
-        for address in self._list_live_nodes():
-            if address.name not in voter_names:
-                spawn_task(self._send(address, encoded))
-
     async def _send(self, address: NodeAddress, request: bytes) -> StoreResponse:
         write_count = self._write_counts[address.name]
         if write_count >= _MAX_WRITES_IN_FLIGHT_PER_NODE or (
@@ -176,6 +184,7 @@ class Replicator:
             self._write_counts[address.name] -= 1
 
 
-def split_digests(digests: Sequence[bytes]) -> list[Sequence[bytes]]:
-    starts = range(0, len(digests), MAX_RECORDS_PER_READ)
-    return [digests[start : start + MAX_RECORDS_PER_READ] for start in starts]
+def split_digests(
+    digests: Sequence[bytes], size: int = MAX_RECORDS_PER_READ
+) -> list[Sequence[bytes]]:
+    return [digests[start : start + size] for start in range(0, len(digests), size)]

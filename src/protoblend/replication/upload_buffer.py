@@ -1,41 +1,32 @@
-"""Keeps the uploads of recent rounds in memory as they arrive, so a close waits for no disk."""
+"""Holds uploads from their arrival until their receipts are applied, so that no disk is read."""
 
-from protoblend.protocol.uploads import Upload, decode_canonical
 from protoblend.storage.records import Records
 from protoblend.storage.segments import SegmentKey
 
-# The newest closed round, the open one, and the next one if this node lags.
-_MAX_ROUND_COUNT = 3
+# Of each of the two generations.
+_MAX_SIZE_BYTES = 128 << 20
 
 
 class UploadBuffer:
+    """An upload that nobody takes, such as a refused one, is dropped after two generations."""
+
     def __init__(self) -> None:
-        self._uploads: dict[int, dict[bytes, Upload]] = {}
-        # None until the node has read the commit log.
-        self._oldest_round: int | None = None
+        self._new: dict[bytes, bytes] = {}
+        self._old: dict[bytes, bytes] = {}
+        self._new_size_bytes = 0
 
     def add_records(self, key: SegmentKey, records: Records) -> None:
-        if key.kind != "uploads" or self._oldest_round is None or key.number < self._oldest_round:
-            return
-        self._uploads.setdefault(key.number, {}).update(decode_records(records))
-        # A node that has lost the commit log discards no round, but records still arrive.
-        if len(self._uploads) > _MAX_ROUND_COUNT:
-            del self._uploads[min(self._uploads)]
+        if key.kind == "uploads":
+            if self._new_size_bytes > _MAX_SIZE_BYTES:
+                self.start_generation()
+            self._new.update(records)
+            self._new_size_bytes += sum(map(len, records.values()))
 
-    def get_uploads(self, round_number: int) -> dict[bytes, Upload]:
-        return self._uploads.get(round_number, {})
+    def take_payload(self, digest: bytes) -> bytes | None:
+        if (payload := self._new.pop(digest, None)) is None:
+            return self._old.pop(digest, None)
+        self._new_size_bytes -= len(payload)
+        return payload
 
-    def discard_uploads(self, round_number: int, digests: set[bytes]) -> None:
-        uploads = self.get_uploads(round_number)
-        for digest in digests:
-            uploads.pop(digest, None)
-
-    def discard_rounds_below(self, round_number: int) -> None:
-        """Also ignore later records of those rounds."""
-        self._oldest_round = max(self._oldest_round or 0, round_number)
-        for number in [number for number in self._uploads if number < self._oldest_round]:
-            del self._uploads[number]
-
-
-def decode_records(records: Records) -> dict[bytes, Upload]:
-    return {digest: decode_canonical(payload) for digest, payload in records.items()}
+    def start_generation(self) -> None:
+        self._old, self._new, self._new_size_bytes = self._new, {}, 0

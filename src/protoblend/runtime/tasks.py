@@ -15,6 +15,7 @@ _Result = TypeVar("_Result")
 _background_tasks: set[asyncio.Task[Any]] = set()
 _MIN_RETRY_SECONDS = 0.05
 _BATCH_PAUSE_SECONDS = 0.001
+_RELEASE_BATCH_SIZE = 2048
 # Failures of the environment, as opposed to bugs.
 _EXPECTED_ERRORS = (ExpectedError, OSError)
 
@@ -88,4 +89,11 @@ async def iterate_batches(items: Iterable[_Item], batch_size: int) -> AsyncItera
     iterator = iter(items)
     while batch := list(itertools.islice(iterator, batch_size)):
         yield batch
+        await asyncio.sleep(_BATCH_PAUSE_SECONDS)
+
+
+async def release_gradually(items: list[_Item]) -> None:
+    """Empty `items` in steps. Freeing a million uploads at once holds the GIL for a second."""
+    while items:
+        del items[-_RELEASE_BATCH_SIZE:]
         await asyncio.sleep(_BATCH_PAUSE_SECONDS)

@@ -8,7 +8,8 @@ from protoblend.commit_log import commands
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.receipts import UploadOutcome
 from protoblend.commit_log.registry import Refusal
-from protoblend.commit_log.state import STALE_EPOCH, decode_state, encode_state
+from protoblend.commit_log.snapshots import decode_state, encode_state
+from protoblend.commit_log.state import STALE_EPOCH
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.protocol import limits
 from protoblend.protocol.admin import NodeAddress
@@ -51,7 +52,7 @@ def test_commit_against_close():
     state = create_state()
     state.apply(create_close(1))
     assert state.apply(create_commit()) == [UploadOutcome.ROUND_CLOSED]
-    assert state.unsealed_rounds[1].digests == state.open_round.digests == {}
+    assert state.unsealed_rounds[1].upload_count == state.open_round.upload_count == 0
 
 
 def test_close_against_close():
@@ -175,6 +176,7 @@ COMMANDS = st.one_of(
 @given(st.lists(COMMANDS, max_size=60), st.randoms(use_true_random=False))
 def test_receipts_match_a_model_despite_repeats_and_checkpoints(log, random):
     state, open_round, expected = create_state(), 1, {}
+    state.feature_level = random.choice((1, 2))
     for index, command in enumerate(log):
         for entry in (command, random.choice(log[: index + 1])):
             state.apply(commands.decode_command(commands.encode_command(entry)))
@@ -195,6 +197,9 @@ def test_receipts_match_a_model_despite_repeats_and_checkpoints(log, random):
             for sequence, digest in manifest.get_site_receipts(site_id).items():
                 actual[round_number, site_id, sequence] = digest
         effective = {k[1]: expected[k] for k in sorted(expected) if k[0] == round_number}
-        assert receipts.get_effective_digests() == manifest.get_effective_digests() == effective
+        assert manifest.get_effective_digests() == effective
+        assert {
+            site: receipts.get_effective_digest(site) for site in receipts.site_ids
+        } == effective
     assert actual == expected
     assert state.latest_rounds == {k[1]: k[0] for k in sorted(expected) if k[0] < open_round}

@@ -7,7 +7,8 @@ import pytest
 
 from protoblend.commit_log import commands
 from protoblend.commit_log.commands import NEWEST_VERSIONS
-from protoblend.commit_log.state import STALE_EPOCH, decode_state, encode_state
+from protoblend.commit_log.snapshots import decode_state, encode_state
+from protoblend.commit_log.state import STALE_EPOCH
 from protoblend.membership.upgrades import Upgrader
 from protoblend.protocol.admin import Versions
 from tests.unit.commit_log.test_state import create_address, create_close, create_state

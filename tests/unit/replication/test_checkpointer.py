@@ -4,6 +4,8 @@ import pytest
 
 from protoblend.commit_log.commands import AdmitDisk
 from protoblend.protocol.errors import ProblemError
+from protoblend.storage import parts
+from protoblend.storage.segments import SegmentKey
 from tests.support.scripted import Gate
 
 
@@ -102,3 +104,30 @@ async def test_a_lost_checkpoint_is_replaced_by_the_one_before_it(cluster):
     for name in "ac":
         cluster.nodes[name].get_path("checkpoint", cluster.log.checkpoint.log_index).write_text("x")
     await assert_restart_is_current(cluster)
+
+
+async def test_a_manifest_and_a_checkpoint_in_parts_are_repaired_and_read(cluster, monkeypatch):
+    monkeypatch.setattr(parts, "_PART_SIZE_BYTES", 100)
+    await create_unsealed_round(cluster)
+    node = cluster.nodes["c"]
+    node.is_reachable = False
+    await cluster.nodes["a"].checkpointer.maintain_log()
+    node.is_reachable = True
+    await node.repairer.repair()
+    assert len(node.store.list_digests(SegmentKey("manifest", 1))) > 2
+    assert parts.find_newest_checkpoint(node.store)[0] == cluster.log.checkpoint.log_index > 0
+    for name in "ab":
+        cluster.nodes[name].is_reachable = False
+    await assert_restart_is_current(cluster)
+
+
+async def test_the_parts_of_an_unfinished_checkpoint_are_not_taken_for_one(cluster, monkeypatch):
+    monkeypatch.setattr(parts, "_PART_SIZE_BYTES", 100)
+    await create_unsealed_round(cluster)
+    node = cluster.nodes["a"]
+    for name in "bc":
+        cluster.nodes[name].is_reachable = False
+    with pytest.raises(ProblemError, match="majority"):
+        await node.checkpointer.store_checkpoint()
+    assert len(node.store.list_numbers("checkpoint")) == 2
+    assert parts.find_newest_checkpoint(node.store)[0] == 0

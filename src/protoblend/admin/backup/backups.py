@@ -30,6 +30,7 @@ from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.bundles import list_identity_files
 from protoblend.commit_log.registry import Registry
+from protoblend.commit_log.state import ClusterState
 from protoblend.config.cluster import (
     CA_KEY_FILE,
     CLUSTER_CONFIG_FILE,
@@ -41,6 +42,7 @@ from protoblend.config.cluster import (
 from protoblend.config.node import NODE_CONFIG_FILE
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.uploads import compute_digest
+from protoblend.storage.parts import split_payload
 from protoblend.storage.segments import SegmentKey
 
 _SNAPSHOT_MEMBER = "snapshot"
@@ -115,7 +117,7 @@ def restore_backup(
         if later is not None:
             saved.state.adopt_registry(later.registry)
             old_cluster = later.cluster
-        batches = _read_records(archive, options.skips_damage)
+        batches = _read_records(archive, saved.state, options.skips_damage)
         restoration = create_restored_cluster(
             old_cluster, saved, batches, directory, options.config
         )
@@ -171,7 +173,9 @@ def _list_cluster_files(cluster: Cluster) -> list[str]:
     return list(dict.fromkeys(names))
 
 
-def _read_records(archive: zipfile.ZipFile, skips_damage: bool) -> Iterator[RecordBatch]:
+def _read_records(
+    archive: zipfile.ZipFile, state: ClusterState, skips_damage: bool
+) -> Iterator[RecordBatch]:
     for round_number, name in archives.list_payload_members(archive):
         is_manifest = name.endswith("/manifest")
         try:
@@ -186,5 +190,9 @@ def _read_records(archive: zipfile.ZipFile, skips_damage: bool) -> Iterator[Reco
                 f"{archive.filename} is not an intact backup: {error}; --skip-damaged restores "
                 "every round that is intact"
             ) from None
-        key = SegmentKey("manifest" if is_manifest else "uploads", round_number)
-        yield key, {compute_digest(payload): payload for payload in payloads}
+        records = {compute_digest(payload): payload for payload in payloads}
+        closed_round = state.closed_rounds.get(round_number)
+        # A large manifest is in parts, unless it was sealed at feature level 1.
+        if is_manifest and closed_round and closed_round.manifest_digest not in records:
+            records = split_payload(content)
+        yield SegmentKey("manifest" if is_manifest else "uploads", round_number), records

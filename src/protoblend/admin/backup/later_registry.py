@@ -17,7 +17,7 @@ from protoblend.admin.client.saved_registry import load_saved_registry
 from protoblend.admin.client.status import collect_status
 from protoblend.admin.errors import AdminError
 from protoblend.commit_log.registry import Registry
-from protoblend.commit_log.state import decode_state
+from protoblend.commit_log.snapshots import decode_state
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.config.cluster import CLUSTER_CONFIG_FILE, Cluster, load_cluster
 from protoblend.runtime.files import write_file

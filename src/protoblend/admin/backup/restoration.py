@@ -19,7 +19,8 @@ from protoblend.admin.provisioning import bundles, certificates
 from protoblend.admin.provisioning.ports import is_listening
 from protoblend.admin.provisioning.toml import write_toml
 from protoblend.commit_log.receipts import RoundReceipts
-from protoblend.commit_log.state import ClusterState, encode_state
+from protoblend.commit_log.snapshots import encode_state
+from protoblend.commit_log.state import ClusterState
 from protoblend.config.cluster import (
     CLUSTER_CONFIG_FILE,
     DEFAULT_FILES,
@@ -31,6 +32,7 @@ from protoblend.config.generations import create_generation
 from protoblend.config.node import RESTORE_FILE
 from protoblend.protocol.rounds import Manifest
 from protoblend.runtime.files import PUBLIC_MODE, SECRET_MODE, sync_path, write_file
+from protoblend.storage.parts import read_stored_payload
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
 
 # Payloads by digest, and the segment that they belong to.
@@ -119,12 +121,12 @@ def _find_incomplete_rounds(state: ClusterState, store: SegmentStore) -> list[in
     for number, closed_round in state.closed_rounds.items():
         receipts: RoundReceipts | Manifest | None = state.unsealed_rounds.get(number)
         if (digest := closed_round.manifest_digest) is not None:
-            for payload in store.read(SegmentKey("manifest", number), [digest]).values():
-                receipts = msgspec.msgpack.decode(payload, type=Manifest)
+            payload = read_stored_payload(store, SegmentKey("manifest", number), digest)
+            receipts = None if payload is None else msgspec.msgpack.decode(payload, type=Manifest)
         if receipts is None or (
             number >= state.oldest_upload_round
             and not store.list_digests(SegmentKey("uploads", number)).issuperset(
-                receipts.get_all_digests()
+                receipts.iterate_digests()
             )
         ):
             incomplete_rounds.append(number)

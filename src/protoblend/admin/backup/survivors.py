@@ -7,10 +7,11 @@ from typing import NamedTuple
 import msgspec
 
 from protoblend.admin.errors import AdminError
-from protoblend.commit_log.state import ClusterState, decode_state
+from protoblend.commit_log.snapshots import decode_state
+from protoblend.commit_log.state import ClusterState
 from protoblend.config.cluster import Cluster
 from protoblend.config.node import NODE_CONFIG_FILE, load_node_bundle
-from protoblend.storage.checkpoints import find_newest_checkpoint
+from protoblend.storage.parts import find_newest_checkpoint
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
 
 

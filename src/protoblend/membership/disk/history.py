@@ -3,7 +3,8 @@
 from pathlib import Path
 
 from protoblend.commit_log.initial_state import get_min_first_round
-from protoblend.commit_log.state import ClusterState, decode_state
+from protoblend.commit_log.snapshots import decode_state
+from protoblend.commit_log.state import ClusterState
 from protoblend.config.node import RESTORE_FILE
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
 

@@ -1,20 +1,21 @@
-"""Computes one closed round's blends in tiles: waiting sites first, then assigned shards."""
+"""Computes one closed round's blends: those that sites wait for, and those of assigned shards."""
 
 import asyncio
-import collections
 import functools
+import itertools
 import logging
-import math
 from collections.abc import Awaitable, Callable, Collection, Iterable
 
 from protoblend.aggregation import PreparedRound
 from protoblend.node.compute.inputs import RoundData, RoundInputs
 from protoblend.node.compute.pool import ComputePool
+from protoblend.node.compute.shards import NO_SHARDS, ShardMask, Shards, compute_shards
+from protoblend.node.compute.tiles import Tile, TilePlan, TileQueue, plan_tiles
 from protoblend.node.monitoring.metrics import Metrics
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.replication.reader import LostRecordsError
-from protoblend.runtime.tasks import Signal, spawn_task
+from protoblend.runtime.tasks import Signal, release_gradually, spawn_task
 
 logger = logging.getLogger(__name__)
 
@@ -23,38 +24,41 @@ _MIN_RETRY_SECONDS = 0.2
 _MAX_RETRY_SECONDS = 2.0
 _LOST_RETRY_SECONDS = 30.0
 _IDLE_TIMEOUT_SECONDS = 60.0
-# Smaller tiles are limited by memory bandwidth, so splitting them further gains nothing.
-_MIN_TILE_SIZE = 16
-
-_Waiters = dict[str, list[asyncio.Future[Blend]]]
 
 
 class RoundJob:
     def __init__(self, round_number: int, inputs: RoundInputs, pool: ComputePool, metrics: Metrics):
         self.round = round_number
         self.blends: dict[str, Blend] = {}
-        self.site_ids: list[str] = []
+        # Both are None until the round is prepared, and again once the job has ended.
         self.data: RoundData | None = None
         self.prepared: PreparedRound | None = None
         # Why the round has no blends, while one of its records is lost.
         self._loss_detail: str | None = None
-        # Why the kernel failed, for each task that is retrying it.
+        # Why the kernel failed, for each step that is being retried.
         self._kernel_failures: dict[object, str] = {}
         self._inputs = inputs
         self._pool = pool
         self._metrics = metrics
-        self._waiters: _Waiters = {}
-        # Waiting sites that no tile has claimed: those of this node's shards, then the others.
-        self._requested: tuple[set[str], set[str]] = (set(), set())
-        self._assigned: collections.deque[str] = collections.deque()
-        self._claimed: set[str] = set()
-        self._work_signal = Signal()
+        self._waiters: dict[str, list[asyncio.Future[Blend]]] = {}
+        self._queue = TileQueue(self._split_tiles, pool.thread_count)
+        # The shard of each site, in the order of `data.uploads`.
+        self._shards = compute_shards(())
+        self._assigned_shards = NO_SHARDS
+        # The shards whose tiles are in the queue.
+        self._planned_shards: ShardMask | None = None
+        self._work_signal, self._plan_signal = Signal(), Signal()
         self._is_retired = False
         self.task = spawn_task(self._run())
 
     @property
     def is_idle(self) -> bool:
-        return not self._assigned and len(self._claimed) == len(self.blends)
+        """Whether every site of the assigned shards has its blend, and no tile is running."""
+        return (
+            self._planned_shards is self._assigned_shards
+            and not self._queue.has_assigned_tiles
+            and len(self._queue.claimed) == len(self.blends)
+        )
 
     @property
     def is_lost(self) -> bool:
@@ -63,7 +67,7 @@ class RoundJob:
     def get_kernel_failure(self) -> str | None:
         return next(iter(self._kernel_failures.values()), None)
 
-    async def get_blend(self, site_id: str, *, is_owner: bool) -> Blend:
+    async def get_blend(self, site_id: str) -> Blend:
         """`site_id` must have taken part in the round, and the job must not be retired."""
         if site_id in self.blends:
             return self.blends[site_id]
@@ -72,9 +76,8 @@ class RoundJob:
         waiter: asyncio.Future[Blend] = asyncio.get_running_loop().create_future()
         waiters = self._waiters.setdefault(site_id, [])
         waiters.append(waiter)
-        requested = self._requested[0 if is_owner else 1]
-        if site_id not in self._claimed:
-            requested.add(site_id)
+        if self._planned_shards is not None:
+            self._queue.request_site(site_id)
             self._work_signal.notify()
         try:
             return await waiter
@@ -82,15 +85,12 @@ class RoundJob:
             waiters.remove(waiter)
             if not waiters:
                 del self._waiters[site_id]
-                requested.discard(site_id)
+                self._queue.withdraw_site(site_id)
 
-    def assign_sites(self, site_ids: Iterable[str]) -> None:
-        """Replace the sites that are computed even if nobody waits for them."""
-        if self.prepared is not None:
-            self._assigned = collections.deque(
-                self.prepared.sort_sites(set(site_ids) - self._claimed)
-            )
-            self._work_signal.notify()
+    def assign_shards(self, shards: ShardMask) -> None:
+        """Replace the shards whose sites are computed even if nobody waits for them."""
+        self._assigned_shards = shards
+        self._plan_signal.notify()
 
     def retire(self) -> None:
         """Finish the sites that are waiting, then release the round's data."""
@@ -98,22 +98,26 @@ class RoundJob:
         # A pool whose kernel failed its check never runs, and the job would hold its data for ever.
         if self.prepared is None and not self._waiters:
             self.task.cancel()
-        self._assigned.clear()
         self._work_signal.notify()
+        self._plan_signal.notify()
 
     async def _run(self) -> None:
         await self._retry(self._prepare, self._waiters)
-        if self.prepared is None:
+        if self.data is None:
             return
+        await self._retry(self._plan_tiles, self._waiters)
         # Each thread has a second tile queued, so that it does not wait for a busy event loop.
         await asyncio.gather(
+            self._follow_assignment(),
             *(
-                self._compute_tiles(self.prepared, takes_assigned=takes_assigned)
-                for takes_assigned in (True, False)
+                self._compute_tiles(only_if_awaited=is_second)
+                for is_second in (False, True)
                 for _ in range(self._pool.thread_count)
-            )
+            ),
         )
+        uploads = list(self.data.uploads.values())
         self.prepared = self.data = None
+        await release_gradually(uploads)
 
     async def _retry(self, step: Callable[[], Awaitable[None]], site_ids: Collection[str]) -> None:
         """Call `step` until it succeeds or the job is retired.
@@ -153,36 +157,51 @@ class RoundJob:
         except LostRecordsError as error:
             self._loss_detail = error.detail
             raise
-        self.prepared = await self._pool.run(data.prepare, self._pool.thread_count)
-        self.data, self.site_ids = data, list(data.digests_by_site)
 
-    async def _compute_tile(self, prepared: PreparedRound, tile: list[str]) -> None:
-        for blend in await self._pool.run(prepared.compute_blends, tile):
-            self.blends[blend.site_id] = blend
-            for waiter in self._waiters.get(blend.site_id, ()):
-                if not waiter.done():
-                    waiter.set_result(blend)
-        self._metrics.blends_computed.inc(len(tile))
+        def prepare_round() -> tuple[PreparedRound, Shards]:
+            return data.prepare(self._pool.thread_count), compute_shards(data.uploads)
 
-    async def _compute_tiles(self, prepared: PreparedRound, *, takes_assigned: bool) -> None:
+        self.prepared, self._shards = await self._pool.run(prepare_round)
+        self.data = data
+
+    async def _follow_assignment(self) -> None:
+        while not self._is_retired:
+            if self._planned_shards is self._assigned_shards:
+                await self._plan_signal.wait(_IDLE_TIMEOUT_SECONDS)
+            else:
+                await self._retry(self._plan_tiles, ())
+
+    async def _plan_tiles(self) -> None:
+        assert self.data is not None
+        shards, site_ids, claimed = self._assigned_shards, self.data.uploads, self._queue.claimed
+
+        def plan_shards() -> TilePlan:
+            own = itertools.compress(site_ids, shards[self._shards].tolist())
+            unclaimed = (site_id for site_id in own if site_id not in claimed)
+            return plan_tiles(unclaimed, self._split_tiles, self._pool.thread_count)
+
+        self._queue.assign_tiles(await asyncio.to_thread(plan_shards), self._waiters)
+        self._planned_shards = shards
+        self._work_signal.notify()
+
+    def _split_tiles(self, site_ids: Iterable[str]) -> list[Tile]:
+        assert self.prepared is not None
+        return self.prepared.split_tiles(site_ids)
+
+    async def _compute_tiles(self, *, only_if_awaited: bool) -> None:
         while True:
-            if tile := self._take_tile(prepared, takes_assigned):
-                self._claimed.update(tile)
-                await self._retry(functools.partial(self._compute_tile, prepared, tile), tile)
+            if tile := self._queue.take_tile(only_if_awaited=only_if_awaited or self._is_retired):
+                await self._retry(functools.partial(self._compute_tile, tile), tile)
             elif self._is_retired:
                 return
             else:
                 await self._work_signal.wait(_IDLE_TIMEOUT_SECONDS)
 
-    def _take_tile(self, prepared: PreparedRound, takes_assigned: bool) -> list[str]:
-        for requested in self._requested:
-            if candidates := requested - self._claimed:
-                share = max(_MIN_TILE_SIZE, math.ceil(len(candidates) / self._pool.thread_count))
-                tile = prepared.sort_sites(candidates)[: min(share, prepared.tile_size)]
-                requested.difference_update(tile)
-                return tile
-        tile = []
-        while takes_assigned and self._assigned and len(tile) < prepared.tile_size:
-            if (site_id := self._assigned.popleft()) not in self._claimed:
-                tile.append(site_id)
-        return tile
+    async def _compute_tile(self, tile: Tile) -> None:
+        assert self.prepared is not None
+        for blend in await self._pool.run(self.prepared.compute_blends, tile):
+            self.blends[blend.site_id] = blend
+            for waiter in self._waiters.get(blend.site_id, ()):
+                if not waiter.done():
+                    waiter.set_result(blend)
+        self._metrics.blends_computed.inc(len(tile))

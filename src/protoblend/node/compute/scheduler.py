@@ -66,28 +66,29 @@ class Scheduler:
             self._retired_job = self._job
             self._job = RoundJob(newest_round, self._inputs, self._pool, self._metrics)
             self._start_time, self._assigned_nodes = time.monotonic(), None
+            self._assign_shards(self._job)
         return self._job
 
     async def schedule_shards(self) -> None:
         await self._follower.round_signal.wait(_POLL_INTERVAL_SECONDS)
         self._owners.refresh()
-        job = self.start_newest_job() if self._follower.current_state else None
-        if job is not None and job.is_lost:
-            self.computed_round = job.round
-        if job is None or job.prepared is None:
+        if self._follower.current_state is None or (job := self.start_newest_job()) is None:
             return
-        now = time.monotonic()
-        if self._assigned_nodes is not None and job.is_idle and self.computed_round != job.round:
+        if self.computed_round != job.round and (job.is_idle or job.is_lost):
             self.computed_round = job.round
-            elapsed_seconds = now - self._start_time
+            elapsed_seconds = time.monotonic() - self._start_time
             self._takeover_time = (
                 self._start_time + _TAKEOVER_FACTOR * elapsed_seconds + _TAKEOVER_MARGIN_SECONDS
             )
             logger.info(
                 "computed %d of %d blends of round %d within %.2f s",
-                *(len(job.blends), len(job.site_ids), job.round, elapsed_seconds),
+                *(len(job.blends), len(job.data.uploads) if job.data else 0),
+                *(job.round, elapsed_seconds),
             )
-        is_taking_over = self.computed_round == job.round and now > self._takeover_time
+        self._assign_shards(job)
+
+    def _assign_shards(self, job: RoundJob) -> None:
+        is_taking_over = self.computed_round == job.round and time.monotonic() > self._takeover_time
         nodes = frozenset(
             name
             for name, node in self._owners.serving_nodes.items()
@@ -95,6 +96,4 @@ class Scheduler:
         )
         if nodes != self._assigned_nodes:
             self._assigned_nodes = nodes
-            get_owners = get_shard_map(nodes).get_owners
-            own = (self._node_name,)
-            job.assign_sites(site for site in job.site_ids if get_owners(site)[:1] == own)
+            job.assign_shards(get_shard_map(nodes).select_shards(self._node_name))

@@ -6,12 +6,27 @@ Nodes may disagree on the map. That only repeats work, because every node comput
 import functools
 import hashlib
 import zlib
+from collections.abc import Iterable
 
 import numpy as np
+from numpy.typing import NDArray
 
 _SHARD_COUNT = 4096
 # The owner and the standby.
 _OWNER_COUNT = 2
+
+Shards = NDArray[np.uint16]
+# Whether each shard is selected.
+ShardMask = NDArray[np.bool_]
+NO_SHARDS: ShardMask = np.zeros(_SHARD_COUNT, bool)
+
+
+def compute_shard(site_id: str) -> int:
+    return zlib.crc32(site_id.encode()) % _SHARD_COUNT
+
+
+def compute_shards(site_ids: Iterable[str]) -> Shards:
+    return np.fromiter(map(compute_shard, site_ids), np.uint16)
 
 
 class ShardMap:
@@ -24,7 +39,10 @@ class ShardMap:
 
     def get_owners(self, site_id: str) -> tuple[str, ...]:
         """Return the owner and then the standby, as far as there are nodes."""
-        return self._owners[zlib.crc32(site_id.encode()) % _SHARD_COUNT]
+        return self._owners[compute_shard(site_id)]
+
+    def select_shards(self, owner_name: str) -> ShardMask:
+        return np.array([owners[:1] == (owner_name,) for owners in self._owners])
 
 
 get_shard_map = functools.lru_cache(maxsize=16)(ShardMap)

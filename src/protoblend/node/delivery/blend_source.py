@@ -18,6 +18,7 @@ from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.node_client import NodeClient
 from protoblend.runtime.hedging import call_hedged
+from protoblend.runtime.tasks import iterate_batches
 from protoblend.storage.blend_cache import BlendCache
 
 _Result = TypeVar("_Result")
@@ -25,6 +26,7 @@ _Result = TypeVar("_Result")
 _OWNER_HEDGE_DELAY_SECONDS = 0.1
 _CACHE_TIMEOUT_SECONDS = 10.0
 _BLENDS_PER_MESSAGE = 256
+_BLENDS_PER_STEP = 4096
 
 
 class BlendSource:
@@ -52,7 +54,6 @@ class BlendSource:
         if blend := await self.get_stored_blend(key):
             return blend
         owners = self._owners.get_owners(key.site_id)
-        is_owner = bool(owners) and owners[0].address.name == self._node_name
         is_live = key.round == self._follower.state.newest_closed_round
         # A standby holds blends of old rounds only.
         holders = [
@@ -66,7 +67,7 @@ class BlendSource:
                 return await call_hedged(fetch_from, holders, _OWNER_HEDGE_DELAY_SECONDS)
         job = self._scheduler.start_newest_job()
         if job is not None and job.round == key.round:
-            return await job.get_blend(key.site_id, is_owner=is_owner)
+            return await job.get_blend(key.site_id)
         return await self._old_rounds.get_blend(key.round, key.site_id)
 
     async def get_stored_blend(self, key: BlendKey) -> Blend | None:
@@ -97,10 +98,11 @@ class BlendSource:
             return
         state = self._follower.state
         blends_by_node: dict[NodeAddress, list[Blend]] = collections.defaultdict(list)
-        for site_id, blend in job.blends.items():
-            if state.latest_rounds.get(site_id) == job.round:
-                for node in self._owners.get_owners(site_id):
-                    blends_by_node[node.address].append(blend)
+        async for blends in iterate_batches(list(job.blends.values()), _BLENDS_PER_STEP):
+            for blend in blends:
+                if state.latest_rounds.get(blend.site_id) == job.round:
+                    for node in self._owners.get_owners(blend.site_id):
+                        blends_by_node[node.address].append(blend)
         await asyncio.gather(*(self._send_blends(*item) for item in blends_by_node.items()))
         self._scheduler.release_retired_job(job)
         await asyncio.to_thread(self._cache.delete_below, state.oldest_upload_round)

@@ -11,6 +11,7 @@ from protoblend.commit_log.receipts import UploadOutcome
 from protoblend.node.gateway.calls import SiteCall
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.replicator import Replicator
+from protoblend.replication.worker_feed import WorkerFeed
 from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.segments import SegmentKey
 
@@ -39,10 +40,15 @@ class UploadBatcher:
     """The front ends bound the queue."""
 
     def __init__(
-        self, follower: LogFollower, replicator: Replicator, count_other_nodes: Callable[[], int]
+        self,
+        follower: LogFollower,
+        replicator: Replicator,
+        feed: WorkerFeed,
+        count_other_nodes: Callable[[], int],
     ) -> None:
         self._follower = follower
         self._replicator = replicator
+        self._feed = feed
         self._count_other_nodes = count_other_nodes
         self._queue: collections.deque[PendingUpload] = collections.deque()
         self._in_flight_count = 0
@@ -100,7 +106,10 @@ class UploadBatcher:
             for upload in batch:
                 upload.call.fail(error)
         else:
+            has_workers = self._feed.has_workers
             for upload, outcome in zip(batch, outcomes, strict=True):
+                if has_workers and outcome is UploadOutcome.CREATED:
+                    self._feed.add_upload(upload.round, upload.reference, upload.payload)
                 upload.call.run_step(upload.on_outcome, outcome)
         finally:
             self._in_flight_count -= 1

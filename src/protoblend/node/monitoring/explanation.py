@@ -29,7 +29,7 @@ async def explain_site(
     explanation.strategy = receipts.record.strategy
     if latest_round >= state.oldest_upload_round and latest_round > after_round:
         key = SegmentKey("uploads", latest_round)
-        upload = decode_canonical(await node.replicator.read_payload(key, digests[max(digests)]))
+        upload = decode_canonical(await node.reader.read_payload(key, digests[max(digests)]))
         explanation.space, explanation.tags = upload.space, upload.tags
         explanation.sample_counts = dict(zip(upload.classes, upload.sample_counts, strict=True))
         explanation.classes = await node.blends.run_on_round(

@@ -95,7 +95,7 @@ class GaugeCollector(Collector):
             pending_seconds = node.clock.get_seconds_since_close(closed_round)
         return [
             ("open_round", "The open round.", state.round),
-            ("open_round_sites", "Sites with an upload in the open round.", len(receipts.digests)),
+            ("open_round_sites", "Sites with an upload in the open round.", len(receipts.site_ids)),
             ("open_round_uploads", "Uploads in the open round.", receipts.upload_count),
             (
                 "round_overdue_seconds",

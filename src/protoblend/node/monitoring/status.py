@@ -63,7 +63,7 @@ def list_round_summaries(state: ClusterState) -> list[RoundSummary]:
         strategy=state.open_round.record.strategy,
         closes_at=state.open_round.record.closes_at,
         closed_at=None,
-        site_count=len(state.open_round.digests),
+        site_count=len(state.open_round.site_ids),
         upload_count=state.open_round.upload_count,
     )
     return [*closed_summaries, open_summary]

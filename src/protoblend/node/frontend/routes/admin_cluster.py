@@ -1,5 +1,6 @@
 """Admin routes for nodes, settings and backups. `protocol/admin.py` lists them."""
 
+import asyncio
 from typing import Any
 
 import msgspec
@@ -14,7 +15,8 @@ from protoblend.commit_log.commands import (
     RemoveWorker,
     create_request_id,
 )
-from protoblend.commit_log.state import encode_state, merge_settings
+from protoblend.commit_log.snapshots import iterate_state_chunks
+from protoblend.commit_log.state import merge_settings
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.node.frontend import context
 from protoblend.node.monitoring.status import create_node_status
@@ -23,6 +25,7 @@ from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
 from protoblend.replication.replica import ReadRequest
+from protoblend.runtime.tasks import iterate_batches
 
 routes = web.RouteTableDef()
 
@@ -111,7 +114,9 @@ async def remove_node(request: web.Request) -> web.Response:
 @routes.get("/v1/admin/snapshot")
 async def get_snapshot(request: web.Request) -> web.Response:
     node = await context.authorize_admin(request)
-    body = encode_state(await node.follower.synchronize())
+    chunks = iterate_state_chunks(await node.follower.synchronize())
+    parts = [chunk async for batch in iterate_batches(chunks, 1) for chunk in batch]
+    body = await asyncio.to_thread(b"".join, parts)
     return web.Response(body=body, content_type=MSGPACK_MEDIA_TYPE)
 
 

@@ -1,11 +1,8 @@
 """Admin routes for rounds. `protocol/admin.py` lists them."""
 
-import asyncio
-
 from aiohttp import web
 
 from protoblend.aggregation import PreparedRound
-from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.node.compute.inputs import create_blend_expired_error
 from protoblend.node.frontend import context
 from protoblend.node.monitoring.status import list_round_summaries
@@ -42,10 +39,7 @@ async def close_round(request: web.Request) -> web.Response:
 
 @routes.get("/v1/admin/rounds/{round}/manifest")
 async def get_manifest(request: web.Request) -> web.Response:
-    _, receipts = await _load_closed_round(request)
-    if isinstance(receipts, RoundReceipts):
-        receipts = await asyncio.to_thread(receipts.build_manifest)
-    return context.create_msgpack_response(receipts)
+    return context.create_msgpack_response((await _load_closed_round(request))[1])
 
 
 @routes.post("/v1/admin/rounds/{round}/uploads")
@@ -71,7 +65,7 @@ async def get_blend_digests(request: web.Request) -> web.Response:
     return context.create_response(request, blend_digests)
 
 
-async def _load_closed_round(request: web.Request) -> tuple[Node, RoundReceipts | Manifest]:
+async def _load_closed_round(request: web.Request) -> tuple[Node, Manifest]:
     node = await context.authorize_admin(request)
     round_number = context.parse_integer("round", request.match_info["round"], minimum=1)
     open_round = (await node.follower.synchronize()).round
@@ -81,7 +75,7 @@ async def _load_closed_round(request: web.Request) -> tuple[Node, RoundReceipts 
             f"round {round_number} is not closed; the open round is {open_round}",
             open_round=open_round,
         )
-    return node, await node.archive.get_receipts(round_number)
+    return node, await node.archive.get_manifest(round_number)
 
 
 async def _select_sites(request: web.Request) -> tuple[Node, int, dict[str, bytes]]:

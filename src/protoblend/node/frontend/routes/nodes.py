@@ -23,6 +23,9 @@ from protoblend.replication.segment_copy import RangeRequest, read_segment_range
 def create_peer_routes(node: Node, activity: Activity, fleet: Fleet) -> list[web.RouteDef]:
     replica = node.replicator.replica
 
+    is_worker = node.config.node.role == "worker"
+    store_records = replica.buffer_records if is_worker else replica.store_records
+
     async def read_records(request: ReadRequest) -> list[bytes]:
         return list((await replica.read_records(request.key, request.digests)).values())
 
@@ -42,7 +45,7 @@ def create_peer_routes(node: Node, activity: Activity, fleet: Fleet) -> list[web
 
     return [
         create_route("heartbeat", NodeAddress, node.heartbeats.answer_heartbeat),
-        create_route("store-records", StoreRequest, replica.store_records),
+        create_route("store-records", StoreRequest, store_records),
         create_route("read-records", ReadRequest, read_records),
         create_route("read-segment", RangeRequest, functools.partial(read_segment_range, replica)),
         create_route("read-blends", list[BlendKey], read_blends),

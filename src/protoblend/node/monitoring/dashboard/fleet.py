@@ -30,7 +30,6 @@ from protoblend.node.monitoring.dashboard.site_checks import SiteMeasures, measu
 from protoblend.node.monitoring.dashboard.site_lists import NO_FINDINGS, SiteLists, examine_round
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import UnavailableError
-from protoblend.protocol.uploads import Upload
 from protoblend.replication.follower import LogFollower
 from protoblend.runtime.tasks import spawn_task
 
@@ -104,7 +103,7 @@ class Fleet:
             def measure_blends(batch: list[Blend]) -> None:
                 for blend in batch:
                     if blend.site_id not in self._measures:
-                        upload = data.uploads_by_digest[data.digests_by_site[blend.site_id]]
+                        upload = data.uploads[blend.site_id]
                         self._measures[blend.site_id] = measure_site(upload, blend)
 
             pending = list(blends.values()) if len(blends) > len(self._measures) else []
@@ -142,7 +141,6 @@ class Fleet:
             ),
             self.measure_sites(round_number),
         )
-        uploads = await self._run_step(round_number, _map_uploads, data)
         measures = await self._run_step(
             round_number, _merge_measures, [own_measures, *other_measures.values()]
         )
@@ -150,7 +148,7 @@ class Fleet:
             round_number,
             examine_round,
             round_number,
-            uploads,
+            data.uploads,
             measures,
             self._follower.state.get_cohort,
         )
@@ -187,10 +185,6 @@ class Fleet:
             0 < clock.get_seconds_until_close() < margin_seconds
             or abs(clock.get_seconds_since_close(round_number)) < margin_seconds
         )
-
-
-def _map_uploads(data: RoundData) -> dict[str, Upload]:
-    return {site: data.uploads_by_digest[digest] for site, digest in data.digests_by_site.items()}
 
 
 def _merge_measures(lists: list[list[SiteMeasures]]) -> dict[str, SiteMeasures]:

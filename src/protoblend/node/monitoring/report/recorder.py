@@ -87,12 +87,11 @@ class OutcomeRecorder:
         """Yield the round's effective uploads in batches, from memory if it is the live round."""
         job = self._scheduler.get_live_job()
         if job is not None and job.round == round_number and (data := job.data) is not None:
-            async for batch in iterate_batches(data.digests_by_site.items(), _UPLOADS_PER_BATCH):
-                yield [(site_id, data.uploads_by_digest[digest]) for site_id, digest in batch]
+            async for uploads in iterate_batches(data.uploads.items(), _UPLOADS_PER_BATCH):
+                yield uploads
             return
         key = SegmentKey("uploads", round_number)
-        receipts = await self._archive.get_receipts(round_number)
-        digests = await asyncio.to_thread(receipts.get_effective_digests)
-        async for batch in iterate_batches(digests.items(), _UPLOADS_PER_BATCH):
+        digests = (await self._archive.get_manifest(round_number)).iterate_effective_digests()
+        async for batch in iterate_batches(digests, _UPLOADS_PER_BATCH):
             records = await self._replicator.read(key, {digest for _, digest in batch})
             yield [(site_id, decode_canonical(records[digest])) for site_id, digest in batch]

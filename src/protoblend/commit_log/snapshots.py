@@ -1,0 +1,77 @@
+"""The MessagePack encoding of the state, which checkpoints and backups hold."""
+
+import itertools
+import struct
+from collections.abc import Iterable, Iterator, Mapping
+
+import msgspec
+
+from protoblend.commit_log.receipts import RoundReceipts, StoredReceipts
+from protoblend.commit_log.state import ClusterState
+
+# A chunk takes a few milliseconds to encode.
+_ITEMS_PER_CHUNK = 4096
+_HEADER = struct.Struct(">BI")
+_ARRAY_32, _MAP_32 = 0xDD, 0xDF
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+def iterate_state_chunks(state: ClusterState) -> Iterator[bytes]:
+    """Yield the encoding of `state` as it is now, even if it changes during the iteration."""
+    fields = msgspec.structs.fields(ClusterState)
+    values = {field.encode_name: getattr(state, field.name) for field in fields}
+    level = state.feature_level
+    large_values = {
+        "sites": _iterate_map(state.sites.copy()),
+        "latest_rounds": _iterate_map(state.latest_rounds.copy()),
+        "open_round": _iterate_receipts(state.open_round, level),
+        "unsealed_rounds": _iterate_nested_map(
+            {key: _iterate_receipts(item, level) for key, item in state.unsealed_rounds.items()}
+        ),
+    }
+    return _iterate_nested_map(
+        {name: large_values.get(name) or [_encode(value)] for name, value in values.items()}
+    )
+
+
+def encode_state(state: ClusterState) -> bytes:
+    return b"".join(iterate_state_chunks(state))
+
+
+def decode_state(payload: bytes) -> ClusterState:
+    """Raises `msgspec.DecodeError`."""
+    return msgspec.msgpack.decode(payload, type=ClusterState, dec_hook=_decode_receipts)
+
+
+def _decode_receipts(receipts_type: type, fields: object) -> RoundReceipts:
+    return msgspec.convert(fields, StoredReceipts, builtin_types=(bytes,)).load_receipts()
+
+
+def _iterate_receipts(receipts: RoundReceipts, feature_level: int) -> Iterable[bytes]:
+    if feature_level == 1:
+        return [_encode(StoredReceipts.convert_to_level_1(receipts))]
+    uploads = receipts.iterate_uploads(range(receipts.upload_count))
+    header = _HEADER.pack(_ARRAY_32, receipts.upload_count)
+    rows = itertools.chain([header], _encode_items(uploads))
+    return _iterate_nested_map({"record": [_encode(receipts.record)], "uploads": rows})
+
+
+def _iterate_map(items: Mapping[str, object]) -> Iterator[bytes]:
+    yield _HEADER.pack(_MAP_32, len(items))
+    yield from _encode_items(itertools.chain.from_iterable(items.items()))
+
+
+def _iterate_nested_map(
+    chunks_by_key: Mapping[str, Iterable[bytes]] | Mapping[int, Iterable[bytes]],
+) -> Iterator[bytes]:
+    yield _HEADER.pack(_MAP_32, len(chunks_by_key))
+    for key, chunks in chunks_by_key.items():
+        yield _encode(key)
+        yield from chunks
+
+
+def _encode_items(items: Iterator[object]) -> Iterator[bytes]:
+    """Yield the items' encodings without the header of an array around them."""
+    while batch := list(itertools.islice(items, _ITEMS_PER_CHUNK)):
+        yield _encode(batch)[1 if len(batch) < 16 else 3 :]

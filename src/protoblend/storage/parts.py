@@ -1,0 +1,85 @@
+"""A large manifest or checkpoint as several records, format version 1. Feature level 2.
+
+One record of 100 MB would hold up the event loops and upload writes of every aggregator. So its
+payload is cut into parts, and the log refers to an index record that lists their digests.
+"""
+
+from collections.abc import Iterable, Iterator
+
+from protoblend.protocol.rounds import DIGEST_SIZE_BYTES
+from protoblend.protocol.uploads import compute_digest
+from protoblend.storage.segments import SegmentKey, SegmentStore
+
+# Part of the format, because a restore cuts a manifest again.
+_PART_SIZE_BYTES = 2 << 20
+# No MessagePack document begins with 0xc1.
+_INDEX_MAGIC, _PART_MAGIC = b"\xc1PBINDEX1", b"\xc1PBPART1"
+
+
+class PayloadSplitter:
+    """Yields the records of one payload by digest: its parts, and last its root.
+
+    The root is the index, or the payload itself if that fits into one part.
+    """
+
+    def __init__(self) -> None:
+        self._pending = bytearray()
+        self._digests: list[bytes] = []
+
+    def add_chunk(self, chunk: bytes) -> Iterator[dict[bytes, bytes]]:
+        for start in range(0, len(chunk), _PART_SIZE_BYTES):
+            self._pending += chunk[start : start + _PART_SIZE_BYTES]
+            if len(self._pending) > _PART_SIZE_BYTES:
+                yield self._take_part()
+
+    def finish(self) -> Iterator[dict[bytes, bytes]]:
+        root = bytes(self._pending)
+        if self._digests:
+            yield self._take_part()
+            root = b"".join([_INDEX_MAGIC, *self._digests])
+        yield {compute_digest(root): root}
+
+    def _take_part(self) -> dict[bytes, bytes]:
+        part = _PART_MAGIC + self._pending[:_PART_SIZE_BYTES]
+        del self._pending[:_PART_SIZE_BYTES]
+        self._digests.append(compute_digest(part))
+        return {self._digests[-1]: part}
+
+
+def split_payload(payload: bytes) -> dict[bytes, bytes]:
+    splitter = PayloadSplitter()
+    batches = [*splitter.add_chunk(payload), *splitter.finish()]
+    return {digest: record for batch in batches for digest, record in batch.items()}
+
+
+def list_part_digests(root: bytes) -> list[bytes]:
+    """Return no digest if `root` is the payload itself."""
+    if not root.startswith(_INDEX_MAGIC):
+        return []
+    starts = range(len(_INDEX_MAGIC), len(root), DIGEST_SIZE_BYTES)
+    return [root[start : start + DIGEST_SIZE_BYTES] for start in starts]
+
+
+def join_parts(parts: Iterable[bytes]) -> bytes:
+    return b"".join([part[len(_PART_MAGIC) :] for part in parts])
+
+
+def read_stored_payload(store: SegmentStore, key: SegmentKey, digest: bytes) -> bytes | None:
+    """Return the payload whose root has `digest`, or None if a record is absent. Blocking."""
+    root = store.read(key, [digest]).get(digest)
+    if root is None or root.startswith(_PART_MAGIC):
+        return None
+    if not (digests := list_part_digests(root)):
+        return root
+    parts = store.read(key, digests)
+    return join_parts(map(parts.__getitem__, digests)) if parts.keys() == set(digests) else None
+
+
+def find_newest_checkpoint(store: SegmentStore) -> tuple[int, bytes] | None:
+    """Return the log index and payload of the newest intact checkpoint in `store`. Blocking."""
+    for index in reversed(store.list_numbers("checkpoint")):
+        key = SegmentKey("checkpoint", index)
+        for digest in store.list_digests(key):
+            if (payload := read_stored_payload(store, key, digest)) is not None:
+                return index, payload
+    return None
