@@ -69,7 +69,9 @@ class Aggregator:
 
     def _start_process(self, *arguments, **options):
         self._create_wal()
-        process = AsyncMock(get_exit_status=lambda: self.exit and self.exit[0])
+        process = AsyncMock(
+            get_exit_status=lambda: self.exit and self.exit[0], is_outdated=lambda: False
+        )
         process.read_exit_message.side_effect = lambda: self.exit[1]
         self.processes.append(process)
         return process
