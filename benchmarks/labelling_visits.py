@@ -19,6 +19,7 @@ from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 from protoblend.site.encoder import create_encoder
 
 LABELS_PER_VISIT = 80
+TEST_ROW_COUNT = 100
 # In the generators' unit, in which the test rows are from time 1.
 VISIT_TIME = 0.85
 FLEETS = {
@@ -87,7 +88,9 @@ def main() -> None:
     options = parser.parse_args()
     for generator_name in options.generators:
         for fleet_name in options.fleets:
-            scenario = dataclasses.replace(FLEETS[fleet_name], site_count=options.sites)
+            scenario = dataclasses.replace(
+                FLEETS[fleet_name], site_count=options.sites, test_sample_count=TEST_ROW_COUNT
+            )
             errors: dict[str, list[float]] = {}
             for seed in options.seeds:
                 fleet = SyntheticFleet(GENERATORS[generator_name], scenario, seed)

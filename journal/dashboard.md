@@ -92,3 +92,22 @@ was accepted, because aiohttp 3.14 refuses a body only above `client_max_size`.
 
 The alert rules were checked once with `promtool test rules` (Prometheus 2.42): on healthy series none
 fired, and on broken ones all 15 did.
+
+## Faults found in a browser
+
+| Fault | Cause | Fix |
+|---|---|---|
+| "Healthy" while full disks refused every upload; no names or advice in an outage | The page derived its own verdict from three flags | One function, `describe_health`, writes the sentences for the page and for `status`. A test compares them |
+| "No round has closed" on a lone restarted node | A missing state and an empty one were both null | Every panel asks first whether the node can read the log |
+| Lists were stale and differed between nodes | Enrollment was copied when a node built its view | Silent and excluded sites are read from the state after a linearizable read, and cached by its version. A request also waits up to 3 s for a new view, which is enough for a small fleet |
+| The focus was lost on a refresh | Changed content was replaced whole | Elements are updated in place, matched by key. Matching by position would keep the focus, but on another site |
+| "Peers 256" | The count was the length of a truncated list | The kernel reports the count, and the route pages the peers |
+| Truncated labels | Fixed column widths with an ellipsis | Vertical column labels, and sticky row labels that wrap |
+
+Behind a load balancer, consecutive requests reach nodes whose views are of different rounds. A list
+and its counts therefore come in one response, and the page ignores one older than what it shows.
+
+On three local nodes with 100,000 uploads of dimension 16 and 10,000 silent sites (one run, load
+average 30), the view took 7.3 s to build, with `/healthz` at most 29 ms. Medians of seven requests:
+overview 5 ms, a page of a list 7 ms, the report 8 ms, an explanation 18 ms. The first list after an
+exclusion took 0.2 s.

@@ -20,7 +20,8 @@ def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
     if as_json:
         print_json(status)
         return
-    health = describe_health(status.nodes, status.silent_aggregators, has_quorum=status.has_quorum)
+    silent_names = status.silent_aggregators + status.silent_workers
+    health = describe_health(status.nodes, silent_names, has_quorum=status.has_quorum)
     print_line(_describe_round(status) + health.headline)
     print_table(
         ["NAME", "ROLE", "URL", "PID", "READY", "DETAIL"],

@@ -152,6 +152,7 @@ class RecordOutcomes(_Command, frozen=True, tag="outcomes/1"):
 
     feature_level: ClassVar[int] = 2
     period: Period
+    # If empty, the earlier ones stay.
     visits: list[LabellingVisit]
 
 

@@ -22,8 +22,9 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     # As in `NodeStatus`, from the node with the best view.
     has_quorum: bool
     has_commit_log: bool
-    # The names of the aggregators that did not answer.
+    # The names of the nodes that did not answer.
     silent_aggregators: list[str]
+    silent_workers: list[str]
     nodes: list[NodeSummary]
 
     def get_node(self, name: str) -> NodeSummary | None:
@@ -68,17 +69,15 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
     removed_names = client.cluster.config.removed_node_names
     # Nodes that were added from another copy of the cluster directory.
     summaries += [node for name, node in reported.items() if name not in removed_names]
+    silent = [node for node, answer in zip(nodes, answers, strict=True) if isinstance(answer, str)]
     return ClusterStatus(
         cluster_id=best_view.cluster_id,
         round=best_view.round,
         closes_at=best_view.closes_at,
         has_quorum=best_view.has_quorum,
         has_commit_log=best_view.has_commit_log,
-        silent_aggregators=[
-            node.name
-            for node, answer in zip(nodes, answers, strict=True)
-            if node.role == "aggregator" and not isinstance(answer, NodeStatus)
-        ],
+        silent_aggregators=[node.name for node in silent if node.role == "aggregator"],
+        silent_workers=[node.name for node in silent if node.role == "worker"],
         nodes=summaries,
     )
 

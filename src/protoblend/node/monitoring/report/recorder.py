@@ -5,6 +5,8 @@ once this node has computed its blends, and takes the event loop for about a mil
 """
 
 import asyncio
+import math
+import time
 from collections.abc import AsyncIterator, Callable
 
 from protoblend.commit_log.commands import RecordOutcomes
@@ -21,6 +23,12 @@ from protoblend.storage.segments import SegmentKey
 
 # A round before the newest is read from disk again, so a longer backlog is skipped.
 _MAX_BACKLOG_ROUND_COUNT = 16
+# Sites fetch their blends first. The delay is at most a quarter of a round.
+_DELAY_SECONDS_PER_SITE = 0.0005
+_MAX_DELAY_SECONDS = 30.0
+# Planning takes up to a second, so a larger fleet with short rounds keeps its list for a while.
+_MAX_SITE_COUNT_PLANNED_EVERY_ROUND = 1000
+_PLAN_INTERVAL_SECONDS = 300.0
 _UPLOADS_PER_BATCH = 256
 _SILENT_SITES_PER_BATCH = 4096
 
@@ -39,6 +47,7 @@ class OutcomeRecorder:
         self._archive = archive
         self._scheduler = scheduler
         self._is_responsible = is_responsible
+        self._plan_time = -math.inf
         # The cohort of each site's last summarized upload, unless its enrollment has the same one.
         self._reported_cohorts: dict[str, tuple[str, str]] = {}
 
@@ -50,6 +59,10 @@ class OutcomeRecorder:
         for number in range(max(first_round, state.round - _MAX_BACKLOG_ROUND_COUNT), state.round):
             is_computing = number == state.newest_closed_round != self._scheduler.computed_round
             if (closed := state.closed_rounds.get(number)) and not is_computing:
+                if number == state.newest_closed_round:
+                    limit_seconds = state.open_round.record.duration_seconds / 4
+                    delay_seconds = closed.site_count * _DELAY_SECONDS_PER_SITE
+                    await asyncio.sleep(min(delay_seconds, limit_seconds, _MAX_DELAY_SECONDS))
                 command = await self._summarize_round(number, closed.closed_at)
                 await self._follower.submit_or_raise(command)
 
@@ -78,10 +91,12 @@ class OutcomeRecorder:
                 if not site.revoked:
                     tallies.add_silent_site(cohort)
         self._reported_cohorts = reported_cohorts
-        return RecordOutcomes(
-            period=await asyncio.to_thread(tallies.build_period, round_number, closed_at),
-            visits=await asyncio.to_thread(planner.plan_visits),
-        )
+        period = await asyncio.to_thread(tallies.build_period, round_number, closed_at)
+        if period.compute_total().participating_count > _MAX_SITE_COUNT_PLANNED_EVERY_ROUND:
+            if time.monotonic() - self._plan_time < _PLAN_INTERVAL_SECONDS:
+                return RecordOutcomes(period=period, visits=[])
+            self._plan_time = time.monotonic()
+        return RecordOutcomes(period=period, visits=await asyncio.to_thread(planner.plan_visits))
 
     async def _read_uploads(self, round_number: int) -> AsyncIterator[list[tuple[str, Upload]]]:
         """Yield the round's effective uploads in batches, from memory if it is the live round."""
