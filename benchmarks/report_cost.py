@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import itertools
 import time
 from collections.abc import Awaitable, Callable
 from types import SimpleNamespace
@@ -13,12 +14,11 @@ from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.outcomes import MAX_COHORT_COUNT, OutcomeHistory, Period, Tally
 from protoblend.commit_log.registry import SiteRecord
 from protoblend.commit_log.voters import Membership
-from protoblend.node.compute.inputs import RoundData
 from protoblend.node.monitoring.report.builder import build_report
 from protoblend.node.monitoring.report.gauges import build_metrics
 from protoblend.node.monitoring.report.recorder import OutcomeRecorder
-from protoblend.protocol.rounds import RoundRecord, RoundSettings
-from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG
+from protoblend.protocol.rounds import RoundSettings
+from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG, Upload, create_upload
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
 
 DISTINCT_UPLOAD_COUNT = 5000
@@ -41,16 +41,29 @@ async def measure_step(name: str, step: Callable[[], Awaitable[object]]) -> None
     )
 
 
+def create_site_upload(index: int) -> Upload:
+    """Every site has an unlabelled mean, and every second one has labels."""
+    upload = generate_upload(UploadRecipe(0, index, 0, "typical"))
+    rows = slice(None if index % 2 else 0)
+    return create_upload(
+        upload.space,
+        upload.classes[rows],
+        upload.sample_counts[rows],
+        upload.get_prototypes()[rows],
+        upload.tags | {GAIN_TAG: f"{index % 50 / 100 - 0.1:.2f}", MODE_TAG: "sharing"},
+        unlabelled_mean=upload.get_prototypes().mean(axis=0),
+        unlabelled_count=1000,
+    )
+
+
 async def measure_summary(site_count: int) -> None:
-    uploads = {}
-    for index in range(DISTINCT_UPLOAD_COUNT):
-        upload = uploads[b"%d" % index] = generate_upload(UploadRecipe(0, index, 0, "typical"))
-        upload.tags.update({GAIN_TAG: f"{index % 50 / 100 - 0.1:.2f}", MODE_TAG: "sharing"})
+    uploads = [create_site_upload(index) for index in range(DISTINCT_UPLOAD_COUNT)]
     state = create_initial_state(RoundSettings(), Membership(voters={}), 0.0, None)
     state.sites = {f"site-{index:07}": SiteRecord(1) for index in range(site_count)}
     site_ids = list(state.sites)[round(SILENT_FRACTION * site_count) :]
-    digests = {site: b"%d" % (index % len(uploads)) for index, site in enumerate(site_ids)}
-    job = SimpleNamespace(round=1, data=RoundData(RoundRecord(round=1), digests, uploads))
+    job = SimpleNamespace(
+        round=1, data=SimpleNamespace(uploads=dict(zip(site_ids, itertools.cycle(uploads))))
+    )
     state.apply(CloseRound(round=1, closed_at=600.0, is_scheduled=True))
 
     async def submit_command(command: object) -> None:
@@ -58,8 +71,8 @@ async def measure_summary(site_count: int) -> None:
 
     follower = SimpleNamespace(state=state, submit_or_raise=submit_command)
     scheduler = SimpleNamespace(computed_round=1, get_live_job=lambda: job)
-    recorder = OutcomeRecorder(follower, None, None, scheduler, lambda: True)
     for _ in range(REPEAT_COUNT):
+        recorder = OutcomeRecorder(follower, None, None, scheduler, lambda: True)
         await measure_step(f"summary of {site_count:,} sites", recorder.record_outcomes)
 
 
