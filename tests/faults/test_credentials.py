@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from protoblend.admin.client.api import AdminClient
+from protoblend.admin.provisioning.bundles import update_cluster
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.commit_log.commands import NEWEST_VERSIONS
 from protoblend.config.cluster import TOKEN_VARIABLE, load_cluster
@@ -14,7 +15,7 @@ from tests.support.api_client import create_upload_body
 from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json, wait_until
 from tests.support.credentials import find_exposed_tokens, list_open_ports
 from tests.support.faults.load import run_load
-from tests.support.operations import call_until_answered, enroll_sites, run_round
+from tests.support.operations import call_until_answered, enroll_sites, get_nodes, run_round
 from tests.support.released import create_released_environment
 
 pytestmark = pytest.mark.fault_matrix
@@ -108,3 +109,29 @@ async def test_a_released_cluster_upgrades_and_recovers_from_a_theft(released_cl
     run_round(cluster, tokens)
     new_tokens = run_cli_json("sites", "rotate", "bus-0", *option)
     assert find_exposed_tokens(stolen_bundle, new_tokens.values()) == []
+
+
+async def test_nodes_on_separate_machines_receive_their_keys(start_cluster, tmp_path):
+    machines = start_cluster(worker_count=1)
+    # The operator's bundles are now copies, as they are for nodes on other machines.
+    ignored = shutil.ignore_patterns("data", "logs")
+    directory = shutil.copytree(machines.directory, tmp_path / "operator", ignore=ignored)
+    cluster = update_cluster(load_cluster(directory), is_local=False)
+    tokens, option = enroll_sites(cluster), ["--cluster", directory]
+
+    machines.kill_node("node3")
+    assert "No answer from node3" in run_cli("nodes", "remove", "worker1", *option).stdout
+    machines.start_node("node3")
+    await wait_until(lambda: get_nodes(cluster)["node3"]["pid"])
+    await asyncio.sleep(3)
+    assert not machines.is_ready("node3")
+    assert "No answer" not in run_cli("secrets", "rotate", "nodes", *option).stdout
+    machines.wait_until_ready(["node1", "node2", "node3"])
+
+    cluster = load_cluster(directory)
+    run_round(cluster, tokens)
+    assert list(get_nodes(cluster)) == ["node1", "node2", "node3"]
+    assert machines.get_pid("worker1") is not None
+    assert not machines.is_ready("worker1")
+    assert list_open_ports(cluster, machines.directory / "worker1") == []
+    assert len(list_open_ports(cluster, directory / "node3")) == 9
