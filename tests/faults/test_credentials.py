@@ -14,6 +14,7 @@ from protoblend.protocol.admin import Versions
 from tests.support.api_client import create_upload_body
 from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json, wait_until
 from tests.support.credentials import find_exposed_tokens, list_open_ports
+from tests.support.faults.cluster import FaultCluster
 from tests.support.faults.load import run_load
 from tests.support.operations import call_until_answered, enroll_sites, get_nodes, run_round
 from tests.support.released import create_released_environment
@@ -135,3 +136,16 @@ async def test_nodes_on_separate_machines_receive_their_keys(start_cluster, tmp_
     assert not machines.is_ready("worker1")
     assert list_open_ports(cluster, machines.directory / "worker1") == []
     assert len(list_open_ports(cluster, directory / "node3")) == 9
+
+
+async def test_a_rolling_upgrade_under_load_fails_no_round(released_cluster, seed):
+    local = released_cluster
+    async with AdminClient(local.cluster, retry_seconds=60) as admin:
+        async with run_load(FaultCluster(local, admin, None, seed)) as load:
+            for name in local.node_names:
+                await load.wait_for_moment("before-close")
+                await asyncio.to_thread(restart_node, local, name)
+                await load.wait_for_full_round()
+            await wait_until(lambda: not list(local.directory.glob("*/token.secret")))
+            await load.wait_for_full_round()
+        assert (await admin.get_versions()).current == NEWEST_VERSIONS

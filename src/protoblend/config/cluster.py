@@ -95,8 +95,12 @@ def load_cluster(directory: Path | str) -> Cluster:
             "`protoblend cluster up` or `protoblend cluster init` created"
         )
     config = load_toml(directory / CLUSTER_CONFIG_FILE, ClusterConfig)
-    token = os.environ.get(TOKEN_VARIABLE, "").strip()
-    return Cluster(directory, config, token or read_token(directory / DEFAULT_FILES.admin_token))
+    source, token = TOKEN_VARIABLE, os.environ.get(TOKEN_VARIABLE, "").strip()
+    if not token:
+        source, token = DEFAULT_FILES.admin_token, read_token(directory / DEFAULT_FILES.admin_token)
+    if not token.isprintable():
+        raise ConfigError(f"{source} must hold one token on one line")
+    return Cluster(directory, config, token)
 
 
 def read_token(path: Path) -> str:

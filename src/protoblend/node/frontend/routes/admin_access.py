@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 from aiohttp import web
+from cryptography import x509
 
 from protoblend.commit_log.commands import RecordAudit
 from protoblend.config.generations import read_required_generation
@@ -100,8 +101,10 @@ async def set_node_keys(request: web.Request) -> web.Response:
     node = await context.authorize_admin(request, needs_quorum=False)
     keys = await context.read_message(request, NodeKeys)
     validate_keys(node.bundle, keys)
+    certificate = x509.load_pem_x509_certificate(keys.node.certificate.encode())
     with contextlib.suppress(ProblemError):
-        audit = context.create_audit_entry(request, "secrets rotate nodes", node.name)
+        detail = f"{node.name}, certificate {certificate.serial_number:x}"
+        audit = context.create_audit_entry(request, "secrets rotate nodes", detail)
         await node.follower.submit(RecordAudit(audit=audit))
     try:
         await asyncio.to_thread(install_keys, node.bundle, keys)
