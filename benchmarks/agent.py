@@ -184,11 +184,14 @@ async def measure_traffic(local, admin, arguments):
     cases |= {"60 labels a round": (256, 60), "512 features": (512, 3)}
     async with contextlib.AsyncExitStack() as stack:
         agents = {}
+        await admin.update_settings(round_interval_seconds=20)
+        await admin.close_round()
         for name, (feature_count, _) in [*cases.items(), *((n, (256, 0)) for n in range(3))]:
             command = [*await build_command(local, admin), "--proxy", await start_proxy(name)]
             agents[name] = await stack.enter_async_context(stream_rows(command, feature_count))
-        await admin.update_settings(round_interval_seconds=arguments.round_seconds)
+        # The first round opens the connections, and is not measured.
         await admin.close_round()
+        await admin.update_settings(round_interval_seconds=arguments.round_seconds)
         for index in range(arguments.rounds + 1):
             current = await admin.get_current_round()
             end_time = time.monotonic() + current.seconds_until_close + 1
