@@ -5,8 +5,11 @@
 """
 
 import contextlib
+import io
 import os
+import tempfile
 from collections.abc import Callable
+from pathlib import Path
 from types import SimpleNamespace
 from typing import NamedTuple
 
@@ -21,11 +24,14 @@ from protoblend.commit_log.voters import Membership, Voter
 from protoblend.protocol import limits, tokens, uploads
 from protoblend.protocol.admin import AuditEntry, Cohort, NodeAddress
 from protoblend.protocol.blends import Blend, decode_blend, encode_blend
-from protoblend.protocol.errors import ProblemError
+from protoblend.protocol.deltas import decode_delta, encode_delta
+from protoblend.protocol.errors import ProblemError, decode_problem
 from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
 from protoblend.protocol.reports import LabellingVisit
 from protoblend.protocol.rounds import Manifest, RoundSettings
+from protoblend.site.agent.rows import Row, RowReader
 from protoblend.site.client.requests import AttemptFailedError, build_blend_request
+from protoblend.site.state import record_log
 from protoblend.storage.records import encode_records, scan_records
 
 MEDIA_TYPES = {"json": JSON_MEDIA_TYPE, "msgpack": MSGPACK_MEDIA_TYPE}
@@ -199,7 +205,64 @@ def check_site_token(token):
     return True
 
 
+def check_delta(content):
+    """Checksums refuse nearly every mutated delta, so `content` is also tried as a body."""
+    try:
+        assert len(decode_delta(content, SEGMENT)) <= limits.MAX_BODY_SIZE_BYTES
+    except ProblemError as error:
+        check_refusal(error)
+    return decode_delta(encode_delta(content, SEGMENT), SEGMENT) == content
+
+
+def check_problem(body):
+    return decode_problem(body) is not None
+
+
+def check_agent_input(content):
+    """Both ways of parsing a row agree, and a valid row is finite and in range."""
+    results = []
+    for has_fast_path in True, False:
+        try:
+            reader = RowReader(io.StringIO(content.decode(errors="replace"), newline=None))
+        except ValueError:
+            return False
+        if not has_fast_path:
+            reader._parse_plain_row = lambda text: None
+        rows = [row for row in reader if isinstance(row, Row)]
+        results.append([row._replace(features=row.features.tolist()) for row in rows])
+    assert results[0] == results[1]
+    for row in rows:
+        assert np.isfinite(np.float32([*row.features, row.time or 0])).all()
+        assert row.label in (None, *range(limits.CLASS_COUNT))
+    return bool(rows)
+
+
+def create_site_state_target():
+    states = [{"a": b"1"}, {"a": b"1", "b": b"2"}, {"c": b"3"}]
+    with tempfile.TemporaryDirectory() as directory:
+        log = record_log.RecordLog(Path(directory))
+        for state in states:
+            log.save(state)
+        seed = Path(directory, record_log.FILE_NAMES[0]).read_bytes()
+
+    def check_site_state(content):
+        records = record_log.read_log(io.BytesIO(content), "fuzzed").records
+        assert records in [{}, *states]
+        return bool(records)
+
+    return Target([seed], check_site_state)
+
+
+AGENT_INPUTS = [
+    b"time,a,b,label\n2027/01/08 1:25 PM,0.5,-2e3,3\n20270108,1,4,\n1.8e12,1,4,0\n",
+    b'sep=;\nid;label;a;b;weather\n7;20;0,5;1;"wet"\n7;;1;2;dry\n',
+]
+
 TARGETS = {
+    "delta": Target([encode_delta(SEGMENT[1:], SEGMENT)], check_delta),
+    "problem": Target([b'{"title":"a","status":409,"code":"b","detail":"c"}'], check_problem),
+    "agent-input": Target(AGENT_INPUTS, check_agent_input),
+    "site-state": create_site_state_target(),
     "site-token": Target([tokens.create_site_token(b"key", "bus-1", 7)], check_site_token),
     **{f"upload-{name}": create_upload_target(media) for name, media in MEDIA_TYPES.items()},
     "blend-json": Target([encode_blend(BLEND, JSON_MEDIA_TYPE)], check_json_blend),

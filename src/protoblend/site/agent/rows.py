@@ -5,10 +5,11 @@ import contextlib
 import csv
 import logging
 import math
-import operator
+import struct
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple, TextIO
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -27,6 +28,7 @@ _TEXT_ROW_COUNT = 3
 _MAX_LOOKAHEAD_LINE_COUNT = 32
 # How R, spreadsheets and databases write an absent label.
 _ABSENT_LABELS = frozenset(["", "na", "n/a", "nan", "null", "none", "-"])
+_NUMBERS_DECODER = msgspec.json.Decoder(list[float])
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -65,6 +67,7 @@ class RowReader:
         self, stream: TextIO, options: ColumnOptions | None = None, *, reads_ahead: bool = True
     ) -> None:
         self._options = options = options or ColumnOptions()
+        self.is_file = stream.seekable()
         self._lines = _read_lines(stream)
         self._peeked_lines = collections.deque[_Line]()
         self._delimiter = ","
@@ -81,8 +84,10 @@ class RowReader:
         """Read the columns `names` as features from the next row on."""
         if not names:
             raise ValueError("the header names no numeric feature column")
-        # With the extra index, `itemgetter` returns a tuple for a single feature too.
-        self._get_feature_cells = operator.itemgetter(*self.header.get_indices(names), 0)
+        self._feature_indices = indices = self.header.get_indices(names)
+        self._feature_offsets = np.array(indices) - min(indices)
+        is_adjacent = self._feature_offsets.max() < len(indices)
+        self._feature_span = range(min(indices), max(indices) + 1) if is_adjacent else None
         self.feature_names = list(names)
 
     def drop_text_columns(self) -> None:
@@ -184,10 +189,10 @@ class RowReader:
     def _parse_row(self, row_number: int, text: str | None) -> Row:
         if text is None:
             raise ValueError(f"more than {MAX_LINE_LENGTH} characters")
-        cells, header = self._split_row(text), self.header
         if not self._has_valid_header:
             raise ValueError("the latest header lacks a feature column")
-        features = self._parse_features(self._get_feature_cells(cells)[:-1])
+        header = self.header
+        cells, features = self._parse_plain_row(text) or self._parse_any_row(text)
         time_text = " ".join(cells[index].strip() for index in header.time_indices)
         return Row(
             row_number,
@@ -202,16 +207,36 @@ class RowReader:
             ),
         )
 
-    def _parse_features(self, cells: Sequence[str]) -> NDArray[np.float64]:
+    def _parse_plain_row(self, text: str) -> tuple[list[str], NDArray[np.float64]] | None:
+        """Parse adjacent features as one JSON array, which is several times faster than `float`.
+
+        Returns the other cells and the features, or None unless the row is plain and valid.
+        """
+        span, delimiter, column_count = self._feature_span, self._delimiter, len(self.header.names)
+        if span is None or '"' in text or column_count != self.header.named_column_count:
+            return None
+        *head, rest = text.split(delimiter, span.start)
+        numbers, *tail = rest.rsplit(delimiter, column_count - span.stop)
+        if delimiter != ",":
+            numbers = numbers.replace(",", "." if delimiter == ";" else "?").replace(delimiter, ",")
         try:
-            features = np.fromiter(map(float, cells), np.float64, len(cells))
-        except ValueError:
-            features = np.fromiter(map(self._parse_number, cells), np.float64, len(cells))
+            values = _NUMBERS_DECODER.decode(f"[{numbers}]")
+        except msgspec.DecodeError:
+            return None
+        if len(values) != len(span) or len(head) + len(span) + len(tail) != column_count:
+            return None
+        features = np.frombuffer(struct.pack(f"{len(values)}d", *values))[self._feature_offsets]
+        is_valid = np.abs(features).max() <= _MAX_FEATURE_VALUE
+        return (head + len(span) * [""] + tail, features) if is_valid else None
+
+    def _parse_any_row(self, text: str) -> tuple[list[str], NDArray[np.float64]]:
+        cells = self._split_row(text)
+        features = np.array([self._parse_number(cells[index]) for index in self._feature_indices])
         if not np.abs(features).max() <= _MAX_FEATURE_VALUE:
             index = int(np.argmin(np.abs(features) <= _MAX_FEATURE_VALUE))
-            name, text = self.feature_names[index], cells[index].strip()
+            name, text = self.feature_names[index], cells[self._feature_indices[index]].strip()
             raise ValueError(f"{name[:40]} is {text[:40]!r}; expected a finite float32")
-        return features
+        return cells, features
 
     def _parse_number(self, text: str) -> float:
         try:

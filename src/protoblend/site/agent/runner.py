@@ -4,6 +4,7 @@ Invariant: no failure of the cluster, the token or the disk ends the counting. O
 the end of the input is raised then.
 """
 
+import itertools
 import logging
 import queue
 import threading
@@ -76,6 +77,10 @@ def _send_last_upload(site: Site, *, wait_for_blend: bool) -> None:
 
 def _read_batches(reader: RowReader) -> Iterator[list[Row | InvalidRow]]:
     """Yield whatever rows have arrived: large batches from a file, single rows from a sensor."""
+    if reader.is_file:
+        rows = iter(reader)
+        yield from iter(lambda: list(itertools.islice(rows, MAX_BATCH_SIZE)), [])
+        return
     items = queue.Queue[Row | InvalidRow | Exception | None](MAX_BATCH_SIZE)
 
     def read_rows() -> None:

@@ -1,14 +1,18 @@
 """Converts the text of a time column to Unix seconds."""
 
 import contextlib
+import logging
 import re
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 from protoblend.site.agent.columns import split_name
 
 _UNITS_PER_SECOND = {"ms": 1e3, "millis": 1e3, "us": 1e6, "micros": 1e6, "ns": 1e9, "nanos": 1e9}
 # The year 5138. A larger value has a smaller unit.
 _MAX_UNIX_SECONDS = 1e11
+_SPREADSHEET_EPOCH = datetime(1899, 12, 30)
+# The years 2020 to 2049.
+_SPREADSHEET_DAYS = 43831, 54789
 # YYYYMMDD, YYYYMMDDhhmm or YYYYMMDDhhmmss.
 _COMPACT_TIME = re.compile(r"(20\d\d)(0[1-9]|1[0-2])([0-3]\d)(?:(\d\d)(\d\d)(\d\d(?:\.\d+)?)?)?")
 _YEAR_FIRST_DATE = re.compile(r"(?P<year>\d{4})[-/.](?P<month>\d\d?)[-/.](?P<day>\d\d?)")
@@ -20,12 +24,15 @@ _MONTH_NAME_DATES = (
 )
 _CLOCK = re.compile(r"[T ,]+(\d\d?)(:[\d:.,]+) ?([AP]M)? ?(?:UTC|GMT)?(Z|[-+][\d:]+)?", re.I)
 
+_logger = logging.getLogger("protoblend.site")
+
 
 class TimeParser:
     """Parses the values of the column `name`, in `time_format` (of `strptime`) if it is given.
 
-    A time without an offset is UTC. A number is in the unit that `name` ends with, or else in the
-    largest of seconds, milliseconds, microseconds and nanoseconds that gives a year before 5138.
+    The format "excel" means a spreadsheet's day numbers. A time without an offset is UTC. A number
+    is in the unit that `name` ends with, or else in the largest of seconds, milliseconds,
+    microseconds and nanoseconds that gives a year before 5138.
     """
 
     def __init__(self, name: str, time_format: str | None = None) -> None:
@@ -38,6 +45,9 @@ class TimeParser:
     def parse_time(self, text: str) -> float:
         """Raises `ValueError` if `text` is no time, or an ambiguous one such as 01/02/2027."""
         try:
+            if self._time_format == "excel":
+                days = float(text.replace(",", "."))
+                return float(round(_convert_time(_SPREADSHEET_EPOCH + timedelta(days))))
             if self._time_format:
                 return _convert_time(datetime.strptime(text, self._time_format))
             with contextlib.suppress(ValueError):
@@ -55,6 +65,12 @@ class TimeParser:
 
     def _parse_number(self, text: str) -> float:
         value = float(text)
+        if self._is_compact is None and _SPREADSHEET_DAYS[0] <= value < _SPREADSHEET_DAYS[1]:
+            _logger.warning(
+                "reading %s %s as seconds; for spreadsheet days, pass --time-format excel",
+                self._name[:40],
+                text[:40],
+            )
         if self._is_compact is not False:
             match = _COMPACT_TIME.fullmatch(text)
             self._is_compact = self._is_compact or match is not None

@@ -118,6 +118,12 @@ def test_time_formats(text, expected_seconds):
     assert TimeParser("time").parse_time(text) == expected_seconds
 
 
+def test_spreadsheet_day_number_needs_its_format(caplog):
+    assert TimeParser("time").parse_time("46395.5590278") == 46395.5590278
+    assert "--time-format excel" in caplog.text
+    assert TimeParser("time", "excel").parse_time("46395.5590278") == 1799414700
+
+
 def test_uptime_never_turns_into_a_date():
     parser = TimeParser("time")
     assert [parser.parse_time(text) for text in ("20270099", "20270101")] == [20270099, 20270101]
