@@ -69,6 +69,13 @@ def test_zeroed_file_is_kept_and_counts_continue(arguments, directory, name):
     assert (directory / f"{name}.damaged-1").read_bytes() == zeros
 
 
+def test_labels_from_a_downgrade_are_merged(arguments, tmp_path):
+    texts = [format_rows(draw_features(COUNTS, seed), COUNTS) for seed in (2, 3)]
+    run_cli(*arguments, tmp_path, input=texts[0])
+    run_released_agent(arguments, tmp_path, texts[1])
+    assert len(read_samples(tmp_path)) == 8
+
+
 def test_timestamp_that_was_learned_as_a_feature_is_removed(arguments, tmp_path):
     labels = LABELS[:40]
     text = format_rows(draw_features(labels, seed=0), labels, timestamp=range(40))

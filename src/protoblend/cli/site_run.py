@@ -158,6 +158,10 @@ def reset_site(
 
     if not state_directory.is_dir():
         raise ExpectedError(f"state directory {state_directory} does not exist")
+    if (owner_id := state_directory.stat().st_uid) != os.geteuid():
+        raise ExpectedError(
+            f"run this as user {owner_id}, who owns {state_directory} and must read its new files"
+        )
     with SiteStore(state_directory) as store:
         store.reset(keeps_labels=keep_labels)
         store.save()

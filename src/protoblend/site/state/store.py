@@ -61,6 +61,7 @@ class SiteStore:
         self._released_files: ReleasedFiles | None = ReleasedFiles(self.directory)
         self._encoded_values: dict[str, tuple[object, str, bytes]] = {}
         self._lock_descriptor: int | None = None
+        self._is_closed = False
         try:
             with contextlib.suppress(OSError):
                 self._lock_directory()
@@ -136,6 +137,8 @@ class SiteStore:
 
     def save(self, records: Mapping[str, bytes] | None = None) -> None:
         """Raises `StateError`. A later save still writes everything that is not on disk."""
+        if self._is_closed:
+            raise StateError(f"the site in {self.directory} is closed")
         try:
             self._lock_directory()
             self._log.save(self.export_records() if records is None else records)
@@ -146,6 +149,7 @@ class SiteStore:
             raise StateError(f"cannot use state directory {self.directory}: {error}") from error
 
     def close(self) -> None:
+        self._is_closed = True
         if self._lock_descriptor is not None:
             os.close(self._lock_descriptor)
             self._lock_descriptor = None
@@ -204,6 +208,10 @@ class SiteStore:
         except ValueError as error:
             # The checksums match, so this is no damage: a later version may have written it.
             raise StateError(f"cannot use the state in {self.directory}: {error}") from error
+        # After a downgrade, version 0.1 may have learned more samples.
+        if self.model and (released_model := released_files.read_model()):
+            with contextlib.suppress(ValueError):
+                self.model.add_samples(*released_model.get_samples())
 
     def _import_files(self, files: ReleasedFiles) -> None:
         self.model = files.read_model()
