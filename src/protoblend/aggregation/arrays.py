@@ -111,5 +111,5 @@ def _build_table(
     masks, tags = is_present @ CLASS_BITS, [dict[str, str]()] * site_count
     means = np.zeros(site_count, np.int64)
     return SiteTable(
-        dimension, addresses, sample_counts, masks, means, tags, rows, algorithm_version
+        dimension, addresses, sample_counts, masks, means, [], tags, rows, algorithm_version
     )

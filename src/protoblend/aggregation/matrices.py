@@ -1,12 +1,14 @@
 """Small dense linear algebra in a fixed order of operations, since LAPACK's depends on the CPU.
 
-Every matrix is C-contiguous, with a column count that is a multiple of LANE_COUNT.
+Every matrix of a subroutine is C-contiguous, with a column count that is a multiple of LANE_COUNT.
 """
+
+import math
 
 import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Rows
-from protoblend.aggregation.native.jit import compile_subroutine
+from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine
 from protoblend.aggregation.native.simd import (
     LANE_COUNT,
     allocate_aligned,
@@ -69,3 +71,31 @@ def multiply_matrices(left: Floats, right: Floats, size: int, output: Rows) -> N
             for k in range(size):
                 total = total + load_lanes(right, k * CLASS_COLUMN_COUNT + column) * left[row, k]
             store_lanes(output, row * CLASS_COLUMN_COUNT + column, total)
+
+
+def multiply_exactly(left: Floats, right: Floats) -> Floats:
+    """Return `left @ right`, with each matrix rounded to about 6 digits of its largest magnitude.
+
+    The factors are then integers whose sums are exact in any order, so BLAS can compute them.
+    """
+    bit_count = (53 - left.shape[1].bit_length()) // 2
+    steps = [
+        math.ldexp(1.0, math.frexp(np.abs(matrix).max(initial=0.0))[1] - bit_count)
+        for matrix in (left, right)
+    ]
+    # Adding zero removes the sign of a zero, which depends on the order.
+    product: Floats = np.rint(left / steps[0]) @ np.rint(right / steps[1]) + 0.0
+    return product * (steps[0] * steps[1])
+
+
+def invert_positive_definite(matrix: Floats) -> Floats:
+    """Return the inverse of `matrix`, which may have any size."""
+    padded = np.zeros((len(matrix), pad_to_lanes(len(matrix))))
+    padded[:, : len(matrix)] = matrix
+    _invert_rows(padded)
+    return padded[:, : len(matrix)]
+
+
+@compile_kernel
+def _invert_rows(matrix: Floats) -> None:
+    invert_matrix(matrix, len(matrix))

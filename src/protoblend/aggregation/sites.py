@@ -43,6 +43,8 @@ class SiteTable:
     class_masks: Integers
     # `[site]`: the address of the float32 unlabelled mean, or 0 if the site has none.
     mean_addresses: Integers
+    # These sites receive blends, and affect no other site's.
+    excluded_sites: list[int]
     tags: Sequence[dict[str, str]]
     # Keeps the memory behind `addresses` alive.
     owner: object
@@ -109,6 +111,7 @@ def build_site_table(
         np.empty(shape),
         np.empty(len(uploads), np.int64),
         np.zeros(len(uploads), np.int64),
+        excluded_sites,
         [upload.tags for upload in uploads],
         uploads,
         algorithm_version,
@@ -184,6 +187,21 @@ def _fill_table(
             index += 1
         masks[site] = mask
     return True
+
+
+def sample_evenly(sites: Integers, max_count: int) -> Integers:
+    """Return up to `max_count` evenly spaced `sites`."""
+    count = min(max_count, len(sites))
+    return sites[np.arange(count) * len(sites) // max(count, 1)]
+
+
+def sample_irregularly(sites: Integers, max_count: int) -> Integers:
+    """Return up to `max_count` `sites`, at golden-ratio steps that no periodic site ids match."""
+    if len(sites) <= max_count:
+        return sites
+    fractions = np.arange(max_count) * 0x9E3779B9 % 2**32
+    positions: Integers = np.unique(fractions * len(sites) >> 32)
+    return sites[positions]
 
 
 def invert_counts(sample_counts: Floats) -> Floats:

@@ -43,7 +43,8 @@ def build_round():
         prototypes[20::6] += np.random.default_rng(1).normal(size=prototypes[20::6].shape)
         means = {site: prototypes[site].mean(axis=0) for site in range(0, site_count, 2)}
         tags = [
-            {"room_type": str(site % 3)} | ({PEERS_ONLY_TAG: ""} if site % 2 else {})
+            {"room_type": str(site % 3 if site % 17 else 0)}
+            | ({PEERS_ONLY_TAG: ""} if site % 2 else {})
             for site in range(site_count)
         ]
         space_uploads = build_uploads(prototypes, sample_counts, space, tags, means)

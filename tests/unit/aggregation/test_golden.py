@@ -7,7 +7,7 @@ from protoblend.aggregation import golden, verify_golden_digest
 from protoblend.aggregation.peer import blender as peer
 from protoblend.aggregation.peer import cold_start, rule
 from protoblend.aggregation.peer.cold_start import list_required_tags
-from protoblend.aggregation.peer.search import cells, survey
+from protoblend.aggregation.peer.search import cells, room_types, survey
 from protoblend.protocol.rounds import RoundRecord
 
 
@@ -41,6 +41,9 @@ def test_digest_depends_on_parameter(monkeypatch, name):
         (survey, "_COARSE_SITE_SHARE", 0.0),
         (peer, "PEERS_ONLY_TAG", "unused"),
         (cold_start, "list_required_tags", lambda tags, f=list_required_tags: f(tags)[:1]),
+        (rule, "_BANDWIDTH_GROWTH", 1.0),
+        (rule, "_SUFFICIENT_EVIDENCE", 5.0),
+        (room_types, "_MIN_STANDARD_SCORE", 100.0),
         (cells, "_CELL_SHARE", 0.3),
         (cells, "_CLASS_SHARE", 0.3),
         (cells, "_MAX_OUTLIER_SHARE", 0),

@@ -49,7 +49,7 @@ def test_mean_separates_cohorts_whose_empty_rooms_look_alike():
         assert {peer % 3 for peer in list_peers(prepared, SITE_ID)} == expected
 
 
-def test_sites_without_labels_change_no_other_blend():
+def test_sites_without_labels_are_no_peers():
     prototypes, sample_counts, means = build_fleet()
     sample_counts[:60] = 0
     uploads = build_uploads(prototypes, sample_counts, means=means)
@@ -79,3 +79,53 @@ def test_mean_of_one_site_gives_no_blend(classes):
     assert compute_blends(uploads)["reader"].classes == ()
     assert "fewer than 2" in prepare_round(uploads).explain_blend("reader")[0].unfilled_reason
     assert compute_blends(uploads, parameters={"min_cold_start_peers": 1})["reader"].classes
+
+
+def build_offset_fleet(site_count):
+    """Site i has room type i % 3. Large offsets along 8 directions dominate the distances."""
+    rng = np.random.default_rng(3)
+    prototypes, sample_counts = generate_fleet(site_count, 32, noise=0.05)
+    prototypes += 2 * rng.normal(size=(site_count, 1, 8)) @ rng.normal(size=(8, 32))
+    sample_counts[: site_count // 2] = 0
+    return prototypes, sample_counts, dict(enumerate(prototypes.mean(axis=1)))
+
+
+def compute_own_type_share(prepared, sites):
+    peers = [prepared.explain_blend(format_site_id(site))[0].peers for site in sites]
+    return np.mean(
+        [
+            sum(peer.weight for peer in site_peers if int(peer.site_id[-5:]) % 3 == site % 3)
+            for site, site_peers in zip(sites, peers, strict=True)
+        ]
+    )
+
+
+@pytest.mark.parametrize("site_count", [150, 900])
+@pytest.mark.parametrize("shift", [0, 1, None], ids=["right", "wrong", "missing"])
+def test_room_type_is_inferred_from_the_means_of_the_fleet(site_count, shift):
+    prototypes, sample_counts, means = build_offset_fleet(site_count)
+    tags = [{"room_type": str(site % 3)} for site in range(site_count)]
+    for site in range(0, site_count, 5):
+        tags[site] = {} if shift is None else {"room_type": str((site + shift) % 3)}
+    uploads, sites = build_uploads(prototypes, sample_counts, "a", tags, means), range(0, 75, 5)
+    assert compute_own_type_share(prepare_round(uploads), sites) > 0.95
+    unaided = prepare_round(uploads, parameters={"room_type_penalty": 0})
+    assert compute_own_type_share(unaided, sites) < 0.6
+
+
+def test_tags_that_the_means_do_not_confirm_exclude_no_peer():
+    prototypes, sample_counts, means = build_fleet()
+    sample_counts[0] = 0
+    tags = [{"room_type": str(value)} for value in np.random.default_rng(4).integers(4, size=120)]
+    prepared = prepare_round(build_uploads(prototypes, sample_counts, "a", tags, means))
+    peers = list_peers(prepared, SITE_ID)
+    assert {peer % 3 for peer in peers} == {0}
+    assert len({tags[peer]["room_type"] for peer in peers}) == 4
+
+
+def test_excluded_sites_do_not_train_the_room_types():
+    prototypes, sample_counts, means = build_offset_fleet(300)
+    tags = [{"room_type": str(site % 3 if site >= 100 else site % 2)} for site in range(300)]
+    uploads = build_uploads(prototypes, sample_counts, "a", tags, means)
+    blends = compute_blends(uploads, excluded_sites=tuple(uploads)[:100])
+    assert blends.items() >= compute_blends(dict(list(uploads.items())[100:])).items()

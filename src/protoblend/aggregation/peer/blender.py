@@ -12,10 +12,11 @@ from protoblend.aggregation.panels import Panels, build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.alignment import summarize_sites
 from protoblend.aggregation.peer.blending.targets import HOLDER_DTYPE
-from protoblend.aggregation.peer.blending.tiles import Fleet, Tile, blend_tile
+from protoblend.aggregation.peer.blending.tiles import Fleet, Reach, Tile, blend_tile
 from protoblend.aggregation.peer.cold_start import TagBlender, count_contributors
 from protoblend.aggregation.peer.search.cells import CentroidSearch, partition_space
 from protoblend.aggregation.peer.search.distances import SITE_MASK, compute_keys, decode_distances
+from protoblend.aggregation.peer.search.room_types import infer_room_types
 from protoblend.aggregation.peer.search.signatures import Signatures
 from protoblend.aggregation.peer.search.survey import Survey, estimate_space_statistics
 from protoblend.aggregation.sites import (
@@ -56,9 +57,14 @@ class PeerBlender:
         self._has_classes = noise > 0
         noise /= compute_lower_median(noise[survey.sample], default=1.0)
         self._distance_limits = rule.compute_distance_limits(survey.fleet_scale, noise, parameters)
+        # Without a mean, a site has no signal against which its tags could be checked.
+        self._may_widen = table.mean_addresses != 0
+        self._room_types = infer_room_types(table, thread_count) if self._may_widen.any() else None
         if self.uses_cells:
             self._cells = partition_space(signatures, survey, noise, parameters, thread_count)
             keys = self._cells.site_cells
+            # Their candidates are only outliers, so a wider search would find worse peers.
+            self._may_widen[self._cells.remote_sites] = False
         else:
             # Sites that are nearest to the same sampled site have peers in common.
             sample = signatures.select_rows(survey.sample)
@@ -123,8 +129,17 @@ class PeerBlender:
 
     def _blend_sites(self, sites: Integers, panels: Panels, output: TileBlends) -> Tile:
         queries, peers = self._signatures.select_queries(sites), panels.group_sites.ravel()
-        keys = compute_keys(panels, queries, sites, self._fleet.parameters)
-        return blend_tile(self._fleet, sites, peers, keys, self._distance_limits[sites], output)
+        parameters = self._fleet.parameters
+        keys = compute_keys(panels, queries, sites, parameters)
+        reach = Reach(self._distance_limits[sites], np.ones(len(sites)))
+        if self._room_types is not None:
+            deficits = rule.compute_label_deficits(queries.weights[:, :CLASS_COUNT])
+            limit_factors, bandwidth_factors, type_factors = rule.compute_growth_factors(
+                deficits * self._may_widen[sites], self._room_types.is_verified, parameters
+            )
+            self._room_types.penalize_keys(keys, sites, peers, type_factors)
+            reach = Reach(reach.limits * limit_factors, bandwidth_factors)
+        return blend_tile(self._fleet, sites, peers, keys, reach, output)
 
     def _find_refused(self, sites: Integers, tile: Tile) -> NDArray[np.bool_]:
         """Mark the cold starts that have fewer than `min_cold_start_peers` sites behind them.

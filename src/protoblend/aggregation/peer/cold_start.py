@@ -8,12 +8,12 @@ import numpy as np
 from protoblend.aggregation.arithmetic import Integers
 from protoblend.aggregation.panels import build_panels
 from protoblend.aggregation.peer import rule
-from protoblend.aggregation.peer.blending.tiles import Fleet, Tile, blend_tile
+from protoblend.aggregation.peer.blending.tiles import Fleet, Reach, Tile, blend_tile
 from protoblend.aggregation.peer.search.distances import SITE_MASK, compute_keys
 from protoblend.aggregation.peer.search.signatures import Centroids, Signatures
-from protoblend.aggregation.peer.search.survey import compute_bandwidths, sample_evenly
+from protoblend.aggregation.peer.search.survey import compute_bandwidths
 from protoblend.aggregation.quantization import Quantizer
-from protoblend.aggregation.sites import SiteTable, TileBlends, allocate_tile
+from protoblend.aggregation.sites import SiteTable, TileBlends, allocate_tile, sample_evenly
 from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, STATUS_TAG_PREFIX
 
@@ -123,4 +123,6 @@ class TagBlender:
     def _blend_keys(self, site: int, peers: Integers, keys: Integers, scale: float) -> Tile:
         limits = rule.compute_distance_limits(scale, np.zeros(1), self._fleet.parameters)
         output = allocate_tile(1, self._table.dimension)
-        return blend_tile(self._fleet, np.array([site]), peers, keys, limits, output)
+        return blend_tile(
+            self._fleet, np.array([site]), peers, keys, Reach(limits, np.ones(1)), output
+        )

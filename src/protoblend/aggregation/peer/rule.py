@@ -4,6 +4,7 @@ Everything here uses IEEE add, multiply, divide and square root in a fixed order
 squared Euclidean, and every constant is a ratio, so none depends on the scale of the features.
 """
 
+import functools
 from typing import NamedTuple
 
 import numpy as np
@@ -21,6 +22,13 @@ _MIN_DISTANCE = 1e-100
 # this factor.
 _WIDE_CUTOFF_SHARE = 0.25
 _MAX_WIDENING = 2.5
+# A site whose reliabilities add up to this chooses its peers by distance alone.
+_SUFFICIENT_EVIDENCE = 6.0
+# For a site without labels, the bandwidth and the distance limit grow by these multiples.
+_BANDWIDTH_GROWTH = 1.5
+_LIMIT_GROWTH = 3.0
+# The share of `room_type_penalty` that applies if the fleet's means do not confirm its tags.
+_UNVERIFIED_PENALTY_SHARE = 0.03
 
 
 class PeerParameters(NamedTuple):
@@ -51,6 +59,9 @@ class PeerParameters(NamedTuple):
     all_pairs_limit: float = 16384.0
     # The number of sites nearest to a cell's centroid with which its members are compared.
     candidate_count: float = 2048.0
+    # For a site with an unlabelled mean and no labels, the distance to a site of another room type
+    # grows by this multiple. See `compute_label_deficits`.
+    room_type_penalty: float = 10.0
 
 
 PARAMETER_RANGES = {
@@ -66,9 +77,10 @@ PARAMETER_RANGES = {
     "min_cold_start_peers": (1, 256),
     "all_pairs_limit": (0, 2**31),
     "candidate_count": (32, 16384),
+    "room_type_penalty": (0.0, 1e6),
 }
 # The parameters that algorithm version 1 lacks.
-VERSION_2_PARAMETERS = frozenset({"all_pairs_limit", "candidate_count"})
+VERSION_2_PARAMETERS = frozenset({"all_pairs_limit", "candidate_count", "room_type_penalty"})
 
 
 class Neighborhood(NamedTuple):
@@ -125,6 +137,27 @@ def compute_distance_limits(
     return fleet_scale * np.maximum(parameters.abstention_ratio, 1 + relative_noise)
 
 
+def compute_label_deficits(reliabilities: Floats) -> Floats:
+    """Return for each site a value from 1 (no labels) to 0 (labels of several classes).
+
+    The distances of a site with few classes measure its offset, which says little about its count
+    curve. So it averages over more sites, and prefers those of its room type.
+    """
+    evidence = functools.reduce(np.add, reliabilities.T)
+    deficits: Floats = np.maximum(1 - evidence / _SUFFICIENT_EVIDENCE, 0.0)
+    return deficits
+
+
+def compute_growth_factors(
+    deficits: Floats, are_types_verified: bool, parameters: PeerParameters
+) -> tuple[Floats, Floats, Floats]:
+    """Return the factors for the distance limit, the bandwidth and other room types' distances."""
+    penalty = parameters.room_type_penalty * (
+        1 if are_types_verified else _UNVERIFIED_PENALTY_SHARE
+    )
+    return 1 + _LIMIT_GROWTH * deficits, 1 + _BANDWIDTH_GROWTH * deficits, 1 + penalty * deficits
+
+
 @compile_subroutine
 def pool_distance(
     weighted_sum: float, evidence: float, own_evidence: float, parameters: PeerParameters
@@ -140,7 +173,12 @@ def pool_distance(
 
 @compile_subroutine
 def define_neighborhood(
-    nearest: float, bandwidth: float, limit: float, fleet_scale: float, parameters: PeerParameters
+    nearest: float,
+    bandwidth: float,
+    bandwidth_factor: float,
+    limit: float,
+    fleet_scale: float,
+    parameters: PeerParameters,
 ) -> Neighborhood:
     """Return a site's neighborhood, given the `nearest` and `bandwidth` distances up to `limit`.
 
@@ -148,6 +186,7 @@ def define_neighborhood(
     """
     # The lower bound keeps one clone of the site from cutting off all other peers.
     reference = max(nearest, 0.5 * min(bandwidth, fleet_scale))
+    bandwidth *= bandwidth_factor
     cutoff = reference + bandwidth * (parameters.max_exponent / parameters.sharpness)
     return Neighborhood(max(bandwidth, _MIN_DISTANCE), reference, min(cutoff, limit))
 

@@ -67,6 +67,15 @@ class Fleet(NamedTuple):
     is_offset_only: NDArray[np.bool_]
 
 
+class Reach(NamedTuple):
+    """`[query]`: how far each site looks for peers."""
+
+    # Sites past this distance are no peers.
+    limits: Floats
+    # Multiplies the site's bandwidth.
+    bandwidth_factors: Floats
+
+
 class Tile(NamedTuple):
     """A tile's blends, and the holders and weights behind them."""
 
@@ -98,10 +107,10 @@ def blend_tile(
     sites: Integers,
     peers: Integers,
     keys: Integers,
-    distance_limits: Floats,
+    reach: Reach,
     blends: TileBlends,
 ) -> Tile:
-    """Write the `blends` of `sites`, given their `keys` to `peers` and their `distance_limits`."""
+    """Write the `blends` of `sites`, given their `keys` to `peers`."""
     dimension, list_size = len(fleet.feature_weights), int(fleet.parameters.peer_count)
     tile = Tile(
         blends,
@@ -121,22 +130,27 @@ def blend_tile(
         OwnRows(np.empty(CLASS_COUNT, np.int64), np.empty(CLASS_COUNT), np.empty(CLASS_COUNT)),
         allocate_calibration(dimension),
     )
-    _blend_tile(fleet, sites, keys, distance_limits, tile, workspace)
+    _blend_tile(fleet, sites, keys, reach, tile, workspace)
     return tile
 
 
 @compile_kernel
 def _blend_tile(
-    fleet: Fleet, sites: Integers, keys: Integers, limits: Floats, tile: Tile, work: _Workspace
+    fleet: Fleet, sites: Integers, keys: Integers, reach: Reach, tile: Tile, work: _Workspace
 ) -> None:
-    selection = tile.selection
+    selection, limits = tile.selection, reach.limits
     nearest_keys = selection.sorted_batch[:BANDWIDTH_RANK]
     for query in range(len(sites)):
         count = find_smallest_keys(keys[query], encode_key(limits[query], SITE_MASK), nearest_keys)
         nearest = decode_distance(nearest_keys[0]) if count else 0.0
         bandwidth = decode_distance(nearest_keys[count - 1]) if count else 0.0
         neighborhood = define_neighborhood(
-            nearest, bandwidth, limits[query], fleet.scale, fleet.parameters
+            nearest,
+            bandwidth,
+            reach.bandwidth_factors[query],
+            limits[query],
+            fleet.scale,
+            fleet.parameters,
         )
         for field in range(len(neighborhood)):
             tile.neighborhoods[query, field] = neighborhood[field]

@@ -33,8 +33,8 @@ from protoblend.aggregation.peer.search.distances import (
     encode_key,
 )
 from protoblend.aggregation.peer.search.signatures import Centroids, Signatures
-from protoblend.aggregation.peer.search.survey import Survey, sample_evenly
-from protoblend.aggregation.sites import ROW_COUNT
+from protoblend.aggregation.peer.search.survey import Survey
+from protoblend.aggregation.sites import ROW_COUNT, sample_evenly, sample_irregularly
 from protoblend.protocol.limits import CLASS_COUNT
 
 Result = TypeVar("Result")
@@ -67,6 +67,7 @@ class Cells(NamedTuple):
     site_cells: Integers
     # `[cell]`: the site lists whose union is the cell's candidates.
     candidate_lists: list[list[Integers]]
+    remote_sites: Integers
 
     def list_candidates(self, cell: int) -> Integers:
         return np.unique(np.concatenate(self.candidate_lists[cell]))
@@ -125,8 +126,8 @@ def partition_space(
         return CentroidSearch(signatures, centroids, survey, parameters, thread_count)
 
     count = min(math.ceil(len(peers) / (candidate_count * _CELL_SHARE)), _MAX_CENTROID_COUNT)
-    sample = _sample_irregularly(peers, count * _TRAINING_SITES_PER_CENTROID)
-    search = create_search(signatures.select_rows(_sample_irregularly(peers, count)))
+    sample = sample_irregularly(peers, count * _TRAINING_SITES_PER_CENTROID)
+    search = create_search(signatures.select_rows(sample_irregularly(peers, count)))
     for _ in range(_ITERATION_COUNT):
         keys = search.find_nearest(sample)
         distances = decode_distances(keys)
@@ -159,16 +160,16 @@ def partition_space(
     max_count = candidate_count * _MAX_REMOTE_SHARE
     if len(remote_peers) <= max_count or not len(remote_sites):
         site_cells[remote_sites] = len(lists)
-        return Cells(site_cells, [*lists, [remote_peers]])
+        return Cells(site_cells, [*lists, [remote_peers]], remote_sites)
     # Medians of arbitrary groups lie in random directions from their common centre.
     count = min(_LISTS_PER_REMOTE_SITE * len(remote_peers) // max_count, _MAX_CENTROID_COUNT)
-    sample = _sample_irregularly(remote_peers, count * _TRAINING_SITES_PER_CENTROID)
+    sample = sample_irregularly(remote_peers, count * _TRAINING_SITES_PER_CENTROID)
     groups = np.array_split(sample, min(count, len(sample)))
     centroids = Centroids(signatures, groups, thread_count)
     search = create_search(centroids.rows._replace(weights=np.sign(centroids.rows.weights)))
     site_cells[remote_sites] = len(lists) + (search.find_nearest(remote_sites) & SITE_MASK)
     lists += [[sites] for sites in _list_by_rank(search, remote_peers, max_count)]
-    return Cells(site_cells, lists)
+    return Cells(site_cells, lists, remote_sites)
 
 
 def _compute_remote_radii(units: Floats, sample_distances: Floats) -> Floats:
@@ -178,13 +179,6 @@ def _compute_remote_radii(units: Floats, sample_distances: Floats) -> Floats:
     peers, and still has peers among the centroid's candidates.
     """
     return _REMOTE_RATIO * np.maximum(units, compute_finite_median(sample_distances))
-
-
-def _sample_irregularly(sites: Integers, count: int) -> Integers:
-    """Return up to `count` sites. Golden-ratio steps do not resonate with periodic site ids."""
-    fractions = np.arange(count) * 0x9E3779B9 % 2**32
-    positions: Integers = np.unique(fractions * len(sites) >> 32)
-    return sites[positions]
 
 
 def _group_sites(

@@ -17,7 +17,7 @@ from protoblend.aggregation.peer.search.distances import (
 )
 from protoblend.aggregation.peer.search.signatures import Signatures
 from protoblend.aggregation.quantization import Quantizer, create_quantizer
-from protoblend.aggregation.sites import ROW_COUNT
+from protoblend.aggregation.sites import ROW_COUNT, sample_evenly
 
 _SAMPLE_SIZE = 96
 # Below this many peers, 8-bit levels would save a few milliseconds at most.
@@ -76,12 +76,6 @@ def estimate_space_statistics(
             return survey
         del survey
     return build_survey(is_coarse=False)[0]
-
-
-def sample_evenly(sites: Integers, max_count: int) -> Integers:
-    """Return up to `max_count` evenly spaced `sites`."""
-    count = min(max_count, len(sites))
-    return sites[np.arange(count) * len(sites) // max(count, 1)]
 
 
 def compute_bandwidths(keys: Integers) -> Floats:

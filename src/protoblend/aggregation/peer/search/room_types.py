@@ -1,0 +1,165 @@
+"""Each site's room type, inferred from its unlabelled mean with its tag as the prior.
+
+A site with few labels is nearest to the sites that have its offset, but needs those that have its
+count curve and its range of counts. The room type predicts these. Tags can be wrong or missing, so
+a ridge classifier learns the types from the fleet's own means and tags, of which most are right.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.aggregation.arithmetic import Floats, Integers, compute_lower_median
+from protoblend.aggregation.matrices import invert_positive_definite, multiply_exactly
+from protoblend.aggregation.native.jit import compile_kernel, map_ranges
+from protoblend.aggregation.native.simd import view_row
+from protoblend.aggregation.peer.search.distances import SITE_MASK, decode_distance, encode_key
+from protoblend.aggregation.sites import SiteTable, sample_irregularly
+from protoblend.protocol.uploads import ROOM_TYPE_TAG
+
+Flags = NDArray[np.bool_]
+
+_NO_TYPE = -1
+_SAMPLE_SIZE = 384
+# A type with fewer sampled sites is not learned, and its sites keep their tag.
+_MIN_TYPE_SIZE = 6
+# In units of each feature's median absolute deviation.
+_MAX_DEVIATION = 6.0
+# The ridge, as shares of a feature's variance for each sampled site and for each feature.
+_RIDGE_PER_SITE = 0.003
+_RIDGE_PER_FEATURE = 0.03
+# The log odds of a site's own tag against each other type.
+_TAG_LOG_ODDS = 2.5
+_RELABELLING_COUNT = 3
+# The classifier must predict held-out tags better than the most common tag does, by this many
+# standard errors.
+_MIN_STANDARD_SCORE = 4.0
+_BLOCK_SIZE = 1024
+
+
+class RoomTypes(NamedTuple):
+    # `[site]`: an index that stands for a value of the tag, or -1.
+    indices: Integers
+    # Whether the means confirm the tags. If not, `indices` are the tags as they were uploaded.
+    is_verified: bool
+
+    def penalize_keys(
+        self, keys: Integers, sites: Integers, peers: Integers, factors: Floats
+    ) -> None:
+        """Multiply by its factor each site's distances to the `peers` of another room type."""
+        _penalize_keys(keys, self.indices[sites], self.indices[peers], factors)
+
+
+def infer_room_types(table: SiteTable, thread_count: int) -> RoomTypes:
+    """Return the room types of a space's sites. A site without a mean keeps its tag."""
+    known: dict[str | None, int] = {None: _NO_TYPE}
+    indices = (known.setdefault(tags.get(ROOM_TYPE_TAG), len(known) - 1) for tags in table.tags)
+    tagged = np.fromiter(indices, np.int64, len(table.tags))
+    is_eligible = (table.mean_addresses != 0) & (tagged != _NO_TYPE)
+    is_eligible[table.excluded_sites] = False
+    sample = sample_irregularly(np.flatnonzero(is_eligible), _SAMPLE_SIZE)
+    values, counts = np.unique(tagged[sample], return_counts=True)
+    types = values[counts >= _MIN_TYPE_SIZE]
+    if len(types) < 2:
+        return RoomTypes(tagged, is_verified=False)
+    sample = sample[np.isin(tagged[sample], types)]
+    classifier = _Classifier(_read_means(table, sample), tagged[sample, None] == types)
+    if not classifier.is_significant:
+        return RoomTypes(tagged, is_verified=False)
+    sites = np.flatnonzero((table.mean_addresses != 0) & np.isin(tagged, [_NO_TYPE, *types]))
+
+    def classify_range(start: int, stop: int) -> Integers:
+        block = sites[start:stop]
+        return classifier.predict(_read_means(table, block), tagged[block, None] == types)
+
+    inferred = tagged.copy()
+    parts = map_ranges(classify_range, len(sites), _BLOCK_SIZE, thread_count)
+    inferred[sites] = types[np.concatenate(parts)]
+    inferred[sample] = types[classifier.held_out_labels]
+    return RoomTypes(inferred, is_verified=True)
+
+
+class _Classifier:
+    """Ridge regression on one-hot types, calibrated by its leave-one-out predictions.
+
+    `is_tagged` is `[site, type]`. A sampled site whose tag is improbable is relabelled.
+    """
+
+    def __init__(self, means: Floats, is_tagged: Flags) -> None:
+        site_count, dimension = means.shape
+        self._center = compute_lower_median(means, default=0.0)
+        deviations = compute_lower_median(np.abs(means - self._center), default=0.0)
+        self._deviations = np.where(deviations > 0, deviations, np.inf)
+        features = self._standardize(means)
+        gram = multiply_exactly(features, features.T)
+        variance = math.fsum(gram.diagonal()) / features.size
+        ridge = variance * (_RIDGE_PER_SITE * site_count + _RIDGE_PER_FEATURE * dimension)
+        inverse = invert_positive_definite(gram + ridge * np.eye(site_count))
+        tags = labels = is_tagged.argmax(axis=1)
+        for iteration in range(_RELABELLING_COUNT):
+            targets = np.eye(is_tagged.shape[1])[labels]
+            coefficients = multiply_exactly(inverse, targets)
+            scores = targets - coefficients / inverse.diagonal()[:, None]
+            sizes = np.maximum(targets.sum(axis=0), 1)
+            self._type_scores = multiply_exactly(targets.T, scores) / sizes[:, None]
+            squares = np.square(scores - self._type_scores[labels])
+            self._variance = math.fsum(squares.ravel()) / (squares.size - site_count)
+            if iteration == 0:
+                # Before any relabelling, which would confirm itself.
+                predictions = self._decide(scores, np.zeros_like(is_tagged))
+                self.is_significant = _exceeds_chance(predictions == tags, sizes.max())
+                labels = predictions if self.is_significant else labels
+            else:
+                labels = self._decide(scores, is_tagged)
+        self.held_out_labels = labels
+        self._weights = multiply_exactly(features.T, coefficients)
+
+    def predict(self, means: Floats, is_tagged: Flags) -> Integers:
+        return self._decide(multiply_exactly(self._standardize(means), self._weights), is_tagged)
+
+    def _standardize(self, means: Floats) -> Floats:
+        """The last column is constant, so it is both the intercept and the largest magnitude."""
+        features = np.full((len(means), means.shape[1] + 1), _MAX_DEVIATION)
+        deviations = (means - self._center) / self._deviations
+        np.clip(deviations, -_MAX_DEVIATION, _MAX_DEVIATION, out=features[:, :-1])
+        return features
+
+    def _decide(self, scores: Floats, is_tagged: Flags) -> Integers:
+        """Return the most probable types, if scores are normal around those of their type."""
+        costs = -2 * self._variance * _TAG_LOG_ODDS * is_tagged
+        for column, type_scores in zip(scores.T, self._type_scores.T, strict=True):
+            costs += np.square(column[:, None] - type_scores)
+        labels: Integers = costs.argmin(axis=1)
+        return labels
+
+
+def _exceeds_chance(is_correct: Flags, majority_count: float) -> bool:
+    standard_error = math.sqrt(majority_count * (1 - majority_count / len(is_correct)))
+    return bool(is_correct.sum() - majority_count > _MIN_STANDARD_SCORE * standard_error)
+
+
+def _read_means(table: SiteTable, sites: Integers) -> Floats:
+    means = np.empty((len(sites), table.dimension))
+    _copy_rows(table.mean_addresses[sites], means)
+    return means
+
+
+@compile_kernel
+def _copy_rows(addresses: Integers, rows: Floats) -> None:
+    for position in range(len(addresses)):
+        source, target = view_row(addresses[position], rows.shape[1]), rows[position]
+        for index in range(len(source)):
+            target[index] = source[index]
+
+
+@compile_kernel
+def _penalize_keys(keys: Integers, types: Integers, peer_types: Integers, factors: Floats) -> None:
+    for query in range(len(keys)):
+        query_keys, own_type, factor = keys[query], types[query], factors[query]
+        for column in range(len(query_keys) if own_type != _NO_TYPE and factor > 1 else 0):
+            key, peer_type = query_keys[column], peer_types[column]
+            penalized = encode_key(decode_distance(key) * factor, key & SITE_MASK)
+            is_other = (peer_type != own_type) & (peer_type != _NO_TYPE)
+            query_keys[column] = penalized if is_other else key
