@@ -104,6 +104,17 @@ def test_noise_is_the_same_for_every_site_and_independent_for_another_amplitude(
     assert abs(np.corrcoef(noise[0], (doubled - unmasked)[0])[0, 1]) < 0.2
 
 
+def test_averaging_many_rounds_does_not_remove_the_noise():
+    prototypes, sample_counts, tags = build_tagged_fleet([])
+    sample_counts[:, 20] = 500 * np.eye(60)[0]
+    rng, rows = np.random.default_rng(1), []
+    for _ in range(40):
+        prototypes[1:] += 0.01 * rng.normal(size=prototypes[1:].shape)
+        uploads = add_tags_only_site(prototypes, sample_counts, tags, tags[0])
+        rows.append(prepare_round(uploads).compute_blends(["new"])[0].get_prototypes()[-1])
+    assert compute_rms(np.mean(rows, axis=0) - prototypes[0, 20]) > MIN_ERROR
+
+
 def build_bus(classes, rows):
     return create_upload("a", classes, [50] * len(classes), rows, {"room_type": "bus"})
 

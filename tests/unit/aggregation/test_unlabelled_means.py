@@ -85,7 +85,7 @@ def build_offset_fleet(site_count):
     """Site i has room type i % 3. Large offsets along 8 directions dominate the distances."""
     rng = np.random.default_rng(3)
     prototypes, sample_counts = generate_fleet(site_count, 32, noise=0.05)
-    prototypes += 2 * rng.normal(size=(site_count, 1, 8)) @ rng.normal(size=(8, 32))
+    prototypes += rng.normal(size=(site_count, 1, 8)) @ rng.normal(size=(8, 32))
     sample_counts[: site_count // 2] = 0
     return prototypes, sample_counts, dict(enumerate(prototypes.mean(axis=1)))
 
@@ -129,3 +129,16 @@ def test_excluded_sites_do_not_train_the_room_types():
     uploads = build_uploads(prototypes, sample_counts, "a", tags, means)
     blends = compute_blends(uploads, excluded_sites=tuple(uploads)[:100])
     assert blends.items() >= compute_blends(dict(list(uploads.items())[100:])).items()
+
+
+@pytest.mark.parametrize(("own_classes", "max_class"), [([], 5), ([0, 2], 5), ([1, 7], 7)])
+def test_small_room_gets_no_class_that_only_large_rooms_hold(own_classes, max_class):
+    prototypes, _ = generate_fleet(8, 32, cohort_count=1)
+    sample_counts = np.zeros((8, 21), int)
+    sample_counts[0, own_classes] = sample_counts[1:4, :6] = sample_counts[4:, :11] = 30
+    tags = [{"room_type": "small"}] * 4 + [{"room_type": "large"}] * 4
+    means = dict(enumerate(prototypes[:, :6].mean(axis=1)))
+    prepared = prepare_round(build_uploads(prototypes, sample_counts, "a", tags, means))
+    small, large = prepared.compute_blends([SITE_ID, format_site_id(7)])
+    assert (small.classes, large.classes) == (tuple(range(max_class + 1)), tuple(range(11)))
+    assert "other room types" in prepared.explain_blend(SITE_ID)[10].unfilled_reason

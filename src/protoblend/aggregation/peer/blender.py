@@ -107,6 +107,8 @@ class PeerBlender:
         if tile.selection.counts.any():
             cutoff = rule.Neighborhood(*tile.neighborhoods[0]).cutoff
             reason = f"no holder is similar enough: none is within distance {cutoff:.4g}"
+            if self._table.mean_addresses[site]:
+                reason += ", or only other room types reach this count"
         explanations = []
         for label, count in enumerate(tile.selection.counts[:, 0]):
             keys, weights = tile.selection.keys[label, 0, :count], tile.weights[label, 0, :count]
@@ -131,15 +133,20 @@ class PeerBlender:
         queries, peers = self._signatures.select_queries(sites), panels.group_sites.ravel()
         parameters = self._fleet.parameters
         keys = compute_keys(panels, queries, sites, parameters)
-        reach = Reach(self._distance_limits[sites], np.ones(len(sites)))
-        if self._room_types is not None:
-            deficits = rule.compute_label_deficits(queries.weights[:, :CLASS_COUNT])
-            limit_factors, bandwidth_factors, type_factors = rule.compute_growth_factors(
-                deficits * self._may_widen[sites], self._room_types.is_verified, parameters
-            )
-            self._room_types.penalize_keys(keys, sites, peers, type_factors)
-            reach = Reach(reach.limits * limit_factors, bandwidth_factors)
-        return blend_tile(self._fleet, sites, peers, keys, reach, output)
+        limits, types = self._distance_limits[sites], self._room_types
+        if types is None:
+            reach = Reach(limits, np.ones(len(sites)))
+            return blend_tile(self._fleet, sites, peers, keys, reach, output)
+        deficits = rule.compute_label_deficits(queries.weights[:, :CLASS_COUNT])
+        limit_factors, bandwidth_factors, type_factors = rule.compute_growth_factors(
+            deficits * self._may_widen[sites], types.is_verified, parameters
+        )
+        types.penalize_keys(keys, sites, peers, type_factors)
+        reach = Reach(limits * limit_factors, bandwidth_factors)
+        tile = blend_tile(self._fleet, sites, peers, keys, reach, output)
+        if parameters.room_type_penalty > 0:
+            types.limit_classes(sites, queries.addresses, tile.selection, output.support)
+        return tile
 
     def _find_refused(self, sites: Integers, tile: Tile) -> NDArray[np.bool_]:
         """Mark the cold starts that have fewer than `min_cold_start_peers` sites behind them.

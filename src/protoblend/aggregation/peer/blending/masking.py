@@ -22,6 +22,7 @@ _MIN_VALUE_SHARE = 2.0**-16
 _FALLBACK_VALUE_SHARE = 2.0**-3
 # The hash skips exponents, so that scaling every prototype by a power of two scales the noise.
 _SIGN_AND_MANTISSA_BITS = 0x807FFFFF
+_EXPONENT_STEP, _EXPONENT_BITS = np.uint64(1 << 52), np.uint64(0x7FF << 52)
 _COUNTER_STEP = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -64,25 +65,43 @@ def mask_class(
     dimension = len(feature_weights)
     prototype = view_row(records[label]["address"], dimension)
     step, span = _measure_classes(records, label, feature_weights)
-    squared_norm, min_share = min(fleet_scale, step), 0.0
+    squared_norm = min(fleet_scale, step)
     if algorithm_version >= 2:
         scale = fleet_scale if fleet_scale > 0 else span
         # `span` only limits the lower bound, since one wrong class can make it arbitrarily large.
         lower_bound = _MIN_DISTANCE_SHARE * min(max(scale, step), span)
         squared_norm = max(min(scale, step), lower_bound) if step > 0 else scale
-        min_share = _MIN_VALUE_SHARE if squared_norm > 0 else _FALLBACK_VALUE_SHARE
     # A uniform int64 has variance 2^126 / 3. Rounding gives a sole holder one `strength`.
     amplitude = np.float32(strength) * np.sqrt(3.0 * squared_norm / dimension) * 2.0**-63
-    relative_amplitude = np.float32(strength) * min_share * 2.0**-63
-    # The amplitudes are part of the seed, because two multiples of the same noise would reveal it.
-    seed = np.float64(amplitude).view(np.uint64)
-    seed = _hash_row(prototype, seed + _mix_bits(np.float64(relative_amplitude).view(np.uint64)))
+    min_share = _MIN_VALUE_SHARE if squared_norm > 0 else _FALLBACK_VALUE_SHARE
+    # The amplitude is part of the seed, because two multiples of the same noise would reveal it.
+    seed = _hash_row(prototype, np.float64(amplitude * (algorithm_version == 1)).view(np.uint64))
     for index in range(dimension):
-        bits = np.int64(_mix_bits(seed + np.uint64(index) * _COUNTER_STEP))
-        noise = bits * amplitude / feature_weights[index]
-        min_noise = bits * relative_amplitude * abs(prototype[index])
-        value = row[index] + (min_noise if abs(min_noise) > abs(noise) else noise)
-        row[index] = max(min(value, MAX_FLOAT32), -MAX_FLOAT32)
+        counter = seed + np.uint64(index) * _COUNTER_STEP
+        if algorithm_version == 1:
+            noise = np.int64(_mix_bits(counter)) * amplitude / feature_weights[index]
+        else:
+            magnitude = abs(np.float64(prototype[index]))
+            min_amplitude = strength * min_share * magnitude * 2.0**-63
+            noise = _draw_noise(
+                counter, max(amplitude / feature_weights[index], min_amplitude), magnitude
+            )
+        row[index] = max(min(row[index] + noise, MAX_FLOAT32), -MAX_FLOAT32)
+
+
+@compile_subroutine
+def _draw_noise(seed: np.uint64, amplitude: float, magnitude: float) -> float:
+    """Return a uniform int64 times a power of two, whose mean square is that of `amplitude`.
+
+    The draw depends only on `seed` and that power, relative to the masked value's `magnitude`. The
+    amplitude varies from round to round, and new draws in each round would average out.
+    """
+    power = np.float64(amplitude).view(np.uint64) & _EXPONENT_BITS
+    ratio = amplitude / np.uint64(power).view(np.float64)
+    if ratio * ratio > 1.0 + 3.0 * 2.0**-64 * _mix_bits(seed):
+        power += _EXPONENT_STEP
+    level = power - (np.float64(magnitude).view(np.uint64) & _EXPONENT_BITS)
+    return float(np.int64(_mix_bits(_mix_bits(~seed) + level)) * np.uint64(power).view(np.float64))
 
 
 @compile_subroutine

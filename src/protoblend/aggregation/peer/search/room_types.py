@@ -16,7 +16,9 @@ from protoblend.aggregation.matrices import invert_positive_definite, multiply_e
 from protoblend.aggregation.native.jit import compile_kernel, map_ranges
 from protoblend.aggregation.native.simd import view_row
 from protoblend.aggregation.peer.search.distances import SITE_MASK, decode_distance, encode_key
-from protoblend.aggregation.sites import SiteTable, sample_irregularly
+from protoblend.aggregation.peer.search.selection import Selection
+from protoblend.aggregation.sites import MEAN_ROW, SiteTable, sample_irregularly
+from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.uploads import ROOM_TYPE_TAG
 
 Flags = NDArray[np.bool_]
@@ -36,6 +38,8 @@ _RELABELLING_COUNT = 3
 # The classifier must predict held-out tags better than the most common tag does, by this many
 # standard errors.
 _MIN_STANDARD_SCORE = 4.0
+# A type's range of counts is known from this many selected prototypes of occupied rooms.
+_MIN_RANGE_EVIDENCE = 10
 _BLOCK_SIZE = 1024
 
 
@@ -50,6 +54,15 @@ class RoomTypes(NamedTuple):
     ) -> None:
         """Multiply by its factor each site's distances to the `peers` of another room type."""
         _penalize_keys(keys, self.indices[sites], self.indices[peers], factors)
+
+    def limit_classes(
+        self, sites: Integers, own_addresses: Integers, selection: Selection, support: Floats
+    ) -> None:
+        """Leave out each site's classes above those that it or a holder of its room type has.
+
+        A blend's highest class limits the site's counts, and a small room may be near large ones.
+        """
+        _limit_classes(self.indices, sites, own_addresses, selection, support)
 
 
 def infer_room_types(table: SiteTable, thread_count: int) -> RoomTypes:
@@ -163,3 +176,24 @@ def _penalize_keys(keys: Integers, types: Integers, peer_types: Integers, factor
             penalized = encode_key(decode_distance(key) * factor, key & SITE_MASK)
             is_other = (peer_type != own_type) & (peer_type != _NO_TYPE)
             query_keys[column] = penalized if is_other else key
+
+
+@compile_kernel
+def _limit_classes(
+    types: Integers, sites: Integers, own_addresses: Integers, selection: Selection, support: Floats
+) -> None:
+    """A site without a mean in `own_addresses` is skipped. A peer without a type matches all."""
+    for query in range(len(sites)):
+        own_type, max_label, evidence = types[sites[query]], -1, 0
+        if own_type == _NO_TYPE or own_addresses[query, MEAN_ROW] == 0:
+            continue
+        for label in range(CLASS_COUNT - 1, 0, -1):
+            for rank in range(selection.counts[label, query]):
+                peer_type = types[selection.keys[label, query, rank] & SITE_MASK]
+                evidence += peer_type in (own_type, _NO_TYPE)
+            if evidence > 0 or own_addresses[query, label] != 0:
+                max_label = max(max_label, label)
+            if evidence >= _MIN_RANGE_EVIDENCE:
+                for higher_label in range(max_label + 1, CLASS_COUNT):
+                    support[query, higher_label] = selection.counts[higher_label, query] = 0
+                break
