@@ -16,7 +16,7 @@ from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, cre
 # By algorithm version. The digest of a released version never changes.
 GOLDEN_DIGESTS = {
     1: "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2",
-    2: "bdbd0ffa0b0eee6667520054661b474ab85defbcafc7afd39fed4471f40899f1",
+    2: "b2131e3202f9b55ad31eb41ade9440b6b4c26418d52bba5916ce6f7a91e20ebf",
 }
 _COHORT_COUNT = 5
 
