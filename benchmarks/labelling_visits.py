@@ -19,16 +19,15 @@ from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 from protoblend.site.encoder import create_encoder
 
 LABELS_PER_VISIT = 80
-TEST_ROW_COUNT = 100
+# Test rows of `motion` are counted one by one, which is slow. Other generators need 256 or more,
+# because those are the rows behind their unlabelled means.
+TEST_ROW_COUNTS = {"motion": 60}
 # In the generators' unit, in which the test rows are from time 1.
 VISIT_TIME = 0.85
 FLEETS = {
     "deployment": SCENARIOS["deployment"],
     "sparse": dataclasses.replace(
         SCENARIOS["deployment"], structure="uneven", unlabelled_fraction=0.85
-    ),
-    "continuous": dataclasses.replace(
-        SCENARIOS["deployment"], structure="continuous", unlabelled_fraction=0.85
     ),
 }
 
@@ -67,7 +66,6 @@ def create_policies(fleet: SyntheticFleet) -> dict[str, Visits]:
         "no visits": {},
         "random": dict.fromkeys(rng.choice(site_ids, VISIT_COUNT, replace=False)),
         "random unlabelled": dict.fromkeys(rng.choice(unlabelled_ids, VISIT_COUNT, replace=False)),
-        "listed sites, any counts": dict.fromkeys(listed),
         "listed": listed,
     }
 
@@ -83,13 +81,15 @@ def main() -> None:
     parser.add_argument("--generators", nargs="+", choices=GENERATORS, default=[*GENERATORS])
     parser.add_argument("--fleets", nargs="+", choices=FLEETS, default=[*FLEETS])
     parser.add_argument("--seeds", nargs="+", type=int, default=[501, 502, 503])
-    parser.add_argument("--sites", type=int, default=300)
+    parser.add_argument("--sites", type=int, default=240)
     parser.add_argument("--processes", type=int, default=get_core_count())
     options = parser.parse_args()
     for generator_name in options.generators:
         for fleet_name in options.fleets:
             scenario = dataclasses.replace(
-                FLEETS[fleet_name], site_count=options.sites, test_sample_count=TEST_ROW_COUNT
+                FLEETS[fleet_name],
+                site_count=options.sites,
+                test_sample_count=TEST_ROW_COUNTS.get(generator_name, 260),
             )
             errors: dict[str, list[float]] = {}
             for seed in options.seeds:

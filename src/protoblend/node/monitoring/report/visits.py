@@ -27,8 +27,8 @@ _TAG_COST = 1.5
 # The cost of each multiple of the typical squared distance within a cohort, beyond the first.
 _DISTANCE_COST = 1.5
 _MAX_DEVIATION_COUNT = 10.0
-# The share of a site's error that only its own labels remove.
-_OWN_ERROR = 0.25
+# The worth of a site's own labels to itself. Its first similar site with labels is worth 0.5.
+_OWN_GAIN = 2.0
 # A visit labels the counts whose gain is at least this share of the largest.
 _MIN_GAIN_SHARE = 0.1
 # A room type without labels is assumed to hold up to this count.
@@ -88,7 +88,7 @@ class VisitPlanner:
         visits: list[LabellingVisit] = []
         while len(visits) < VISIT_COUNT and is_open.any():
             needs = weights[:, None] * frequencies / ((1 + coverage) * (2 + coverage))
-            gains = is_open * (similarities @ needs + _OWN_ERROR * frequencies)
+            gains = is_open * (similarities @ needs + _OWN_GAIN * frequencies)
             index = int(gains.sum(axis=1).argmax())
             counts = np.flatnonzero(gains[index] >= _MIN_GAIN_SHARE * gains[index].max())
             site = sites[index]
