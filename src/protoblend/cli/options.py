@@ -32,8 +32,8 @@ def create_group(help_text: str) -> typer.Typer:
     )
 
 
-def _import_aiohttp() -> None:
-    """On import, aiohttp parses the system's CAs twice. An admin client trusts none of them."""
+def import_aiohttp() -> None:
+    """On import, aiohttp parses the system's CAs twice. No command trusts any of them."""
     previous_path = os.environ.get("SSL_CERT_FILE")
     os.environ["SSL_CERT_FILE"] = os.devnull
     importlib.import_module("aiohttp")
@@ -49,7 +49,7 @@ def call_cluster(
     """Run `operation` with an admin client for the cluster in `directory`."""
     import asyncio
 
-    _import_aiohttp()
+    import_aiohttp()
     from protoblend.admin.client.api import AdminClient
     from protoblend.config.cluster import load_cluster
 

@@ -13,6 +13,7 @@ import msgspec
 
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.uploads import Upload, create_upload, downgrade_upload
+from protoblend.runtime.memory import release_free_memory
 from protoblend.site.client.state import Outbox
 from protoblend.site.errors import StateError
 from protoblend.site.model import SiteModel
@@ -42,9 +43,13 @@ class SavedModel:
         """Save when the block ends. A failure is logged, and the next save catches up."""
         with self._disk_lock:
             with self._model_lock:
+                # The block may fit the model, in another thread than the last fit.
+                release_free_memory()
                 yield self._store
+                release_free_memory()
             with contextlib.suppress(StateError):
                 self.save()
+            release_free_memory()
 
     def save(self) -> None:
         """Raises `StateError`."""

@@ -1,0 +1,48 @@
+# The agent's input
+
+## Problem
+
+The agent took every column except `label` and `time` as a feature, by position. With 64 features
+and a true MAE of 0.00, reversed columns after a restart gave 3.92, a changed `device_id` 5.39, and
+a row counter 0.93. All three now give 0.00. Nothing was logged in any of them.
+
+## Which columns are features
+
+| Option | Why not |
+|---|---|
+| Require a list of features | Breaks every existing command line |
+| Names only | Misses a counter called `tick` |
+| Hold back the first rows and inspect them | A slow sensor's first counts would wait for 32 rows |
+| **Names at once, values later** | Chosen. When row 32 shows a counter, the column is removed from the saved samples too. The result does not depend on how the input is batched |
+
+A name is an identifier only if all of its words are, or its last word is one such as `id` or `seq`,
+because `doppler_index` is a feature. A counter must increase in all 32 rows and hold integers,
+constant steps or Unix times, so that a slow drift is kept.
+
+The first version looked for text columns before starting the site. A fault test hung on it: an agent
+with a header and no row joined no round. The check now runs after the start.
+
+## Short rows
+
+A row without its final, empty label cell was accepted. It cannot be told from a row that lost a
+feature, whose label is then counted as a feature, so both are now invalid.
+
+## Times
+
+`1801011012345` was read as ISO 8601, in the year 1801, and `20270108` as 234 days after 1970. Numbers
+now never reach the ISO parser. The first value decides whether a column holds compact dates, so an
+uptime cannot become one. Rewriting a sample file in 56 ways found one silent misreading: a
+spreadsheet's day number, which looks like seconds since midnight. It now warns and has a format.
+Day-first and month-first dates, thousands separators and typographic minus signs are refused.
+
+## Speed
+
+CPU seconds to read the rows into batches, single runs on a busy machine:
+
+| | 100,000 rows of 64 | 20,000 rows of 512 |
+|---|---|---|
+| `float` for each cell, through a thread and a queue | 2.18 | 2.44 |
+| Without the thread, for a file | 2.07 | 1.33 |
+| Also adjacent features as one JSON array, through msgspec | 1.24 | 0.55 |
+
+Any row that the JSON decoder refuses takes the general path. A fuzz target checks that both agree.
