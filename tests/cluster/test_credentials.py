@@ -107,6 +107,8 @@ def test_a_stolen_bundle_holds_no_token_and_is_refused_after_the_rotations(local
         assert (
             call_until_answered(cluster, old_cluster.admin_token, "GET", path, None, name)[0] == 401
         )
+    environment = os.environ | {TOKEN_VARIABLE: old_cluster.admin_token}
+    assert "replaced" in run_cli("status", *option, env=environment, expected_status=1).stderr
     assert enroll_sites(cluster) == tokens
     run_round(cluster, tokens)
 

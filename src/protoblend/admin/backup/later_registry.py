@@ -20,6 +20,7 @@ from protoblend.commit_log.registry import Registry
 from protoblend.commit_log.snapshots import decode_state
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.config.cluster import CLUSTER_CONFIG_FILE, Cluster, load_cluster
+from protoblend.protocol.errors import ProblemError
 from protoblend.runtime.files import write_file
 
 # In a cluster directory: the clusters that were restored or recovered from it.
@@ -106,5 +107,9 @@ def _get_newest(registries: Sequence[Registry]) -> Registry:
 
 async def _request_snapshot(cluster: Cluster) -> bytes | None:
     async with AdminClient(cluster) as client:
-        status = await collect_status(client)
+        try:
+            status = await collect_status(client)
+        except ProblemError:
+            # A successor at the same addresses may have another admin token.
+            return None
         return await client.get_snapshot() if status.has_commit_log else None

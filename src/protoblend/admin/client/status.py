@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -10,7 +10,9 @@ from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.processes import find_node_pid
 from protoblend.protocol.admin import NodeAddress, NodeStatus, NodeSummary
-from protoblend.protocol.errors import ProblemError
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+
+_TOKEN_ERROR_CODES = (ErrorCode.UNAUTHORIZED, ErrorCode.FORBIDDEN)
 
 
 class ClusterStatus(msgspec.Struct, kw_only=True):
@@ -37,11 +39,15 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
 
 
 async def collect_status(client: AdminClient) -> ClusterStatus:
-    """Ask all nodes at once. A node is ready only if it says so itself."""
+    """Ask all nodes at once. A node is ready only if it says so itself.
+
+    Raises `ProblemError` if the nodes refuse the token, which says nothing about their health.
+    """
     nodes = client.cluster.nodes
     answers = await asyncio.gather(*(_request_status(client, node) for node in nodes))
     if not any(isinstance(answer, NodeStatus) for answer in answers):
         view = await _request_balancer_status(client)
+        _raise_token_error([] if view else answers)
         # Each summary of a live node is that node's own heartbeat.
         live_names = {summary.name for summary in view.nodes if summary.pid} if view else set()
         answers = [
@@ -69,7 +75,11 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
     removed_names = client.cluster.config.removed_node_names
     # Nodes that were added from another copy of the cluster directory.
     summaries += [node for name, node in reported.items() if name not in removed_names]
-    silent = [node for node, answer in zip(nodes, answers, strict=True) if isinstance(answer, str)]
+    silent = [
+        node
+        for node, answer in zip(nodes, answers, strict=True)
+        if isinstance(answer, ProblemError)
+    ]
     return ClusterStatus(
         cluster_id=best_view.cluster_id,
         round=best_view.round,
@@ -82,14 +92,14 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
     )
 
 
-async def _request_status(client: AdminClient, node: NodeAddress) -> NodeStatus | str:
+async def _request_status(client: AdminClient, node: NodeAddress) -> NodeStatus | ProblemError:
     try:
         status = await client.get_status(node.name)
     except ProblemError as error:
-        return error.detail
+        return error
     if (status.cluster_id, status.name) != (client.cluster.config.cluster_id, node.name):
         url = client.cluster.get_direct_url(node)
-        return f"{url} answers as {status.name} of cluster {status.cluster_id}"
+        return UnavailableError(f"{url} answers as {status.name} of cluster {status.cluster_id}")
     return status
 
 
@@ -101,8 +111,15 @@ async def _request_balancer_status(client: AdminClient) -> NodeStatus | None:
         return_exceptions=True,
     )
     views = [result for result in results if isinstance(result, NodeStatus)]
+    _raise_token_error([] if views else results)
     own_views = [view for view in views if view.cluster_id == cluster.config.cluster_id]
     return max(own_views, key=_rank_view, default=None)
+
+
+def _raise_token_error(answers: Sequence[object]) -> None:
+    for answer in answers:
+        if isinstance(answer, ProblemError) and answer.code in _TOKEN_ERROR_CODES:
+            raise answer
 
 
 def _rank_view(view: NodeStatus) -> tuple[bool, bool, int]:
@@ -110,7 +127,10 @@ def _rank_view(view: NodeStatus) -> tuple[bool, bool, int]:
 
 
 def _summarize_node(
-    client: AdminClient, node: NodeAddress, answer: NodeStatus | str, reported: NodeSummary | None
+    client: AdminClient,
+    node: NodeAddress,
+    answer: NodeStatus | ProblemError,
+    reported: NodeSummary | None,
 ) -> NodeSummary:
     if isinstance(answer, NodeStatus):
         return next(summary for summary in answer.nodes if summary.name == node.name)

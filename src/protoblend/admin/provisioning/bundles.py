@@ -46,7 +46,7 @@ AGGREGATOR_COUNTS = (1, 3, 5, 7)
 _LEVEL_1_SECRET_FILES = (DEFAULT_FILES.token_secret, DEFAULT_FILES.admin_token)
 _IDENTITY_FILES = (DEFAULT_FILES.ca_certificate, CA_KEY_FILE, DEFAULT_FILES.admin_token)
 # The certificate generation of new bundles. Without the file, nodes require none.
-_GENERATION_FILE = "nodes.generation"
+_GENERATION_FILE = "certificates.generation"
 _NODE_SPECIFIC_FIELDS = {"cluster_id", "node", "aggregators", "commit_log", "listen_host", "files"}
 
 

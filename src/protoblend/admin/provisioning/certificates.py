@@ -113,6 +113,8 @@ def create_authority(directory: Path) -> CertificateAuthority:
 
 
 def load_authority(directory: Path) -> CertificateAuthority:
+    if not (directory / CA_KEY_FILE).exists():
+        raise AdminError(f"{directory} has no {CA_KEY_FILE}, so it cannot issue certificates")
     certificate = load_certificates(directory / DEFAULT_FILES.ca_certificate)[0]
     return CertificateAuthority(certificate, load_generated_key(directory / CA_KEY_FILE))
 
