@@ -1,7 +1,6 @@
 """Operators, the audit log, the inventory, and what a stolen bundle is worth."""
 
 import os
-import shutil
 import time
 
 import pytest
@@ -9,7 +8,7 @@ import pytest
 from protoblend.config.cluster import TOKEN_VARIABLE, load_cluster
 from tests.support.api_client import MSGPACK, ApiClient
 from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json
-from tests.support.credentials import find_exposed_tokens, list_open_ports
+from tests.support.credentials import copy_bundle, find_exposed_tokens, list_open_ports
 from tests.support.operations import call_until_answered, enroll_sites, run_round, send_uploads
 
 
@@ -91,7 +90,7 @@ def test_a_stolen_bundle_holds_no_token_and_is_refused_after_the_rotations(local
     old_cluster = local.cluster
     tokens = enroll_sites(old_cluster)
     run_round(old_cluster, tokens)
-    stolen_bundle = shutil.copytree(local.directory / "node1", tmp_path / "stolen")
+    stolen_bundle = copy_bundle(local.directory / "node1", tmp_path / "stolen")
     assert find_exposed_tokens(stolen_bundle, [*tokens.values(), old_cluster.admin_token]) == []
     assert len(list_open_ports(old_cluster, stolen_bundle)) == 9
 

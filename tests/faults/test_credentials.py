@@ -13,7 +13,7 @@ from protoblend.config.cluster import TOKEN_VARIABLE, load_cluster
 from protoblend.protocol.admin import Versions
 from tests.support.api_client import create_upload_body
 from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json, wait_until
-from tests.support.credentials import find_exposed_tokens, list_open_ports
+from tests.support.credentials import copy_bundle, find_exposed_tokens, list_open_ports
 from tests.support.faults.cluster import FaultCluster
 from tests.support.faults.load import run_load
 from tests.support.operations import call_until_answered, enroll_sites, get_nodes, run_round
@@ -31,7 +31,7 @@ async def rotate_secrets(directory, *secrets):
 async def test_secrets_rotate_under_load(create_cluster, monkeypatch, tmp_path, has_down_node):
     cluster = await create_cluster(worker_count=1)
     directory = cluster.local.directory
-    stolen_bundle = shutil.copytree(directory / "worker1", tmp_path / "stolen")
+    stolen_bundle = copy_bundle(directory / "worker1", tmp_path / "stolen")
     monkeypatch.setenv(TOKEN_VARIABLE, await cluster.admin.add_operator("load", "admin"))
     async with AdminClient(load_cluster(directory), 60) as cluster.admin, run_load(cluster) as load:
         if has_down_node:
@@ -70,7 +70,7 @@ async def test_a_released_cluster_upgrades_and_recovers_from_a_theft(released_cl
     path = "/v1/sites/bus-0/rounds/1/uploads/0"
     upload = create_upload_body()
     assert call_until_answered(cluster, tokens["bus-0"], "PUT", path, upload, "worker1")[0] == 201
-    stolen_bundle = shutil.copytree(local.directory / "worker1", tmp_path / "stolen")
+    stolen_bundle = copy_bundle(local.directory / "worker1", tmp_path / "stolen")
     all_tokens = [*tokens.values(), cluster.admin_token]
     assert find_exposed_tokens(stolen_bundle, all_tokens) == all_tokens
 

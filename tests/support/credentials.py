@@ -2,14 +2,33 @@
 
 import contextlib
 import http.client
+import os
 import ssl
+from pathlib import Path
 
 from protoblend.protocol.tokens import SITE_TOKEN_PREFIX, create_site_token, parse_site_token
 
 
+def read_files(directory):
+    """Yield each file's path and content, unless a running node deletes it meanwhile."""
+    for parent, _, names in os.walk(directory):
+        for path in (Path(parent, name) for name in names):
+            with contextlib.suppress(FileNotFoundError):
+                yield path, path.read_bytes()
+
+
+def copy_bundle(source, destination):
+    """Copy the bundle of a node that may be running, with its data."""
+    for path, content in read_files(source):
+        target = destination / path.relative_to(source)
+        target.parent.mkdir(parents=True, exist_ok=True)
+        target.write_bytes(content)
+    return destination
+
+
 def find_exposed_tokens(directory, tokens):
     """Return the tokens that a file under `directory` contains, or is the key of."""
-    contents = [path.read_bytes() for path in directory.rglob("*") if path.is_file()]
+    contents = [content for _, content in read_files(directory)]
 
     def is_exposed(token):
         if token.startswith(SITE_TOKEN_PREFIX):
