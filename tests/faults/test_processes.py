@@ -50,7 +50,9 @@ async def test_majority_fails(create_cluster, node_count, fault, moment):
 
 
 @pytest.mark.parametrize(
-    ("node_count", "fault", "moment"), create_matrix((3, 5), ("kill", "kill-etcd"), MOMENTS)
+    ("node_count", "fault", "moment"),
+    create_matrix((3, 5), ("kill", "kill-etcd"), MOMENTS)
+    + create_matrix([3], ["kill-front-ends"], MOMENTS),
 )
 async def test_every_node_fails(create_cluster, node_count, fault, moment):
     cluster = await create_cluster(node_count)

@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 from protoblend.admin.provisioning.nodes import add_node
+from protoblend.admin.provisioning.processes import list_front_end_pids
 from protoblend.config.cluster import load_cluster
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.uploads import encode_upload
@@ -122,9 +123,10 @@ class FaultCluster:
         assert await asyncio.to_thread(self.local.stop, names) == list(names)
 
     @contextlib.asynccontextmanager
-    async def pause_nodes(self, *names, node=True, etcd=True):
+    async def pause_nodes(self, *names, node=True, front_ends=True, etcd=True):
         """Pause the node processes, their etcd members, or both, until the block ends."""
         pids = [self.local.get_pid(name) for name in names if node]
+        pids += [child for pid in pids if front_ends for child in list_front_end_pids(pid)]
         pids += [self.get_etcd_pid(name) for name in names if etcd and name in self.names]
         try:
             await asyncio.gather(*map(pause_process, pids))

@@ -1,9 +1,11 @@
 """Process faults as async context managers. The nodes run again when the block ends."""
 
 import contextlib
+import functools
 import os
 import signal
 
+from protoblend.admin.provisioning.processes import is_process_alive, list_front_end_pids
 from tests.support.cluster import wait_until
 
 
@@ -30,6 +32,17 @@ async def kill_members(cluster, *names):
     await wait_until(lambda: all(cluster.get_etcd_pid(n) not in (None, pids[n]) for n in names))
 
 
+@contextlib.asynccontextmanager
+async def signal_front_ends(cluster, *names, signal_number):
+    """The nodes replace their front ends by themselves."""
+    pids = [pid for name in names for pid in list_front_end_pids(cluster.local.get_pid(name))]
+    assert pids
+    for pid in pids:
+        os.kill(pid, signal_number)
+    yield
+    await wait_until(lambda: not any(map(is_process_alive, pids)))
+
+
 PROCESS_FAULTS = {
     "kill": kill_nodes,
     "restart": restart_nodes,
@@ -37,4 +50,9 @@ PROCESS_FAULTS = {
     "pause-node": lambda cluster, *names: cluster.pause_nodes(*names, etcd=False),
     "pause-etcd": lambda cluster, *names: cluster.pause_nodes(*names, node=False),
     "kill-etcd": kill_members,
+    "pause-state": lambda cluster, *names: cluster.pause_nodes(
+        *names, front_ends=False, etcd=False
+    ),
+    "kill-front-ends": functools.partial(signal_front_ends, signal_number=signal.SIGKILL),
+    "pause-front-ends": functools.partial(signal_front_ends, signal_number=signal.SIGSTOP),
 }

@@ -238,7 +238,13 @@ class HttpConnection(asyncio.Protocol):
         try:
             self._parser.feed_data(data)
             is_valid = self._unparsed_size_bytes <= MAX_HEAD_SIZE_BYTES
-        except (httptools.HttpParserError, httptools.HttpParserUpgrade):
+        except httptools.HttpParserUpgrade:
+            # The parser has skipped the body and what follows, so the connection ends here.
+            assert self._queue
+            request, self._parser = self._queue[-1], None
+            request.keeps_alive = False
+            is_valid = not {b"content-length", b"transfer-encoding"} & request.headers.keys()
+        except httptools.HttpParserError:
             is_valid = False
         if not is_valid:
             self._parser = None

@@ -66,7 +66,7 @@ class Listener:
         context: ssl.SSLContext,
         buffer_size_bytes: int,
     ) -> None:
-        # Seconds to leave each new connection to the other processes.
+        # If not zero, connections are accepted one at a time, each after this delay.
         self.delay_seconds = 0.0
         self._server = server
         self._server.setblocking(False)
@@ -91,15 +91,15 @@ class Listener:
             self._loop.remove_reader(self._server.fileno())
             self._loop.call_later(self.delay_seconds, self._resume_accepting)
         else:
-            self._accept_connections()
+            self._accept_connections(_MAX_ACCEPTS_PER_ITERATION)
 
     def _resume_accepting(self) -> None:
         if self._server.fileno() >= 0:
             self._watch_socket()
-            self._accept_connections()
+            self._accept_connections(1)
 
-    def _accept_connections(self) -> None:
-        for _ in range(_MAX_ACCEPTS_PER_ITERATION):
+    def _accept_connections(self, max_count: int) -> None:
+        while max_count:
             try:
                 connection = self._server.accept()[0]
             except (BlockingIOError, ConnectionAbortedError):
@@ -112,6 +112,7 @@ class Listener:
             if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _TCP_CLOSE_WAIT:
                 connection.close()
                 continue
+            max_count -= 1
             is_full = connection.fileno() >= self._max_descriptor
             spawn_task(self._start_connection(connection))
             if is_full:

@@ -41,6 +41,8 @@ _SPARE_CONNECTION_COUNT = 256
 # others have left for a moment.
 _MAX_CONNECTION_SHARE = 1.1
 _ACCEPT_DELAY_SECONDS = 0.002
+# Leaves handshakes a tenth of the process's time at most.
+_OVERLOADED_ACCEPT_DELAY_SECONDS = 0.05
 
 
 class FrontEndServer:
@@ -49,7 +51,8 @@ class FrontEndServer:
         self._settings = settings
         self._connections: dict[HttpConnection, None] = {}
         self._state = StateClient(self._handle_status)
-        self._site_api = SiteApi(self._state, UploadAdmission())
+        self._admission = UploadAdmission()
+        self._site_api = SiteApi(self._state, self._admission)
         self._forwarder = Forwarder(self._state, settings.api_socket_name)
         self._listener = Listener(
             socket.socket(fileno=settings.listener_descriptor),
@@ -86,10 +89,14 @@ class FrontEndServer:
             for connection in list(self._connections):
                 connection.drain()
         else:
-            max_count = _MAX_CONNECTION_SHARE * status.mean_connection_count + 2
-            is_ahead = len(self._connections) > max_count
-            self._listener.delay_seconds = _ACCEPT_DELAY_SECONDS if is_ahead else 0.0
+            self._listener.delay_seconds = self._choose_accept_delay(status)
         self._state.send_report(len(self._connections))
+
+    def _choose_accept_delay(self, status: messages.Status) -> float:
+        if self._admission.is_overloaded:
+            return _OVERLOADED_ACCEPT_DELAY_SECONDS
+        max_count = _MAX_CONNECTION_SHARE * status.mean_connection_count + 2
+        return _ACCEPT_DELAY_SECONDS if len(self._connections) > max_count else 0.0
 
     def _close_stalled_connections(self, now: float) -> None:
         for connection in list(self._connections):

@@ -6,6 +6,7 @@ decides its answer.
 
 import functools
 import re
+import time
 from collections.abc import Callable
 from typing import NamedTuple
 from urllib.parse import parse_qsl, unquote
@@ -152,9 +153,16 @@ class SiteApi:
             request,
             key.site_id,
             messages.PutUpload(key.round, key.sequence, content),
-            functools.partial(_send_receipt, request, key),
+            functools.partial(self._send_upload_receipt, request, key, time.monotonic()),
             self._admission.end_upload,
         )
+
+    def _send_upload_receipt(
+        self, request: Request, key: _UploadKey, start_time: float, reply: messages.ReceiptReply
+    ) -> None:
+        if reply.is_new:
+            self._admission.record_commit(time.monotonic() - start_time)
+        _send_receipt(request, key, reply)
 
     def _parse_upload_key(
         self, request: Request, site_id: str, round_text: str, sequence_text: str

@@ -1,0 +1,33 @@
+"""Runs a front end's HTTP connection without a socket."""
+
+from protoblend.node.frontend.http import HttpConnection
+
+
+class RecordingTransport:
+    def __init__(self):
+        self.output = b""
+        self.is_closed = self.is_reading_paused = False
+
+    def write(self, data):
+        self.output += data
+
+    def is_closing(self):
+        return self.is_closed
+
+    def close(self):
+        self.is_closed = True
+
+    abort = close
+
+    def pause_reading(self):
+        self.is_reading_paused = True
+
+    def resume_reading(self):
+        self.is_reading_paused = False
+
+
+def open_connection(handle_request):
+    """Return the connection and its transport."""
+    connection, transport = HttpConnection(handle_request, {}), RecordingTransport()
+    connection.connection_made(transport)
+    return connection, transport
