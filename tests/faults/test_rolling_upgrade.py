@@ -3,6 +3,7 @@
 import pytest
 
 from protoblend.admin.client.api import AdminClient
+from protoblend.admin.provisioning.bundles import plan_cluster
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION
 from tests.support.cluster import MANUAL_ROUND_SECONDS, print_node_logs, run_cli, wait_until
@@ -15,10 +16,15 @@ from tests.support.released import create_released_environment
 @pytest.mark.parametrize("stop", [FaultCluster.stop_nodes, FaultCluster.kill_nodes])
 async def test_an_upgrade_loses_nothing_and_fails_no_round(tmp_path, seed, stop):
     directory, environment = tmp_path / "cluster", create_released_environment()
-    options = "--nodes", 3, "--workers", 1, "--round-interval", MANUAL_ROUND_SECONDS
-    run_cli("cluster", "up", directory, *options, env=environment)
+    nodes = plan_cluster([None] * 3, [None]).nodes
+    hosts = [f"--host={node.host}:{node.port}" for node in nodes[:3]]
+    options = f"--worker={nodes[3].host}:{nodes[3].port}", "--round-interval", MANUAL_ROUND_SECONDS
+    run_cli("cluster", "init", directory, *hosts, *options, env=environment)
     local = LocalCluster(directory)
     try:
+        for name in local.node_names:
+            local.start_node(name, environment)
+        local.wait_until_ready()
         async with AdminClient(local.cluster, retry_seconds=60) as admin:
             cluster = FaultCluster(local, admin, None, seed)
             async with run_load(cluster, round_interval_seconds=4) as load:

@@ -1,7 +1,5 @@
 """Options and helpers that several commands share."""
 
-import importlib
-import os
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
@@ -32,24 +30,12 @@ def create_group(help_text: str) -> typer.Typer:
     )
 
 
-def import_aiohttp() -> None:
-    """On import, aiohttp parses the system's CAs twice. No command trusts any of them."""
-    previous_path = os.environ.get("SSL_CERT_FILE")
-    os.environ["SSL_CERT_FILE"] = os.devnull
-    importlib.import_module("aiohttp")
-    if previous_path is None:
-        del os.environ["SSL_CERT_FILE"]
-    else:
-        os.environ["SSL_CERT_FILE"] = previous_path
-
-
 def call_cluster(
     directory: Path, operation: "Callable[[AdminClient], Awaitable[_Result]]"
 ) -> _Result:
     """Run `operation` with an admin client for the cluster in `directory`."""
     import asyncio
 
-    import_aiohttp()
     from protoblend.admin.client.api import AdminClient
     from protoblend.config.cluster import load_cluster
 

@@ -14,7 +14,6 @@ from protoblend.cli.column_options import (
     TimeFormatOption,
     parse_column_options,
 )
-from protoblend.cli.options import import_aiohttp
 from protoblend.cli.output import format_count, print_line
 from protoblend.errors import ExpectedError
 
@@ -89,7 +88,6 @@ def run_site(
     import logging
     import sys
 
-    import_aiohttp()
     from protoblend.site.agent.features import match_features
     from protoblend.site.agent.processor import RowProcessor
     from protoblend.site.agent.rows import RowReader

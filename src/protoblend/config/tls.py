@@ -1,48 +1,31 @@
-"""TLS contexts for a node. TLS 1.2 is the minimum."""
+"""TLS contexts for a node's traffic with other nodes and with etcd."""
 
 import ssl
-from pathlib import Path
 
 from protoblend.config.generations import read_required_generation
-from protoblend.config.node import ConfigError, NodeBundle
+from protoblend.config.key_pairs import KeyPairContext, load_public_key_pair
+from protoblend.config.node import NodeBundle
 
 
 class NodeTls:
-    """The three contexts of a node. They pick up renewed certificates without a restart."""
-
     def __init__(self, bundle: NodeBundle) -> None:
         files = bundle.config.files
-        self._ca_path = bundle.resolve_path(files.ca_certificate)
-        self.public_server = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self.peer_server = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self.peer_server.verify_mode = ssl.CERT_REQUIRED
         self.peer_client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self._key_pairs = {
-            context: (bundle.resolve_path(certificate), bundle.resolve_path(key))
-            for context, certificate, key in (
-                (self.public_server, files.server_certificate, files.server_key),
-                (self.peer_server, files.node_certificate, files.node_key),
-                (self.peer_client, files.node_certificate, files.node_key),
-            )
-        }
-        self._loaded_contents: dict[ssl.SSLContext, list[bytes]] = {}
+        names = files.node_certificate, files.node_key, files.ca_certificate
+        self._key_pairs = [
+            # The front ends use this one. Loading it here reports an unusable file once.
+            load_public_key_pair(bundle),
+            KeyPairContext(self.peer_server, *map(bundle.resolve_path, names)),
+            KeyPairContext(self.peer_client, *map(bundle.resolve_path, names)),
+        ]
         self._bundle = bundle
         # The certificate generation that other nodes must present, or None for any.
-        self.generation: str | None = None
-        self.reload_changed_files()
+        self.generation = read_required_generation(bundle)
 
     def reload_changed_files(self) -> None:
         """Raises `ConfigError`, and keeps the old certificate, if a new one is unusable."""
-        for context, key_pair in self._key_pairs.items():
-            paths: list[Path] = [*key_pair, self._ca_path]
-            try:
-                contents = [path.read_bytes() for path in paths]
-                if contents != self._loaded_contents.get(context):
-                    # A failed load would leave `context` without a matching key.
-                    for target in (ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), context):
-                        target.load_cert_chain(*key_pair, password="")
-                        target.load_verify_locations(self._ca_path)
-                    self._loaded_contents[context] = contents
-            except OSError as error:
-                raise ConfigError(f"cannot load {', '.join(map(str, paths))}: {error}") from None
+        for key_pair in self._key_pairs:
+            key_pair.reload_changed_files()
         self.generation = read_required_generation(self._bundle)

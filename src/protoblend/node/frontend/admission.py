@@ -49,7 +49,8 @@ class UploadAdmission:
                 return
             if self._excess_time is None:
                 self._excess_time = now
-            if now - self._excess_time < _BURST_SECONDS and not self.is_overloaded:
+            is_burst = now - self._excess_time < _BURST_SECONDS + self._min_latency_seconds
+            if is_burst and not self.is_overloaded:
                 return
         self._refusal_time = now
         raise ProblemError(ErrorCode.OVERLOADED, "too many uploads are queued")

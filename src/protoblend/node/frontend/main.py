@@ -18,8 +18,8 @@ from typing import NoReturn
 import msgspec
 import uvloop
 
+from protoblend.config.key_pairs import load_public_key_pair
 from protoblend.config.node import ConfigError, NodeBundle
-from protoblend.config.tls import NodeTls
 from protoblend.node.frontend.admission import UploadAdmission
 from protoblend.node.frontend.forwarding import Forwarder
 from protoblend.node.frontend.http import HttpConnection, Request
@@ -47,7 +47,7 @@ _OVERLOADED_ACCEPT_DELAY_SECONDS = 0.05
 
 class FrontEndServer:
     def __init__(self, bundle: NodeBundle, settings: messages.FrontEndSettings) -> None:
-        self._tls = NodeTls(bundle)
+        self._tls = load_public_key_pair(bundle)
         self._settings = settings
         self._connections: dict[HttpConnection, None] = {}
         self._state = StateClient(self._handle_status)
@@ -57,7 +57,7 @@ class FrontEndServer:
         self._listener = Listener(
             socket.socket(fileno=settings.listener_descriptor),
             lambda: HttpConnection(self._handle_request, self._connections),
-            self._tls.public_server,
+            self._tls.context,
             _BUFFER_SIZE_BYTES,
         )
 

@@ -1,0 +1,38 @@
+"""A TLS context that picks up a renewed certificate without a restart. TLS 1.2 is the minimum."""
+
+import ssl
+from pathlib import Path
+
+from protoblend.config.node import ConfigError, NodeBundle
+
+
+class KeyPairContext:
+    def __init__(
+        self, context: ssl.SSLContext, certificate_path: Path, key_path: Path, ca_path: Path
+    ) -> None:
+        """Raises `ConfigError`."""
+        self.context = context
+        self._paths = certificate_path, key_path, ca_path
+        self._loaded_contents: list[bytes] = []
+        self.reload_changed_files()
+
+    def reload_changed_files(self) -> None:
+        """Raises `ConfigError`, and keeps the old certificate, if a new one is unusable."""
+        certificate_path, key_path, ca_path = self._paths
+        try:
+            contents = [path.read_bytes() for path in self._paths]
+            if contents != self._loaded_contents:
+                # A failed load would leave the context without a matching key.
+                for target in (ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), self.context):
+                    target.load_cert_chain(certificate_path, key_path, password="")
+                    target.load_verify_locations(ca_path)
+                self._loaded_contents = contents
+        except OSError as error:
+            raise ConfigError(f"cannot load {', '.join(map(str, self._paths))}: {error}") from None
+
+
+def load_public_key_pair(bundle: NodeBundle) -> KeyPairContext:
+    """Return the context that sites and operators connect to."""
+    files = bundle.config.files
+    names = files.server_certificate, files.server_key, files.ca_certificate
+    return KeyPairContext(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), *map(bundle.resolve_path, names))
