@@ -70,6 +70,12 @@ async def test_an_embedded_node_refuses_a_missing_or_old_commit_log(start_cluste
         result = run_cli("node", "run", local.directory / "node1", expected_status=1)
         assert "missing or older than the segments" in result.stderr
         move_log(data_directory, tmp_path / f"refused-{name}")
+    data_directory.rename(tmp_path / "unmounted")
+    assert (
+        "has run before" in run_cli("node", "run", data_directory.parent, expected_status=1).stderr
+    )
+    shutil.rmtree(data_directory)
+    (tmp_path / "unmounted").rename(data_directory)
     move_log(tmp_path / "current", data_directory)
     local.start()
     local.wait_until_ready()

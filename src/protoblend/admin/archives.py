@@ -8,6 +8,7 @@
 Exports and backups add their own members. Archives are written with mode 0600.
 """
 
+import asyncio
 import re
 import time
 import zipfile
@@ -32,6 +33,7 @@ DAMAGE_ERRORS = (zipfile.BadZipFile, zlib.error, msgspec.DecodeError, KeyError, 
 _HEADER_MEMBER = "header.json"
 # Part of the format.
 _UPLOADS_PER_MEMBER = 256
+_CONCURRENT_REQUEST_COUNT = 4
 
 
 class ArchiveHeader(msgspec.Struct, frozen=True, kw_only=True):
@@ -94,12 +96,13 @@ async def download_uploads(
 ) -> set[bytes]:
     """Copy the acknowledged uploads of a closed round into `archive`. Return the lost digests."""
     round_number, lost_digests = manifest.record.round, set()
-    for member_name, digests in _list_upload_members(manifest):
-        payloads = await client.get_upload_records(round_number, digests)
-        if lost := set(digests).difference(map(compute_digest, payloads)):
-            lost_digests |= lost
-            member_name = member_name.replace("/uploads/", "/intact-uploads/")
-        archive.writestr(member_name, msgspec.msgpack.encode(payloads))
+    for members in split_batches(list(_list_upload_members(manifest)), _CONCURRENT_REQUEST_COUNT):
+        requests = (client.get_upload_records(round_number, digests) for _, digests in members)
+        for (name, digests), payloads in zip(members, await asyncio.gather(*requests), strict=True):
+            if lost := set(digests).difference(map(compute_digest, payloads)):
+                lost_digests |= lost
+                name = name.replace("/uploads/", "/intact-uploads/")
+            archive.writestr(name, msgspec.msgpack.encode(payloads))
     return lost_digests
 
 

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
-from protoblend.admin.client.api import AdminClient, split_batches
+from protoblend.admin.client.api import AdminClient
 from protoblend.admin.client.status import collect_status
 from protoblend.admin.errors import AdminError
 from protoblend.admin.exports import RoundExport
@@ -88,7 +88,7 @@ def _compare(
         return {blend.site_id: compute_digest(encode_blend(blend)).hex() for blend in blends}
 
     expected_digests: dict[str, str] = {}
-    tiles = split_batches(prepared.sort_sites(site_ids), prepared.tile_size)
+    tiles = prepared.split_tiles(site_ids)
     with ThreadPoolExecutor(thread_count) as executor:
         for tile_digests in executor.map(compute_digests, tiles):
             expected_digests |= tile_digests

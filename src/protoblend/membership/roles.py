@@ -1,6 +1,7 @@
 """What differs between a worker, an embedded node and an aggregator with an etcd member."""
 
 import abc
+import contextlib
 import time
 from collections.abc import Coroutine
 from typing import Any, NoReturn
@@ -37,12 +38,15 @@ from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.repair import Repairer
 from protoblend.replication.replicator import Replicator
+from protoblend.runtime.files import write_file
 from protoblend.runtime.tasks import run_periodically
 from protoblend.storage.segments import SegmentKey
 
 Loop = Coroutine[Any, Any, NoReturn]
 
 _EMBEDDED_DISK_ID = "embedded"
+# In the bundle of an embedded node, outside its data directory. It holds the `cluster_id`.
+_STARTED_FILE = "started"
 _PROGRESS_INTERVAL_SECONDS = 1.0
 _SUPERVISION_INTERVAL_SECONDS = 0.2
 _RECONCILE_INTERVAL_SECONDS = 0.5
@@ -140,6 +144,11 @@ class EmbeddedRole(Role):
         await self._initialize_cluster(
             {self._bundle.config.node.name: _EMBEDDED_DISK_ID}, time.time()
         )
+        # The bundle may be read-only.
+        with contextlib.suppress(OSError):
+            write_file(
+                self._bundle.directory / _STARTED_FILE, self._bundle.config.cluster_id.encode()
+            )
         return [run_periodically(self._probe.probe_disk, PROBE_INTERVAL_SECONDS)]
 
     def get_commit_failure(self) -> str | None:
@@ -156,6 +165,13 @@ class EmbeddedRole(Role):
         directory, follower = self._bundle.data_directory, self._follower
         if await follower.log.get_checkpoint() is None:
             is_behind = has_history(directory)
+            marker = self._bundle.directory / _STARTED_FILE
+            has_run = marker.exists() and marker.read_text() == self._bundle.config.cluster_id
+            if has_run and not is_behind:
+                raise ConfigError(
+                    f"this node has run before, but {directory} holds no commit log; mount its "
+                    f"disk, run `protoblend restore`, or delete {marker} to count from round 1"
+                )
         else:
             await follower.read_to_head()
             is_behind = has_segments_after(directory, follower.applied_index, follower.state.round)

@@ -26,6 +26,8 @@ from protoblend.storage.records import (
 # In a node's data directory.
 SEGMENT_DIRECTORY = "segments"
 _CACHED_INDEX_COUNT = 8
+# Of older segments together: about 128 MiB.
+_CACHED_RECORD_COUNT = 500_000
 _LOCK_COUNT = 64
 _MAX_WRITE_PART_COUNT = os.sysconf("SC_IOV_MAX")
 _CACHED_TAIL_SIZE_BYTES = 4 << 20
@@ -171,8 +173,14 @@ class SegmentStore:
         with self._indexes_lock:
             self._indexes.pop(key, None)
             self._indexes[key] = index
-            if len(self._indexes) > _CACHED_INDEX_COUNT:
-                # Evict the least recently used, but never the two rounds still being written.
-                newest = sorted(other for other in self._indexes if other.kind == "uploads")[-2:]
-                del self._indexes[next(other for other in self._indexes if other not in newest)]
+            self._evict_indexes(key)
         return index
+
+    def _evict_indexes(self, used_key: SegmentKey) -> None:
+        """Evict the least recently used, but never the two rounds still being written."""
+        kept = [*sorted(key for key in self._indexes if key.kind == "uploads")[-2:], used_key]
+        keys = [key for key in self._indexes if key not in kept]
+        record_count = sum(len(self._indexes[key].locations) for key in keys)
+        for key in keys:
+            if len(self._indexes) > _CACHED_INDEX_COUNT or record_count > _CACHED_RECORD_COUNT:
+                record_count -= len(self._indexes.pop(key).locations)

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterable
 from protoblend.aggregation import PreparedRound
 from protoblend.node.compute.inputs import RoundData, RoundInputs
 from protoblend.node.compute.pool import ComputePool
-from protoblend.node.compute.shards import NO_SHARDS, ShardMask, Shards, compute_shards
+from protoblend.node.compute.shards import NO_SHARDS, ShardMask, compute_shards
 from protoblend.node.compute.tiles import Tile, TilePlan, TileQueue, plan_tiles
 from protoblend.node.monitoring.metrics import Metrics
 from protoblend.protocol.blends import Blend
@@ -48,6 +48,7 @@ class RoundJob:
         # The shards whose tiles are in the queue.
         self._planned_shards: ShardMask | None = None
         self._work_signal, self._plan_signal = Signal(), Signal()
+        self._is_attempted = asyncio.Event()
         self._is_retired = False
         self.task = spawn_task(self._run())
 
@@ -87,6 +88,11 @@ class RoundJob:
                 del self._waiters[site_id]
                 self._queue.withdraw_site(site_id)
 
+    async def wait_until_prepared(self) -> PreparedRound | None:
+        """Return None if the first attempt to prepare the round fails, or the job has ended."""
+        await self._is_attempted.wait()
+        return self.prepared
+
     def assign_shards(self, shards: ShardMask) -> None:
         """Replace the shards whose sites are computed even if nobody waits for them."""
         self._assigned_shards = shards
@@ -98,6 +104,7 @@ class RoundJob:
         # A pool whose kernel failed its check never runs, and the job would hold its data for ever.
         if self.prepared is None and not self._waiters:
             self.task.cancel()
+            self._is_attempted.set()
         self._work_signal.notify()
         self._plan_signal.notify()
 
@@ -154,15 +161,15 @@ class RoundJob:
         self._loss_detail = None
         try:
             data = await self._inputs.load_round(self.round)
+            self.prepared, self._shards = await self._pool.run(
+                lambda: (data.prepare(self._pool.thread_count), compute_shards(data.uploads))
+            )
+            self.data = data
         except LostRecordsError as error:
             self._loss_detail = error.detail
             raise
-
-        def prepare_round() -> tuple[PreparedRound, Shards]:
-            return data.prepare(self._pool.thread_count), compute_shards(data.uploads)
-
-        self.prepared, self._shards = await self._pool.run(prepare_round)
-        self.data = data
+        finally:
+            self._is_attempted.set()
 
     async def _follow_assignment(self) -> None:
         while not self._is_retired:

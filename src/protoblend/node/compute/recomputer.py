@@ -50,10 +50,14 @@ class BlendRecomputer:
         requested = self._requested[round_number]
         latest_rounds = self._follower.state.latest_rounds
         # Preparing the round costs more than one tile, so fill the tile with sites that may ask.
-        likely = [site_id for site_id, latest in latest_rounds.items() if latest == round_number]
+        prefetch_site_ids = [
+            site_id for site_id, latest in latest_rounds.items() if latest == round_number
+        ]
 
         def compute_blends(prepared: PreparedRound) -> list[Blend]:
-            site_ids = requested.copy().union(itertools.islice(likely, prepared.tile_size))
+            site_ids = requested.copy().union(
+                itertools.islice(prefetch_site_ids, prepared.tile_size)
+            )
             blends = prepared.compute_blends(sorted(site_ids))
             self._cache.put_blends(blends)
             return blends

@@ -83,9 +83,10 @@ class BlendSource:
         self, round_number: int, function: Callable[[PreparedRound], _Result]
     ) -> _Result:
         """Call `function` in a thread, with any retained closed round."""
-        job = self._scheduler.get_live_job()
-        if job is not None and job.round == round_number and job.prepared is not None:
-            return await asyncio.to_thread(function, job.prepared)
+        job = self._scheduler.start_newest_job()
+        # Preparing the live round a second time would double the node's memory.
+        if job and job.round == round_number and (prepared := await job.wait_until_prepared()):
+            return await asyncio.to_thread(function, prepared)
         return await self._old_rounds.run_on_round(round_number, function)
 
     async def cache_blends(self, blends: list[Blend]) -> None:

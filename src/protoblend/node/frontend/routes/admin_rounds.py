@@ -54,11 +54,10 @@ async def get_blend_digests(request: web.Request) -> web.Response:
     node, round_number, digests = await _select_sites(request)
 
     def compute_blend_digests(prepared: PreparedRound) -> dict[str, str]:
-        site_ids = prepared.sort_sites(digests)
         return {
             blend.site_id: compute_digest(encode_blend(blend)).hex()
-            for start in range(0, len(site_ids), prepared.tile_size)
-            for blend in prepared.compute_blends(site_ids[start : start + prepared.tile_size])
+            for tile in prepared.split_tiles(digests)
+            for blend in prepared.compute_blends(tile)
         }
 
     blend_digests = await node.blends.run_on_round(round_number, compute_blend_digests)
