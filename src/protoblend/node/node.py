@@ -55,7 +55,7 @@ from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
 
 logger = logging.getLogger(__name__)
 
-_LIVE_ROUND_NICENESS = 5
+_LIVE_ROUND_NICENESS = 1
 _OLD_ROUND_NICENESS = 10
 _MAX_KERNEL_RETRY_SECONDS = 300
 

@@ -30,8 +30,8 @@ from protoblend.node.gateway import messages
 from protoblend.node.monitoring.logs import configure_logging, log_loop_error
 from protoblend.node.process import configure_process, end_with_parent
 
-# That of the kernel's threads, so that sites outrank neither them, the state process nor etcd.
-_NICENESS = 5
+# Below the kernel's threads: one that is preempted while it holds the GIL stalls the state process.
+_NICENESS = 8
 # Enough for a full upload or blend. Thousands of these connections are idle.
 _BUFFER_SIZE_BYTES = 24 << 10
 _MAINTENANCE_INTERVAL_SECONDS = 2.0

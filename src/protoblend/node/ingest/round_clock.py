@@ -14,6 +14,9 @@ from protoblend.replication.follower import LogFollower
 
 # The estimate of the other nodes' clocks can change during a wait.
 _MAX_WAIT_SECONDS = 0.5
+# Of a cluster that is sized as docs/performance.md says.
+_BLEND_SECONDS_PER_SITE = 1e-4
+_MAX_EXPECTED_BLEND_SECONDS = 25.0
 
 
 class RoundClock:
@@ -38,9 +41,14 @@ class RoundClock:
         return self._heartbeats.get_cluster_time() - min(closed.closes_at, closed.closed_at)
 
     def get_current_round(self) -> CurrentRound:
-        record = self._follower.state.open_round.record
+        state = self._follower.state
+        record = state.open_round.record
         return CurrentRound(
-            record.round, record.closes_at, self.get_seconds_until_close(), record.algorithm_version
+            record.round,
+            record.closes_at,
+            self.get_seconds_until_close(),
+            record.algorithm_version,
+            min(len(state.sites) * _BLEND_SECONDS_PER_SITE, _MAX_EXPECTED_BLEND_SECONDS),
         )
 
     async def close_round_when_due(self) -> None:

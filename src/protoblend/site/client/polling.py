@@ -21,7 +21,8 @@ from protoblend.site.client.timing import LatencyEstimate
 MAX_POLL_SECONDS = 210
 # A poll outlasts the scheduled close by this much, so that it does not expire just then.
 POLL_MARGIN_SECONDS = 30
-# The standby connection is opened or tested at a random time in this window before the close.
+# The standby connection is tested at a random time in this window before the close. A new one is
+# opened within this time from the poll's start, which spreads a fleet's handshakes like its uploads.
 STANDBY_WINDOW_SECONDS = 30.0
 MAX_STANDBY_IDLE_SECONDS = 60.0
 # An owner that the cluster considers alive may still be unreachable from this site.
@@ -54,6 +55,14 @@ class BlendPoll:
     async def wait_for_blend(self, site_id: str) -> Blend:
         self._close_time = await self._schedule.get_close_time(self._round)
         is_before_close = self._get_silence_seconds() < 0
+        # Checks by a whole large fleet would delay the blends that they ask about.
+        expected_seconds = self._schedule.expected_blend_seconds * random.uniform(1, 1.5)
+        self._next_check_seconds = max(
+            self._next_check_seconds, min(expected_seconds, MAX_SILENCE_LIMIT_SECONDS)
+        )
+        self._silence_limit_seconds = max(
+            self._silence_limit_seconds, min(2 * expected_seconds, MAX_SILENCE_LIMIT_SECONDS)
+        )
         await self._dispatcher.close_spare_connections()
         blend = None
         while blend is None:
@@ -81,6 +90,13 @@ class BlendPoll:
         if standby_url is None:
             await asyncio.sleep(max(0, seconds_until_close) + MAX_SILENCE_LIMIT_SECONDS)
             return
+        if seconds_until_close > 1 and math.isinf(ranking.get_idle_seconds(standby_url)):
+            await asyncio.sleep(
+                random.uniform(0, min(STANDBY_WINDOW_SECONDS, seconds_until_close / 4))
+            )
+            if not await self._check_owner(polled_urls):
+                return
+            seconds_until_close = -self._get_silence_seconds()
         idle_seconds = ranking.get_idle_seconds(standby_url) + seconds_until_close
         if seconds_until_close > 1 and idle_seconds > MAX_STANDBY_IDLE_SECONDS:
             lead_seconds = random.uniform(1, min(STANDBY_WINDOW_SECONDS, seconds_until_close))
@@ -107,7 +123,12 @@ class BlendPoll:
 
     async def _check_owner(self, polled_urls: Sequence[str]) -> bool:
         """Return whether another node still ranks a polled node as owner or standby."""
-        current = await self._schedule.fetch_current_round(avoided_urls=polled_urls)
+        # A hedge would open a connection, just when the nodes of a large fleet are busiest.
+        delay_seconds = self._schedule.expected_blend_seconds
+        is_large = delay_seconds > MIN_HEDGE_DELAY_SECONDS
+        current = await self._schedule.fetch_current_round(
+            polled_urls, (lambda urls: asyncio.sleep(delay_seconds)) if is_large else None
+        )
         if current.round == self._round:
             # Nothing is late while the round is open, as during a leader election.
             self._close_time = time.monotonic() + current.seconds_until_close

@@ -4,13 +4,14 @@ import time
 from collections.abc import Sequence
 
 from protoblend.protocol.messages import CurrentRound
-from protoblend.site.client.failover import Dispatcher
+from protoblend.site.client.failover import Dispatcher, HedgeTrigger
 from protoblend.site.client.requests import build_round_request
 from protoblend.site.client.state import SiteState
 
 
 class RoundSchedule:
     def __init__(self, dispatcher: Dispatcher, state: SiteState) -> None:
+        self.expected_blend_seconds = 0.0
         self._dispatcher = dispatcher
         self._state = state
         self._round = 0
@@ -27,15 +28,20 @@ class RoundSchedule:
         """Whether another sender has used the site id in the latest known round."""
         return self._state.foreign_key[0] == self._round > 0
 
-    async def fetch_current_round(self, avoided_urls: Sequence[str] = ()) -> CurrentRound:
+    async def fetch_current_round(
+        self, avoided_urls: Sequence[str] = (), wait_for_hedge: HedgeTrigger | None = None
+    ) -> CurrentRound:
         request = build_round_request(self._state.blend_version)
-        current, sequence = await self._dispatcher.send_request(request, avoided_urls=avoided_urls)
+        current, sequence = await self._dispatcher.send_request(
+            request, avoided_urls=avoided_urls, wait_for_hedge=wait_for_hedge
+        )
         is_stale = current.round < self._state.outbox.round
         if not is_stale and sequence > self._state.get_highest_sequence(current.round):
             self._state.record_foreign_upload(current.round, sequence)
         if current.round >= self._round:
             self._round, self._algorithm_version = current.round, current.algorithm_version
             self._close_time = time.monotonic() + current.seconds_until_close
+            self.expected_blend_seconds = current.expected_blend_seconds
         return current
 
     async def get_open_round(self) -> tuple[int, int]:
