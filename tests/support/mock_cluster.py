@@ -111,6 +111,7 @@ class MockCluster:
         # By (round, sequence).
         self.uploads = {}
         self.bodies = []
+        self.expected_blend_seconds = 0.0
         self.extra_round_headers = {}
         self._closed = asyncio.Event()
 
@@ -152,7 +153,9 @@ class MockCluster:
 
     async def get_current_round(self, request):
         remaining_seconds = max(0.0, self.close_time - time.monotonic())
-        current = CurrentRound(self.round, 1.8e9 + remaining_seconds, remaining_seconds)
+        current = CurrentRound(
+            self.round, 1.8e9 + remaining_seconds, remaining_seconds, 1, self.expected_blend_seconds
+        )
         owners = ", ".join(node.url for node in self.owners)
         headers = {OWNERS_HEADER: owners} | self.extra_round_headers
         return build_message_response(current, headers=headers, request=request)

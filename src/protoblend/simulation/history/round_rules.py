@@ -1,8 +1,12 @@
 """Rules that compare a closed round's manifest and blends with the clients' own records."""
 
+import itertools
+import multiprocessing
+import os
 import random
 from collections import defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from protoblend.aggregation import PreparedRound
@@ -113,22 +117,29 @@ def select_blends(
 
 
 def recompute_blends(recomputation: Recomputation) -> list[Finding]:
-    """Compute the round on one thread, and compare each received body with the expected one."""
-    uploads = {
-        site_id: _load_upload(digest, source)
-        for site_id, (digest, source) in recomputation.uploads.items()
-    }
-    input_digest = compute_input_digest(
-        (site_id, digest) for site_id, (digest, _) in recomputation.uploads.items()
+    """Compute the round, and compare each received body with the expected one."""
+    site_ids = list(recomputation.uploads)
+    digests, sources = zip(*recomputation.uploads.values(), strict=True)
+    # Smaller rounds are recomputed side by side instead.
+    core_count = (os.cpu_count() or 1) if len(site_ids) >= SAMPLING_THRESHOLD else 1
+    if core_count == 1:
+        uploads = list(map(_load_upload, digests, sources))
+    else:
+        with ProcessPoolExecutor(core_count, multiprocessing.get_context("spawn")) as processes:
+            uploads = list(processes.map(_load_upload, digests, sources, chunksize=1024))
+    prepared = PreparedRound(
+        recomputation.record,
+        dict(zip(site_ids, uploads, strict=True)),
+        compute_input_digest(zip(site_ids, digests, strict=True)),
+        core_count,
     )
-    prepared = PreparedRound(recomputation.record, uploads, input_digest)
     received: dict[str, list[ReceivedBlend]] = defaultdict(list)
     for entry in recomputation.blends:
         received[entry[0]].append(entry)
-    site_ids = prepared.sort_sites(received)
     findings = []
-    for start in range(0, len(site_ids), prepared.tile_size):
-        for blend in prepared.compute_blends(site_ids[start : start + prepared.tile_size]):
+    with ThreadPoolExecutor(core_count) as threads:
+        tiles = threads.map(prepared.compute_blends, prepared.split_tiles(received))
+        for blend in itertools.chain.from_iterable(tiles):
             for site_id, is_json, body_digest, node_url in received[blend.site_id]:
                 body = encode_blend(blend, JSON_MEDIA_TYPE if is_json else MSGPACK_MEDIA_TYPE)
                 if compute_digest(body) != body_digest:

@@ -22,7 +22,7 @@ MAX_POLL_SECONDS = 210
 # A poll outlasts the scheduled close by this much, so that it does not expire just then.
 POLL_MARGIN_SECONDS = 30
 # The standby connection is tested at a random time in this window before the close. A new one is
-# opened within this time from the poll's start, which spreads a fleet's handshakes like its uploads.
+# opened within this time of the poll's start, so a fleet's handshakes spread like its uploads.
 STANDBY_WINDOW_SECONDS = 30.0
 MAX_STANDBY_IDLE_SECONDS = 60.0
 # An owner that the cluster considers alive may still be unreachable from this site.

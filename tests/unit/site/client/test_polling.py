@@ -49,6 +49,18 @@ async def test_standby_connection_is_open_before_the_close(cluster, create_clien
     assert count_polls(cluster) == [1, 0, 0]
 
 
+async def test_a_site_of_a_large_fleet_opens_its_standby_early_and_waits_quietly(
+    cluster, create_client, uploads
+):
+    cluster.expected_blend_seconds = 20.0
+    client = create_client(urls=cluster.urls[0])
+    task = asyncio.create_task(run_round(cluster, client, uploads[0], never_answer, 1.5))
+    await wait_until(lambda: cluster.round == 2)
+    await asyncio.sleep(1.5)
+    task.cancel()
+    assert [node.count_requests("GET", "/current") for node in cluster.nodes] == [1, 1, 0]
+
+
 async def test_connection_to_a_third_node_is_closed(cluster, create_client, uploads):
     client = create_client(urls=cluster.urls[2])
     await run_round(cluster, client, uploads[0])
