@@ -1,18 +1,23 @@
 """Time the aggregation kernel against FedAPA in float32 NumPy, alternately, on the same input.
 
     env -u OPENBLAS_CORETYPE python benchmarks/kernel.py
-    python benchmarks/kernel.py --sites 100000 --threads 8 --nodes 15 --no-numpy --uploads full
+    python benchmarks/kernel.py --sites 100000 --threads 8 --nodes 2 --no-numpy --uploads full
 
 The kernel's time covers `PreparedRound` and one node's share of the blends, from uploads to
-`Blend` objects. NumPy starts from dense arrays and ends with one. For AVX2 alone, set
+`Blend` objects. The stall is the longest time for which another thread could not run.
+NumPy starts from dense arrays and ends with one. For AVX2 alone, set
 NUMBA_CPU_NAME=haswell NUMBA_CPU_FEATURES=+avx2 OPENBLAS_CORETYPE=Haswell.
 """
 
 import argparse
+import contextlib
+import functools
 import itertools
 import resource
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 import numpy as np
 from threadpoolctl import threadpool_limits
@@ -27,25 +32,79 @@ CHECKED_SITE_COUNT = 16
 CLOCKS = {"wall": time.perf_counter, "cpu": time.process_time}
 
 
-def generate_uploads(site_count, is_full, is_clustered, seed):
-    """Return uploads from 20 uneven cohorts or from one. A typical one has about 9 classes."""
+class FleetKind(NamedTuple):
+    # None: one cohort for every `cohort_size` sites.
+    cohort_count: int | None = 20
+    cohort_size: int = 1
+    noise: float = 1.0
+    faulty_share: float = 0.0
+    unlabelled_share: float = 0.0
+
+
+FLEET_KINDS = {
+    "clustered": FleetKind(),
+    "unclustered": FleetKind(cohort_count=1),
+    "identical": FleetKind(cohort_count=1, noise=0.0),
+    "unrelated": FleetKind(cohort_count=None),
+    "small-cohorts": FleetKind(cohort_count=None, cohort_size=10),
+    "faulty": FleetKind(faulty_share=0.1),
+    "unlabelled": FleetKind(unlabelled_share=0.8),
+}
+
+
+def generate_uploads(site_count, is_full, kind, seed):
+    """Return uploads from uneven cohorts. A typical one has about 9 classes."""
     rng = np.random.default_rng(seed)
-    cohort_count = 20 if is_clustered else 1
-    means = rng.standard_normal((cohort_count, CLASS_COUNT, DIMENSION), np.float32)
+    cohort_count = kind.cohort_count or site_count // kind.cohort_size
+
+    @functools.lru_cache(maxsize=64)
+    def draw_means(cohort):
+        shape = CLASS_COUNT, DIMENSION
+        return np.random.default_rng([seed, cohort]).standard_normal(shape, np.float32)
+
     cohorts = rng.choice(cohort_count, site_count, p=rng.dirichlet(np.full(cohort_count, 2.0)))
     peaks = rng.uniform(0, 14, cohort_count)[cohorts] + rng.normal(0, 3, site_count)
     uploads = {}
-    for site, (cohort, peak) in enumerate(zip(cohorts, peaks, strict=True)):
+    for site, (cohort, peak) in enumerate(zip(cohorts.tolist(), peaks, strict=True)):
+        means = draw_means(cohort_count + site if rng.random() < kind.faulty_share else cohort)
         frequencies = np.exp(-np.abs(np.arange(CLASS_COUNT) - peak) / 4)
-        counts = rng.multinomial(int(rng.lognormal(4.1, 0.6)), frequencies / frequencies.sum())
-        counts += 3 * is_full
-        classes = np.flatnonzero(counts >= 3)
-        noise = rng.standard_normal((len(classes), DIMENSION), np.float32)
-        rows = means[cohort, classes] + noise / np.sqrt(counts[classes, None], dtype=np.float32)
-        uploads[f"site-{site:06d}"] = create_upload(
-            "benchmark", classes.tolist(), counts[classes].tolist(), rows
+        frequencies /= frequencies.sum()
+        counts = rng.multinomial(int(rng.lognormal(4.1, 0.6)), frequencies) + 3 * is_full
+        classes = np.flatnonzero((counts >= 3) & (rng.random() >= kind.unlabelled_share))
+        noise = kind.noise * rng.standard_normal((len(classes), DIMENSION), np.float32)
+        rows = means[classes] + noise / np.sqrt(counts[classes, None], dtype=np.float32)
+        fields = {}
+        if kind.unlabelled_share:
+            fields = {"unlabelled_mean": frequencies @ means, "unlabelled_count": 1000}
+            fields["tags"] = {"room_type": str(cohort % 4)}
+        uploads[f"site-{site:07d}"] = create_upload(
+            "benchmark", classes.tolist(), counts[classes].tolist(), rows, **fields
         )
     return uploads
+
+
+@contextlib.contextmanager
+def record_stalls(stalls):
+    """Append to `stalls` the time that each sleep of 10 ms took, in another thread."""
+    is_done = threading.Event()
+
+    def sleep_repeatedly():
+        while not is_done.is_set():
+            start_time = time.perf_counter()
+            time.sleep(0.01)
+            stalls.append(time.perf_counter() - start_time)
+
+    thread = threading.Thread(target=sleep_repeatedly)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_done.set()
+        thread.join()
+
+
+def get_peak_memory_gib():
+    return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20
 
 
 def convert_to_arrays(uploads):
@@ -74,23 +133,25 @@ def blend_with_numpy(prototypes, is_present, temperature=0.5, tile_size=512):
     return blends
 
 
-def time_kernel(uploads, arguments):
-    """Return the seconds to prepare, in all, and for one more site. Checks a sample of blends."""
+def time_kernel(uploads, arguments, stalls):
+    """Return the seconds to prepare, in all and for one more site, and the classes of a blend."""
     site_ids = list(uploads)[:: arguments.nodes]
     start_time = CLOCKS[arguments.clock]()
-    record = RoundRecord(round=1, strategy=arguments.strategy)
-    prepared = PreparedRound(record, uploads, "", arguments.threads)
-    prepared_time = CLOCKS[arguments.clock]()
-    with ThreadPoolExecutor(arguments.threads) as executor:
-        tiles = prepared.split_tiles(site_ids)
-        blends = list(itertools.chain.from_iterable(executor.map(prepared.compute_blends, tiles)))
-    end_time = CLOCKS[arguments.clock]()
+    parameters = {"all_pairs_limit": 2**31} if arguments.all_pairs else {}
+    record = RoundRecord(round=1, strategy=arguments.strategy, parameters=parameters)
+    with record_stalls(stalls), ThreadPoolExecutor(arguments.threads) as executor:
+        prepared = PreparedRound(record, uploads, "", arguments.threads)
+        prepared_time = CLOCKS[arguments.clock]()
+        tiles = executor.map(prepared.compute_blends, prepared.split_tiles(site_ids))
+        blends = [blend for tile in tiles for blend in tile]
+        end_time = CLOCKS[arguments.clock]()
     checked = blends[:: max(len(blends) // CHECKED_SITE_COUNT, 1)]
     for blend in checked:
         if prepared.compute_blends([blend.site_id]) != [blend]:
             raise SystemExit(f"the blend of {blend.site_id} depends on its tile")
     single_seconds = (CLOCKS[arguments.clock]() - end_time) / len(checked)
-    return prepared_time - start_time, end_time - start_time, single_seconds
+    class_count = np.mean([len(blend.classes) for blend in blends])
+    return prepared_time - start_time, end_time - start_time, single_seconds, class_count
 
 
 def format_seconds(values):
@@ -99,21 +160,23 @@ def format_seconds(values):
 
 def run_case(upload_kind, fleet_kind, arguments):
     uploads = generate_uploads(
-        arguments.sites, upload_kind == "full", fleet_kind == "clustered", arguments.seed
+        arguments.sites, upload_kind == "full", FLEET_KINDS[fleet_kind], arguments.seed
     )
     arrays = convert_to_arrays(uploads) if arguments.numpy else None
-    kernel_times, numpy_times = [], []
+    kernel_times, numpy_times, stalls, input_gib = [], [], [], get_peak_memory_gib()
     for _ in range(arguments.repeats):
-        kernel_times.append(time_kernel(uploads, arguments))
+        kernel_times.append(time_kernel(uploads, arguments, stalls))
         if arrays:
             start_time = CLOCKS[arguments.clock]()
             blend_with_numpy(*arrays)
             numpy_times.append(CLOCKS[arguments.clock]() - start_time)
-    preparation, total, single = zip(*kernel_times, strict=True)
+    preparation, total, single, filled = zip(*kernel_times, strict=True)
     class_count = np.mean([len(upload.classes) for upload in uploads.values()])
     line = (
         f"{fleet_kind}, {class_count:.1f} classes: {arguments.strategy} {format_seconds(total)}, "
-        f"preparation {format_seconds(preparation)}, one site {1000 * np.median(single):.1f} ms"
+        f"preparation {format_seconds(preparation)}, one site {1000 * np.median(single):.1f} ms, "
+        f"{filled[0]:.1f} filled, stall {1000 * max(stalls):.0f} ms, "
+        f"peak memory {input_gib:.2f} GiB before and {get_peak_memory_gib():.2f} after"
     )
     if arrays:
         ratio = np.median(numpy_times) / np.median(total)
@@ -133,14 +196,14 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--clock", choices=CLOCKS, default="wall", help="cpu: for a busy machine")
     parser.add_argument("--numpy", action=argparse.BooleanOptionalAction, default=True)
-    for name, choices in ("uploads", ["typical", "full"]), ("fleets", ["clustered", "unclustered"]):
-        parser.add_argument(f"--{name}", nargs="+", choices=choices, default=choices)
+    parser.add_argument("--all-pairs", action="store_true")
+    for name, choices in ("uploads", ["typical", "full"]), ("fleets", [*FLEET_KINDS]):
+        parser.add_argument(f"--{name}", nargs="+", choices=choices, default=choices[:2])
     arguments = parser.parse_args()
     verify_golden_digest()
     with threadpool_limits(arguments.threads):
         for upload_kind, fleet_kind in itertools.product(arguments.uploads, arguments.fleets):
             run_case(upload_kind, fleet_kind, arguments)
-    print(f"peak memory {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20:.2f} GiB")
 
 
 if __name__ == "__main__":

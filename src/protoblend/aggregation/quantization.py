@@ -23,6 +23,8 @@ from protoblend.aggregation.sites import ROW_COUNT
 
 Words = NDArray[np.int32]
 
+_ROUNDING_OFFSET = 1.5 * 2.0**52
+
 
 class Quantizer(NamedTuple):
     """How the rows of one space become levels."""
@@ -52,7 +54,6 @@ class Queries(NamedTuple):
     scales: Floats
     squared_norms: Floats
     centered_row: Floats
-    levels: NDArray[np.int16]
     products: Words
 
 
@@ -77,7 +78,6 @@ def allocate_queries(query_count: int, quantizer: Quantizer) -> Queries:
         scales=np.empty(shape),
         squared_norms=np.empty(shape),
         centered_row=allocate_aligned(quantizer.feature_weights.shape, np.float64),
-        levels=np.empty(quantizer.centers.shape[1], np.int16),
         products=allocate_aligned((BLOCK_ROW_COUNT, BLOCK_PANEL_COUNT * LANE_COUNT), np.int32),
     )
 
@@ -110,19 +110,26 @@ def _quantize_row(
     row = queries.row_counts[label]
     words = queries.values[label, row]
     words[-1] = 0
-    levels = queries.levels if quantizer.uses_bytes else words.view(np.int16)
-    squared_norm = level_sum = np.int64(0)
-    for index in range(len(center)):
-        level = np.int32(np.rint(centered[index] * inverse_scale))
-        levels[index] = level
-        level_sum += level
-        squared_norm += level * level
     if quantizer.uses_bytes:
-        byte_levels = words.view(np.int8)
-        for index in range(len(center)):
-            byte_levels[index] = levels[index]
+        level_sum, squared_norm = _round_levels(centered, inverse_scale, words.view(np.int8))
+    else:
+        level_sum, squared_norm = _round_levels(centered, inverse_scale, words.view(np.int16))
     queries.members[label, row] = query
     queries.biases[label, row] = -BYTE_OFFSET * level_sum if quantizer.uses_bytes else 0
     queries.scales[label, row] = scale
     queries.squared_norms[label, row] = scale * scale * squared_norm
     queries.row_counts[label] += 1
+
+
+@compile_inline
+def _round_levels(values: Floats, factor: float, levels: NDArray[np.integer]) -> tuple[int, int]:
+    """Write the rounded multiples of `values` to `levels`. Return their sum and squared norm."""
+    # Both sums fit in 32 bits, which doubles the lanes of a vector.
+    level_sum = squared_norm = np.int32(0)
+    for index in range(len(values)):
+        # The sum is rounded to an integer, ties to even, which its low bits then hold.
+        level = np.int32(np.float64(values[index] * factor + _ROUNDING_OFFSET).view(np.int64))
+        levels[index] = level
+        level_sum = np.int32(level_sum + level)
+        squared_norm = np.int32(squared_norm + level * level)
+    return int(level_sum), int(squared_norm)

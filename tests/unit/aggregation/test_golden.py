@@ -47,7 +47,7 @@ def test_digest_depends_on_parameter(monkeypatch, name):
         (cells, "_CELL_SHARE", 0.3),
         (cells, "_CLASS_SHARE", 0.3),
         (cells, "_MAX_OUTLIER_SHARE", 0),
-        (cells, "_MAX_REMOTE_SHARE", 1),
+        (cells, "_LISTS_PER_REMOTE_SITE", 1),
         (cells, "_ITERATION_COUNT", 1),
         (cells, "_OUTLIER_RATIO", 3.0),
         (peer, "invert_counts", lambda counts: 1 / np.maximum(counts, 1)),

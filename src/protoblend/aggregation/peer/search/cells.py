@@ -47,7 +47,7 @@ _MAX_NEAR_SHARE = 4
 _MAX_OUTLIER_SHARE = 2
 _MAX_REMOTE_SHARE = 8
 # If the remote sites need several lists, each site is in about this many.
-_LISTS_PER_REMOTE_SITE = 16
+_LISTS_PER_REMOTE_SITE = 32
 _MAX_CENTROID_COUNT = 1024
 _TRAINING_SITES_PER_CENTROID = 32
 _ITERATION_COUNT = 2
@@ -57,6 +57,8 @@ _OUTLIER_RATIO = 1.3
 _LISTED_OUTLIER_RATIO = 1.0
 _REMOTE_RATIO = 4.0
 _REMOTE_OVERLAP = 2.0
+# A centroid this share of the distance between two arbitrary sites away says nothing about a site.
+_MAX_REMOTE_RADIUS_SHARE = 1 / 3
 _RANK_BIT_COUNT = 16
 # The sites that one thread compares with the centroids at a time.
 _BLOCK_SIZE = 384
@@ -132,7 +134,7 @@ def partition_space(
         keys = search.find_nearest(sample)
         distances = decode_distances(keys)
         # The median of remote sites is near every site, and would take over the other cells.
-        is_member = distances <= _compute_remote_radii(units[sample], distances)
+        is_member = distances <= _compute_remote_radii(units[sample], distances, survey)
         groups = _group_sites((keys & SITE_MASK)[is_member], sample[is_member], search.count)
         if groups := [group for group in groups if len(group)]:
             centroids = Centroids(signatures, groups, thread_count)
@@ -141,7 +143,7 @@ def partition_space(
         signatures, search, sample, survey.fleet_scale, parameters, thread_count
     )
     distances = decode_distances(keys)
-    remote_radii = _compute_remote_radii(units, distances[sample])
+    remote_radii = _compute_remote_radii(units, distances[sample], survey)
     site_cells = 2 * (keys & SITE_MASK) + (distances > _OUTLIER_RATIO * units)
     is_listed = distances > _LISTED_OUTLIER_RATIO * units
     is_listed &= distances <= remote_radii * _REMOTE_OVERLAP
@@ -172,13 +174,15 @@ def partition_space(
     return Cells(site_cells, lists, remote_sites)
 
 
-def _compute_remote_radii(units: Floats, sample_distances: Floats) -> Floats:
+def _compute_remote_radii(units: Floats, sample_distances: Floats, survey: Survey) -> Floats:
     """Return the distance to the nearest centroid beyond which each site is remote.
 
     If sites vary in few dimensions, a typical site is much farther from its centroid than from its
     peers, and still has peers among the centroid's candidates.
     """
-    return _REMOTE_RATIO * np.maximum(units, compute_finite_median(sample_distances))
+    cell_radius = _REMOTE_RATIO * compute_finite_median(sample_distances)
+    max_radius = _MAX_REMOTE_RADIUS_SHARE * survey.typical_distance
+    return np.maximum(_REMOTE_RATIO * units, min(cell_radius, max_radius))
 
 
 def _group_sites(
