@@ -77,7 +77,7 @@ async def measure_summary(site_count: int) -> None:
 
 
 async def measure_history() -> None:
-    tally = Tally(1, 20_000, 19_000, 9000, 8000, 500, 100, 100, 10, 2000.5, 900.5)
+    tally = Tally(1, 20_000, 19_000, 9000, 8000, 500, 9000, 100, 100, 10, 2000.5, 900.5)
     cohorts = tuple(((f"room-type-{n}", "intel-ax210"), tally) for n in range(MAX_COHORT_COUNT))
     history = OutcomeHistory()
     for number in range(1, 95 * 24):

@@ -36,6 +36,7 @@ class Tally(NamedTuple):
     measured_count: int = 0
     helped_count: int = 0
     hurt_count: int = 0
+    unlabelled_count: int = 0
     shadow_count: int = 0
     fallback_count: int = 0
     device_fault_count: int = 0

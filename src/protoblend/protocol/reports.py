@@ -30,6 +30,8 @@ class Outcome(msgspec.Struct, kw_only=True):
     hurt_share: float | None
     unchanged_share: float | None
     unmeasured_share: float | None
+    # The share that are unmeasured and upload no class.
+    unlabelled_share: float | None
     # Shares of the participating sites that count without their blends.
     shadow_share: float | None
     fallback_share: float | None

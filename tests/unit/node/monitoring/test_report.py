@@ -87,3 +87,13 @@ def test_tags_that_change_in_every_round_create_a_bounded_number_of_series():
     report = build_report(history.list_periods(), [], 0)
     assert (report.fleet.participating_site_count, report.fleet.gain) == (200, 0.2)
     assert [cohort.scope for cohort in report.cohorts] == ["cohort"] * MAX_COHORT_COUNT + ["other"]
+
+
+def test_the_summary_says_which_sites_the_verdict_leaves_out():
+    tallies = RoundTallies()
+    for _ in range(3):
+        tallies.add_site(("bus", ""), {}, has_labels=False)
+    tallies.add_site(("bus", ""), {"protoblend.gain": "-0.1", "protoblend.mode": "fallback"})
+    summary = " ".join(build_report([tallies.build_period(1, 0.0)], [], 0).summary)
+    assert "75% of the sites share no labels" in summary
+    assert "25% of the sites stopped using blends" in summary

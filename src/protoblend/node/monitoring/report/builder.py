@@ -33,6 +33,7 @@ _NORMAL_QUANTILE = 1.96
 # Student's t at 97.5% for 1 to 4 degrees of freedom. Above, 1.96 + 3 / degrees is within 2%.
 _T_QUANTILES = (12.71, 4.30, 3.18, 2.78)
 _MAX_NAMED_COHORT_COUNT = 3
+_MIN_NAMED_SHARE = 0.01
 _DECIMAL_COUNT = 4
 
 # The tallies of a period by cohort. The fleet's is under `_FLEET`.
@@ -88,6 +89,7 @@ def compute_outcome(tally: Tally) -> Outcome:
         hurt_share=_divide(tally.hurt_count, participating_count),
         unchanged_share=_divide(unchanged_count, participating_count),
         unmeasured_share=_divide(participating_count - measured_count, participating_count),
+        unlabelled_share=_divide(tally.unlabelled_count, participating_count),
         shadow_share=_divide(tally.shadow_count, participating_count),
         fallback_share=_divide(tally.fallback_count, participating_count),
         device_fault_share=_divide(tally.device_fault_count, participating_count),
@@ -168,23 +170,32 @@ def _describe_outcomes(fleet: GroupOutcome, cohorts: list[GroupOutcome]) -> list
         return ["No round of this period has been summarized."]
     if not fleet.participating_site_count:
         return ["No site took part in this period."]
-    participation = f"On average, {fleet.participation:.0%} of the enrolled sites took part."
+    context = [f"On average, {fleet.participation:.0%} of the enrolled sites took part."]
+    for share, clause in [
+        (fleet.fallback_share, "stopped using blends, because their own labels favour that"),
+        (
+            fleet.unlabelled_share,
+            "share no labels: they depend on blends, but cannot measure a gain",
+        ),
+    ]:
+        if (share or 0) >= _MIN_NAMED_SHARE:
+            context.insert(0, f"{share:.0%} of the sites {clause}.")
     if fleet.gain is None:
         return [
             "Whether sharing helps is unknown: no site reports a gain.",
             "A site measures its gain on held-out labels, once it has a blend.",
-            participation,
+            *context,
         ]
     opening = {"helping": "Sharing helps", "hurting": "Sharing hurts"}.get(
         fleet.verdict, "Sharing has no clear effect"
     )
     margin = f" ± {fleet.gain_margin:.2f}" if (fleet.gain_margin or 0) >= _MIN_GAIN else ""
     sentences = [
-        f"{opening}: at the sites that measure it, blends {'lower' if fleet.gain >= 0 else 'raise'}"
+        f"{opening} at the sites that measure it: blends {'lower' if fleet.gain >= 0 else 'raise'}"
         f" the counting error by {abs(fleet.gain):.2f}{margin} people.",
         f"{fleet.helped_share:.0%} of the participating sites are helped, {fleet.hurt_share:.0%} "
         f"are hurt and {fleet.unmeasured_share:.0%} are unmeasured.",
-        participation,
+        *context,
     ]
     if fleet.trend == "steady":
         sentences.append("The gain is steady.")

@@ -80,7 +80,7 @@ class OutcomeRecorder:
                     if cohort != (enrolled.room_type, enrolled.hardware):
                         reported_cohorts[site_id] = unique_cohorts.setdefault(cohort, cohort)
                     is_shared = not site.revoked and site_id not in state.excluded_sites
-                    tallies.add_site(cohort, upload.tags)
+                    tallies.add_site(cohort, upload.tags, has_labels=bool(upload.classes))
                     planner.add_site(site_id, cohort, upload, is_shared=is_shared)
         async for silent_sites in iterate_batches(sites.items(), _SILENT_SITES_PER_BATCH):
             for site_id, site in silent_sites:

@@ -12,6 +12,7 @@ from protoblend.protocol.uploads import MODE_TAG
 @dataclass(slots=True)
 class _Cohort:
     silent_count: int = 0
+    unlabelled_count: int = 0
     modes: list[str | None] = field(default_factory=list)
     gains: list[float] = field(default_factory=list)
 
@@ -23,6 +24,7 @@ class _Cohort:
             measured_count=len(self.gains),
             helped_count=sum(gain > 0 for gain in self.gains),
             hurt_count=sum(gain < 0 for gain in self.gains),
+            unlabelled_count=self.unlabelled_count,
             shadow_count=self.modes.count("shadow"),
             fallback_count=self.modes.count("fallback"),
             device_fault_count=sum(map(self.modes.count, DEVICE_FAULTS)),
@@ -38,11 +40,15 @@ class RoundTallies:
     def add_silent_site(self, cohort: tuple[str, str]) -> None:
         self._cohorts[cohort].silent_count += 1
 
-    def add_site(self, cohort: tuple[str, str], tags: dict[str, str]) -> None:
+    def add_site(
+        self, cohort: tuple[str, str], tags: dict[str, str], *, has_labels: bool = True
+    ) -> None:
         sites = self._cohorts[cohort]
         sites.modes.append(tags.get(MODE_TAG))
         if (gain := parse_gain(tags)) is not None:
             sites.gains.append(gain)
+        elif not has_labels:
+            sites.unlabelled_count += 1
 
     def build_period(self, round_number: int, closed_at: float) -> Period:
         tallies: dict[CohortKey, Tally] = {

@@ -31,6 +31,8 @@ _MAX_DEVIATION_COUNT = 10.0
 _OWN_GAIN = 2.0
 # A visit labels the counts whose gain is at least this share of the largest.
 _MIN_GAIN_SHARE = 0.1
+# A count with under this share of the most common one's holders may come from wrong tags.
+_MIN_HOLDER_SHARE = 0.25
 # A room type without labels is assumed to hold up to this count.
 _DEFAULT_MAX_COUNT = 4
 # Labels from these devices would be wrong.
@@ -153,8 +155,9 @@ def _estimate_frequencies(sites: Sequence[_Site], is_labelled: NDArray[np.bool_]
     holder_counts = np.zeros((rooms.max() + 1, CLASS_COUNT), np.float32)
     np.add.at(holder_counts, rooms, is_labelled)
     counts = np.arange(CLASS_COUNT)
-    max_counts = np.maximum((counts * (holder_counts > 0)).max(axis=1), _DEFAULT_MAX_COUNT)
-    holder_counts += counts <= max_counts[:, None]
+    is_common = holder_counts > _MIN_HOLDER_SHARE * holder_counts[:, 1:].max(axis=1, keepdims=True)
+    max_counts = np.maximum((counts * is_common).max(axis=1), _DEFAULT_MAX_COUNT)
+    holder_counts = (holder_counts + 1) * (counts <= max_counts[:, None])
     frequencies: _Floats = holder_counts / holder_counts.sum(axis=1, keepdims=True)
     return frequencies[rooms]
 
