@@ -4,6 +4,7 @@ import asyncio
 import functools
 import itertools
 import logging
+import time
 from collections.abc import Awaitable, Callable, Collection, Iterable
 
 from protoblend.aggregation import PreparedRound
@@ -33,15 +34,17 @@ class RoundJob:
         # Both are None until the round is prepared, and again once the job has ended.
         self.data: RoundData | None = None
         self.prepared: PreparedRound | None = None
+        self.load_seconds = self.prepare_seconds = 0.0
         # Why the round has no blends, while one of its records is lost.
         self._loss_detail: str | None = None
         # Why the kernel failed, for each step that is being retried.
         self._kernel_failures: dict[object, str] = {}
+        self._loop = asyncio.get_running_loop()
         self._inputs = inputs
         self._pool = pool
         self._metrics = metrics
         self._waiters: dict[str, list[asyncio.Future[Blend]]] = {}
-        self._queue = TileQueue(self._split_tiles, pool.thread_count)
+        self._queue = TileQueue(self._split_tiles, self._is_awaited, pool.thread_count)
         # The shard of each site, in the order of `data.uploads`.
         self._shards = compute_shards(())
         self._assigned_shards = NO_SHARDS
@@ -68,25 +71,22 @@ class RoundJob:
     def get_kernel_failure(self) -> str | None:
         return next(iter(self._kernel_failures.values()), None)
 
-    async def get_blend(self, site_id: str) -> Blend:
-        """`site_id` must have taken part in the round, and the job must not be retired."""
+    def request_blend(self, site_id: str) -> asyncio.Future[Blend]:
+        """`site_id` must have taken part in the round, and the job must not be retired.
+
+        Not a coroutine: a task for each waiting site would cost more than its blend.
+        """
+        waiter: asyncio.Future[Blend] = self._loop.create_future()
         if site_id in self.blends:
-            return self.blends[site_id]
-        if self._loss_detail is not None:
-            raise ProblemError(ErrorCode.BLEND_EXPIRED, self._loss_detail)
-        waiter: asyncio.Future[Blend] = asyncio.get_running_loop().create_future()
-        waiters = self._waiters.setdefault(site_id, [])
-        waiters.append(waiter)
-        if self._planned_shards is not None:
-            self._queue.request_site(site_id)
-            self._work_signal.notify()
-        try:
-            return await waiter
-        finally:
-            waiters.remove(waiter)
-            if not waiters:
-                del self._waiters[site_id]
-                self._queue.withdraw_site(site_id)
+            waiter.set_result(self.blends[site_id])
+        elif self._loss_detail is not None:
+            waiter.set_exception(ProblemError(ErrorCode.BLEND_EXPIRED, self._loss_detail))
+        else:
+            self._waiters[site_id] = [*self._take_waiters(site_id), waiter]
+            if self._planned_shards is not None:
+                self._queue.request_site(site_id)
+                self._work_signal.notify()
+        return waiter
 
     async def wait_until_prepared(self) -> PreparedRound | None:
         """Return None if the first attempt to prepare the round fails, or the job has ended."""
@@ -102,7 +102,7 @@ class RoundJob:
         """Finish the sites that are waiting, then release the round's data."""
         self._is_retired = True
         # A pool whose kernel failed its check never runs, and the job would hold its data for ever.
-        if self.prepared is None and not self._waiters:
+        if self.prepared is None and not any(map(self._is_awaited, self._waiters)):
             self.task.cancel()
             self._is_attempted.set()
         self._work_signal.notify()
@@ -148,10 +148,9 @@ class RoundJob:
                 if detail != last_detail:
                     logger.exception("%s, and will be retried", detail)
             last_detail = detail
-            for site_id in site_ids:
-                for waiter in self._waiters.get(site_id, ()):
-                    if not waiter.done():
-                        waiter.set_exception(ProblemError(code, detail))
+            for site_id in list(site_ids):
+                for waiter in self._take_waiters(site_id):
+                    waiter.set_exception(ProblemError(code, detail))
             if self._is_retired:
                 return
             await asyncio.sleep(_LOST_RETRY_SECONDS if self.is_lost else delay_seconds)
@@ -160,11 +159,14 @@ class RoundJob:
     async def _prepare(self) -> None:
         self._loss_detail = None
         try:
+            start_time = time.monotonic()
             data = await self._inputs.load_round(self.round)
+            self.load_seconds = time.monotonic() - start_time
             self.prepared, self._shards = await self._pool.run(
                 lambda: (data.prepare(self._pool.thread_count), compute_shards(data.uploads))
             )
             self.data = data
+            self.prepare_seconds = time.monotonic() - start_time - self.load_seconds
         except LostRecordsError as error:
             self._loss_detail = error.detail
             raise
@@ -208,7 +210,12 @@ class RoundJob:
         assert self.prepared is not None
         for blend in await self._pool.run(self.prepared.compute_blends, tile):
             self.blends[blend.site_id] = blend
-            for waiter in self._waiters.get(blend.site_id, ()):
-                if not waiter.done():
-                    waiter.set_result(blend)
+            for waiter in self._take_waiters(blend.site_id):
+                waiter.set_result(blend)
         self._metrics.blends_computed.inc(len(tile))
+
+    def _take_waiters(self, site_id: str) -> list[asyncio.Future[Blend]]:
+        return [waiter for waiter in self._waiters.pop(site_id, ()) if not waiter.cancelled()]
+
+    def _is_awaited(self, site_id: str) -> bool:
+        return not all(waiter.cancelled() for waiter in self._waiters.get(site_id, ()))

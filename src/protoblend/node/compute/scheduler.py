@@ -81,9 +81,10 @@ class Scheduler:
                 self._start_time + _TAKEOVER_FACTOR * elapsed_seconds + _TAKEOVER_MARGIN_SECONDS
             )
             logger.info(
-                "computed %d of %d blends of round %d within %.2f s",
+                "computed %d of %d blends of round %d within %.2f s "
+                "(loading %.2f s, preparing %.2f s)",
                 *(len(job.blends), len(job.data.uploads) if job.data else 0),
-                *(job.round, elapsed_seconds),
+                *(job.round, elapsed_seconds, job.load_seconds, job.prepare_seconds),
             )
         self._assign_shards(job)
 

@@ -35,10 +35,13 @@ def plan_tiles(site_ids: Iterable[str], split_tiles: TileSplitter, thread_count:
 class TileQueue:
     """Yields assigned tiles with a waiting site, then other waiting sites, then the rest."""
 
-    def __init__(self, split_tiles: TileSplitter, thread_count: int) -> None:
+    def __init__(
+        self, split_tiles: TileSplitter, is_awaited: Callable[[str], bool], thread_count: int
+    ) -> None:
         # The sites of every tile that has been taken.
         self.claimed: set[str] = set()
         self._split_tiles = split_tiles
+        self._is_awaited = is_awaited
         self._thread_count = thread_count
         self._plan = TilePlan({}, {})
         self._urgent_indexes: dict[int, None] = {}
@@ -64,9 +67,6 @@ class TileQueue:
         else:
             self._urgent_indexes[index] = None
 
-    def withdraw_site(self, site_id: str) -> None:
-        self._requested.discard(site_id)
-
     def take_tile(self, *, only_if_awaited: bool) -> Tile:
         """Return an empty tile if there is none."""
         while (tile := self._pop_tile(only_if_awaited)) is not None:
@@ -80,7 +80,9 @@ class TileQueue:
             del self._urgent_indexes[index := next(iter(self._urgent_indexes))]
             return self._plan.tiles.pop(index, [])
         if self._requested and not self._requested_tiles:
-            plan = plan_tiles(self._requested, self._split_tiles, self._thread_count)
+            plan = plan_tiles(
+                filter(self._is_awaited, self._requested), self._split_tiles, self._thread_count
+            )
             self._requested_tiles.extend(plan.tiles.values())
             self._requested = set()
         if self._requested_tiles:

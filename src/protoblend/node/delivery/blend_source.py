@@ -49,25 +49,37 @@ class BlendSource:
         self._peers = peers
         self._fetcher = BlendFetcher(peers)
 
-    async def get_blend(self, key: BlendKey) -> Blend:
-        """The site must have taken part in that closed round. Raises `ProblemError`."""
+    def request_blend(self, round_number: int, site_id: str) -> asyncio.Future[Blend]:
+        """The site must have taken part in that closed round. Fails with `ProblemError`."""
+        job = self._scheduler.start_newest_job()
+        is_live = job is not None and job.round == round_number
+        if (
+            job
+            and is_live
+            and (site_id in job.blends or not self._list_holders(job.round, site_id))
+        ):
+            return job.request_blend(site_id)
+        return asyncio.create_task(self._find_blend(BlendKey(round_number, site_id)))
+
+    def _list_holders(self, round_number: int, site_id: str) -> list[NodeAddress]:
+        """Return the other nodes that should hold the blend. A standby has old rounds only."""
+        is_live = round_number == self._follower.state.newest_closed_round
+        return [
+            node.address
+            for node in self._owners.get_owners(site_id)[: 1 if is_live else None]
+            if node.computed_round >= round_number and node.address.name != self._node_name
+        ]
+
+    async def _find_blend(self, key: BlendKey) -> Blend:
         if blend := await self.get_stored_blend(key):
             return blend
-        owners = self._owners.get_owners(key.site_id)
-        is_live = key.round == self._follower.state.newest_closed_round
-        # A standby holds blends of old rounds only.
-        holders = [
-            node.address
-            for node in (owners[:1] if is_live else owners)
-            if node.computed_round >= key.round and node.address.name != self._node_name
-        ]
-        if holders:
+        if holders := self._list_holders(key.round, key.site_id):
             with contextlib.suppress(UnavailableError):
                 fetch_from = functools.partial(self._fetcher.fetch_blend, key)
                 return await call_hedged(fetch_from, holders, _OWNER_HEDGE_DELAY_SECONDS)
         job = self._scheduler.start_newest_job()
         if job is not None and job.round == key.round:
-            return await job.get_blend(key.site_id)
+            return await job.request_blend(key.site_id)
         return await self._old_rounds.get_blend(key.round, key.site_id)
 
     async def get_stored_blend(self, key: BlendKey) -> Blend | None:

@@ -13,7 +13,6 @@ from protoblend.commit_log.state import ClusterState
 from protoblend.node.access.authentication import Authenticator
 from protoblend.node.compute.inputs import create_blend_expired_error
 from protoblend.node.compute.owners import Owners
-from protoblend.node.delivery.blend_fetcher import BlendKey
 from protoblend.node.delivery.blend_source import BlendSource
 from protoblend.node.gateway import messages
 from protoblend.node.gateway.calls import SharedWaits, SiteCall
@@ -35,7 +34,17 @@ def format_owners(owners: Owners, site_id: str) -> str:
 
 
 class _Poll:
-    __slots__ = ("after", "arrival_round", "call", "deadline", "lost_round", "task", "timer")
+    __slots__ = (
+        "after",
+        "arrival_round",
+        "blend",
+        "call",
+        "compute_deadline",
+        "deadline",
+        "lost_round",
+        "round",
+        "timer",
+    )
 
     def __init__(self, call: SiteCall, query: messages.GetBlend, limit_seconds: float) -> None:
         self.call = call
@@ -45,7 +54,10 @@ class _Poll:
         # A retained round that has no blends, because one of its uploads is lost.
         self.lost_round = 0
         self.timer: asyncio.TimerHandle | None = None
-        self.task: asyncio.Task[None] | None = None
+        # The blend that is being computed or fetched, its round, and how long it is awaited.
+        self.blend: asyncio.Future[Blend] | None = None
+        self.round = 0
+        self.compute_deadline = 0.0
 
 
 class Delivery:
@@ -70,6 +82,8 @@ class Delivery:
         # The polls that wait for a close, oldest first.
         self._waiting: dict[_Poll, None] = {}
         self._released_round = 0
+        # The last delivered round, and the monotonic time of its close.
+        self._close_time = 0, 0.0
 
     def start_poll(self, call: SiteCall, query: messages.GetBlend) -> None:
         """Answer with the blend of the site's latest closed round, once that is above `after`."""
@@ -110,8 +124,7 @@ class Delivery:
         remaining_seconds = poll.deadline - time.monotonic()
         is_expired = latest_round < state.oldest_upload_round or latest_round == poll.lost_round
         if is_newer and not is_expired:
-            self._stop_waiting(poll)
-            poll.task = asyncio.create_task(self._deliver_blend(poll, latest_round))
+            self._request_blend(poll, latest_round)
         # An expired blend is not reported while the site waits for that of the open round.
         elif is_newer and (
             remaining_seconds <= 0 or not state.open_round.get_site_receipts(site_id)
@@ -119,39 +132,58 @@ class Delivery:
             raise lost_error or create_blend_expired_error(latest_round)
         elif remaining_seconds <= 0:
             self._send_reply(poll.call, None)
-        elif poll.timer is None:
+        else:
             self._waiting[poll] = None
-            loop = asyncio.get_running_loop()
-            poll.timer = loop.call_later(remaining_seconds, self._expire_poll, poll)
+            self._start_timer(poll, poll.deadline)
+
+    def _start_timer(self, poll: _Poll, deadline: float) -> None:
+        """A running timer stays, and `_expire_poll` extends it if needed."""
+        if poll.timer is None:
+            seconds = deadline - time.monotonic()
+            poll.timer = asyncio.get_running_loop().call_later(seconds, self._expire_poll, poll)
 
     def _expire_poll(self, poll: _Poll) -> None:
-        poll.deadline = 0.0
-        poll.call.run_step(self._check_poll, poll)
-
-    async def _deliver_blend(self, poll: _Poll, round_number: int) -> None:
-        timeout_seconds = max(_COMPUTE_TIMEOUT_SECONDS, poll.deadline - time.monotonic())
-        poll.timer = asyncio.get_running_loop().call_later(
-            timeout_seconds, _fail_unready_poll, poll, round_number
-        )
-        try:
-            blend = await self._source.get_blend(BlendKey(round_number, poll.call.site_id))
-        except Exception as error:
-            poll.task = None
-            if isinstance(error, ProblemError) and error.code is ErrorCode.BLEND_EXPIRED:
-                self._stop_waiting(poll)
-                poll.lost_round = round_number
-                poll.call.run_step(self._check_poll, poll, error)
-            else:
-                poll.call.fail(error)
+        poll.timer = None
+        if poll.blend is None:
+            poll.deadline = 0.0
+            poll.call.run_step(self._check_poll, poll)
+        elif time.monotonic() < poll.compute_deadline:
+            self._start_timer(poll, poll.compute_deadline)
         else:
-            poll.task = None
-            poll.call.run_step(self._send_blend, poll, blend)
+            poll.call.fail(UnavailableError(f"the blend of round {poll.round} is not ready yet"))
+
+    def _request_blend(self, poll: _Poll, round_number: int) -> None:
+        self._waiting.pop(poll, None)
+        poll.round = round_number
+        poll.compute_deadline = time.monotonic() + _COMPUTE_TIMEOUT_SECONDS
+        poll.blend = self._source.request_blend(round_number, poll.call.site_id)
+        if poll.blend.done():
+            self._finish_request(poll, poll.blend)
+        else:
+            poll.blend.add_done_callback(functools.partial(self._finish_request, poll))
+            self._start_timer(poll, max(poll.deadline, poll.compute_deadline))
+
+    def _finish_request(self, poll: _Poll, blend: asyncio.Future[Blend]) -> None:
+        poll.blend = None
+        if blend.cancelled():
+            return
+        if (error := blend.exception()) is None:
+            poll.call.run_step(self._send_blend, poll, blend.result())
+        elif isinstance(error, ProblemError) and error.code is ErrorCode.BLEND_EXPIRED:
+            self._stop_waiting(poll)
+            poll.lost_round = poll.round
+            poll.call.run_step(self._check_poll, poll, error)
+        elif isinstance(error, Exception):
+            poll.call.fail(error)
 
     def _send_blend(self, poll: _Poll, blend: Blend) -> None:
         self._send_reply(poll.call, encode_blend(blend))
         self._metrics.blends_served.inc()
         if blend.round >= poll.arrival_round and blend.round in self._follower.state.closed_rounds:
-            latency_seconds = self._clock.get_seconds_since_close(blend.round)
+            if self._close_time[0] != blend.round:
+                seconds = self._clock.get_seconds_since_close(blend.round)
+                self._close_time = blend.round, time.monotonic() - seconds
+            latency_seconds = time.monotonic() - self._close_time[1]
             self._metrics.observe_close_to_blend(blend.round, latency_seconds)
 
     def _send_reply(self, call: SiteCall, blend: bytes | None) -> None:
@@ -168,10 +200,5 @@ class Delivery:
 
     def _end_poll(self, poll: _Poll) -> None:
         self._stop_waiting(poll)
-        if poll.task is not None:
-            poll.task.cancel()
-            poll.task = None
-
-
-def _fail_unready_poll(poll: _Poll, round_number: int) -> None:
-    poll.call.fail(UnavailableError(f"the blend of round {round_number} is not ready yet"))
+        if poll.blend is not None:
+            poll.blend.cancel()

@@ -153,6 +153,14 @@ class Dispatcher:
             if timer:
                 timer.cancel()
 
+    async def send_once(self, request: Request[Answer], url: str) -> Answer | None:
+        """Return None if the attempt fails. Cancelling the call keeps the connection open."""
+        attempt = await asyncio.shield(self._start_attempt(request, url))
+        try:
+            return self._accept_answer(request, attempt, ())
+        except AttemptFailedError:
+            return None
+
     async def close_spare_connections(self) -> None:
         """Keep only the connections to the two best nodes, and those that are in use."""
         kept_urls = [*self.ranking.rank_nodes()[:2], *self._attempts.values()]

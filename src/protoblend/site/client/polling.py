@@ -12,6 +12,7 @@ import time
 from collections.abc import Sequence
 
 from protoblend.protocol.blends import Blend
+from protoblend.protocol.messages import CurrentRound
 from protoblend.site.client.failover import MIN_HEDGE_DELAY_SECONDS, Dispatcher
 from protoblend.site.client.requests import build_blend_request
 from protoblend.site.client.schedule import RoundSchedule
@@ -28,6 +29,10 @@ MAX_STANDBY_IDLE_SECONDS = 60.0
 # An owner that the cluster considers alive may still be unreachable from this site.
 MIN_SILENCE_LIMIT_SECONDS = 2.0
 MAX_SILENCE_LIMIT_SECONDS = 30.0
+# A fleet is large if the cluster expects its blends to take longer than this.
+LARGE_FLEET_BLEND_SECONDS = 2.0
+# Still within the 60 s promise, if the standby holds the blend.
+MAX_LARGE_FLEET_SILENCE_SECONDS = 55.0
 
 
 class BlendPoll:
@@ -55,21 +60,21 @@ class BlendPoll:
     async def wait_for_blend(self, site_id: str) -> Blend:
         self._close_time = await self._schedule.get_close_time(self._round)
         is_before_close = self._get_silence_seconds() < 0
-        # Checks by a whole large fleet would delay the blends that they ask about.
-        expected_seconds = self._schedule.expected_blend_seconds * random.uniform(1, 1.5)
-        self._next_check_seconds = max(
-            self._next_check_seconds, min(expected_seconds, MAX_SILENCE_LIMIT_SECONDS)
-        )
-        self._silence_limit_seconds = max(
-            self._silence_limit_seconds, min(2 * expected_seconds, MAX_SILENCE_LIMIT_SECONDS)
-        )
+        # Checks and second polls by a whole large fleet would delay the blends that they ask for.
+        expected_seconds = min(self._schedule.expected_blend_seconds, MAX_SILENCE_LIMIT_SECONDS)
+        spread_seconds = expected_seconds * random.uniform(1, 1.5)
+        self._next_check_seconds = max(self._next_check_seconds, spread_seconds)
+        limit_seconds = min(3 * spread_seconds, MAX_LARGE_FLEET_SILENCE_SECONDS)
+        self._silence_limit_seconds = max(self._silence_limit_seconds, limit_seconds)
         await self._dispatcher.close_spare_connections()
+        margin_seconds = max(POLL_MARGIN_SECONDS, math.ceil(3 * expected_seconds))
         blend = None
         while blend is None:
-            wait_seconds = max(0, math.ceil(-self._get_silence_seconds())) + POLL_MARGIN_SECONDS
+            wait_seconds = max(0, math.ceil(-self._get_silence_seconds())) + margin_seconds
             if wait_seconds > MAX_POLL_SECONDS:
                 # The last poll starts before the standby window, never at the close.
-                wait_seconds = min(MAX_POLL_SECONDS, wait_seconds - 2 * POLL_MARGIN_SECONDS)
+                lead_seconds = random.randint(POLL_MARGIN_SECONDS, 3 * POLL_MARGIN_SECONDS)
+                wait_seconds = min(MAX_POLL_SECONDS, wait_seconds - margin_seconds - lead_seconds)
             request = build_blend_request(site_id, self._round - 1, wait_seconds)
             blend = await self._dispatcher.send_request(
                 request, wait_for_hedge=self._wait_for_hedge
@@ -123,13 +128,23 @@ class BlendPoll:
 
     async def _check_owner(self, polled_urls: Sequence[str]) -> bool:
         """Return whether another node still ranks a polled node as owner or standby."""
-        # A hedge would open a connection, just when the nodes of a large fleet are busiest.
-        delay_seconds = self._schedule.expected_blend_seconds
-        is_large = delay_seconds > MIN_HEDGE_DELAY_SECONDS
-        current = await self._schedule.fetch_current_round(
-            polled_urls, (lambda urls: asyncio.sleep(delay_seconds)) if is_large else None
-        )
+        current = await self._fetch_current_round(polled_urls)
+        if current is None:
+            return True
         if current.round == self._round:
             # Nothing is late while the round is open, as during a leader election.
             self._close_time = time.monotonic() + current.seconds_until_close
         return any(url in polled_urls for url in self._dispatcher.ranking.owner_urls)
+
+    async def _fetch_current_round(self, polled_urls: Sequence[str]) -> CurrentRound | None:
+        """In a large fleet, never hedge, and after the close ask only on an open connection.
+
+        Otherwise the loss of a node starts a handshake for most sites while blends are computed.
+        """
+        if self._schedule.expected_blend_seconds <= LARGE_FLEET_BLEND_SECONDS:
+            return await self._schedule.fetch_current_round(polled_urls)
+        ranking = self._dispatcher.ranking
+        urls = [url for url in ranking.rank_nodes() if url not in polled_urls]
+        if self._get_silence_seconds() > 0:
+            urls = [url for url in urls if not math.isinf(ranking.get_idle_seconds(url))]
+        return await self._schedule.probe_current_round(urls[0]) if urls else None

@@ -4,7 +4,7 @@ import time
 from collections.abc import Sequence
 
 from protoblend.protocol.messages import CurrentRound
-from protoblend.site.client.failover import Dispatcher, HedgeTrigger
+from protoblend.site.client.failover import Dispatcher
 from protoblend.site.client.requests import build_round_request
 from protoblend.site.client.state import SiteState
 
@@ -28,13 +28,18 @@ class RoundSchedule:
         """Whether another sender has used the site id in the latest known round."""
         return self._state.foreign_key[0] == self._round > 0
 
-    async def fetch_current_round(
-        self, avoided_urls: Sequence[str] = (), wait_for_hedge: HedgeTrigger | None = None
-    ) -> CurrentRound:
+    async def fetch_current_round(self, avoided_urls: Sequence[str] = ()) -> CurrentRound:
         request = build_round_request(self._state.blend_version)
-        current, sequence = await self._dispatcher.send_request(
-            request, avoided_urls=avoided_urls, wait_for_hedge=wait_for_hedge
-        )
+        answer = await self._dispatcher.send_request(request, avoided_urls=avoided_urls)
+        return self._record_answer(*answer)
+
+    async def probe_current_round(self, url: str) -> CurrentRound | None:
+        """Ask one node once. Return None if that fails."""
+        request = build_round_request(self._state.blend_version)
+        answer = await self._dispatcher.send_once(request, url)
+        return None if answer is None else self._record_answer(*answer)
+
+    def _record_answer(self, current: CurrentRound, sequence: int) -> CurrentRound:
         is_stale = current.round < self._state.outbox.round
         if not is_stale and sequence > self._state.get_highest_sequence(current.round):
             self._state.record_foreign_upload(current.round, sequence)

@@ -87,7 +87,7 @@ async def test_waiting_sites_come_first_and_no_site_is_computed_twice(node):
     own_site, other_site = sorted(list_owned_sites("c"))[0], list_owned_sites("a")[0]
     gate = Gate(node.pool, "run")
     job = await node.close_round()
-    requests = [asyncio.create_task(job.get_blend(site)) for site in (other_site, own_site)]
+    requests = [job.request_blend(site) for site in (other_site, own_site)]
     await gate.wait_until_reached()
     gate.open()
     await asyncio.gather(*requests)
@@ -123,7 +123,7 @@ async def test_only_the_shards_of_a_late_node_are_taken_over(node):
 async def test_a_job_that_the_next_close_retires_still_serves_its_waiters(node):
     gate = Gate(node.pool, "run")
     job = await node.close_round()
-    request = asyncio.create_task(job.get_blend(SITE_IDS[0]))
+    request = job.request_blend(SITE_IDS[0])
     await gate.wait_until_reached()
     await node.close_round()
     gate.open()
@@ -144,9 +144,9 @@ async def test_a_failed_tile_fails_its_waiters_and_is_retried(node):
     node.errors.append(MemoryError())
     job = await node.close_round()
     with pytest.raises(ProblemError, match="MemoryError"):
-        await job.get_blend(site_id)
+        await job.request_blend(site_id)
     assert node.scheduler.get_kernel_failure()
-    assert (await job.get_blend(site_id)).site_id == site_id
+    assert (await job.request_blend(site_id)).site_id == site_id
     assert node.scheduler.get_kernel_failure() is None
 
 
@@ -155,15 +155,15 @@ async def test_an_unreachable_upload_is_awaited_and_a_lost_one_is_final(node):
     holder.is_reachable = False
     job = await node.close_round(holders="a")
     with pytest.raises(ProblemError) as raised:
-        await job.get_blend(SITE_IDS[0])
+        await job.request_blend(SITE_IDS[0])
     assert raised.value.code is ErrorCode.UNAVAILABLE
     holder.get_path("uploads", 1).unlink()
     holder.is_reachable = True
     await node.schedule_until(lambda: node.scheduler.computed_round == 1)
     with pytest.raises(ProblemError) as raised:
-        await job.get_blend(SITE_IDS[0])
+        await job.request_blend(SITE_IDS[0])
     assert raised.value.code is ErrorCode.BLEND_EXPIRED
-    assert (await (await node.close_round()).get_blend(SITE_IDS[0])).round == 2
+    assert (await (await node.close_round()).request_blend(SITE_IDS[0])).round == 2
 
 
 async def test_a_fetch_that_ends_after_its_upload_was_replaced_is_ignored(node):

@@ -61,6 +61,16 @@ async def test_a_site_of_a_large_fleet_opens_its_standby_early_and_waits_quietly
     assert [node.count_requests("GET", "/current") for node in cluster.nodes] == [1, 1, 0]
 
 
+async def test_a_site_of_a_large_fleet_opens_no_connection_to_check_its_owner(
+    cluster, create_client, uploads, monkeypatch
+):
+    monkeypatch.setattr(polling, "LARGE_FLEET_BLEND_SECONDS", 0.5)
+    cluster.expected_blend_seconds = 0.9
+    client = create_client(urls=cluster.urls[0])
+    await run_round(cluster, client, uploads[0], delay_responses(2.0))
+    assert [len(node.client_ports) for node in cluster.nodes] == [1, 0, 0]
+
+
 async def test_connection_to_a_third_node_is_closed(cluster, create_client, uploads):
     client = create_client(urls=cluster.urls[2])
     await run_round(cluster, client, uploads[0])
