@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -26,7 +27,7 @@ class Script:
         self.results = {}
         # (payloads, future) and (command, future)
         self.writes, self.appends = asyncio.Queue(), asyncio.Queue()
-        self._batcher = batcher.UploadBatcher(self, self, lambda: 0)
+        self._batcher = batcher.UploadBatcher(self, self, Mock(has_workers=False), lambda: 0)
 
     def add_upload(self, payload, site_id=None, round_number=1):
         def record_failure(call_id, failure):
