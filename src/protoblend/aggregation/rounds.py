@@ -1,13 +1,16 @@
 """A closed round's uploads in, blends out."""
 
+import hashlib
 import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from protoblend.aggregation.arithmetic import Integers
+from protoblend.aggregation.peer.deviations import compute_fleet_deviations, sample_sites
 from protoblend.aggregation.sites import (
     BATCH_SIZE,
     TILE_SIZE,
@@ -17,7 +20,7 @@ from protoblend.aggregation.sites import (
     split_tiles,
 )
 from protoblend.aggregation.strategies import create_blender, validate_parameters
-from protoblend.protocol.blends import Blend
+from protoblend.protocol.blends import PEERS_ONLY_TAG, Blend, FleetDeviations
 from protoblend.protocol.explanations import ClassExplanation, PeerWeight
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import RoundRecord
@@ -32,6 +35,7 @@ class _Space(NamedTuple):
     name: str
     site_ids: list[str]
     blender: Blender
+    fleet_deviations: FleetDeviations | None
 
 
 class PreparedRound:
@@ -53,6 +57,8 @@ class PreparedRound:
         validate_parameters(record.strategy, record.parameters, record.algorithm_version)
         self._round = record.round
         self._input_digest = input_digest
+        self._uploads = uploads
+        self._settings_digest = _compute_settings_digest(record)
         self._spaces: list[_Space] = []
         # Each site's space index, shifted above its index in that space.
         self._locations: dict[str, int] = {}
@@ -69,7 +75,12 @@ class PreparedRound:
                 locations = itertools.count(len(self._spaces) << _SITE_BIT_COUNT | start)
                 batch = site_ids[start : start + BATCH_SIZE]
                 self._locations.update(zip(batch, locations, strict=False))
-            self._spaces.append(_Space(name, site_ids, blender))
+            deviations = None
+            if record.algorithm_version >= 2 and record.strategy == "peer":
+                deviations = compute_fleet_deviations(
+                    [uploads[site_ids[site]] for site in sample_sites(table)]
+                )
+            self._spaces.append(_Space(name, site_ids, blender, deviations))
 
     def split_tiles(self, site_ids: Iterable[str]) -> list[list[str]]:
         """Return `site_ids` in the groups that are cheapest to pass to `compute_blends`."""
@@ -133,6 +144,7 @@ class PreparedRound:
             site_id = space.site_ids[site]
             classes = tuple(itertools.compress(range(CLASS_COUNT), support))
             start = query * CLASS_COUNT * dimension
+            has_model = PEERS_ONLY_TAG in self._uploads[site_id].tags
             blends[site_id] = Blend(
                 site_id=site_id,
                 round=self._round,
@@ -141,8 +153,19 @@ class PreparedRound:
                 classes=classes,
                 prototypes=values[start : start + len(classes) * dimension].tobytes(),
                 support=tuple(filter(None, support)),
+                settings_digest=self._settings_digest if has_model else "",
+                fleet_deviations=space.fleet_deviations if has_model and classes else None,
             )
         return blends
+
+
+def _compute_settings_digest(record: RoundRecord) -> str:
+    """Return a digest of what an operator can correct. Algorithm version 1 has none."""
+    if record.algorithm_version < 2:
+        return ""
+    parameters = sorted((name, float(value)) for name, value in record.parameters.items())
+    settings = record.strategy, parameters, sorted(record.excluded_sites)
+    return hashlib.sha256(msgspec.msgpack.encode(settings)).hexdigest()[:8]
 
 
 def _group_by_space(uploads: Mapping[str, Upload]) -> dict[tuple[str, int], list[str]]:

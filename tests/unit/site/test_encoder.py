@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from protoblend.site.encoder import Encoder, create_encoder
-from protoblend.site.model.calibration import ClassMeans
+from protoblend.site.model.arrays import ClassMeans
 from protoblend.site.model.encoder_training import compute_contrastive_gradient
 from tests.support.toy_site import FEATURE_COUNT, ToySite, create_blend
 

@@ -1,246 +1,273 @@
-"""Adapts a counter to the site's unlabelled rows, by expectation-maximization.
+"""Adapts class means, metric and class prior to unlabelled rows, by expectation-maximization.
 
-Unlabelled rows show how far the signal has drifted since the labels, what the noise looks like and
-which counts are frequent. The labelled fit stays the prior:
+    present mean(c) = labelled mean(c) + offset + gain * labelled mean(c) + smooth drift(c)
 
-    present mean(c) = fitted mean(c) + estimation error(c) + offset + smooth drift(c)
-
-Every adaptation starts again from that fit, so its errors do not accumulate. Nothing here reaches
-an upload.
+The mean row is the offset plus the class means weighted by their frequencies. Across the count
+curve that gives the offset. Along it, an offset looks like other frequencies, so both have a
+prior, and the rows count by their number of runs. Every adaptation starts again from the labelled
+means, so errors do not accumulate. Nothing here reaches a prototype.
 """
 
-from dataclasses import dataclass
+from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.protocol.limits import CLASS_COUNT
-from protoblend.site.model.calibration import CLASS_KERNELS, update_kernel_weights
-from protoblend.site.model.counter import (
-    Counter,
-    DecisionRule,
-    FittedCounter,
-    Scores,
-    compute_distances,
-    compute_softmax,
-    convert_distances,
-)
-from protoblend.site.model.noise import Floats, NoiseModel, compute_fallback_scale, estimate_noise
+from protoblend.site.model.arrays import Floats, compute_softmax
+from protoblend.site.model.calibration import CLASS_KERNELS, CLASS_POSITIONS
+from protoblend.site.model.classifier import Discriminant
+from protoblend.site.model.empty_room import EmptyRoom, compute_empty_evidence, find_empty_room
+from protoblend.site.model.noise import Metric, Scatter, estimate_metric
+from protoblend.site.model.unlabelled import RUN_LENGTH
 
-MIN_ROW_COUNT = 32
-# With fewer dimensions, drift cannot be told from a change in the class frequencies.
-_MIN_DIMENSION = 8
-_ITERATION_COUNT = 10
-# A site without labels starts far from its means, so each iteration takes several steps.
-_COLD_START_STEP_COUNT = 3
-# The noise is estimated again before these iterations. Each estimate decomposes a matrix, and the
-# sum of their orders stays within the limit, which bounds the CPU time.
-_NOISE_ITERATIONS = (2, 6)
-_MAX_TOTAL_ORDER = 720
-# Below this contraction along every axis, the noise has no correlation to refine.
-_MIN_CONTRACTION = 0.2
-# An offset, three smooth terms and a term for each class, with their initial variances.
-_DRIFT_KERNELS = np.array([np.ones((CLASS_COUNT, CLASS_COUNT)), *CLASS_KERNELS[[1, 2, 3, 6]]])
-_INITIAL_DRIFT_VARIANCES = np.array([1.0, 1e-3, 1e-3, 3e-4, 1e-4])
-# Wrong assignments look like drift, so its size is fitted as if rows were this much noisier.
-_DRIFT_NOISE_FACTOR = 20.0
-# Single means absorb a large offset and stall its estimate. In these iterations rows therefore
-# count as noisier, by an excess variance that grows with the offset.
-_OFFSET_ITERATIONS = range(2, 8)
-_EXCESS_PER_OFFSET_VARIANCE = 4.0
-_MAX_EXCESS = 6.0
-# The fitted class prior counts as this many rows, or as one for each dimension if that is more:
-# with many dimensions, the best known means attract rows of other classes.
-_PRIOR_ROW_COUNT = 100
-_UNIFORM_SHARES = np.linspace(0, 1, 11)[:, None]
-# For a counter without measured noise, and for the assignments after a new noise estimate.
-_INITIAL_SHARPNESS = 0.6
-_ADAPTED_SHARPNESS = 0.85
-_MAX_ROW_WEIGHT = 1.2
-# A row is a glitch if its squared distance to every mean exceeds this multiple of the typical one.
-# The typical one counts as 1 to this many times the noise variance.
-_MAX_SPREAD_RATIO = 1e3
+_ITERATION_COUNT = 3
+_OFFSET_STEP_COUNT = 3
+# A residual holds the signal of every wrong assignment, so it counts as this part of a contrast.
+_RESIDUAL_WEIGHT = 0.17
+# Before any assignment, differences of consecutive rows stand in for noise, with this weight.
+_DIFFERENCE_WEIGHT = 0.08
+_DIFFERENCE_SHARE = 0.8
+# The variance of the offset along the curve, relative to that of the noise, if the offset across
+# the curve is as large as the noise.
+_OFFSET_VARIANCE = 5.0
+# The class frequencies vary like those of this many draws: before any assignment, and after.
+_INITIAL_CONCENTRATION, _CONCENTRATION = 5.0, 60.0
+# Before any assignment, the share of the empty room also has this variance.
+_EMPTY_SHARE_VARIANCE = 0.03
+# The class prior counts as this many independent rows: for the offset, and for the decision.
+_OFFSET_PRIOR_WEIGHT, _DECISION_PRIOR_WEIGHT = 8.0, 150.0
+# The prior covariance of the drift between classes, in units of the noise variance.
+_DRIFT_KERNEL = 0.006 * (CLASS_KERNELS[1] + CLASS_KERNELS[2] + 0.1 * CLASS_KERNELS[5])
+_UNCERTAINTY_WEIGHT = 0.03
+_GAIN_SHRINKAGE = 0.5
+# The inverse temperature of the decision. Errors of the means make the likelihood overconfident.
+_SHARPNESS = 0.45
+_LEVEL_EXPONENT = 0.25
+# Quiet rows are empty only if the others are this part of the way to the occupied classes.
+_MIN_EMPTY_SEPARATION = 0.15
+# The offset along the curve is fully estimated from this many runs of a count, and if the rows
+# have this share of the variance that the class prior implies.
+_FULL_RUN_COUNT = 16.0
+_FULL_VARIANCE_SHARE = 0.3
+_PERSISTENCE_GRID = np.array([0, 0.2, 0.4, 0.5, 0.6, 0.7, 0.8, 0.85, 0.9, 0.95, 0.99])
+_MIN_LIKELIHOOD = 1e-4
 
 
-@dataclass(frozen=True)
-class AdaptedCounter:
-    """A counter, and its adaptation to unlabelled rows."""
+class LabelledModel(NamedTuple):
+    """What labels and blend say about a site, in the classifier's coordinates."""
 
-    original: Counter
-    adapted: Counter
-    # The rows of the adaptation by their bytes, each with its index in `held_out`. A row pulls the
-    # means toward itself, so it is scored with the means that the other rows give.
-    row_indices: dict[bytes, int]
-    held_out: Scores
-
-    def compute_probabilities(self, rows: Floats) -> Floats:
-        """Return `[row, class]` probabilities."""
-        indices = np.array([self.row_indices.get(row.tobytes(), -1) for row in rows], np.int64)
-        probabilities = self.adapted.rule.compute_probabilities(self.held_out)[indices]
-        if (is_new := indices < 0).any():
-            probabilities[is_new] = self._score_new_rows(rows[is_new])
-        return np.asarray(probabilities)
-
-    def _score_new_rows(self, rows: Floats) -> Floats:
-        """Give each row to the counter under which it is likelier: the adaptation may be stale."""
-        counters = self.original, self.adapted
-        if self.original.noise is self.adapted.noise:
-            # Whitening takes most of the time, so the rows are whitened only once.
-            means = np.concatenate([counter.means for counter in counters])
-            distances = np.hsplit(compute_distances(rows, means, self.original.noise), 2)
-        else:
-            distances = [compute_distances(rows, item.means, item.noise) for item in counters]
-        probabilities, densities = [], []
-        for counter, counter_distances in zip(counters, distances, strict=True):
-            scores = convert_distances(counter_distances, rows.shape[1])
-            probabilities.append(counter.rule.compute_probabilities(scores))
-            densities.append(-scores.log_spreads / 2 - counter.noise.compute_log_scale())
-        return np.where((densities[0] > densities[1])[:, None], *probabilities)
+    # Given a metric: the class means, and their `[class, class]` covariance in units of the noise.
+    estimate_means: Callable[[Metric], tuple[Floats, Floats]]
+    prior: Floats
+    # The noise of the labelled samples, and of those with a count above 0.
+    scatter: Scatter
+    occupied_scatter: Scatter
+    # See `estimate_metric`.
+    mean_errors: Floats
+    min_variances: Floats
 
 
-def adapt_counter(counter: FittedCounter, rows: Floats, span: int) -> Counter | AdaptedCounter:
-    """Return `counter` adapted to `rows`, or `counter` itself if they say too little.
-
-    `rows` are a sample, in any order, of `span` consecutive rows.
-    """
-    # Over a short time, correlated noise looks like drift.
-    independent_row_count = span * (1 - counter.autocorrelation) / (1 + counter.autocorrelation)
-    if independent_row_count < MIN_ROW_COUNT:
-        return counter
-    distinct = {row.tobytes(): row for row in rows}
-    if len(distinct) < MIN_ROW_COUNT or rows.shape[1] < _MIN_DIMENSION:
-        return counter
-    keys = np.array(sorted(distinct), object)
-    origin = counter.means.mean(axis=0)
-    rows = np.array([distinct[key] for key in keys]) - origin
-    noise, sharpness = counter.noise, counter.rule.sharpness
-    if not counter.has_measured_noise:
-        deviations = np.square(noise.whiten(rows - np.median(rows, axis=0))).mean(axis=1)
-        noise, sharpness = noise.rescale(np.sqrt(np.median(deviations)) or 1.0), _INITIAL_SHARPNESS
-    fit = _MixtureFit(counter, rows, counter.means - origin, noise, sharpness)
-    spreads = np.exp(fit.scores.log_spreads)
-    is_inlier = spreads < _MAX_SPREAD_RATIO * np.clip(np.median(spreads), 1, _MAX_SPREAD_RATIO)
-    if not is_inlier.all():
-        keys, rows = keys[is_inlier], rows[is_inlier]
-        if len(rows) < MIN_ROW_COUNT:
-            return counter
-        fit = _MixtureFit(counter, rows, counter.means - origin, noise, sharpness)
-
-    order = min(len(rows) + len(counter.contrasts), rows.shape[1])
-    noise_iterations = _NOISE_ITERATIONS[: _MAX_TOTAL_ORDER // order]
-    step_count = _COLD_START_STEP_COUNT if counter.is_cold_start else 1
-    is_correlated = True
-    for iteration in range(1, _ITERATION_COUNT):
-        if iteration in noise_iterations and is_correlated:
-            fit.update_noise()
-            is_correlated = fit.noise.contractions.max(initial=0.0) >= _MIN_CONTRACTION
-        for _ in range(step_count):
-            fit.update_means(favors_offset=iteration in _OFFSET_ITERATIONS)
-        # Only with the new noise model are the likelihoods good enough for this.
-        if iteration in noise_iterations:
-            fit.flatten_prior()
-    # Noise that looks like another count shows only in labels, so their sharpness decides.
-    adapted = Counter(fit.compute_means() + origin, fit.noise, fit.fit_rule(sharpness))
-    return AdaptedCounter(counter, adapted, {key: i for i, key in enumerate(keys)}, fit.scores)
+def fit_discriminant(model: LabelledModel) -> Discriminant:
+    """Return the discriminant of a site that has no unlabelled rows."""
+    metric = estimate_metric(model.scatter, model.mean_errors, model.min_variances)
+    return _Geometry(model.estimate_means(metric)[0], metric, model.prior).build_discriminant()
 
 
-class _MixtureFit:
-    """The state of the iteration. Rows and means are centred; `_points` and `_centers` whitened."""
+def adapt_discriminant(
+    model: LabelledModel, rows: Floats
+) -> tuple[Discriminant, Discriminant, EmptyRoom | None]:
+    """Return the discriminant with and without adaptation to `rows`, which are in time order."""
+    scatter = model.scatter.add_rows(_select_differences(rows), _DIFFERENCE_WEIGHT)
+    metric = estimate_metric(scatter, model.mean_errors, model.min_variances)
+    labelled = _Geometry(model.estimate_means(metric)[0], metric, model.prior)
+    empty_room = find_empty_room(rows, *labelled.compute_occupancy_axis())
+    mixture = _Mixture(rows, model.prior, empty_room)
+    scatter = model.occupied_scatter if empty_room else model.scatter
 
-    def __init__(
-        self,
-        counter: FittedCounter,
-        rows: Floats,
-        means: Floats,
-        noise: NoiseModel,
-        sharpness: float,
-    ) -> None:
-        self._counter, self._rows, self._fitted_means = counter, rows, means
-        self._sharpness = sharpness
-        self._prior = self._fitted_prior = np.exp(counter.rule.log_prior)
-        self._drift_variances = _INITIAL_DRIFT_VARIANCES
-        self._set_noise(noise)
-        self._assign_rows(self._measure_distances(self._centers)[0])
+    current = mixture.start(labelled)
+    for iteration in range(_ITERATION_COUNT):
+        for _ in range(_OFFSET_STEP_COUNT):
+            mixture.assign_rows(current)
+            current = mixture.update_offset(current, labelled)
+        mixture.assign_runs(current)
+        noise = scatter.add_rows(mixture.compute_residuals(current), _RESIDUAL_WEIGHT)
+        metric = estimate_metric(noise, model.mean_errors, model.min_variances)
+        if iteration == 0:
+            means, uncertainty = model.estimate_means(metric)
+        labelled = _Geometry(means, metric, model.prior)
+        current = mixture.update_means(labelled, uncertainty)
+    return current.build_discriminant(), labelled.build_discriminant(), empty_room
 
-    def update_means(self, *, favors_offset: bool) -> None:
-        """Move the means to their posterior given the assignments, then assign the rows again."""
-        assignments = self._assignments
-        excess = min(_EXCESS_PER_OFFSET_VARIANCE * self._drift_variances[0], _MAX_EXCESS)
-        variance = self._counter.sample_variance * (1 + excess * favors_offset)
-        weights = assignments * (self._row_weights / variance)
-        counts = weights.sum(axis=1) + 1e-9
-        residual_sums = weights @ self._points - counts[:, None] * self._centers
-        prior = self._fit_drift(counts, residual_sums)
-        posterior = np.linalg.solve(np.eye(CLASS_COUNT) + prior * counts, prior)
-        # `[class, row]`: how far each row moves each mean.
-        self._influences = influences = posterior @ weights
-        self._mean_weights = np.eye(CLASS_COUNT) - posterior * counts
-        centers = self._centers + posterior @ residual_sums
 
-        distances, products = self._measure_distances(centers)
-        # Take each row's own influence out of its distances: it moved the means along its residual.
-        along_centers = products - centers @ centers.T @ assignments
-        along_point = self._squared_norms - (assignments * products).sum(axis=0)
-        squared_residuals = along_point - (assignments * along_centers).sum(axis=0)
-        shifts = influences / np.maximum(1 - (influences * assignments).sum(axis=0), 0.1)
-        distances += shifts * (2 * (along_point - along_centers) + shifts * squared_residuals)
-        self._assign_rows(distances)
+class _Geometry:
+    """Class means in a metric, with their prior."""
 
-    def update_noise(self) -> None:
-        """Estimate the noise from the labelled contrasts and the rows' residuals."""
-        residuals = self._rows - self._assignments.T @ self.compute_means()
-        residuals *= np.sqrt(self._row_weights)[:, None]
-        contrasts = np.concatenate([self._counter.contrasts, residuals])
-        self._set_noise(estimate_noise(contrasts, compute_fallback_scale(self._rows)))
-        self._sharpness = _ADAPTED_SHARPNESS
+    def __init__(self, means: Floats, metric: Metric, prior: Floats) -> None:
+        self.means, self.metric, self.prior = means, metric, prior
+        self.center = prior @ means
+        self.discriminants = metric.compute_discriminants(means - self.center)
+        # `[class, class]`: the inner products of the centered means.
+        self.products = self.discriminants @ (means - self.center).T
+        noise = np.einsum("ij,ij->i", self.discriminants @ metric.covariance, self.discriminants)
+        # The variance of the noise along the curve, in whitened units.
+        self.noise_level = (prior @ noise + 1e-12) / (prior @ np.diag(self.products) + 1e-12)
 
-    def flatten_prior(self) -> None:
-        """Mix in the likeliest uniform share: the site may see counts that it never labelled."""
-        fitted = np.exp(self._counter.rule.log_prior)
-        priors = (1 - _UNIFORM_SHARES) * fitted + _UNIFORM_SHARES / CLASS_COUNT
-        evidence = np.log(np.exp(self._sharpness * self.scores.log_likelihoods) @ priors.T)
-        self._fitted_prior = priors[evidence.sum(axis=0).argmax()]
-        self._update_prior()
+    def build_discriminant(self, sharpness: float | None = None) -> Discriminant:
+        factor = (sharpness or _SHARPNESS) / self.noise_level**_LEVEL_EXPONENT
+        biases = -factor * (self.discriminants @ self.center + np.diag(self.products) / 2)
+        return Discriminant(self.means, factor * self.discriminants, biases + np.log(self.prior))
 
-    def compute_means(self) -> Floats:
-        return np.asarray(self._mean_weights @ self._fitted_means + self._influences @ self._rows)
+    def compute_occupancy_axis(self) -> tuple[Floats, float]:
+        """Return the discriminant of occupied against empty, and a least distance along it."""
+        contrast = _compute_occupancy_contrast(self.prior)
+        distance = _MIN_EMPTY_SEPARATION * contrast @ self.products @ contrast
+        return contrast @ self.discriminants, float(distance)
 
-    def fit_rule(self, sharpness: float) -> DecisionRule:
-        rule = DecisionRule(np.log(self._prior), sharpness)
-        return rule.fit_spreads(self.scores, self._assignments.argmax(axis=0))
+    def estimate_offset_variance(self, mean_row: Floats) -> float:
+        """Infer the offset's variance along the curve from its size across the curve."""
+        residual = mean_row - self.center
+        explained = self.shrink_offset(residual, 100 * _compute_covariance(self.prior), 1.0)
+        across = np.square(self.metric.whiten_noise(explained)).mean()
+        return float(_OFFSET_VARIANCE * np.sqrt(across) * self.noise_level)
 
-    def _set_noise(self, noise: NoiseModel) -> None:
-        self.noise = noise
-        self._points, self._centers = noise.whiten(self._rows), noise.whiten(self._fitted_means)
-        self._squared_norms = np.square(self._points).sum(axis=1)
+    def shrink_offset(self, residual: Floats, covariance: Floats, variance: float) -> Floats:
+        """Return the posterior offset, given the mean row's `residual` from the expected one.
 
-    def _measure_distances(self, centers: Floats) -> tuple[Floats, Floats]:
-        """Return `[class, row]` squared distances and inner products."""
-        products = centers @ self._points.T
-        squared_norms = np.square(centers).sum(axis=1, keepdims=True)
-        return self._squared_norms + squared_norms - 2 * products, products
+        The class frequencies have the `covariance`, and the offset the `variance`.
+        """
+        system = covariance @ self.products + (variance + 1e-3) * np.eye(len(covariance))
+        frequency_errors = np.linalg.solve(system, covariance @ (self.discriminants @ residual))
+        return np.asarray(residual - frequency_errors @ (self.means - self.center))
 
-    def _assign_rows(self, distances: Floats) -> None:
-        self.scores = convert_distances(distances.T, self._rows.shape[1])
-        logits = self._sharpness * self.scores.log_likelihoods + np.log(self._prior)
-        self._assignments = compute_softmax(logits).T
-        # Student-t weights: an interference burst says little about the means or the noise.
-        spreads = np.exp(self.scores.log_spreads)
-        typical = np.sort(spreads)[len(spreads) // 2]
-        self._row_weights = np.minimum(2 * typical / (typical + spreads), _MAX_ROW_WEIGHT)
-        self._update_prior()
 
-    def _update_prior(self) -> None:
-        prior_row_count = max(_PRIOR_ROW_COUNT, self._rows.shape[1])
-        counts = self._assignments.sum(axis=1) + prior_row_count * self._fitted_prior
-        self._prior = counts / counts.sum()
+class _Mixture:
+    """The rows, and their current assignment to classes."""
 
-    def _fit_drift(self, counts: Floats, residual_sums: Floats) -> Floats:
-        """Update the drift variances. Returns the prior covariance of the present means."""
-        scales = np.sqrt(np.outer(counts, counts))
-        scatter = residual_sums @ residual_sums.T / (scales * residual_sums.shape[1])
-        fixed = self._counter.mean_covariance * scales + _DRIFT_NOISE_FACTOR * np.eye(CLASS_COUNT)
-        variances = update_kernel_weights(
-            self._drift_variances, _DRIFT_KERNELS * scales, fixed, scatter
+    def __init__(self, rows: Floats, prior: Floats, empty_room: EmptyRoom | None) -> None:
+        self._rows, self._mean_row = rows, rows.mean(axis=0)
+        self._evidence = compute_empty_evidence(empty_room, rows)
+        self._is_quiet = self._evidence > 0
+        self._covariance = _compute_covariance(prior)
+        if empty_room:
+            # The share of the empty room is then known.
+            share = np.clip(self._is_quiet.mean(), 0.01, 0.99)
+            occupied = np.append(0, prior[1:] / prior[1:].sum())
+            prior = np.append(share, (1 - share) * occupied[1:])
+            self._covariance = (1 - share) ** 2 * _compute_covariance(occupied)
+        self._prior = prior
+        self._assignments = np.tile(prior, (len(rows), 1))
+        # The probability that a row keeps the count of the row before it, beyond chance.
+        self._persistence = 0.0
+        # From 0 to 1: how far the rows show a variety of counts.
+        self._variety = 1.0
+
+    def start(self, labelled: _Geometry) -> _Geometry:
+        """Return the means with the offset that the class prior alone implies."""
+        covariance = self._covariance / _INITIAL_CONCENTRATION
+        if not self._is_quiet.any():
+            contrast = _compute_occupancy_contrast(self._prior)
+            covariance = covariance + _EMPTY_SHARE_VARIANCE * np.outer(contrast, contrast)
+        positions = CLASS_POSITIONS[: len(self._prior)]
+        weights = _compute_covariance(self._prior) @ positions
+        expected = weights @ labelled.products @ _compute_covariance(self._prior)
+        share = np.var(self._rows @ (weights @ labelled.discriminants)) / (
+            expected @ labelled.products @ weights + 1e-30
         )
-        self._drift_variances = np.maximum(variances, 1e-6)
-        return np.asarray(self._counter.mean_covariance + _DRIFT_KERNELS.T @ self._drift_variances)
+        self._variety = min(share / _FULL_VARIANCE_SHARE, 1.0) ** 2
+        self.assign_runs(self._shift_means(labelled, self._prior, covariance))
+        run_count = len(self._rows) * (1 - self._persistence)
+        self._variety *= min(run_count / _FULL_RUN_COUNT, 1.0) ** 2
+        return self._shift_means(labelled, self._prior, covariance)
+
+    def assign_rows(self, current: _Geometry) -> None:
+        self._assignments = compute_softmax(self._compute_logits(current))
+
+    def assign_runs(self, current: _Geometry) -> None:
+        """Assign the rows with a hidden Markov model of each run (Rabiner, 1989)."""
+        posteriors = compute_softmax(self._compute_logits(current))
+        agreements = (posteriors[1:] * posteriors[:-1]) @ (1 / (posteriors.mean(axis=0) + 1e-9))
+        evidence = np.log1p(np.outer(_PERSISTENCE_GRID, agreements - 1)).sum(axis=1)
+        self._persistence = float(_PERSISTENCE_GRID[evidence.argmax()])
+        likelihoods = posteriors / current.prior
+        likelihoods = likelihoods / likelihoods.max(axis=1, keepdims=True) + _MIN_LIKELIHOOD
+        self._assignments = _smooth_runs(likelihoods, current.prior, min(self._persistence, 0.9))
+
+    def update_offset(self, current: _Geometry, labelled: _Geometry) -> _Geometry:
+        target = self._place_means(labelled).means
+        means = current.means + self._assignments.mean(axis=0) @ (target - current.means)
+        return _Geometry(means, current.metric, self._estimate_frequencies(_DECISION_PRIOR_WEIGHT))
+
+    def update_means(self, labelled: _Geometry, uncertainty: Floats) -> _Geometry:
+        """Return the posterior means. Gain and drift leave the rows' overall mean unchanged."""
+        means = self._place_means(labelled).means
+        counts, sums = self._assignments.sum(axis=0), self._assignments.T @ self._rows
+        centering = np.eye(len(counts)) - counts / counts.sum()
+        shape, weights = centering @ means, centering @ labelled.discriminants
+        gain = np.vdot(weights, sums - counts[:, None] * means) / (
+            np.vdot(weights, counts[:, None] * shape) + 1.0
+        )
+        means = means + _GAIN_SHRINKAGE * gain * shape
+        kernel = _DRIFT_KERNEL[: len(counts), : len(counts)] + _UNCERTAINTY_WEIGHT * uncertainty
+        kernel = centering @ kernel @ centering.T
+        posterior = np.linalg.solve(kernel * counts + np.eye(len(counts)), kernel)
+        means += posterior @ (sums - counts[:, None] * means)
+        return _Geometry(means, labelled.metric, self._estimate_frequencies(_DECISION_PRIOR_WEIGHT))
+
+    def compute_residuals(self, current: _Geometry) -> Floats:
+        """Return the noise of the rows that are not quiet."""
+        residuals = (self._rows - self._assignments @ current.means)[~self._is_quiet]
+        return np.asarray(residuals - residuals.sum(axis=0) / max(len(residuals), 1))
+
+    def _compute_logits(self, current: _Geometry) -> Floats:
+        discriminant = current.build_discriminant(1.0)
+        logits = self._rows @ discriminant.weights.T + discriminant.biases
+        logits[:, 0] += self._evidence
+        return np.asarray(logits)
+
+    def _estimate_frequencies(self, prior_weight: float) -> Floats:
+        # Both the count and the noise persist, and each reduces the number of independent rows.
+        row_count = len(self._rows) * ((1 - self._persistence) / (1 + self._persistence)) ** 2
+        counts = row_count * self._assignments.mean(axis=0) + prior_weight * self._prior
+        return np.asarray(counts / counts.sum())
+
+    def _place_means(self, labelled: _Geometry) -> _Geometry:
+        frequencies = self._estimate_frequencies(_OFFSET_PRIOR_WEIGHT)
+        return self._shift_means(labelled, frequencies, self._covariance / _CONCENTRATION)
+
+    def _shift_means(self, labelled: _Geometry, frequencies: Floats, spread: Floats) -> _Geometry:
+        variance = self._variety * labelled.estimate_offset_variance(self._mean_row)
+        residual = self._mean_row - frequencies @ labelled.means
+        offset = labelled.shrink_offset(residual, spread, variance)
+        return _Geometry(labelled.means + offset, labelled.metric, self._prior)
+
+
+def _compute_covariance(probabilities: Floats) -> Floats:
+    """Return the covariance of one draw's class indicators."""
+    return np.diag(probabilities) - np.outer(probabilities, probabilities)
+
+
+def _compute_occupancy_contrast(prior: Floats) -> Floats:
+    return np.append(-1.0, prior[1:] / prior[1:].sum())
+
+
+def _select_differences(rows: Floats) -> Floats:
+    """Return the smaller differences of consecutive rows, scaled like the noise of one row."""
+    differences = np.diff(rows, axis=0) / np.sqrt(2)
+    sizes = np.square(differences) @ (1 / (np.square(differences).mean(axis=0) + 1e-12))
+    return np.asarray(differences[sizes <= np.quantile(sizes, _DIFFERENCE_SHARE)])
+
+
+def _smooth_runs(likelihoods: Floats, prior: Floats, persistence: float) -> Floats:
+    """Return `[row, class]` posteriors by the forward-backward algorithm, for all runs at once."""
+    row_count, class_count = likelihoods.shape
+    padding = np.ones((-row_count % RUN_LENGTH, class_count))
+    steps = np.concatenate([likelihoods, padding]).reshape(-1, RUN_LENGTH, class_count)
+    transitions = persistence * np.eye(class_count) + (1 - persistence) * prior
+    # With `_MIN_LIKELIHOOD`, the products of one run cannot underflow.
+    forward, backward = np.empty_like(steps), np.ones_like(steps)
+    forward[:, 0] = prior * steps[:, 0]
+    for index in range(1, RUN_LENGTH):
+        forward[:, index] = forward[:, index - 1] @ transitions * steps[:, index]
+        backward[:, -1 - index] = (backward[:, -index] * steps[:, -index]) @ transitions.T
+    posteriors = (forward * backward).reshape(-1, class_count)[:row_count]
+    return np.asarray(posteriors / posteriors.sum(axis=1, keepdims=True))

@@ -8,6 +8,8 @@ from numpy.typing import NDArray
 Floats = NDArray[np.float64]
 Integers = NDArray[np.int64]
 Booleans = NDArray[np.bool_]
+# Rows in either precision, so that a large window needs no copy.
+Rows = NDArray[np.float32] | Floats
 
 
 class ClassMeans(NamedTuple):
@@ -26,3 +28,16 @@ def compute_class_means(rows: Floats, labels: Integers) -> ClassMeans:
     classes, counts = np.unique(labels, return_counts=True)
     weights = (labels == classes[:, None]) / counts[:, None]
     return ClassMeans(classes, counts.astype(np.float64), weights @ rows)
+
+
+def compute_softmax(logits: Floats) -> Floats:
+    weights = np.exp(logits - logits.max(axis=-1, keepdims=True))
+    return np.asarray(weights / weights.sum(axis=-1, keepdims=True))
+
+
+def compute_squared_distances(rows: Floats, others: Floats) -> Floats:
+    """Return the `[row, other]` squared Euclidean distances."""
+    distances = rows @ (-2 * others.T)
+    distances += np.einsum("ij,ij->i", rows, rows)[:, None]
+    distances += np.einsum("ij,ij->i", others, others)
+    return np.asarray(distances)

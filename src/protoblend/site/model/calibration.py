@@ -9,14 +9,17 @@ the shared term gets no weight, and the estimate is the one without a blend.
 """
 
 import functools
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
-from protoblend.site.model.arrays import ClassMeans as ClassMeans
-from protoblend.site.model.noise import Floats, Integers, NoiseModel
+from protoblend.site.model.arrays import ClassMeans, Floats, Integers
+
+# Maps rows to coordinates in which noise has unit variance.
+Whitener = Callable[[Floats], Floats]
 
 # The multiplicative updates are squared, which doubles their speed, until the last few.
 _UPDATE_EXPONENTS = (2,) * 12 + (1,) * 3
@@ -25,7 +28,6 @@ _OFFSET_VARIANCE = 1e3
 _JITTER = 1e-8
 # The prior variance of a site's signal strength relative to its peers'.
 _GAIN_VARIANCE = 0.04
-_MIN_NOISE_SHARE = 0.5
 _OUTLIER_MISFIT = 3.0
 # With fewer groups the likelihood is flat, and the search starts at "the site is like its peers".
 _INFORMATIVE_GROUP_COUNT = 20
@@ -68,7 +70,7 @@ class Calibration:
     sample_variance: float
     blend: ClassMeans
 
-    def estimate_means(self, own: ClassMeans, noise: NoiseModel) -> Floats:
+    def estimate_means(self, own: ClassMeans, whiten: Whitener) -> Floats:
         """Return the posterior mean of each class at present. Groups of `own` may be empty."""
         groups = np.flatnonzero(own.counts)
         own_count = len(groups)
@@ -83,8 +85,8 @@ class Calibration:
             return np.asarray(means)
         # One more parameter, common to all dimensions: the gain of the site's signal.
         shape = self._blend_shape
-        whitened = noise.whiten(shape[groups])
-        gain = np.vdot(whitened, noise.whiten(precision[:own_count] @ values)) / (
+        whitened = whiten(shape[groups])
+        gain = np.vdot(whitened, whiten(precision[:own_count] @ values)) / (
             np.vdot(whitened, precision[:own_count, :own_count] @ whitened) + 1 / _GAIN_VARIANCE
         )
         return np.asarray(
@@ -100,34 +102,24 @@ class Calibration:
         variances, axes = np.linalg.eigh(prior - cross @ precision @ cross.T)
         return np.asarray(axes * np.maximum(variances, 1e-9) @ axes.T)
 
-    def find_blend_outliers(self, own: ClassMeans, noise: NoiseModel) -> NDArray[np.bool_]:
+    def find_blend_outliers(self, own: ClassMeans, whiten: Whitener) -> NDArray[np.bool_]:
         """Mark the blend's classes that all other rows predict far worse than the typical one."""
-        precision, scores = self._score_observations(own, noise)
+        precision, scores = self._score_observations(own, whiten)
         misfits = (np.square(scores).mean(axis=1) / np.diagonal(precision))[len(own.labels) :]
         # The second factor allows for chance when there are few dimensions.
         limit = _OUTLIER_MISFIT * (1 + 4 / scores.shape[1]) * max(np.median(misfits), 1.0)
         return np.asarray(misfits > limit)
 
-    def compute_log_evidence(self, own: ClassMeans, noise: NoiseModel) -> float:
+    def compute_log_evidence(self, own: ClassMeans, whiten: Whitener) -> float:
         """Return the log density of `own` given the blend, for each dimension."""
         own_count = len(own.labels)
-        precision, scores = (rows[:own_count] for rows in self._score_observations(own, noise))
+        precision, scores = (rows[:own_count] for rows in self._score_observations(own, whiten))
         misfit = np.vdot(scores, np.linalg.solve(precision[:, :own_count], scores))
         # The offset's variance is arbitrary, so its factor of the determinant is divided out.
         log_determinant = np.linalg.slogdet(precision[:, :own_count])[1] - np.log(
             max(precision[:, :own_count].sum(), 1e-300)
         )
         return float(log_determinant - misfit / scores.shape[1]) / 2
-
-    def compute_noise_contrasts(self, own: ClassMeans) -> Floats:
-        """Return the contrasts between groups that are mostly noise, scaled like one sample."""
-        groups = np.flatnonzero(own.counts)
-        deviations = np.sqrt(self.sample_variance / own.counts[groups])[:, None]
-        scaled_precision = deviations * self._invert(own, groups, groups[:0]) * deviations.T
-        shares, vectors = np.linalg.eigh(scaled_precision)
-        is_noise = shares > _MIN_NOISE_SHARE
-        rows = _center(own.means[groups]) / deviations
-        return np.asarray((vectors[:, is_noise] * np.sqrt(shares[is_noise])).T @ rows)
 
     @functools.cached_property
     def _blend_shape(self) -> Floats:
@@ -136,13 +128,13 @@ class Calibration:
         columns = self.covariance[:, indices]
         return np.asarray(columns @ np.linalg.solve(columns[indices], _center(self.blend.means)))
 
-    def _score_observations(self, own: ClassMeans, noise: NoiseModel) -> tuple[Floats, Floats]:
+    def _score_observations(self, own: ClassMeans, whiten: Whitener) -> tuple[Floats, Floats]:
         """Return the precision of all observations, and its product with their whitened values."""
         own_count = len(own.labels)
         indices = np.arange(own_count + len(self.blend.labels))
         precision = self._invert(own, indices[:own_count], indices[own_count:])
         values = np.concatenate([_center(own.means), _center(self.blend.means)])
-        return precision, noise.whiten(precision @ values)
+        return precision, whiten(precision @ values)
 
     def _invert(self, own: ClassMeans, groups: Integers, blend_indices: Integers) -> Floats:
         indices = np.concatenate([groups, blend_indices])
@@ -153,12 +145,12 @@ class Calibration:
 
 
 def fit_calibration(
-    own: ClassMeans, ages: Floats, blend: ClassMeans | None, noise: NoiseModel
+    own: ClassMeans, ages: Floats, blend: ClassMeans | None, whiten: Whitener
 ) -> Calibration:
     """Fit the mixture weights. `ages` gives each group of `own` a time from 0 (present) to 1."""
     blend = blend or own.select(slice(0))
     own_count, observed_count = len(own.labels), len(own.labels) + len(blend.labels)
-    values = noise.whiten(np.concatenate([_center(own.means), _center(blend.means)]))
+    values = whiten(np.concatenate([_center(own.means), _center(blend.means)]))
     scatter = values @ values.T / values.shape[1]
     own_scale = 1 + np.trace(scatter[:own_count, :own_count]) / own_count
     blend_scale = 1 + np.trace(scatter[own_count:, own_count:]) / max(len(blend.labels), 1)
@@ -204,12 +196,12 @@ def _maximize_likelihood(kernels: Floats, fixed: Floats, scatter: Floats) -> Flo
     """Return the weights w for which `scatter` is likeliest under `fixed + sum(w * kernels)`."""
     weights = np.full(len(kernels), 1 / len(kernels))
     for exponent in _UPDATE_EXPONENTS:
-        weights = update_kernel_weights(weights, kernels, fixed, scatter, exponent)
+        weights = _update_kernel_weights(weights, kernels, fixed, scatter, exponent)
     return weights
 
 
-def update_kernel_weights(
-    weights: Floats, kernels: Floats, fixed: Floats, scatter: Floats, exponent: int = 1
+def _update_kernel_weights(
+    weights: Floats, kernels: Floats, fixed: Floats, scatter: Floats, exponent: int
 ) -> Floats:
     """Return `weights` after one multiplicative step toward the maximum of the likelihood."""
     flat_kernels = kernels.reshape(len(kernels), -1)

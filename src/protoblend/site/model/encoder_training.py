@@ -9,8 +9,7 @@ from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.encoder import Encoder
-from protoblend.site.model.arrays import ClassMeans, Floats, Integers
-from protoblend.site.model.counter import compute_softmax
+from protoblend.site.model.arrays import ClassMeans, Floats, Integers, compute_softmax
 
 _STEP_COUNT = 20
 _LEARNING_RATE = 0.1

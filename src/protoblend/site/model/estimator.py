@@ -1,5 +1,6 @@
 """`SiteModel`: one site's state, and the classifier that is fitted to it."""
 
+import contextlib
 import hashlib
 import operator
 import time
@@ -15,10 +16,24 @@ from protoblend.protocol.limits import CLASS_COUNT, MAX_TAG_COUNT
 from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG, Upload, create_upload
 from protoblend.site.archive import read_archive, write_archive
 from protoblend.site.encoder import Encoder, FeatureEncoder, convert_features, create_encoder
-from protoblend.site.model.arrays import Booleans, ClassMeans, Floats, Integers, compute_class_means
+from protoblend.site.model.arrays import (
+    Booleans,
+    ClassMeans,
+    Floats,
+    Integers,
+    Rows,
+    compute_class_means,
+)
 from protoblend.site.model.encoder_training import train_encoder
+from protoblend.site.model.fitting import (
+    Fit,
+    SiteData,
+    Validation,
+    choose_blend,
+    fit_classifier,
+    validate_blends,
+)
 from protoblend.site.model.history import BlendHistory, decay_support
-from protoblend.site.model.legacy import Fit, fit_site
 from protoblend.site.model.samples import WINDOW_SIZE, SampleWindow
 from protoblend.site.model.shared_mean import update_shared_mean
 from protoblend.site.model.state import (
@@ -71,6 +86,7 @@ class SiteModel:
             shares_unlabelled_mean=shares_unlabelled_mean,
         )
         self._fit: Fit | None = None
+        self._validation: Validation | None = None
         # The number of samples that had been added when `_fit` was computed.
         self._fitted_sample_count = 0
         self.mode, self.capacity = mode, capacity
@@ -115,8 +131,10 @@ class SiteModel:
 
     @property
     def is_moved(self) -> bool:
-        """Whether the last fit found that the recent rows are not from the labelled room."""
-        return self._fit is not None and self._fit.is_moved
+        """Whether the recent rows are not from the room in which the samples were labelled."""
+        if not (len(self._state.window.samples) and self._state.unlabelled.refresh_index):
+            return False
+        return (fit := self._get_fit()) is not None and fit.is_moved
 
     def add_samples(
         self, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None = None
@@ -224,7 +242,7 @@ class SiteModel:
         state, encoder, history = self._state, self.encoder, self._state.history
         if self.mode == "none" or blend.space != encoder.space:
             return
-        context = state.tags_digest
+        context = state.tags_digest and state.tags_digest + blend.settings_digest
         is_new_round = history is None or history.round != blend.round
         is_corrected = is_new_round and history is not None and history.context not in ("", context)
         latest = _convert_blend(blend, encoder)
@@ -237,35 +255,31 @@ class SiteModel:
         if history is not None and not is_new_round:
             context, retained = history.context, history.retained
         elif history is not None and not is_corrected:
-            retained = decay_support(self._get_fit().blend or history.latest)
+            retained = decay_support(choose_blend(self._collect_data()) or history.latest)
         if is_new_round and isinstance(encoder, Encoder) and encoder.trains_locally:
             round_count = state.training_round_count + 1
             encoder = train_encoder(encoder, state.window.select_published(), latest, round_count)
             state = state._replace(encoder=encoder, training_round_count=round_count)
-        history = BlendHistory(blend.round, context, latest, retained, latest.means[:0])
+        deviations = _convert_deviations(blend, encoder)
+        history = BlendHistory(blend.round, context, latest, retained, deviations)
         self._set_state(state._replace(history=history))
 
     def fit(self) -> None:
         """Fit the classifier to the current state. Methods that need a newer fit call this."""
-        state = self._state
-        samples = state.window.select_valid()
-        self._fit = fit_site(
-            self._convert_features(samples["features"]),
-            samples["label"],
-            samples["time"],
-            self._convert_features(state.unlabelled.select_sample()),
-            state.history if self.mode != "none" else None,
-            self.mode == "sharing",
-            min(self.capacity or CLASS_COUNT, CLASS_COUNT - 1),
-        )
-        self._fitted_sample_count = len(state.window.digests)
+        self._drop_outdated_fit()
+        if not self.can_predict:
+            return
+        data = self._collect_data()
+        if self.mode != "sharing" or self._get_validation().is_harmful:
+            data = data._replace(history=None)
+        self._fit = fit_classifier(data)
 
     def estimate_counts(self, features: ArrayLike) -> CountEstimates:
         """Return the count and its interval for each row; zeros unless `can_predict`."""
         rows = self._convert_features(features)
-        if not self.can_predict:
+        if (fit := self._get_fit()) is None:
             return CountEstimates(*np.zeros((3, len(rows)), np.int64))
-        return CountEstimates(*self._get_fit().estimate_counts(rows))
+        return CountEstimates(*fit.classifier.estimate_counts(rows))
 
     def predict(self, features: ArrayLike) -> Integers:
         """Return the count for each row of `features`; zeros unless `can_predict`."""
@@ -313,36 +327,57 @@ class SiteModel:
         return model
 
     def _set_state(self, state: ModelState) -> None:
-        self._state, self._fit = state, None
+        self._state, self._fit, self._validation = state, None, None
 
     def _drop_outdated_fit(self) -> None:
         if self._fitted_sample_count != len(self._state.window.digests):
-            self._fit = None
+            self._fitted_sample_count = len(self._state.window.digests)
+            self._set_state(self._state)
 
-    def _get_fit(self) -> Fit:
+    def _get_fit(self) -> Fit | None:
         if self._fit is None:
             self.fit()
-        assert self._fit is not None
         return self._fit
 
-    def _convert_features(self, features: ArrayLike) -> Floats:
-        """Return the classifier's coordinates: features if blends can be decoded to them."""
+    def _get_validation(self) -> Validation:
+        if self._validation is None:
+            has_blend = self._state.history is not None
+            self._validation = validate_blends(self._collect_data()) if has_blend else Validation()
+        return self._validation
+
+    def _collect_data(self) -> SiteData:
+        samples = self._state.window.select_valid()
+        if not np.isnan(samples["time"]).any():
+            samples = samples[np.argsort(samples["time"], kind="stable")]
+        unlabelled = self._state.unlabelled.select_sample()
+        # A replayed row would look like a room in which nothing moves.
+        first_indices = {row.tobytes(): index for index, row in reversed([*enumerate(unlabelled)])}
+        return SiteData(
+            self._convert_features(samples["features"]),
+            samples["label"],
+            self._convert_features(unlabelled[sorted(first_indices.values())]),
+            self._state.history,
+            min(self.capacity or CLASS_COUNT, CLASS_COUNT - 1),
+        )
+
+    def _convert_features(self, features: ArrayLike) -> Rows:
+        """Return the classifier's input: features if blends can be decoded to them."""
         if _is_invertible(self.encoder):
-            return convert_features(features, self.encoder.feature_count).astype(np.float64)
+            return convert_features(features, self.encoder.feature_count)
         return self.encoder.encode(features)
 
     def _build_status_tags(self) -> dict[str, str]:
         self._drop_outdated_fit()
-        tags: dict[str, str] = {MODE_TAG: self.mode}
-        if self._state.history is not None:
-            fit = self._get_fit()
-            if fit.gain is not None:
-                tags[GAIN_TAG] = f"{fit.gain:.2f}"
-            if fit.is_fallback and self.mode == "sharing":
-                tags[MODE_TAG] = "fallback"
+        validation = self._get_validation()
+        status: str = self.mode
         if self._state.unlabelled.is_stuck:
-            tags[MODE_TAG] = "stuck"
-        return tags
+            status = "stuck"
+        elif self.is_moved:
+            status = "moved"
+        elif validation.is_harmful and self.mode == "sharing":
+            status = "fallback"
+        gain_tags = {} if validation.gain is None else {GAIN_TAG: f"{validation.gain:.2f}"}
+        return {MODE_TAG: status} | gain_tags
 
 
 def _is_invertible(encoder: FeatureEncoder) -> bool:
@@ -364,3 +399,14 @@ def _convert_blend(blend: Blend, encoder: FeatureEncoder) -> ClassMeans | None:
     if isinstance(encoder, Encoder) and _is_invertible(encoder):
         valid = valid._replace(means=encoder.decode(valid.means))
     return valid if is_valid.any() else None
+
+
+def _convert_deviations(blend: Blend, encoder: FeatureEncoder) -> Floats:
+    """Return the fleet deviations of `blend` in the classifier's coordinates; no row if invalid."""
+    rows = np.empty((0, encoder.dimension))
+    if blend.fleet_deviations is not None:
+        with contextlib.suppress(ValueError):
+            rows = blend.fleet_deviations.compute_rows(blend.get_prototypes().mean(0, np.float64))
+    if isinstance(encoder, Encoder) and encoder.decoding_weights is not None:
+        rows = rows @ encoder.decoding_weights
+    return np.asarray(rows[np.isfinite(rows).all(axis=1)])

@@ -1,236 +1,240 @@
-"""Fit counters to a site's samples, with and without a blend, and compare them on held-out ones."""
+"""Fits a site's classifier to its samples, its blends and its unlabelled rows."""
 
-import dataclasses
 import functools
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
-from protoblend.site.model.calibration import Calibration, ClassMeans, fit_calibration
-from protoblend.site.model.cold_start import fit_few_samples
-from protoblend.site.model.counter import (
-    MIN_CONTRAST_COUNT,
-    BlendFit,
-    DecisionRule,
-    FittedCounter,
-    Scores,
-    compute_scores,
-    estimate_log_prior,
-    fit_decision_rule,
-    select_counts,
-)
-from protoblend.site.model.noise import (
-    Floats,
-    Integers,
-    NoiseModel,
-    SampleRows,
-    compute_contrasts,
-    compute_fallback_scale,
-    estimate_autocorrelation,
-    estimate_noise,
-)
+from protoblend.site.model.adaptation import LabelledModel, adapt_discriminant, fit_discriminant
+from protoblend.site.model.arrays import ClassMeans, Floats, Integers, Rows, compute_class_means
+from protoblend.site.model.calibration import Calibration, Whitener, fit_calibration
+from protoblend.site.model.changes import find_last_change, measure_move
+from protoblend.site.model.classifier import CountClassifier, Discriminant
+from protoblend.site.model.features import FeatureScaler, fit_scaler
+from protoblend.site.model.history import BlendHistory
+from protoblend.site.model.noise import Metric, Scatter, compute_contrasts
+from protoblend.site.model.prior import estimate_class_prior
 from protoblend.site.model.screening import screen_blend
 
-_FOLD_COUNT = 4
-# Further folds are skipped once this many samples have been held out.
-_HELD_OUT_SAMPLE_TARGET = 256
-_MIN_VALIDATION_SAMPLE_COUNT = 8
-# Only the final noise model decomposes a matrix of a higher order. The others then take a subset.
-_MAX_AUXILIARY_ORDER = 384
-# The samples are split into periods at these quantiles of their times.
-_PERIOD_QUANTILES = (0.5, 0.8)
-_OUTLIER_RATIO = 6.0
-_AUTOCORRELATION_SAMPLE_COUNT = 256
-# In nats for each dimension. The samples say nothing about unseen classes, so a near tie goes to
-# the first candidate, which is the newest and the most complete.
-_FIRST_BLEND_ADVANTAGE = 0.2
-# The counter without the blend gets a weight of up to 1.2 - 0.3 z, where z is the blend's held-out
-# gain in standard errors. Below _FALLBACK_Z_SCORE the site counts without the blend.
-_NEUTRAL_LOCAL_WEIGHT = 1.2
-_LOCAL_WEIGHT_PER_Z_SCORE = 0.3
-_MAX_LOCAL_WEIGHT = 0.9
-_FALLBACK_Z_SCORE = -2.0
+_MIN_UNLABELLED_ROW_COUNT = 32
+# The samples are split into periods at these shares, if classes recur from period to period.
+_PERIOD_SHARES = (0.5, 0.8)
+_MIN_RECURRING_SHARE = 0.7
+# The weight of the fleet's deviations in the metric. It halves with this many samples above 0.
+_FLEET_WEIGHT = 3.0
+_FLEET_HALF_WEIGHT_SAMPLE_COUNT = 1.0
+# A blend is ignored if its classes are this many standard deviations of the site's rows apart.
+_MAX_BLEND_SPREAD = 1e3
+# The latest blend wins a near tie: in nats for each dimension, or without samples, in support.
+_LATEST_EVIDENCE_ADVANTAGE = 0.2
+_LATEST_SUPPORT_ADVANTAGE = 2.0
+# The gain is measured on this share of the samples, the latest, if they are at least this many.
+_HELD_OUT_SHARE = 0.3
+_MIN_HELD_OUT_COUNT = 8
+_MAX_VALIDATION_ROW_COUNT = 512
+# The site counts without its blend if that costs more than this many standard errors.
+_FALLBACK_Z_SCORE = 3.0
+_MIN_MOVE_SAMPLE_COUNT = 8
 
 
-class _ValidatedCounter(NamedTuple):
-    counter: FittedCounter
-    # `[held-out sample]`: the absolute error, and its expectation under the posterior, which is
-    # less noisy.
-    errors: Integers
-    risks: Floats
+class SiteData(NamedTuple):
+    """The input of a fit. Samples and unlabelled rows are in time order."""
+
+    rows: Rows
+    labels: Integers
+    unlabelled: Rows
+    history: BlendHistory | None
+    max_count: int
 
 
-class _Fold(NamedTuple):
-    is_held_out: NDArray[np.bool_]
-    own: ClassMeans
-    noise: NoiseModel
+class Fit(NamedTuple):
+    classifier: CountClassifier
+    is_moved: bool = False
 
 
-class SampleStatistics:
-    """What one or more samples give without any blend. Every fit of the site shares it."""
+class Validation(NamedTuple):
+    """What held-out samples say about a site's blends."""
 
-    def __init__(self, rows: SampleRows, labels: Integers, times: Floats) -> None:
-        is_inlier = _find_inliers(rows, labels)
-        if not is_inlier.all():
-            rows, labels, times = rows[is_inlier], labels[is_inlier], times[is_inlier]
-        self._rows, self._labels = rows, labels
-        edges = np.quantile(times, _PERIOD_QUANTILES, method="lower")
-        periods = np.searchsorted(edges, times)
-        keys, self._groups = np.unique(periods * CLASS_COUNT + self._labels, return_inverse=True)
-        self._group_labels = keys % CLASS_COUNT
-        ages = (times.max() - times) / (np.ptp(times) or 1.0)
-        period_ages = np.bincount(periods, ages) / np.maximum(np.bincount(periods), 1)
-        self._ages = period_ages[keys // CLASS_COUNT]
-        self._fallback_scale = compute_fallback_scale(self._rows)
+    # MAE without the blends minus MAE with them; None if there are too few samples.
+    gain: float | None = None
+    is_harmful: bool = False
 
-        is_used = np.ones(len(self._labels), bool)
-        self._own = self._average_groups(is_used)
-        self._class_contrasts = _limit_order(compute_contrasts(self._rows, self._labels))
-        # These contrasts are independent of the class means, so this metric is unbiased for them.
-        metric = estimate_noise(self._class_contrasts, self._fallback_scale)
-        self._calibration = fit_calibration(self._own, self._ages, None, metric)
-        self._contrasts = self._collect_contrasts(slice(None), self._own)
-        self._noise = estimate_noise(self._contrasts, self._fallback_scale)
 
-    @property
-    def local_counter(self) -> FittedCounter:
-        """The counter without sharing."""
-        return self._local.counter
+def fit_classifier(data: SiteData) -> Fit:
+    """Return the classifier of a site that has a sample or a blend."""
+    site = _ScaledSite(data)
+    scaler = site.scaler
+    if site.class_count == 1 or not scaler.is_used.any():
+        count = np.median(data.labels) if len(data.labels) else 0
+        return Fit(_create_constant_classifier(scaler, min(int(count), data.max_count)))
+    model, rows = site.build_model(), scaler.scale_rows(data.unlabelled)
+    if len(rows) < _MIN_UNLABELLED_ROW_COUNT:
+        discriminant = fit_discriminant(model)
+        return Fit(CountClassifier(scaler, discriminant, discriminant))
+    curve = site.compute_curve()
+    if start := find_last_change(rows, curve):
+        return fit_classifier(data._replace(unlabelled=data.unlabelled[start:]))
+    classifier = CountClassifier(scaler, *adapt_discriminant(model, rows))
+    return Fit(classifier, site.detect_move(rows, classifier.unadapted.means))
 
-    def fit_blends(self, blends: list[ClassMeans]) -> BlendFit:
-        """Calibrate the likeliest of `blends`, and use it as far as held-out samples support it."""
-        if len(self._class_contrasts) < MIN_CONTRAST_COUNT:
-            return fit_few_samples(self._own, self._ages, self._class_contrasts, blends)
-        calibrations = [self._calibrate_blend(blend) for blend in blends]
-        calibration = calibrations[0] if len(blends) == 1 else self._choose_likeliest(calibrations)
-        blend = calibration.blend
-        shared, local = self._fit_counter(calibration, blend), self._local
-        if not self._folds:
-            return BlendFit(shared.counter, blend)
-        gain = float(np.mean(local.errors - shared.errors))
-        differences = local.risks - shared.risks
-        z_score = differences.mean() * np.sqrt(len(differences)) / (differences.std() + 1e-9)
-        if z_score < _FALLBACK_Z_SCORE:
-            return BlendFit(local.counter, blend, gain, is_fallback=True)
-        weight = min(_NEUTRAL_LOCAL_WEIGHT - _LOCAL_WEIGHT_PER_Z_SCORE * z_score, _MAX_LOCAL_WEIGHT)
-        if weight <= 0:
-            return BlendFit(shared.counter, blend, gain)
-        # The more the blend reduces a class's uncertainty, the less the samples alone can add.
-        ratios = np.diag(shared.counter.mean_covariance) / np.diag(local.counter.mean_covariance)
-        return BlendFit(shared.counter, blend, gain, local_weights=weight * np.minimum(ratios, 1))
 
-    def _choose_likeliest(self, calibrations: list[Calibration]) -> Calibration:
-        evidence = [option.compute_log_evidence(self._own, self._noise) for option in calibrations]
-        evidence[0] += _FIRST_BLEND_ADVANTAGE
-        return calibrations[int(np.argmax(evidence))]
+def choose_blend(data: SiteData) -> ClassMeans | None:
+    """Return the candidate of `data.history` that `fit_classifier` uses."""
+    return _ScaledSite(data).chosen_blend
 
-    def _calibrate_blend(self, blend: ClassMeans) -> Calibration:
-        blend = screen_blend(blend, self._labels, self._noise)
-        calibration = fit_calibration(self._own, self._ages, blend, self._noise)
-        is_outlier = calibration.find_blend_outliers(self._own, self._noise)
-        if not is_outlier.any():
-            return calibration
-        return fit_calibration(self._own, self._ages, blend.select(~is_outlier), self._noise)
 
-    @functools.cached_property
-    def _autocorrelation(self) -> float:
-        if len(self._class_contrasts) < MIN_CONTRAST_COUNT:
-            return 0.0
-        means = self._calibration.estimate_means(self._own, self._noise)
-        recent = slice(-_AUTOCORRELATION_SAMPLE_COUNT, None)
-        residuals = self._rows[recent] - means[self._labels[recent]]
-        return estimate_autocorrelation(residuals / self._noise.scales)
+def validate_blends(data: SiteData) -> Validation:
+    """Fit to the earlier samples with and without the blends, and count the latest ones."""
+    held_out_count = min(int(_HELD_OUT_SHARE * len(data.labels)), _MAX_VALIDATION_ROW_COUNT)
+    if held_out_count < _MIN_HELD_OUT_COUNT:
+        return Validation()
+    # As in service, the classifier adapts to the rows that it counts and to those before them.
+    training = data._replace(
+        rows=data.rows[:-held_out_count],
+        labels=data.labels[:-held_out_count],
+        unlabelled=data.rows[-_MAX_VALIDATION_ROW_COUNT:],
+    )
+    rows, labels = data.rows[-held_out_count:], data.labels[-held_out_count:]
+    local_errors, shared_errors = (
+        np.abs(fit_classifier(variant).classifier.estimate_counts(rows)[0] - labels)
+        for variant in (training._replace(history=None), training)
+    )
+    gains = local_errors - shared_errors
+    # The errors within a run of one count are not independent.
+    run_gains = np.bincount(np.cumsum(np.diff(labels, prepend=-1) != 0), gains)
+    is_harmful = run_gains.sum() < -_FALLBACK_Z_SCORE * np.linalg.norm(run_gains)
+    return Validation(float(gains.mean()), bool(is_harmful))
 
-    @functools.cached_property
-    def _local(self) -> _ValidatedCounter:
-        return self._fit_counter(self._calibration, None)
 
-    def _fit_counter(self, calibration: Calibration, blend: ClassMeans | None) -> _ValidatedCounter:
-        log_prior = estimate_log_prior(self._own, blend)
-        counter = FittedCounter(
-            calibration.estimate_means(self._own, self._noise),
-            self._noise,
-            DecisionRule(log_prior),
-            calibration.compute_mean_covariance(self._own),
-            calibration.sample_variance,
-            self._contrasts,
-            self._autocorrelation,
-        )
-        if not self._folds:
-            return _ValidatedCounter(counter, np.empty(0, np.int64), np.empty(0))
-        fold_scores = [
-            compute_scores(
-                self._rows[fold.is_held_out],
-                calibration.estimate_means(fold.own, fold.noise),
-                fold.noise,
-            )
-            for fold in self._folds
-        ]
-        scores = Scores(*map(np.concatenate, zip(*fold_scores, strict=True)))
-        labels = np.concatenate([self._labels[fold.is_held_out] for fold in self._folds])
-        rule = fit_decision_rule(log_prior, scores, labels)
-        errors = np.abs(np.arange(CLASS_COUNT) - labels[:, None])
-        probabilities = rule.compute_probabilities(scores)
-        return _ValidatedCounter(
-            dataclasses.replace(counter, rule=rule),
-            np.abs(select_counts(probabilities) - labels),
-            (probabilities * errors).sum(axis=1),
+class _ScaledSite:
+    """A site's samples and blends in the classifier's coordinates."""
+
+    def __init__(self, data: SiteData) -> None:
+        latest = data.history.latest.means if data.history else np.empty((0, data.rows.shape[1]))
+        scaler = fit_scaler(data.rows, data.unlabelled, latest)
+        self._data, self.scaler = data, scaler
+        self._rows = scaler.scale_rows(data.rows)
+        self._groups, self._ages = _group_samples(data.labels)
+        own = compute_class_means(self._rows, self._groups)
+        self._own = own._replace(labels=own.labels % CLASS_COUNT)
+        self._contrasts = compute_contrasts(self._rows, self._groups)
+        self._candidates: list[tuple[ClassMeans, ClassMeans]] = []
+        for blend in data.history.list_candidates() if data.history else []:
+            scaled = blend._replace(means=scaler.scale_means(blend.means))
+            spreads = np.abs(scaled.means - np.median(scaled.means, axis=0))
+            if (is_usable := spreads.max(axis=1, initial=0) < _MAX_BLEND_SPREAD).mean() > 0.5:
+                self._candidates.append((blend, scaled.select(is_usable)))
+        self._choose_blend()
+        labels = np.append(data.labels, self._blend.labels if self._blend else [])
+        self.class_count = min(int(labels.max(initial=0)), data.max_count) + 1
+
+    def build_model(self) -> LabelledModel:
+        labels, history = self._data.labels, self._data.history
+        mean_errors = self._rows[:0]
+        if history and self._blend:
+            weight = _FLEET_WEIGHT / (1 + (labels > 0).sum() / _FLEET_HALF_WEIGHT_SAMPLE_COUNT)
+            origin = history.latest.means.mean(axis=0)
+            deviations = self.scaler.scale_differences(history.fleet_deviations, origin)
+            mean_errors = np.sqrt(weight) * np.clip(deviations, -10, 10)
+        is_occupied = labels > 0
+        occupied_contrasts = compute_contrasts(self._rows[is_occupied], self._groups[is_occupied])
+        return LabelledModel(
+            self._estimate_means,
+            estimate_class_prior(labels, self._blend, self.class_count),
+            Scatter.from_rows(self._contrasts),
+            Scatter.from_rows(occupied_contrasts),
+            mean_errors,
+            self._compute_min_variances(),
         )
 
+    def compute_curve(self) -> Floats:
+        """Return rows whose differences span the directions in which counts move a row."""
+        parts = [part.means for part in (self._own, self._blend) if part and len(part.labels)]
+        return np.concatenate([means - means.mean(axis=0) for means in parts])
+
+    def detect_move(self, rows: Floats, class_means: Floats) -> bool:
+        if (self._data.labels > 0).sum() < _MIN_MOVE_SAMPLE_COUNT or not len(self._contrasts):
+            return False
+        # A gain multiplies magnitudes, and adds to decibels.
+        level = np.median(self._data.unlabelled, axis=0).astype(np.float64)
+        gains = self.scaler.scale_differences(np.array([level, np.ones_like(level)]), level)
+        self.move = measure_move(rows, class_means, self._contrasts, gains)
+        return self.move > 1
+
     @functools.cached_property
-    def _folds(self) -> list[_Fold]:
-        sample_count = len(self._labels)
-        if (
-            sample_count < _MIN_VALIDATION_SAMPLE_COUNT
-            or len(self._class_contrasts) < MIN_CONTRAST_COUNT
-        ):
-            return []
-        # A fold is a contiguous run of each class, so samples that are correlated stay together.
-        members = self._labels[:, None] == np.arange(CLASS_COUNT)
-        ranks = members.cumsum(axis=0)[members] - 1
-        class_counts = members.sum(axis=0)
-        fold_indices = ranks * _FOLD_COUNT // np.maximum(class_counts[self._labels], _FOLD_COUNT)
-        rotations = (np.cumsum(class_counts) - class_counts) * (class_counts < _FOLD_COUNT)
-        fold_indices = (fold_indices + rotations[self._labels]) % _FOLD_COUNT
-        fold_count = -(-_HELD_OUT_SAMPLE_TARGET * _FOLD_COUNT // sample_count)
-        folds = []
-        for index in range(_FOLD_COUNT)[-fold_count:]:
-            is_held_out = fold_indices == index
-            own = self._average_groups(~is_held_out)
-            contrasts = _limit_order(self._collect_contrasts(~is_held_out, own))
-            folds.append(_Fold(is_held_out, own, estimate_noise(contrasts, self._fallback_scale)))
-        return folds
+    def _noise_scales(self) -> Floats:
+        squares = np.square(self._contrasts).sum(axis=0)
+        return np.asarray(np.sqrt((squares + 1) / (len(self._contrasts) + 1)))
 
-    def _average_groups(self, is_used: NDArray[np.bool_]) -> ClassMeans:
-        members = (self._groups == np.arange(len(self._group_labels))[:, None]) * is_used * 1.0
-        counts = members.sum(axis=1)
-        means = members @ self._rows / np.maximum(counts, 1)[:, None]
-        return ClassMeans(self._group_labels, counts, means)
+    def _choose_blend(self) -> None:
+        """Choose the candidate that explains the samples best, or else has the most support."""
+        self.chosen_blend: ClassMeans | None = None
+        self._blend: ClassMeans | None = None
+        if not self._candidates or not self.scaler.is_used.any():
+            return
+        if len(self._candidates) > 1 and len(np.unique(self._own.labels)) > 1:
+            scores = [
+                self._calibrate(scaled, self._scale_noise).compute_log_evidence(
+                    self._own, self._scale_noise
+                )
+                for _, scaled in self._candidates
+            ]
+            scores[0] += _LATEST_EVIDENCE_ADVANTAGE
+        else:
+            scores = [scaled.counts.sum() for _, scaled in self._candidates]
+            # The first candidate may be completed from the retained one, which is the last.
+            is_outdated = scores[-1] < _LATEST_SUPPORT_ADVANTAGE * scores[max(len(scores) - 2, 0)]
+            scores[0] += np.inf if is_outdated else 0
+        self.chosen_blend, self._blend = self._candidates[int(np.argmax(scores))]
 
-    def _collect_contrasts(self, is_used: NDArray[np.bool_] | slice, own: ClassMeans) -> Floats:
-        within_groups = compute_contrasts(self._rows[is_used], self._groups[is_used])
-        between_groups = self._calibration.compute_noise_contrasts(own)
-        return np.concatenate([within_groups, between_groups])
+    def _scale_noise(self, rows: Floats) -> Floats:
+        return rows / self._noise_scales
+
+    def _calibrate(self, blend: ClassMeans | None, whiten: Whitener) -> Calibration:
+        if blend is None:
+            return fit_calibration(self._own, self._ages, None, whiten)
+        blend = screen_blend(blend, self._data.labels, whiten)
+        calibration = fit_calibration(self._own, self._ages, blend, whiten)
+        if (is_outlier := calibration.find_blend_outliers(self._own, whiten)).any():
+            return fit_calibration(self._own, self._ages, blend.select(~is_outlier), whiten)
+        return calibration
+
+    def _estimate_means(self, metric: Metric) -> tuple[Floats, Floats]:
+        classes, whiten = slice(self.class_count), metric.whiten_noise
+        if self._blend and not len(self._own.labels):
+            blend = self._blend
+            calibration = fit_calibration(blend, np.zeros(len(blend.labels)), None, whiten)
+            means = calibration.estimate_means(blend, whiten)[classes]
+            return means, np.zeros((self.class_count, self.class_count))
+        calibration = self._calibrate(self._blend, whiten)
+        covariance = calibration.compute_mean_covariance(self._own)[classes, classes]
+        return calibration.estimate_means(self._own, whiten)[classes], covariance
+
+    def _compute_min_variances(self) -> Floats:
+        """A sparse feature, as after a ReLU, can be silent in the samples and active later."""
+        rows = max(self._data.rows, self._data.unlabelled, key=len)[:, self.scaler.is_used]
+        if not len(self._contrasts):
+            return np.full(rows.shape[1], 1e-6)
+        is_sparse = (rows == rows.min(axis=0)).mean(axis=0) > 0.5
+        variances = np.square(self._noise_scales * self.scaler.scales)
+        return np.where(is_sparse, np.median(variances) / np.square(self.scaler.scales), 1e-6)
 
 
-def _limit_order(contrasts: Floats) -> Floats:
-    """Return `contrasts`, or evenly spaced ones if their scatter matrix would be too large."""
-    if min(contrasts.shape) <= _MAX_AUXILIARY_ORDER:
-        return contrasts
-    return contrasts[np.arange(_MAX_AUXILIARY_ORDER) * len(contrasts) // _MAX_AUXILIARY_ORDER]
+def _group_samples(labels: Integers) -> tuple[Integers, Floats]:
+    """Return each sample's group (period and class), and each group's age from 0 to 1."""
+    positions = np.arange(len(labels)) / max(len(labels), 1)
+    periods = np.searchsorted(_PERIOD_SHARES, positions, "right")
+    # In a single visit, one count follows another, and drift cannot be told from the counts.
+    is_recurring = np.isin(labels[periods > 0], labels[periods == 0])
+    if is_recurring.sum() < _MIN_RECURRING_SHARE * len(is_recurring):
+        periods[:] = 0
+    groups = periods * CLASS_COUNT + labels
+    period_ages = np.bincount(periods, 1 - positions) / np.maximum(np.bincount(periods), 1)
+    return groups, period_ages[np.unique(groups) // CLASS_COUNT] * periods.any()
 
 
-def _find_inliers(rows: SampleRows, labels: Integers) -> NDArray[np.bool_]:
-    """Mark all rows but glitches, which are far from their class's median by any measure."""
-    distances, limits = np.empty(len(rows)), np.empty(len(rows))
-    for label in np.unique(labels):
-        indices = np.flatnonzero(labels == label)
-        middle = len(indices) // 2
-        members = rows[indices].astype(np.float64)
-        class_distances = np.square(members - np.sort(members, axis=0)[middle]).sum(axis=1)
-        distances[indices] = class_distances
-        limits[indices] = np.sort(class_distances)[middle]
-    limits = np.maximum(limits, np.quantile(distances, 0.9, method="lower"))
-    return np.asarray((distances <= _OUTLIER_RATIO**2 * limits) | (limits == 0))
+def _create_constant_classifier(scaler: FeatureScaler, count: int) -> CountClassifier:
+    zeros = np.zeros((count + 1, scaler.is_used.sum()))
+    discriminant = Discriminant(zeros, zeros, np.append(np.full(count, -np.inf), 0.0))
+    return CountClassifier(scaler, discriminant, discriminant)

@@ -5,8 +5,8 @@ A rare class may come from a single faulty peer, and the site has no sample to c
 
 import numpy as np
 
-from protoblend.site.model.calibration import ClassMeans
-from protoblend.site.model.noise import Integers, NoiseModel
+from protoblend.site.model.arrays import ClassMeans, Integers, compute_squared_distances
+from protoblend.site.model.calibration import Whitener
 
 # Two classes are distant if they are this many counts apart.
 _DISTANT_GAP = 3
@@ -19,13 +19,13 @@ _COINCIDENCE_RATIO = 1.5
 _SPIKE_RATIO = 400.0
 
 
-def screen_blend(blend: ClassMeans, own_labels: Integers, noise: NoiseModel) -> ClassMeans:
+def screen_blend(blend: ClassMeans, own_labels: Integers, whiten: Whitener) -> ClassMeans:
     """Return `blend` without unseen classes that lie far off its curve, or on another count."""
     is_seen = np.isin(blend.labels, own_labels)
     if is_seen.sum() < 2:
         return blend
-    rows = noise.whiten(blend.means - np.median(blend.means[is_seen], axis=0))
-    distances = np.square(rows[:, None] - rows).sum(axis=2)
+    rows = whiten(blend.means - np.median(blend.means[is_seen], axis=0))
+    distances = compute_squared_distances(rows, rows)
     gaps = np.abs(blend.labels[:, None] - blend.labels)
     if not (gaps >= _DISTANT_GAP).any():
         return blend

@@ -6,15 +6,19 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from protoblend.site.model.calibration import ClassMeans, fit_calibration
-from protoblend.site.model.noise import NoiseModel
+from protoblend.site.model.arrays import ClassMeans
+from protoblend.site.model.calibration import fit_calibration
 
 DOCUMENT = json.loads((Path(__file__).parents[4] / "docs/vectors/calibration.json").read_text())
 
 
 def calibrate_with_site_model(own, blend, scales):
-    noise = NoiseModel(scales, np.empty((len(scales), 0)), np.empty(0))
-    return fit_calibration(own, np.zeros(len(own.labels)), blend, noise).estimate_means(own, noise)
+    def whiten(rows):
+        return rows / scales
+
+    return fit_calibration(own, np.zeros(len(own.labels)), blend, whiten).estimate_means(
+        own, whiten
+    )
 
 
 def build_documented_kernels():

@@ -1,0 +1,68 @@
+"""Detects sudden changes of a site's signal, from the means of runs of its unlabelled rows."""
+
+import numpy as np
+
+from protoblend.site.model.arrays import Floats, compute_squared_distances
+from protoblend.site.model.unlabelled import RUN_LENGTH
+
+# Two runs are from different regimes beyond this mean squared difference, relative to the variance
+# within runs.
+_CHANGE_RATIO = 1.5
+_MIN_RUN_COUNT = 2
+# A device was moved if all of its latest runs are this far from the labelled means, likewise.
+_MOVE_RATIO = 1.5
+_MOVE_RUN_COUNT = 12
+# Counts move a row along about this many directions.
+_CURVE_RANK = 3
+# One feature adds at most this much to a mean squared difference, relative to its noise.
+_MAX_FEATURE_RATIO = 25.0
+# With fewer features, another count cannot be told from another signal.
+_MIN_DIMENSION = 8
+
+
+def find_last_change(rows: Floats, class_means: Floats) -> int:
+    """Return the index of the first row after the last change, such as of gain; 0 without one."""
+    if rows.shape[1] < _MIN_DIMENSION or len(rows) < 2 * _MIN_RUN_COUNT * RUN_LENGTH:
+        return 0
+    run_means, deviations = _summarize_runs(rows)
+    points = _remove_directions(run_means / deviations, _compute_axes(class_means / deviations))
+    distances = compute_squared_distances(points, points) / rows.shape[1]
+    for start in range(len(points) - _MIN_RUN_COUNT, _MIN_RUN_COUNT - 1, -1):
+        if distances[start:, :start].min() > _CHANGE_RATIO:
+            return start * RUN_LENGTH
+    return 0
+
+
+def measure_move(rows: Floats, class_means: Floats, contrasts: Floats, gains: Floats) -> float:
+    """Return a number above 1 if the latest `rows` are not from the room of `class_means`.
+
+    `contrasts` are the labelled noise, and `gains` the directions in which a gain moves a row.
+    """
+    rows = rows[-_MOVE_RUN_COUNT * RUN_LENGTH :]
+    if rows.shape[1] < _MIN_DIMENSION or len(rows) < _MOVE_RUN_COUNT * RUN_LENGTH:
+        return 0.0
+    run_means, deviations = _summarize_runs(rows)
+    deviations = np.maximum(deviations, np.sqrt(np.square(contrasts).mean(axis=0)))
+    limit = np.sqrt(_MAX_FEATURE_RATIO)
+    directions = np.concatenate([_compute_axes(class_means / deviations), gains / deviations])
+    offsets = (run_means - class_means.mean(axis=0)) / deviations
+    # A few faulty features must not leak into the others through the projection.
+    is_typical = np.abs(offsets).min(axis=0) <= limit * max(np.median(np.abs(offsets)), 1.0)
+    residuals = _remove_directions(offsets[:, is_typical], directions[:, is_typical])
+    return float(np.square(residuals).mean(axis=1).min() / _MOVE_RATIO)
+
+
+def _summarize_runs(rows: Floats) -> tuple[Floats, Floats]:
+    """Return the mean of each run, and each feature's standard deviation within noisy runs."""
+    runs = rows[: len(rows) // RUN_LENGTH * RUN_LENGTH].reshape(-1, RUN_LENGTH, rows.shape[1])
+    return runs.mean(axis=1), np.maximum(np.quantile(runs.std(axis=1), 0.75, axis=0), 1e-3)
+
+
+def _compute_axes(class_means: Floats) -> Floats:
+    centered = class_means - class_means.mean(axis=0)
+    return np.asarray(np.linalg.eigh(centered @ centered.T)[1][:, -_CURVE_RANK:].T @ centered)
+
+
+def _remove_directions(rows: Floats, directions: Floats) -> Floats:
+    basis = np.linalg.qr(directions.T)[0]
+    return np.asarray(rows - rows @ basis @ basis.T)

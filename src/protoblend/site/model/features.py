@@ -1,0 +1,85 @@
+"""Chooses the feature columns that may decide a count, and standardizes them."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from protoblend.protocol.blends import is_magnitude_data
+from protoblend.site.model.arrays import Booleans, Floats, Rows
+
+# A column is a counter, a clock or an identifier if, over at least this many consecutive rows,
+# this share of its changes have one sign.
+_MIN_SEQUENCE_LENGTH = 16
+_MONOTONIC_SHARE = 0.95
+# A value beyond this many standard deviations is treated as missing.
+_MAX_DEVIATION = 30.0
+# The scale of a feature ignores this share of the rows on either side.
+_TRIMMED_SHARE = 0.01
+
+
+class FeatureScaler(NamedTuple):
+    """Maps rows to the classifier's coordinates, in which each feature has a variance near 1."""
+
+    is_used: Booleans
+    # Whether to apply arcsinh, which turns a gain into an offset and shortens upper tails.
+    is_logarithmic: bool
+    centers: Floats
+    scales: Floats
+
+    def scale_means(self, means: Rows) -> Floats:
+        return np.asarray((self._transform_values(means) - self.centers) / self.scales)
+
+    def scale_rows(self, rows: Rows) -> Floats:
+        """Like `scale_means`, but a value far outside its feature's range becomes the center."""
+        values = self.scale_means(rows)
+        values[np.abs(values) > _MAX_DEVIATION] = 0
+        return values
+
+    def scale_differences(self, differences: Floats, origin: Floats) -> Floats:
+        """Scale small `differences` from the row `origin`."""
+        slopes = 1 / np.hypot(1, origin) if self.is_logarithmic else 1
+        return np.asarray((differences * slopes)[:, self.is_used] / self.scales)
+
+    def _transform_values(self, rows: Rows) -> Floats:
+        values = rows[:, self.is_used].astype(np.float64)
+        return np.arcsinh(values, out=values) if self.is_logarithmic else values
+
+
+def fit_scaler(labelled: Rows, unlabelled: Rows, blend_means: Floats) -> FeatureScaler:
+    """Fit to the site's rows, which are in time order. Without two of them, fit to the blend."""
+    sequence = unlabelled if len(unlabelled) >= _MIN_SEQUENCE_LENGTH else labelled
+    parts: list[Rows] = [part for part in (labelled, unlabelled) if len(part) > 1]
+    is_used = ~_find_monotonic_columns(sequence)
+    if not any(np.ptp(part, axis=0).any() for part in parts):
+        parts = [blend_means if len(blend_means) > 1 else labelled]
+    ends = np.concatenate([_compute_trimmed_range(part) for part in parts])
+    # A column that is constant in each part can differ between them, and still says nothing.
+    is_used &= np.any([np.ptp(part, axis=0) > 0 for part in parts], axis=0)
+    scaler = FeatureScaler(is_used, is_magnitude_data(ends), np.zeros(1), np.ones(1))
+    means, variances = [], []
+    for part in parts:
+        values = scaler.scale_means(part)
+        low, high = _compute_trimmed_range(values)
+        # A sparse feature has no trimmed range.
+        np.clip(values, low, high, out=values, where=high > low)
+        means.append(values.mean(axis=0))
+        variances.append(values.var(axis=0))
+    # The range includes any shift between the parts.
+    scales = np.sqrt(np.max(variances, axis=0) + np.var(means, axis=0) / _MAX_DEVIATION)
+    return scaler._replace(centers=means[-1], scales=np.maximum(scales, 1e-150))
+
+
+def _compute_trimmed_range(rows: Rows) -> Floats:
+    count = int(np.ceil(_TRIMMED_SHARE * len(rows))) if len(rows) >= _MIN_SEQUENCE_LENGTH else 0
+    return np.sort(rows, axis=0)[[count, -1 - count]].astype(np.float64)
+
+
+def _find_monotonic_columns(rows: Rows) -> Booleans:
+    """Mark the columns that rise or fall steadily, unless so many do that the signal does."""
+    rise_counts = (rows[1:] > rows[:-1]).sum(axis=0)
+    change_counts = rise_counts + (rows[1:] < rows[:-1]).sum(axis=0)
+    is_monotonic = np.maximum(rise_counts, change_counts - rise_counts) >= np.maximum(
+        _MONOTONIC_SHARE * change_counts, 1
+    )
+    is_decidable = len(rows) >= _MIN_SEQUENCE_LENGTH and is_monotonic.mean() <= 0.5
+    return np.asarray(is_monotonic & is_decidable)

@@ -1,0 +1,60 @@
+"""The prior probability of each count, from the site's labels and its peers' frequencies."""
+
+import numpy as np
+
+from protoblend.site.model.arrays import ClassMeans, Floats, Integers, compute_softmax
+
+# Of the kernels that smooth the site's histogram, in counts.
+_BANDWIDTHS = np.array([0.01, 1.5, 4.0])
+_ITERATION_COUNT = 10
+# Occupancy changes, so no count in the range is ruled out however many samples lack it.
+_UNIFORM_SHARE = 0.05
+# The prior probability that the site's room holds as many people as its peers' rooms.
+_FULL_RANGE_PROBABILITY = 0.3
+
+
+def estimate_class_prior(labels: Integers, blend: ClassMeans | None, class_count: int) -> Floats:
+    """Mix smoothed histograms and the blend's support by leave-one-out likelihood.
+
+    A run of equal `labels` counts once, so a staged recording says little about frequencies.
+    """
+    runs = labels[np.diff(labels, prepend=-1) != 0]
+    counts = np.bincount(runs, minlength=class_count)[:class_count]
+    uniform = np.full(class_count, 1 / class_count)
+    candidates = uniform[None]
+    if blend is not None:
+        support = np.bincount(blend.labels, blend.counts, class_count)[:class_count]
+        candidates = (support[None] + 1e-9) / (support + 1e-9).sum()
+    held_out = candidates = _limit_range(candidates[0], counts)[None]
+    run_count = counts.sum()
+    if run_count > 1:
+        classes = np.arange(class_count)
+        gaps = (classes[:, None] - classes) / _BANDWIDTHS[:, None, None]
+        smoothers = np.exp(-np.square(gaps) / 2)
+        # The empty room is no neighbour of any count.
+        smoothers[:, 0, 1:] = smoothers[:, 1:, 0] = 0
+        smoothers /= smoothers.sum(axis=1, keepdims=True)
+        sums = smoothers @ counts
+        others = np.maximum(sums - np.diagonal(smoothers, axis1=1, axis2=2), 0) / (run_count - 1)
+        candidates = np.concatenate([candidates, sums / run_count])
+        held_out = np.concatenate([held_out, others])
+    weights = np.ones(len(candidates))
+    for _ in range(_ITERATION_COUNT):
+        weights *= held_out @ (counts / (weights @ held_out + 1e-12))
+        # The first candidate needs no labels, and starts with the weight of one run for each class.
+        weights += np.append(class_count, np.full(len(weights) - 1, 0.5))
+        weights /= weights.sum()
+    return np.asarray((1 - _UNIFORM_SHARE) * (weights @ candidates) + _UNIFORM_SHARE * uniform)
+
+
+def _limit_range(frequencies: Floats, run_counts: Integers) -> Floats:
+    """Average `frequencies` over the room's capacity, which the labelled runs bound from below."""
+    if not run_counts[1:].any():
+        return frequencies
+    is_possible = np.arange(len(frequencies)) >= np.flatnonzero(run_counts)[-1]
+    log_posterior = np.log((1 - _FULL_RANGE_PROBABILITY) / len(frequencies)) * is_possible
+    log_posterior[-1] = np.log(_FULL_RANGE_PROBABILITY)
+    totals = np.cumsum(frequencies)
+    log_posterior -= run_counts.sum() * np.log(totals)
+    posterior = compute_softmax(np.where(is_possible, log_posterior, -np.inf))
+    return np.asarray(frequencies * np.cumsum((posterior / totals)[::-1])[::-1])
