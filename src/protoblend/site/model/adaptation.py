@@ -41,7 +41,9 @@ _DRIFT_KERNEL = 0.006 * (CLASS_KERNELS[1] + CLASS_KERNELS[2] + 0.1 * CLASS_KERNE
 _UNCERTAINTY_WEIGHT = 0.03
 _GAIN_SHRINKAGE = 0.5
 # The inverse temperature of the decision. Errors of the means make the likelihood overconfident.
-_SHARPNESS = 0.45
+_SHARPNESS, _ASSIGNMENT_SHARPNESS = 0.3, 0.6
+_MIN_PRIOR_SHARE = 0.2
+_PERSISTENCE_EXPONENT = 2.0
 _LEVEL_EXPONENT = 0.25
 # Quiet rows are empty only if the others are this part of the way to the occupied classes.
 _MIN_EMPTY_SEPARATION = 0.15
@@ -73,10 +75,8 @@ def fit_discriminant(model: LabelledModel) -> Discriminant:
     return _Geometry(model.estimate_means(metric)[0], metric, model.prior).build_discriminant()
 
 
-def adapt_discriminant(
-    model: LabelledModel, rows: Floats
-) -> tuple[Discriminant, Discriminant, EmptyRoom | None]:
-    """Return the discriminant with and without adaptation to `rows`, which are in time order."""
+def adapt_discriminant(model: LabelledModel, rows: Floats) -> tuple[Discriminant, EmptyRoom | None]:
+    """Return the discriminant after adaptation to `rows`, which are in time order."""
     scatter = model.scatter.add_rows(_select_differences(rows), _DIFFERENCE_WEIGHT)
     metric = estimate_metric(scatter, model.mean_errors, model.min_variances)
     labelled = _Geometry(model.estimate_means(metric)[0], metric, model.prior)
@@ -96,7 +96,9 @@ def adapt_discriminant(
             means, uncertainty = model.estimate_means(metric)
         labelled = _Geometry(means, metric, model.prior)
         current = mixture.update_means(labelled, uncertainty)
-    return current.build_discriminant(), labelled.build_discriminant(), empty_room
+    # The next rows may show other counts, as in the morning.
+    prior = (1 - _MIN_PRIOR_SHARE) * current.prior + _MIN_PRIOR_SHARE * model.prior
+    return _Geometry(current.means, metric, prior).build_discriminant(), empty_room
 
 
 class _Geometry:
@@ -206,9 +208,9 @@ class _Mixture:
         gain = np.vdot(weights, sums - counts[:, None] * means) / (
             np.vdot(weights, counts[:, None] * shape) + 1.0
         )
-        means = means + _GAIN_SHRINKAGE * gain * shape
+        means = means + _GAIN_SHRINKAGE * self._variety * gain * shape
         kernel = _DRIFT_KERNEL[: len(counts), : len(counts)] + _UNCERTAINTY_WEIGHT * uncertainty
-        kernel = centering @ kernel @ centering.T
+        kernel = self._variety * centering @ kernel @ centering.T
         posterior = np.linalg.solve(kernel * counts + np.eye(len(counts)), kernel)
         means += posterior @ (sums - counts[:, None] * means)
         return _Geometry(means, labelled.metric, self._estimate_frequencies(_DECISION_PRIOR_WEIGHT))
@@ -219,14 +221,17 @@ class _Mixture:
         return np.asarray(residuals - residuals.sum(axis=0) / max(len(residuals), 1))
 
     def _compute_logits(self, current: _Geometry) -> Floats:
-        discriminant = current.build_discriminant(1.0)
+        discriminant = current.build_discriminant(_ASSIGNMENT_SHARPNESS)
         logits = self._rows @ discriminant.weights.T + discriminant.biases
         logits[:, 0] += self._evidence
         return np.asarray(logits)
 
     def _estimate_frequencies(self, prior_weight: float) -> Floats:
         # Both the count and the noise persist, and each reduces the number of independent rows.
-        row_count = len(self._rows) * ((1 - self._persistence) / (1 + self._persistence)) ** 2
+        row_count = (
+            len(self._rows)
+            * ((1 - self._persistence) / (1 + self._persistence)) ** _PERSISTENCE_EXPONENT
+        )
         counts = row_count * self._assignments.mean(axis=0) + prior_weight * self._prior
         return np.asarray(counts / counts.sum())
 

@@ -11,7 +11,7 @@ _CHANGE_RATIO = 1.5
 _MIN_RUN_COUNT = 2
 # A device was moved if all of its latest runs are this far from the labelled means, likewise.
 _MOVE_RATIO = 1.5
-_MOVE_RUN_COUNT = 12
+MOVE_ROW_COUNT = 12 * RUN_LENGTH
 # Counts move a row along about this many directions.
 _CURVE_RANK = 3
 # One feature adds at most this much to a mean squared difference, relative to its noise.
@@ -20,12 +20,12 @@ _MAX_FEATURE_RATIO = 25.0
 _MIN_DIMENSION = 8
 
 
-def find_last_change(rows: Floats, class_means: Floats) -> int:
+def find_last_change(rows: Floats, curve: Floats) -> int:
     """Return the index of the first row after the last change, such as of gain; 0 without one."""
     if rows.shape[1] < _MIN_DIMENSION or len(rows) < 2 * _MIN_RUN_COUNT * RUN_LENGTH:
         return 0
     run_means, deviations = _summarize_runs(rows)
-    points = _remove_directions(run_means / deviations, _compute_axes(class_means / deviations))
+    points = _remove_directions(run_means / deviations, _compute_axes(curve / deviations))
     distances = compute_squared_distances(points, points) / rows.shape[1]
     for start in range(len(points) - _MIN_RUN_COUNT, _MIN_RUN_COUNT - 1, -1):
         if distances[start:, :start].min() > _CHANGE_RATIO:
@@ -33,19 +33,20 @@ def find_last_change(rows: Floats, class_means: Floats) -> int:
     return 0
 
 
-def measure_move(rows: Floats, class_means: Floats, contrasts: Floats, gains: Floats) -> float:
-    """Return a number above 1 if the latest `rows` are not from the room of `class_means`.
+def measure_move(
+    rows: Floats, origin: Floats, curve: Floats, noise_scales: Floats, gains: Floats
+) -> float:
+    """Return a number above 1 if `rows` are not from the room whose `curve` passes `origin`.
 
-    `contrasts` are the labelled noise, and `gains` the directions in which a gain moves a row.
+    `noise_scales` are those of the samples, and `gains` the directions in which a gain moves a row.
     """
-    rows = rows[-_MOVE_RUN_COUNT * RUN_LENGTH :]
-    if rows.shape[1] < _MIN_DIMENSION or len(rows) < _MOVE_RUN_COUNT * RUN_LENGTH:
+    if rows.shape[1] < _MIN_DIMENSION:
         return 0.0
     run_means, deviations = _summarize_runs(rows)
-    deviations = np.maximum(deviations, np.sqrt(np.square(contrasts).mean(axis=0)))
+    deviations = np.maximum(deviations, noise_scales)
     limit = np.sqrt(_MAX_FEATURE_RATIO)
-    directions = np.concatenate([_compute_axes(class_means / deviations), gains / deviations])
-    offsets = (run_means - class_means.mean(axis=0)) / deviations
+    directions = np.concatenate([_compute_axes(curve / deviations), gains / deviations])
+    offsets = (run_means - origin) / deviations
     # A few faulty features must not leak into the others through the projection.
     is_typical = np.abs(offsets).min(axis=0) <= limit * max(np.median(np.abs(offsets)), 1.0)
     residuals = _remove_directions(offsets[:, is_typical], directions[:, is_typical])
@@ -58,8 +59,8 @@ def _summarize_runs(rows: Floats) -> tuple[Floats, Floats]:
     return runs.mean(axis=1), np.maximum(np.quantile(runs.std(axis=1), 0.75, axis=0), 1e-3)
 
 
-def _compute_axes(class_means: Floats) -> Floats:
-    centered = class_means - class_means.mean(axis=0)
+def _compute_axes(curve: Floats) -> Floats:
+    centered = curve - curve.mean(axis=0)
     return np.asarray(np.linalg.eigh(centered @ centered.T)[1][:, -_CURVE_RANK:].T @ centered)
 
 

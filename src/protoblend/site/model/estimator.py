@@ -24,12 +24,13 @@ from protoblend.site.model.arrays import (
     Rows,
     compute_class_means,
 )
+from protoblend.site.model.classifier import CountClassifier
 from protoblend.site.model.encoder_training import train_encoder
 from protoblend.site.model.fitting import (
-    Fit,
     SiteData,
     Validation,
     choose_blend,
+    detect_move,
     fit_classifier,
     validate_blends,
 )
@@ -62,6 +63,18 @@ class CountEstimates(NamedTuple):
     high: Integers
 
 
+class _Fit(NamedTuple):
+    """What has been computed from the state so far. None stands for a part that is outdated."""
+
+    # The number of samples that had been added when the first part was computed.
+    sample_count: int
+    validation: Validation | None = None
+    unadapted: CountClassifier | None = None
+    # These depend on the unlabelled rows too.
+    classifier: CountClassifier | None = None
+    is_moved: bool | None = None
+
+
 class SiteModel:
     """Counts people at one site. Not thread-safe; `copy.copy` gives an independent model.
 
@@ -85,10 +98,7 @@ class SiteModel:
             UnlabelledRows.create_empty(encoder.feature_count),
             shares_unlabelled_mean=shares_unlabelled_mean,
         )
-        self._fit: Fit | None = None
-        self._validation: Validation | None = None
-        # The number of samples that had been added when `_fit` was computed.
-        self._fitted_sample_count = 0
+        self._fit = _Fit(0)
         self.mode, self.capacity = mode, capacity
 
     @property
@@ -132,9 +142,9 @@ class SiteModel:
     @property
     def is_moved(self) -> bool:
         """Whether the recent rows are not from the room in which the samples were labelled."""
-        if not (len(self._state.window.samples) and self._state.unlabelled.refresh_index):
-            return False
-        return (fit := self._get_fit()) is not None and fit.is_moved
+        if self._fit.is_moved is None:
+            self._fit = self._fit._replace(is_moved=detect_move(self._collect_data()) > 1)
+        return bool(self._fit.is_moved)
 
     def add_samples(
         self, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None = None
@@ -151,7 +161,7 @@ class SiteModel:
         interval = (1 << min(old_count, WINDOW_SIZE).bit_length()) // (2 * _FITS_PER_DOUBLING) or 1
         has_new_class = not np.isin(new.samples["label"], old.samples["label"]).all()
         if has_new_class or new_count // interval > old_count // interval:
-            self._fit = None
+            self._set_state(self._state)
         return new_count - old_count
 
     def get_samples(self) -> tuple[NDArray[np.float32], Integers, Floats | None]:
@@ -169,7 +179,7 @@ class SiteModel:
         new = old.add_rows(convert_features(features, self.encoder.feature_count))
         self._state = self._state._replace(unlabelled=new)
         if new.refresh_index != old.refresh_index:
-            self._fit = None
+            self._fit = self._fit._replace(classifier=None, is_moved=None)
 
     def count_rows_until_adaptation(self) -> int:
         """Return how many more unlabelled rows can make the classifier adapt; at least 1."""
@@ -269,17 +279,22 @@ class SiteModel:
         self._drop_outdated_fit()
         if not self.can_predict:
             return
+        uses_blend = self.mode == "sharing" and not self._validate_blends().is_harmful
         data = self._collect_data()
-        if self.mode != "sharing" or self._get_validation().is_harmful:
-            data = data._replace(history=None)
-        self._fit = fit_classifier(data)
+        data = data._replace(history=data.history if uses_blend else None)
+        unadapted = self._fit.unadapted or fit_classifier(data._replace(unlabelled=data.rows[:0]))
+        self._fit = self._fit._replace(
+            unadapted=unadapted, classifier=fit_classifier(data, unadapted)
+        )
 
     def estimate_counts(self, features: ArrayLike) -> CountEstimates:
         """Return the count and its interval for each row; zeros unless `can_predict`."""
         rows = self._convert_features(features)
-        if (fit := self._get_fit()) is None:
+        if self._fit.classifier is None:
+            self.fit()
+        if self._fit.classifier is None:
             return CountEstimates(*np.zeros((3, len(rows)), np.int64))
-        return CountEstimates(*fit.classifier.estimate_counts(rows))
+        return CountEstimates(*self._fit.classifier.estimate_counts(rows))
 
     def predict(self, features: ArrayLike) -> Integers:
         """Return the count for each row of `features`; zeros unless `can_predict`."""
@@ -327,28 +342,23 @@ class SiteModel:
         return model
 
     def _set_state(self, state: ModelState) -> None:
-        self._state, self._fit, self._validation = state, None, None
+        self._state, self._fit = state, _Fit(len(state.window.digests))
 
     def _drop_outdated_fit(self) -> None:
-        if self._fitted_sample_count != len(self._state.window.digests):
-            self._fitted_sample_count = len(self._state.window.digests)
+        if self._fit.sample_count != len(self._state.window.digests):
             self._set_state(self._state)
 
-    def _get_fit(self) -> Fit | None:
-        if self._fit is None:
-            self.fit()
-        return self._fit
-
-    def _get_validation(self) -> Validation:
-        if self._validation is None:
+    def _validate_blends(self) -> Validation:
+        self._drop_outdated_fit()
+        validation = self._fit.validation
+        if validation is None:
             has_blend = self._state.history is not None
-            self._validation = validate_blends(self._collect_data()) if has_blend else Validation()
-        return self._validation
+            validation = validate_blends(self._collect_data()) if has_blend else Validation()
+            self._fit = self._fit._replace(validation=validation)
+        return validation
 
     def _collect_data(self) -> SiteData:
         samples = self._state.window.select_valid()
-        if not np.isnan(samples["time"]).any():
-            samples = samples[np.argsort(samples["time"], kind="stable")]
         unlabelled = self._state.unlabelled.select_sample()
         # A replayed row would look like a room in which nothing moves.
         first_indices = {row.tobytes(): index for index, row in reversed([*enumerate(unlabelled)])}
@@ -367,8 +377,7 @@ class SiteModel:
         return self.encoder.encode(features)
 
     def _build_status_tags(self) -> dict[str, str]:
-        self._drop_outdated_fit()
-        validation = self._get_validation()
+        validation = self._validate_blends()
         status: str = self.mode
         if self._state.unlabelled.is_stuck:
             status = "stuck"

@@ -15,6 +15,10 @@ _MONOTONIC_SHARE = 0.95
 _MAX_DEVIATION = 30.0
 # The scale of a feature ignores this share of the rows on either side.
 _TRIMMED_SHARE = 0.01
+_MAX_ROW_COUNT = 512
+# A row is a glitch if most of its values are this many times as far out as in the typical row.
+_GLITCH_RATIO = 30.0
+_MIN_RELATIVE_NOISE = 0.05
 
 
 class FeatureScaler(NamedTuple):
@@ -40,6 +44,13 @@ class FeatureScaler(NamedTuple):
         slopes = 1 / np.hypot(1, origin) if self.is_logarithmic else 1
         return np.asarray((differences * slopes)[:, self.is_used] / self.scales)
 
+    def measure_misfits(self, rows: Rows, expected: Floats) -> Floats:
+        """Return each row's mean log distance from `expected`, comparable between scalers."""
+        distances = np.abs(self.scale_means(rows) - expected) * self.scales
+        if self.is_logarithmic:
+            distances *= np.hypot(1, rows[:, self.is_used], dtype=np.float64)
+        return np.asarray(np.log(distances + 1e-300).sum(axis=1) / max(len(self.scales), 1))
+
     def _transform_values(self, rows: Rows) -> Floats:
         values = rows[:, self.is_used].astype(np.float64)
         return np.arcsinh(values, out=values) if self.is_logarithmic else values
@@ -48,6 +59,7 @@ class FeatureScaler(NamedTuple):
 def fit_scaler(labelled: Rows, unlabelled: Rows, blend_means: Floats) -> FeatureScaler:
     """Fit to the site's rows, which are in time order. Without two of them, fit to the blend."""
     sequence = unlabelled if len(unlabelled) >= _MIN_SEQUENCE_LENGTH else labelled
+    labelled = labelled[:: 1 + len(labelled) // _MAX_ROW_COUNT]
     parts: list[Rows] = [part for part in (labelled, unlabelled) if len(part) > 1]
     is_used = ~_find_monotonic_columns(sequence)
     if not any(np.ptp(part, axis=0).any() for part in parts):
@@ -67,6 +79,19 @@ def fit_scaler(labelled: Rows, unlabelled: Rows, blend_means: Floats) -> Feature
     # The range includes any shift between the parts.
     scales = np.sqrt(np.max(variances, axis=0) + np.var(means, axis=0) / _MAX_DEVIATION)
     return scaler._replace(centers=means[-1], scales=np.maximum(scales, 1e-150))
+
+
+def remove_glitches(rows: Rows) -> Rows:
+    """Return `rows` without those that are far from the others in most features."""
+    if len(rows) < _MIN_SEQUENCE_LENGTH:
+        return rows
+    distances = np.abs(rows - np.median(rows, axis=0).astype(np.float64))
+    # The lower bound keeps occupied rows when most rows show an empty room with little noise.
+    typical = np.maximum(
+        np.median(distances, axis=0), _MIN_RELATIVE_NOISE * np.abs(np.median(rows, axis=0))
+    )
+    is_far = (distances > _GLITCH_RATIO * typical) & (typical > 0)
+    return rows[is_far.mean(axis=1) <= 0.5]
 
 
 def _compute_trimmed_range(rows: Rows) -> Floats:

@@ -1,19 +1,18 @@
 """Fits a site's classifier to its samples, its blends and its unlabelled rows."""
 
-import functools
 from typing import NamedTuple
 
 import numpy as np
 
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.model.adaptation import LabelledModel, adapt_discriminant, fit_discriminant
-from protoblend.site.model.arrays import ClassMeans, Floats, Integers, Rows, compute_class_means
+from protoblend.site.model.arrays import ClassMeans, Floats, Integers, Rows
 from protoblend.site.model.calibration import Calibration, Whitener, fit_calibration
-from protoblend.site.model.changes import find_last_change, measure_move
+from protoblend.site.model.changes import MOVE_ROW_COUNT, find_last_change, measure_move
 from protoblend.site.model.classifier import CountClassifier, Discriminant
-from protoblend.site.model.features import FeatureScaler, fit_scaler
+from protoblend.site.model.features import FeatureScaler, fit_scaler, remove_glitches
 from protoblend.site.model.history import BlendHistory
-from protoblend.site.model.noise import Metric, Scatter, compute_contrasts
+from protoblend.site.model.noise import Metric, Scatter
 from protoblend.site.model.prior import estimate_class_prior
 from protoblend.site.model.screening import screen_blend
 
@@ -48,11 +47,6 @@ class SiteData(NamedTuple):
     max_count: int
 
 
-class Fit(NamedTuple):
-    classifier: CountClassifier
-    is_moved: bool = False
-
-
 class Validation(NamedTuple):
     """What held-out samples say about a site's blends."""
 
@@ -61,22 +55,34 @@ class Validation(NamedTuple):
     is_harmful: bool = False
 
 
-def fit_classifier(data: SiteData) -> Fit:
-    """Return the classifier of a site that has a sample or a blend."""
-    site = _ScaledSite(data)
-    scaler = site.scaler
-    if site.class_count == 1 or not scaler.is_used.any():
-        count = np.median(data.labels) if len(data.labels) else 0
-        return Fit(_create_constant_classifier(scaler, min(int(count), data.max_count)))
-    model, rows = site.build_model(), scaler.scale_rows(data.unlabelled)
-    if len(rows) < _MIN_UNLABELLED_ROW_COUNT:
-        discriminant = fit_discriminant(model)
-        return Fit(CountClassifier(scaler, discriminant, discriminant))
-    curve = site.compute_curve()
-    if start := find_last_change(rows, curve):
-        return fit_classifier(data._replace(unlabelled=data.unlabelled[start:]))
-    classifier = CountClassifier(scaler, *adapt_discriminant(model, rows))
-    return Fit(classifier, site.detect_move(rows, classifier.unadapted.means))
+def fit_classifier(data: SiteData, unadapted: CountClassifier | None = None) -> CountClassifier:
+    """Return the classifier of a site that has a sample or a blend.
+
+    `unadapted` is the result for the same `data` without unlabelled rows.
+    """
+    unlabelled = remove_glitches(data.unlabelled)
+    if len(unlabelled) < _MIN_UNLABELLED_ROW_COUNT:
+        if unadapted is not None:
+            return unadapted
+        unlabelled = unlabelled[:0]
+    site = _ScaledSite(data._replace(unlabelled=unlabelled))
+    if site.class_count == 1 or not site.scaler.is_used.any():
+        count = int(np.median(data.labels)) if len(data.labels) else 0
+        return _create_constant_classifier(site.scaler, min(count, data.max_count))
+    if not len(unlabelled):
+        return CountClassifier(site.scaler, fit_discriminant(site.build_model()))
+    rows = site.scaler.scale_rows(unlabelled)
+    if start := find_last_change(rows, site.compute_curve()):
+        del site, rows
+        return fit_classifier(data._replace(unlabelled=unlabelled[start:]), unadapted)
+    return CountClassifier(site.scaler, *adapt_discriminant(site.build_model(), rows), unadapted)
+
+
+def detect_move(data: SiteData) -> float:
+    """Return whether the latest unlabelled rows are not from the room of the samples."""
+    if (data.labels > 0).sum() < _MIN_MOVE_SAMPLE_COUNT or len(data.unlabelled) < MOVE_ROW_COUNT:
+        return False
+    return _ScaledSite(data._replace(unlabelled=data.unlabelled[-MOVE_ROW_COUNT:])).detect_move()
 
 
 def choose_blend(data: SiteData) -> ClassMeans | None:
@@ -97,7 +103,7 @@ def validate_blends(data: SiteData) -> Validation:
     )
     rows, labels = data.rows[-held_out_count:], data.labels[-held_out_count:]
     local_errors, shared_errors = (
-        np.abs(fit_classifier(variant).classifier.estimate_counts(rows)[0] - labels)
+        np.abs(fit_classifier(variant).estimate_counts(rows)[0] - labels)
         for variant in (training._replace(history=None), training)
     )
     gains = local_errors - shared_errors
@@ -114,11 +120,7 @@ class _ScaledSite:
         latest = data.history.latest.means if data.history else np.empty((0, data.rows.shape[1]))
         scaler = fit_scaler(data.rows, data.unlabelled, latest)
         self._data, self.scaler = data, scaler
-        self._rows = scaler.scale_rows(data.rows)
-        self._groups, self._ages = _group_samples(data.labels)
-        own = compute_class_means(self._rows, self._groups)
-        self._own = own._replace(labels=own.labels % CLASS_COUNT)
-        self._contrasts = compute_contrasts(self._rows, self._groups)
+        self._summarize_samples()
         self._candidates: list[tuple[ClassMeans, ClassMeans]] = []
         for blend in data.history.list_candidates() if data.history else []:
             scaled = blend._replace(means=scaler.scale_means(blend.means))
@@ -131,19 +133,17 @@ class _ScaledSite:
 
     def build_model(self) -> LabelledModel:
         labels, history = self._data.labels, self._data.history
-        mean_errors = self._rows[:0]
+        mean_errors = self._own.means[:0]
         if history and self._blend:
             weight = _FLEET_WEIGHT / (1 + (labels > 0).sum() / _FLEET_HALF_WEIGHT_SAMPLE_COUNT)
             origin = history.latest.means.mean(axis=0)
             deviations = self.scaler.scale_differences(history.fleet_deviations, origin)
             mean_errors = np.sqrt(weight) * np.clip(deviations, -10, 10)
-        is_occupied = labels > 0
-        occupied_contrasts = compute_contrasts(self._rows[is_occupied], self._groups[is_occupied])
         return LabelledModel(
             self._estimate_means,
             estimate_class_prior(labels, self._blend, self.class_count),
-            Scatter.from_rows(self._contrasts),
-            Scatter.from_rows(occupied_contrasts),
+            self._scatter,
+            self._occupied_scatter,
             mean_errors,
             self._compute_min_variances(),
         )
@@ -153,19 +153,33 @@ class _ScaledSite:
         parts = [part.means for part in (self._own, self._blend) if part and len(part.labels)]
         return np.concatenate([means - means.mean(axis=0) for means in parts])
 
-    def detect_move(self, rows: Floats, class_means: Floats) -> bool:
-        if (self._data.labels > 0).sum() < _MIN_MOVE_SAMPLE_COUNT or not len(self._contrasts):
-            return False
+    def detect_move(self) -> float:
+        unlabelled = self._data.unlabelled
         # A gain multiplies magnitudes, and adds to decibels.
-        level = np.median(self._data.unlabelled, axis=0).astype(np.float64)
+        level = np.median(unlabelled, axis=0).astype(np.float64)
         gains = self.scaler.scale_differences(np.array([level, np.ones_like(level)]), level)
-        self.move = measure_move(rows, class_means, self._contrasts, gains)
-        return self.move > 1
+        rows, origin = self.scaler.scale_rows(unlabelled), self._own.means.mean(axis=0)
+        return measure_move(rows, origin, self.compute_curve(), self._noise_scales, gains)
 
-    @functools.cached_property
-    def _noise_scales(self) -> Floats:
-        squares = np.square(self._contrasts).sum(axis=0)
-        return np.asarray(np.sqrt((squares + 1) / (len(self._contrasts) + 1)))
+    def _summarize_samples(self) -> None:
+        """Compute the groups' means and the noise, one group at a time to bound memory."""
+        groups, self._ages = _group_samples(self._data.labels)
+        keys, counts = np.unique(groups, return_counts=True)
+        dimension = len(self.scaler.scales)
+        means = np.empty((len(keys), dimension))
+        # Of the occupied room, and of the empty one.
+        matrices, row_counts = np.zeros((2, dimension, dimension)), np.zeros(2)
+        for key, mean in zip(keys, means, strict=True):
+            rows = self.scaler.scale_rows(self._data.rows[groups == key])
+            mean[:] = rows.mean(axis=0)
+            rows -= mean
+            matrices[int(key % CLASS_COUNT == 0)] += rows.T @ rows
+            row_counts[int(key % CLASS_COUNT == 0)] += len(rows) - 1
+        matrices[1] += matrices[0]
+        self._own = ClassMeans(keys % CLASS_COUNT, counts.astype(np.float64), means)
+        self._occupied_scatter = Scatter(matrices[0], row_counts[0])
+        self._scatter = Scatter(matrices[1], row_counts.sum())
+        self._noise_scales = np.sqrt((np.diag(matrices[1]) + 1) / (row_counts.sum() + 1))
 
     def _choose_blend(self) -> None:
         """Choose the candidate that explains the samples best, or else has the most support."""
@@ -189,7 +203,7 @@ class _ScaledSite:
         self.chosen_blend, self._blend = self._candidates[int(np.argmax(scores))]
 
     def _scale_noise(self, rows: Floats) -> Floats:
-        return rows / self._noise_scales
+        return np.asarray(rows / self._noise_scales)
 
     def _calibrate(self, blend: ClassMeans | None, whiten: Whitener) -> Calibration:
         if blend is None:
@@ -214,7 +228,7 @@ class _ScaledSite:
     def _compute_min_variances(self) -> Floats:
         """A sparse feature, as after a ReLU, can be silent in the samples and active later."""
         rows = max(self._data.rows, self._data.unlabelled, key=len)[:, self.scaler.is_used]
-        if not len(self._contrasts):
+        if not self._scatter.row_count:
             return np.full(rows.shape[1], 1e-6)
         is_sparse = (rows == rows.min(axis=0)).mean(axis=0) > 0.5
         variances = np.square(self._noise_scales * self.scaler.scales)

@@ -8,14 +8,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.site.model.arrays import Floats, Integers
+from protoblend.site.model.arrays import Floats
 
-# Each variance is multiplied by 1 + _LOADING + _LOADING_PER_DIMENSION * dimension / row count.
+# The diagonal has the weight _LOADING + _LOADING_PER_DIMENSION * dimension / row count.
 _LOADING = 0.2
 _LOADING_PER_DIMENSION = 1.3
-# The features' total variance, which is 1, counts as this many rows of noise.
-_PRIOR_ROW_COUNT = 0.5
+# Without data, noise has this share of a feature's variance, with the weight of this many rows.
+_PRIOR_VARIANCE, _PRIOR_ROW_COUNT = 0.1, 1.0
 _MIN_RECURSION_ORDER = 32
+_NORM = 1.0
 
 
 class Scatter(NamedTuple):
@@ -24,13 +25,12 @@ class Scatter(NamedTuple):
     matrix: Floats
     row_count: float
 
-    @classmethod
-    def from_rows(cls, rows: Floats) -> "Scatter":
-        return cls(rows.T @ rows, len(rows))
-
     def add_rows(self, rows: Floats, weight: float) -> "Scatter":
         """Return the scatter with `rows`, each of which counts as `weight` rows."""
-        return Scatter(self.matrix + weight * (rows.T @ rows), self.row_count + weight * len(rows))
+        matrix = rows.T @ rows
+        matrix *= weight
+        matrix += self.matrix
+        return Scatter(matrix, self.row_count + weight * len(rows))
 
 
 class Metric(NamedTuple):
@@ -55,27 +55,18 @@ def estimate_metric(scatter: Scatter, mean_errors: Floats, min_variances: Floats
     """Return the metric of the noise in `scatter` plus the outer products of `mean_errors`."""
     dimension, row_count = len(min_variances), scatter.row_count + _PRIOR_ROW_COUNT
     covariance = scatter.matrix / row_count
-    variances = np.maximum(np.diag(covariance) + _PRIOR_ROW_COUNT / row_count**2, min_variances)
-    np.fill_diagonal(covariance, variances)
-    loaded = covariance + mean_errors.T @ mean_errors
-    loaded.flat[:: dimension + 1] += variances * (
-        _LOADING + _LOADING_PER_DIMENSION * dimension / row_count
+    variances = np.maximum(
+        np.diag(covariance) + _PRIOR_VARIANCE * _PRIOR_ROW_COUNT / row_count, min_variances
     )
+    np.fill_diagonal(covariance, variances)
+    loading = _LOADING + _LOADING_PER_DIMENSION * dimension / row_count
+    loaded = mean_errors.T @ mean_errors
+    loaded += covariance
+    loaded.flat[:: dimension + 1] += loading * variances
+    loaded /= (1 + loading) ** _NORM
     whitening = _invert_triangular(np.asarray(np.linalg.cholesky(loaded), np.float64)).T
     noise_level = np.einsum("ij,ij", covariance @ whitening, whitening) / dimension
     return Metric(whitening, covariance, float(noise_level))
-
-
-def compute_contrasts(rows: Floats, groups: Integers) -> Floats:
-    """Return the deviations of `rows` from their groups' means, as one row for each degree of
-    freedom: Helmert contrasts."""
-    contrasts = [rows[:0]]
-    for group in np.unique(groups):
-        members = rows[groups == group]
-        ranks = np.arange(1, len(members))[:, None]
-        earlier_means = np.cumsum(members[:-1], axis=0) / ranks
-        contrasts.append((members[1:] - earlier_means) * np.sqrt(ranks / (ranks + 1)))
-    return np.concatenate(contrasts)
 
 
 def _invert_triangular(lower: Floats) -> Floats:

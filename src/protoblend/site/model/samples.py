@@ -82,9 +82,12 @@ class SampleWindow(NamedTuple):
         return SampleWindow(samples, digests)
 
     def select_valid(self) -> NDArray[np.void]:
-        """Return the samples that are neither superseded nor corrupt."""
+        """Return the samples that are neither superseded nor corrupt, in time order if known."""
         is_valid: Booleans = (self.samples["status"] != _SUPERSEDED) & ~self._find_corrupt()
-        return self.samples[is_valid]
+        indices = np.flatnonzero(is_valid)
+        if not np.isnan(times := self.samples["time"][indices]).any():
+            indices = indices[np.argsort(times, kind="stable")]
+        return self.samples[indices]
 
     def select_published(self) -> NDArray[np.void]:
         """Return the complete blocks of valid original samples. Prototypes depend on no others."""
