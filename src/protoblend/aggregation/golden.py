@@ -16,7 +16,7 @@ from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, cre
 # By algorithm version. The digest of a released version never changes.
 GOLDEN_DIGESTS = {
     1: "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2",
-    2: "b2131e3202f9b55ad31eb41ade9440b6b4c26418d52bba5916ce6f7a91e20ebf",
+    2: "ebd964e7956a53e0e4d461a833e8adcef979d75854f29b179e7bf6eb5a262e84",
 }
 _COHORT_COUNT = 5
 

@@ -13,7 +13,7 @@ PEERS_ONLY_TAG = "peers_only"
 _MAX_NEGATIVE_SHARE = 0.05
 
 
-def is_magnitude_data(rows: NDArray[np.float64]) -> bool:
+def is_magnitude_data(rows: NDArray[np.floating]) -> bool:
     """Whether `rows` are magnitudes, on which a gain acts as a factor: few values are negative."""
     return bool(np.count_nonzero(rows < 0) <= _MAX_NEGATIVE_SHARE * rows.size)
 

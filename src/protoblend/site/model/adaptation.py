@@ -53,6 +53,9 @@ _FULL_RUN_COUNT = 16.0
 _FULL_VARIANCE_SHARE = 0.3
 _PERSISTENCE_GRID = np.array([0, 0.2, 0.4, 0.5, 0.6, 0.7, 0.8, 0.85, 0.9, 0.95, 0.99])
 _MIN_LIKELIHOOD = 1e-4
+# If the rows reach this much farther above their median than below it, they may be mostly empty.
+_MIN_SKEW_RATIO = 1.8
+_MOSTLY_EMPTY_SHARE = 0.85
 
 
 class LabelledModel(NamedTuple):
@@ -81,14 +84,26 @@ def adapt_discriminant(model: LabelledModel, rows: Floats) -> tuple[Discriminant
     metric = estimate_metric(scatter, model.mean_errors, model.min_variances)
     labelled = _Geometry(model.estimate_means(metric)[0], metric, model.prior)
     empty_room = find_empty_room(rows, *labelled.compute_occupancy_axis())
-    mixture = _Mixture(rows, model.prior, empty_room)
     scatter = model.occupied_scatter if empty_room else model.scatter
 
-    current = mixture.start(labelled)
+    priors = [model.prior]
+    if empty_room is None and _is_skewed(rows @ labelled.compute_count_axis()[0]):
+        # A second start, for an empty room that is frequent but not quieter than other counts.
+        priors.append(
+            np.append(
+                _MOSTLY_EMPTY_SHARE,
+                (1 - _MOSTLY_EMPTY_SHARE) * model.prior[1:] / model.prior[1:].sum(),
+            )
+        )
+    mixtures = [_Mixture(rows, prior, empty_room) for prior in priors]
+    starts = [
+        (mixture, mixture.fit_offset(mixture.start(labelled), labelled)) for mixture in mixtures
+    ]
+    mixture, current = max(starts, key=lambda start: start[1].compute_log_likelihood(rows))
+    del starts, mixtures
     for iteration in range(_ITERATION_COUNT):
-        for _ in range(_OFFSET_STEP_COUNT):
-            mixture.assign_rows(current)
-            current = mixture.update_offset(current, labelled)
+        if iteration:
+            current = mixture.fit_offset(current, labelled)
         mixture.assign_runs(current)
         noise = scatter.add_rows(mixture.compute_residuals(current), _RESIDUAL_WEIGHT)
         metric = estimate_metric(noise, model.mean_errors, model.min_variances)
@@ -118,6 +133,18 @@ class _Geometry:
         factor = (sharpness or _SHARPNESS) / self.noise_level**_LEVEL_EXPONENT
         biases = -factor * (self.discriminants @ self.center + np.diag(self.products) / 2)
         return Discriminant(self.means, factor * self.discriminants, biases + np.log(self.prior))
+
+    def compute_log_likelihood(self, rows: Floats) -> float:
+        """Return the mean log density of `rows`, up to a constant of the metric."""
+        logits = (rows - self.center) @ self.discriminants.T - np.diag(self.products) / 2
+        offset = (rows.mean(axis=0) - self.center) @ self.metric.whitening
+        densities = np.logaddexp.reduce(logits + np.log(self.prior), axis=1)
+        return float(densities.mean() - offset @ offset / 2)
+
+    def compute_count_axis(self) -> tuple[Floats, float]:
+        """Return the discriminant that rises with the count, and the means' variance along it."""
+        weights = _compute_covariance(self.prior) @ CLASS_POSITIONS[: len(self.prior)]
+        return weights @ self.discriminants, float(self.prior @ np.square(self.products @ weights))
 
     def compute_occupancy_axis(self) -> tuple[Floats, float]:
         """Return the discriminant of occupied against empty, and a least distance along it."""
@@ -169,20 +196,13 @@ class _Mixture:
         if not self._is_quiet.any():
             contrast = _compute_occupancy_contrast(self._prior)
             covariance = covariance + _EMPTY_SHARE_VARIANCE * np.outer(contrast, contrast)
-        positions = CLASS_POSITIONS[: len(self._prior)]
-        weights = _compute_covariance(self._prior) @ positions
-        expected = weights @ labelled.products @ _compute_covariance(self._prior)
-        share = np.var(self._rows @ (weights @ labelled.discriminants)) / (
-            expected @ labelled.products @ weights + 1e-30
-        )
+        axis, variance = labelled.compute_count_axis()
+        share = np.var(self._rows @ axis) / (variance + 1e-30)
         self._variety = min(share / _FULL_VARIANCE_SHARE, 1.0) ** 2
         self.assign_runs(self._shift_means(labelled, self._prior, covariance))
         run_count = len(self._rows) * (1 - self._persistence)
         self._variety *= min(run_count / _FULL_RUN_COUNT, 1.0) ** 2
         return self._shift_means(labelled, self._prior, covariance)
-
-    def assign_rows(self, current: _Geometry) -> None:
-        self._assignments = compute_softmax(self._compute_logits(current))
 
     def assign_runs(self, current: _Geometry) -> None:
         """Assign the rows with a hidden Markov model of each run (Rabiner, 1989)."""
@@ -194,10 +214,15 @@ class _Mixture:
         likelihoods = likelihoods / likelihoods.max(axis=1, keepdims=True) + _MIN_LIKELIHOOD
         self._assignments = _smooth_runs(likelihoods, current.prior, min(self._persistence, 0.9))
 
-    def update_offset(self, current: _Geometry, labelled: _Geometry) -> _Geometry:
-        target = self._place_means(labelled).means
-        means = current.means + self._assignments.mean(axis=0) @ (target - current.means)
-        return _Geometry(means, current.metric, self._estimate_frequencies(_DECISION_PRIOR_WEIGHT))
+    def fit_offset(self, current: _Geometry, labelled: _Geometry) -> _Geometry:
+        """Alternate between assignments and the offset, with the shape of the curve fixed."""
+        for _ in range(_OFFSET_STEP_COUNT):
+            self._assignments = compute_softmax(self._compute_logits(current))
+            target = self._place_means(labelled).means
+            means = current.means + self._assignments.mean(axis=0) @ (target - current.means)
+            frequencies = self._estimate_frequencies(_DECISION_PRIOR_WEIGHT)
+            current = _Geometry(means, current.metric, frequencies)
+        return current
 
     def update_means(self, labelled: _Geometry, uncertainty: Floats) -> _Geometry:
         """Return the posterior means. Gain and drift leave the rows' overall mean unchanged."""
@@ -253,6 +278,11 @@ def _compute_covariance(probabilities: Floats) -> Floats:
 
 def _compute_occupancy_contrast(prior: Floats) -> Floats:
     return np.append(-1.0, prior[1:] / prior[1:].sum())
+
+
+def _is_skewed(positions: Floats) -> bool:
+    low, median, high = np.quantile(positions, [0.03, 0.5, 0.97])
+    return bool(high - median > _MIN_SKEW_RATIO * (median - low))
 
 
 def _select_differences(rows: Floats) -> Floats:

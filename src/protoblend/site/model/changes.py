@@ -20,11 +20,11 @@ _MAX_FEATURE_RATIO = 25.0
 _MIN_DIMENSION = 8
 
 
-def find_last_change(rows: Floats, curve: Floats) -> int:
+def find_last_change(rows: Floats, curve: Floats, noise_scales: Floats) -> int:
     """Return the index of the first row after the last change, such as of gain; 0 without one."""
     if rows.shape[1] < _MIN_DIMENSION or len(rows) < 2 * _MIN_RUN_COUNT * RUN_LENGTH:
         return 0
-    run_means, deviations = _summarize_runs(rows)
+    run_means, deviations = _summarize_runs(rows, noise_scales)
     points = _remove_directions(run_means / deviations, _compute_axes(curve / deviations))
     distances = compute_squared_distances(points, points) / rows.shape[1]
     for start in range(len(points) - _MIN_RUN_COUNT, _MIN_RUN_COUNT - 1, -1):
@@ -42,8 +42,7 @@ def measure_move(
     """
     if rows.shape[1] < _MIN_DIMENSION:
         return 0.0
-    run_means, deviations = _summarize_runs(rows)
-    deviations = np.maximum(deviations, noise_scales)
+    run_means, deviations = _summarize_runs(rows, noise_scales)
     limit = np.sqrt(_MAX_FEATURE_RATIO)
     directions = np.concatenate([_compute_axes(curve / deviations), gains / deviations])
     offsets = (run_means - origin) / deviations
@@ -53,10 +52,10 @@ def measure_move(
     return float(np.square(residuals).mean(axis=1).min() / _MOVE_RATIO)
 
 
-def _summarize_runs(rows: Floats) -> tuple[Floats, Floats]:
+def _summarize_runs(rows: Floats, noise_scales: Floats) -> tuple[Floats, Floats]:
     """Return the mean of each run, and each feature's standard deviation within noisy runs."""
     runs = rows[: len(rows) // RUN_LENGTH * RUN_LENGTH].reshape(-1, RUN_LENGTH, rows.shape[1])
-    return runs.mean(axis=1), np.maximum(np.quantile(runs.std(axis=1), 0.75, axis=0), 1e-3)
+    return runs.mean(axis=1), np.maximum(np.quantile(runs.std(axis=1), 0.9, axis=0), noise_scales)
 
 
 def _compute_axes(curve: Floats) -> Floats:

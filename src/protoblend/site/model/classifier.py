@@ -19,7 +19,7 @@ from protoblend.site.model.features import FeatureScaler
 # The posterior median minimizes the expected absolute error. The others bound the 80% interval.
 _QUANTILES = np.array([0.5, 0.1, 0.9])
 # A row is scored without the adaptation if that reduces its log misfit by this much.
-_UNADAPTED_MARGIN = 0.3
+_UNADAPTED_MARGIN = 0.4
 # Bounds temporary memory.
 _BATCH_SIZE = 1024
 

@@ -17,8 +17,8 @@ _MAX_DEVIATION = 30.0
 _TRIMMED_SHARE = 0.01
 _MAX_ROW_COUNT = 512
 # A row is a glitch if most of its values are this many times as far out as in the typical row.
-_GLITCH_RATIO = 30.0
-_MIN_RELATIVE_NOISE = 0.05
+_GLITCH_RATIO = 15.0
+_MIN_RELATIVE_NOISE = 0.1
 
 
 class FeatureScaler(NamedTuple):
@@ -57,17 +57,17 @@ class FeatureScaler(NamedTuple):
 
 
 def fit_scaler(labelled: Rows, unlabelled: Rows, blend_means: Floats) -> FeatureScaler:
-    """Fit to the site's rows, which are in time order. Without two of them, fit to the blend."""
+    """Fit to the site's rows, which are in time order. If they are few, fit to the blend too."""
     sequence = unlabelled if len(unlabelled) >= _MIN_SEQUENCE_LENGTH else labelled
-    labelled = labelled[:: 1 + len(labelled) // _MAX_ROW_COUNT]
-    parts: list[Rows] = [part for part in (labelled, unlabelled) if len(part) > 1]
-    is_used = ~_find_monotonic_columns(sequence)
-    if not any(np.ptp(part, axis=0).any() for part in parts):
-        parts = [blend_means if len(blend_means) > 1 else labelled]
-    ends = np.concatenate([_compute_trimmed_range(part) for part in parts])
+    parts: list[Rows] = [labelled[:: 1 + len(labelled) // _MAX_ROW_COUNT], unlabelled]
+    if len(sequence) < _MIN_SEQUENCE_LENGTH:
+        parts.insert(0, blend_means)
+    parts = [part for part in parts if len(part)]
     # A column that is constant in each part can differ between them, and still says nothing.
-    is_used &= np.any([np.ptp(part, axis=0) > 0 for part in parts], axis=0)
-    scaler = FeatureScaler(is_used, is_magnitude_data(ends), np.zeros(1), np.ones(1))
+    is_used = np.any([part.min(axis=0) < part.max(axis=0) for part in parts], axis=0)
+    is_used &= ~_find_monotonic_columns(sequence)
+    is_logarithmic = all(is_magnitude_data(part) for part in parts)
+    scaler = FeatureScaler(is_used, is_logarithmic, np.zeros(1), np.ones(1))
     means, variances = [], []
     for part in parts:
         values = scaler.scale_means(part)
@@ -76,8 +76,11 @@ def fit_scaler(labelled: Rows, unlabelled: Rows, blend_means: Floats) -> Feature
         np.clip(values, low, high, out=values, where=high > low)
         means.append(values.mean(axis=0))
         variances.append(values.var(axis=0))
-    # The range includes any shift between the parts.
-    scales = np.sqrt(np.max(variances, axis=0) + np.var(means, axis=0) / _MAX_DEVIATION)
+    # A shift between the samples and the later rows must stay within `_MAX_DEVIATION`.
+    shifts = (
+        (means[-1] - means[-2]) * (len(labelled) > 0) if len(unlabelled) and len(means) > 1 else 0
+    )
+    scales = np.maximum(np.sqrt(np.max(variances, axis=0)), 3 * np.abs(shifts) / _MAX_DEVIATION)
     return scaler._replace(centers=means[-1], scales=np.maximum(scales, 1e-150))
 
 

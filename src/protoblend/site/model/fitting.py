@@ -72,7 +72,7 @@ def fit_classifier(data: SiteData, unadapted: CountClassifier | None = None) -> 
     if not len(unlabelled):
         return CountClassifier(site.scaler, fit_discriminant(site.build_model()))
     rows = site.scaler.scale_rows(unlabelled)
-    if start := find_last_change(rows, site.compute_curve()):
+    if start := find_last_change(rows, site.compute_curve(), site.noise_scales):
         del site, rows
         return fit_classifier(data._replace(unlabelled=unlabelled[start:]), unadapted)
     return CountClassifier(site.scaler, *adapt_discriminant(site.build_model(), rows), unadapted)
@@ -159,7 +159,7 @@ class _ScaledSite:
         level = np.median(unlabelled, axis=0).astype(np.float64)
         gains = self.scaler.scale_differences(np.array([level, np.ones_like(level)]), level)
         rows, origin = self.scaler.scale_rows(unlabelled), self._own.means.mean(axis=0)
-        return measure_move(rows, origin, self.compute_curve(), self._noise_scales, gains)
+        return measure_move(rows, origin, self.compute_curve(), self.noise_scales, gains)
 
     def _summarize_samples(self) -> None:
         """Compute the groups' means and the noise, one group at a time to bound memory."""
@@ -179,7 +179,7 @@ class _ScaledSite:
         self._own = ClassMeans(keys % CLASS_COUNT, counts.astype(np.float64), means)
         self._occupied_scatter = Scatter(matrices[0], row_counts[0])
         self._scatter = Scatter(matrices[1], row_counts.sum())
-        self._noise_scales = np.sqrt((np.diag(matrices[1]) + 1) / (row_counts.sum() + 1))
+        self.noise_scales = np.sqrt((np.diag(matrices[1]) + 0.1) / (row_counts.sum() + 1))
 
     def _choose_blend(self) -> None:
         """Choose the candidate that explains the samples best, or else has the most support."""
@@ -203,7 +203,7 @@ class _ScaledSite:
         self.chosen_blend, self._blend = self._candidates[int(np.argmax(scores))]
 
     def _scale_noise(self, rows: Floats) -> Floats:
-        return np.asarray(rows / self._noise_scales)
+        return np.asarray(rows / self.noise_scales)
 
     def _calibrate(self, blend: ClassMeans | None, whiten: Whitener) -> Calibration:
         if blend is None:
@@ -231,7 +231,7 @@ class _ScaledSite:
         if not self._scatter.row_count:
             return np.full(rows.shape[1], 1e-6)
         is_sparse = (rows == rows.min(axis=0)).mean(axis=0) > 0.5
-        variances = np.square(self._noise_scales * self.scaler.scales)
+        variances = np.square(self.noise_scales * self.scaler.scales)
         return np.where(is_sparse, np.median(variances) / np.square(self.scaler.scales), 1e-6)
 
 
@@ -251,4 +251,4 @@ def _group_samples(labels: Integers) -> tuple[Integers, Floats]:
 def _create_constant_classifier(scaler: FeatureScaler, count: int) -> CountClassifier:
     zeros = np.zeros((count + 1, scaler.is_used.sum()))
     discriminant = Discriminant(zeros, zeros, np.append(np.full(count, -np.inf), 0.0))
-    return CountClassifier(scaler, discriminant, discriminant)
+    return CountClassifier(scaler, discriminant)

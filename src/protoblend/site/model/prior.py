@@ -7,6 +7,7 @@ from protoblend.site.model.arrays import ClassMeans, Floats, Integers, compute_s
 # Of the kernels that smooth the site's histogram, in counts.
 _BANDWIDTHS = np.array([0.01, 1.5, 4.0])
 _ITERATION_COUNT = 10
+_PEER_WEIGHT = 1.0
 # Occupancy changes, so no count in the range is ruled out however many samples lack it.
 _UNIFORM_SHARE = 0.05
 # The prior probability that the site's room holds as many people as its peers' rooms.
@@ -24,8 +25,11 @@ def estimate_class_prior(labels: Integers, blend: ClassMeans | None, class_count
     candidates = uniform[None]
     if blend is not None:
         support = np.bincount(blend.labels, blend.counts, class_count)[:class_count]
+        # Peers in smaller rooms lack the higher counts that the site itself has seen.
+        support[blend.labels[-1] + 1 :] = blend.counts[-1]
         candidates = (support[None] + 1e-9) / (support + 1e-9).sum()
-    held_out = candidates = _limit_range(candidates[0], counts)[None]
+    in_range = _estimate_range_weights(candidates[0], counts)
+    held_out = candidates = candidates * in_range
     run_count = counts.sum()
     if run_count > 1:
         classes = np.arange(class_count)
@@ -33,6 +37,7 @@ def estimate_class_prior(labels: Integers, blend: ClassMeans | None, class_count
         smoothers = np.exp(-np.square(gaps) / 2)
         # The empty room is no neighbour of any count.
         smoothers[:, 0, 1:] = smoothers[:, 1:, 0] = 0
+        smoothers *= np.maximum(in_range[:, None] / in_range[0], 1e-9)
         smoothers /= smoothers.sum(axis=1, keepdims=True)
         sums = smoothers @ counts
         others = np.maximum(sums - np.diagonal(smoothers, axis1=1, axis2=2), 0) / (run_count - 1)
@@ -42,19 +47,19 @@ def estimate_class_prior(labels: Integers, blend: ClassMeans | None, class_count
     for _ in range(_ITERATION_COUNT):
         weights *= held_out @ (counts / (weights @ held_out + 1e-12))
         # The first candidate needs no labels, and starts with the weight of one run for each class.
-        weights += np.append(class_count, np.full(len(weights) - 1, 0.5))
+        weights += np.append(_PEER_WEIGHT * class_count, np.full(len(weights) - 1, 0.5))
         weights /= weights.sum()
     return np.asarray((1 - _UNIFORM_SHARE) * (weights @ candidates) + _UNIFORM_SHARE * uniform)
 
 
-def _limit_range(frequencies: Floats, run_counts: Integers) -> Floats:
-    """Average `frequencies` over the room's capacity, which the labelled runs bound from below."""
+def _estimate_range_weights(frequencies: Floats, run_counts: Integers) -> Floats:
+    """Return the factors that average `frequencies` over the room's unknown capacity."""
     if not run_counts[1:].any():
-        return frequencies
+        return np.ones_like(frequencies)
     is_possible = np.arange(len(frequencies)) >= np.flatnonzero(run_counts)[-1]
     log_posterior = np.log((1 - _FULL_RANGE_PROBABILITY) / len(frequencies)) * is_possible
     log_posterior[-1] = np.log(_FULL_RANGE_PROBABILITY)
     totals = np.cumsum(frequencies)
     log_posterior -= run_counts.sum() * np.log(totals)
     posterior = compute_softmax(np.where(is_possible, log_posterior, -np.inf))
-    return np.asarray(frequencies * np.cumsum((posterior / totals)[::-1])[::-1])
+    return np.asarray(np.cumsum((posterior / totals)[::-1])[::-1])

@@ -8,6 +8,7 @@ holds when a site restores an older state and reads the same samples again.
 """
 
 import hashlib
+import heapq
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -19,6 +20,9 @@ from protoblend.site.model.arrays import Booleans, Floats, Integers
 
 BLOCK_SIZE = MIN_SAMPLE_COUNT
 WINDOW_SIZE = 2048
+# A block's life is extended by a pseudorandom number of samples, up to this many windows. The
+# window thus spans more days, whose differences a single day does not show.
+_MAX_EXTENSION_RATIO = 4
 # A sample's status. A correction repeats an earlier row with another label, and supersedes it.
 _ORIGINAL, _CORRECTION, _SUPERSEDED = range(3)
 # A digest is the hash of a row, with the label in these low bits.
@@ -108,7 +112,9 @@ class SampleWindow(NamedTuple):
             is_latest = _mark_first_occurrences(row_hashes[::-1], row_hashes[:0])[::-1]
             samples["status"][~is_latest] = _SUPERSEDED
         if len(samples) > WINDOW_SIZE:
-            samples = samples[_select_retained(samples["label"])]
+            hashes = digests[samples["index"]] >> _LABEL_BITS
+            expiries = samples["index"] + hashes % (_MAX_EXTENSION_RATIO * WINDOW_SIZE)
+            samples = samples[_select_retained(samples["label"], expiries)]
         return SampleWindow(samples, digests)
 
     def _find_corrupt(self) -> Booleans:
@@ -137,16 +143,24 @@ def _compute_median_and_deviation(rows: NDArray[np.float32]) -> tuple[Floats, Fl
     return median.astype(np.float64), 2 * deviation.astype(np.float64)
 
 
-def _select_retained(labels: Integers) -> Booleans:
-    """Replay the arrivals. Whenever the window overflows, its largest class loses a block."""
-    counts = np.bincount(labels[:WINDOW_SIZE], minlength=CLASS_COUNT).tolist()
-    for label in labels[WINDOW_SIZE:].tolist():
-        counts[label] += 1
-        if sum(counts) > WINDOW_SIZE:
-            counts[counts.index(max(counts))] -= BLOCK_SIZE
-    is_retained = np.zeros(len(labels), bool)
-    for label, count in enumerate(counts):
-        is_retained[np.flatnonzero(labels == label)[::-1][:count]] = True
+def _select_retained(labels: Integers, expiries: Integers) -> Booleans:
+    """Replay the arrivals. When the window overflows, its largest class loses a block.
+
+    That is the complete block whose first sample has the lowest of `expiries`.
+    """
+    is_retained = np.ones(len(labels), bool)
+    heaps: list[list[tuple[int, list[int]]]] = [[] for _ in range(CLASS_COUNT)]
+    pending: list[list[int]] = [[] for _ in range(CLASS_COUNT)]
+    sample_count = 0
+    for index, label in enumerate(labels.tolist()):
+        pending[label].append(index)
+        if len(block := pending[label]) == BLOCK_SIZE:
+            heapq.heappush(heaps[label], (int(expiries[block[0]]), block))
+            pending[label] = []
+        sample_count += 1
+        if sample_count > WINDOW_SIZE:
+            is_retained[heapq.heappop(max(heaps, key=len))[1]] = False
+            sample_count -= BLOCK_SIZE
     return is_retained
 
 

@@ -17,7 +17,7 @@ MAX_ROW_COUNT = 512
 MAX_SPAN = 8192
 RECENT_ROW_COUNT = 64
 # The sample is refreshed when the stream has grown by about an eighth, within these limits.
-_MIN_REFRESH_INTERVAL, _MAX_REFRESH_INTERVAL = 32, 256
+_MIN_REFRESH_INTERVAL, _MAX_REFRESH_INTERVAL = 32, 1024
 # A sensor is stuck from this repetition of one row on.
 _STUCK_REPEAT_COUNT = 3
 # With fewer features, a healthy sensor may repeat a row.
