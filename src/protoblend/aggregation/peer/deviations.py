@@ -9,8 +9,7 @@ import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, compute_lower_median
 from protoblend.aggregation.native.jit import compile_kernel
-from protoblend.aggregation.peer.search.survey import sample_evenly
-from protoblend.aggregation.sites import SiteTable
+from protoblend.aggregation.sites import SiteTable, sample_evenly
 from protoblend.protocol.blends import FleetDeviations, is_magnitude_data
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.uploads import Upload

@@ -94,7 +94,7 @@ def remove_glitches(rows: Rows) -> Rows:
         np.median(distances, axis=0), _MIN_RELATIVE_NOISE * np.abs(np.median(rows, axis=0))
     )
     is_far = (distances > _GLITCH_RATIO * typical) & (typical > 0)
-    return rows[is_far.mean(axis=1) <= 0.5]
+    return rows[np.flatnonzero(is_far.mean(axis=1) <= 0.5)]
 
 
 def _compute_trimmed_range(rows: Rows) -> Floats:
