@@ -127,7 +127,7 @@ async def test_token_is_rotated(admin, device, moment):
         assert (await wait_for_upload(admin, device.site_id)).sample_counts == (9, 6, 6, 6)
 
 
-@pytest.mark.parametrize("fault", create_matrix(("full", "read-only"), quick=["full"]))
+@pytest.mark.parametrize("fault", create_matrix(("full", "read-only")))
 async def test_disk_cannot_be_written(admin, device, fault):
     async with device.run_agent(fault) as process:
         assert await count_rows(process, [0] * 3) == COUNTS

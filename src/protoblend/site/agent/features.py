@@ -61,7 +61,7 @@ def match_features(
 def _choose_names(
     reader: RowReader, options: ColumnOptions, store: SiteStore, *, has_samples: bool
 ) -> list[str]:
-    ignored_names = set(map(normalize_name, options.ignored))
+    ignored_names = set(map(normalize_name, [*options.ignored, options.time or "", options.label]))
     saved_names = [name for name in store.settings.feature_names or () if name not in ignored_names]
     if options.features is not None:
         # Other names take the saved features' positions, as after a rename.

@@ -36,9 +36,10 @@ async def test_renamed_columns_are_refused_until_they_are_listed(call_agent):
     assert parse_counts(await call_agent(text)) == COUNTS
 
 
-async def test_column_that_is_ignored_later_keeps_the_labels(cluster, call_agent):
+@pytest.mark.parametrize("option", ["--ignore-column", "--time-column"])
+async def test_feature_that_is_dropped_later_keeps_the_labels(cluster, call_agent, option):
     await call_agent(TRAINING_TEXT)
-    assert parse_counts(await call_agent(format_rows(FEATURES), "--ignore-column", "f3")) == COUNTS
+    assert parse_counts(await call_agent(format_rows(FEATURES), option, "f3")) == COUNTS
     assert get_latest_upload(cluster).dimension == FEATURE_COUNT - 1
 
 

@@ -12,6 +12,7 @@ from protoblend import AuthenticationError, StateError, create_encoder
 from protoblend.site.state.record_log import FILE_NAMES
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features, format_rows, parse_counts
+from tests.support.faults.scenarios import create_matrix
 from tests.support.mock_cluster import TOKEN
 
 # There are fewer samples than features, so the samples are linearly independent.
@@ -62,7 +63,7 @@ def compute_sample_weights(uploads, features):
     return weights
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", create_matrix(range(20), quick=["12"]))
 async def test_no_label_is_lost_no_sample_is_isolated_and_counts_continue(
     cluster, call_agent, tmp_path, monkeypatch, seed
 ):
