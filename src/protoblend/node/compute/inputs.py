@@ -8,8 +8,9 @@ import asyncio
 import hashlib
 import itertools
 import time
-from collections.abc import Iterable
 from typing import NamedTuple
+
+from sortedcontainers import SortedList
 
 from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS, PreparedRound
 from protoblend.commit_log.receipts import RoundReceipts
@@ -51,41 +52,47 @@ class RoundData(NamedTuple):
 
 
 class _Collection:
-    """The effective uploads of the first `row_count` rows of `receipts`."""
+    """The effective uploads of one round, as far as they are known."""
 
-    def __init__(self, receipts: RoundReceipts) -> None:
+    def __init__(self, record: RoundRecord, receipts: RoundReceipts | None) -> None:
+        """Without `receipts`, the caller lists the uploads with `expect_upload`."""
+        self.key = SegmentKey("uploads", record.round)
         self.receipts = receipts
-        self.row_count = 0
+        # Sorted as they arrive, because sorting a million takes seconds.
+        self.site_ids = SortedList()
+        self.digests: dict[str, bytes] = {}
         self.uploads: dict[str, Upload] = {}
-        # The digest of each upload that has not arrived, and when its receipt was seen.
-        self.missing: dict[str, tuple[bytes, float]] = {}
+        # When the receipt of each upload that has not arrived was seen.
+        self.missing_times: dict[str, float] = {}
+        self._row_count = 0
+
+    def expect_upload(self, site_id: str, digest: bytes, now: float) -> None:
+        if site_id not in self.digests:
+            self.site_ids.add(site_id)
+        self.digests[site_id], self.missing_times[site_id] = digest, now
+
+    def add_upload(self, site_id: str, digest: bytes, payload: bytes | None) -> None:
+        """Ignore an upload that its site has replaced since it was requested."""
+        if payload is not None and self.digests[site_id] == digest:
+            self.uploads[site_id] = decode_canonical(payload)
+            self.missing_times.pop(site_id, None)
 
     async def collect_uploads(self, buffer: UploadBuffer) -> None:
-        """Calls must not overlap."""
-        async for batch in iterate_batches(list(self.missing.items()), _SITES_PER_STEP):
-            for site_id, (digest, _) in batch:
-                if (payload := buffer.take_payload(digest)) is not None:
-                    self.add_upload(site_id, digest, decode_canonical(payload))
+        """Take what has arrived for old and new receipts. Calls must not overlap."""
+        assert self.receipts is not None
+        async for site_ids in iterate_batches(list(self.missing_times), _SITES_PER_STEP):
+            for site_id in site_ids:
+                digest = self.digests[site_id]
+                self.add_upload(site_id, digest, buffer.take_payload(digest))
         now, stop = time.monotonic(), self.receipts.upload_count
-        while rows := range(self.row_count, min(self.row_count + _UPLOADS_PER_STEP, stop)):
+        while rows := range(self._row_count, min(self._row_count + _UPLOADS_PER_STEP, stop)):
             for upload in self.receipts.iterate_uploads(rows):
                 payload = buffer.take_payload(upload.digest)
-                if self.receipts.get_effective_digest(upload.site_id) != upload.digest:
-                    continue
-                if payload is None:
-                    self.uploads.pop(upload.site_id, None)
-                    self.missing[upload.site_id] = upload.digest, now
-                else:
-                    self.uploads[upload.site_id] = decode_canonical(payload)
-                    self.missing.pop(upload.site_id, None)
-            self.row_count = rows.stop
+                if self.receipts.get_effective_digest(upload.site_id) == upload.digest:
+                    self.expect_upload(upload.site_id, upload.digest, now)
+                    self.add_upload(upload.site_id, upload.digest, payload)
+            self._row_count = rows.stop
             await asyncio.sleep(0)
-
-    def add_upload(self, site_id: str, digest: bytes, upload: Upload) -> None:
-        """Ignore an upload that is no longer the one that the site is missing."""
-        if site_id in self.missing and self.missing[site_id][0] == digest:
-            self.uploads[site_id] = upload
-            del self.missing[site_id]
 
 
 class RoundInputs:
@@ -114,7 +121,7 @@ class RoundInputs:
             if not is_current or number < (state.newest_closed_round or 0):
                 del self._collections[number]
         if state.round not in self._collections:
-            self._collections[state.round] = _Collection(state.open_round)
+            self._collections[state.round] = _Collection(state.open_round.record, state.open_round)
         collection = self._collections[state.round]
         async with self._collect_lock:
             await collection.collect_uploads(self._buffer)
@@ -126,55 +133,58 @@ class RoundInputs:
         """Read the open round's uploads that have not arrived, as after a restart."""
         if (collection := self._collections.get(self._follower.state.round)) is not None:
             due_time = time.monotonic() - _ARRIVAL_TIMEOUT_SECONDS
-            missing = list(collection.missing.items())
-            await self._read_missing(
-                collection,
-                ((site, digest) for site, (digest, seen_time) in missing if seen_time < due_time),
-            )
+            times = collection.missing_times
+            await self._read_missing(collection, [site for site in times if times[site] < due_time])
 
     async def load_round(self, round_number: int) -> RoundData:
         """Return a closed round whole, or raise `ProblemError`."""
         state = self._follower.state
         if round_number < state.oldest_upload_round:
             raise create_blend_expired_error(round_number)
-        receipts = state.unsealed_rounds.get(round_number)
-        collection = self._collections.get(round_number)
-        if collection is None or collection.receipts is not receipts:
-            collection = None if receipts is None else _Collection(receipts)
-        if collection is not None:
+        if (receipts := state.unsealed_rounds.get(round_number)) is None:
+            record, collection = await self._list_sealed_round(round_number)
+        else:
+            record, collected = receipts.record, self._collections.get(round_number)
+            is_current = collected is not None and collected.receipts is receipts
+            collection = collected if collected and is_current else _Collection(record, receipts)
             async with self._collect_lock:
                 await collection.collect_uploads(self._buffer)
+        await self._read_missing(collection, list(collection.missing_times))
+        input_hash = hashlib.sha256()
+        uploads: dict[str, Upload] = {}
+        async for site_ids in iterate_batches(collection.site_ids, _SITES_PER_STEP):
+            digests = map(collection.digests.__getitem__, site_ids)
+            input_hash.update(encode_inputs(zip(site_ids, digests, strict=True)))
+            uploads.update(
+                zip(site_ids, map(collection.uploads.__getitem__, site_ids), strict=True)
+            )
+        self._collections.pop(round_number, None)
+        return RoundData(record, uploads, input_hash.hexdigest())
+
+    async def _list_sealed_round(self, round_number: int) -> tuple[RoundRecord, _Collection]:
         try:
             manifest = await self._archive.get_manifest(round_number)
         except LostRecordsError as error:
             raise LostRecordsError(SegmentKey("uploads", round_number), error.digests) from None
-        collection = collection or _Collection(RoundReceipts(manifest.record))
-        input_hash, site_ids = hashlib.sha256(), []
+        collection = _Collection(manifest.record, None)
         async for pairs in iterate_batches(manifest.iterate_effective_digests(), _SITES_PER_STEP):
-            input_hash.update(encode_inputs(pairs))
             for site_id, digest in pairs:
-                site_ids.append(site_id)
-                if site_id not in collection.uploads:
-                    collection.missing[site_id] = digest, 0.0
-        missing = list(collection.missing.items())
-        await self._read_missing(collection, ((site, digest) for site, (digest, _) in missing))
-        uploads: dict[str, Upload] = {}
-        async for batch in iterate_batches(site_ids, _SITES_PER_STEP):
-            uploads.update(zip(batch, map(collection.uploads.__getitem__, batch), strict=True))
-        self._collections.pop(round_number, None)
-        return RoundData(manifest.record, uploads, input_hash.hexdigest())
+                collection.expect_upload(site_id, digest, 0.0)
+        return manifest.record, collection
 
-    async def _read_missing(
-        self, collection: _Collection, pairs: Iterable[tuple[str, bytes]]
-    ) -> None:
-        key = SegmentKey("uploads", collection.receipts.record.round)
-        remaining = (pair for pair in pairs if pair[0] in collection.missing)
+    async def _read_missing(self, collection: _Collection, site_ids: list[str]) -> None:
+        remaining = (
+            (site_id, collection.digests[site_id])
+            for site_id in site_ids
+            if site_id in collection.missing_times
+        )
 
         async def read_batches() -> None:
             while batch := list(itertools.islice(remaining, MAX_RECORDS_PER_READ)):
-                records = await self._reader.read_records(key, {digest for _, digest in batch})
+                digests = {digest for _, digest in batch}
+                records = await self._reader.read_records(collection.key, digests)
                 for site_id, digest in batch:
-                    collection.add_upload(site_id, digest, decode_canonical(records[digest]))
+                    collection.add_upload(site_id, digest, records[digest])
 
         readers = [asyncio.create_task(read_batches()) for _ in range(_CONCURRENT_READ_COUNT)]
         try:
