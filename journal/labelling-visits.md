@@ -1,1 +1,58 @@
-# Labelling visits
+# Which site to label next
+
+## Problem
+
+Labels cost a visit, and most sites have none. A node sees only uploads: each site's classes, tags and,
+from algorithm version 2, one mean of its unlabelled rows. From these it must rank the sites whose
+labels would lower the whole fleet's error most.
+
+`python -m benchmarks.labelling_visits` makes 20 visits of 80 labels in a fleet of 240 sites, and
+measures the fleet's MAE with the real site model and kernel. A random visit labels the counts that
+occur at the site. A listed visit labels the listed counts equally often, in independent rows, which
+is more than consecutive rows of a real visit give. `deployment` has 50% unlabelled sites; `sparse`
+has 85%, in cohorts of very different sizes. Both have 10% wrong tags.
+
+## Options
+
+Both planners model a site's error on a count as 1 / (1 + n), for n similar sites with labels of it,
+and choose visits greedily. The first took "similar" to mean equal tags, and listed 8 counts. The
+second weighs every pair of sites by tags and by the distance of their unlabelled means, and lists
+every count with a tenth of the largest gain.
+
+One seed, with a development version of the present site model:
+
+| MAE | `motion` deployment | `motion` sparse | `latent` deployment | `latent` sparse |
+|---|---|---|---|---|
+| No visits | 3.75 | 4.17 | 1.23 | 2.90 |
+| Random sites | 3.42 | 3.96 | 0.88 | 1.46 |
+| Random unlabelled sites | 3.54 | 3.68 | 1.10 | 1.31 |
+| By tags, 8 counts | 3.50 | 3.33 | 0.89 | 1.32 |
+| By similarity | 3.37 | 3.27 | 0.80 | 1.17 |
+| The same sites, with the counts that occur | 3.40 | 3.52 | 0.87 | 1.15 |
+| By similarity, a differing tag costs 4 and not 1.5 | 3.42 | 3.17 | 0.80 | 1.17 |
+| By similarity, own gain 2 and not 0.25 (chosen) | 3.30 | 3.24 | 0.77 | 1.17 |
+
+Differences under about 0.1 are within the variation between seeds, so the constants are barely tuned.
+
+## Wrong guesses
+
+- That few counts with many samples each would be best. With the earlier site model, the first
+  planner's 8 counts were worse than whatever occurred at the same sites, in all four fleets (for
+  example 1.19 against 0.91), and lost to random visits in two. A blend needs the whole curve.
+- That the unlabelled mean would matter much. With the earlier site model and two seeds, leaving it
+  out changed the geometric mean over the four fleets from 1.762 to 1.764. It stays because tags can
+  be missing or coarse, which these fleets do not test; a unit test covers that case.
+- That a room type holds every count that any of its sites has labelled. On a running cluster the
+  list asked for 13 people on shop floors that hold 10, because of wrong tags. A count now needs a
+  quarter of the holders of the most common one. The effect of this rule alone was not measured.
+
+With the earlier site model and three fresh seeds, the list did not beat random visits on `motion`
+deployment (3.44 against 3.40). It did on `latent` (0.73 against 0.85), and tied on `multipath` (1.40
+against 1.42). docs/report.md has the present figures.
+
+## Cost
+
+The planner keeps 2,048 labelled and 2,048 unlabelled sites, chosen by a hash of the site's identifier
+and weighted to stand for the rest. With one sample of both, a million sites with 200 labelled ones
+would show almost no labels. Planning then takes about 1 s in a thread, whatever the fleet's size, and
+above 1,000 sites runs at most every five minutes. In a larger fleet only sampled sites are listed.

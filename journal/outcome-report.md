@@ -41,13 +41,17 @@ read from disk. docs/report.md has the figures with the final planner.
 On three local nodes with 100,000 uploads of dimension 16 and 10,000 silent sites (one run), the
 summary took 2.0 s, during which `/healthz` had a p99 of 30 ms and a maximum of 36 ms.
 
-## What a first real run showed
+## What real runs showed
 
-A simulated fleet was enrolled without tags, and stopped after four rounds.
+Simulated fleets were enrolled without tags, and stopped after a few rounds.
 
 - Every cohort showed 100% participation, and a cohort of 300 untagged sites showed 0%: a silent site
   has no upload to take its tags from. The summarizing node now remembers each site's last cohort.
   Writing that into the inventory would survive a restart, but would let sites change operators' data.
+- With the earlier site model, the verdict was "sharing hurts" (mean reported gain -0.07) while the
+  true MAE fell from 5.24 to 3.39. Sites without labels gain most and cannot measure it, and a site
+  that has fallen back reports a loss that it does not suffer. The verdict now names its scope, and
+  the summary gives the shares of both kinds of site.
 - The list of visits was empty, because the newest round was. An empty list now keeps the earlier one.
 
 ## Verdicts
