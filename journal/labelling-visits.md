@@ -48,7 +48,7 @@ Differences under about 0.1 are within the variation between seeds, so the const
 
 With the earlier site model and three fresh seeds, the list did not beat random visits on `motion`
 deployment (3.44 against 3.40). It did on `latent` (0.73 against 0.85), and tied on `multipath` (1.40
-against 1.42). docs/report.md has the present figures.
+against 1.42).
 
 ## Cost
 
