@@ -89,10 +89,12 @@ class PeerBlender:
                 tile = self._blend_sites(sites[part], panels, output)
                 is_refused[part] = self._find_refused(sites[part], tile)
         for query in np.flatnonzero(is_refused).tolist():
-            if self._has_classes[sites[query]]:
+            if self._has_classes[site := int(sites[query])]:
                 blends.support[query] = 0.0
             else:
-                _copy_blend(self._tag_blender.get_blend(int(sites[query])), 0, blends, query)
+                _copy_blend(
+                    self._tag_blender.get_blend(site, self._get_tags(site)), 0, blends, query
+                )
         return blends
 
     def explain_site(self, site: int) -> list[ClassPeers]:
@@ -102,8 +104,9 @@ class PeerBlender:
             tile = self._blend_sites(sites, self._pack_candidates(cell), output)
         if tile is None or self._find_refused(sites, tile)[0]:
             reason = self._explain_refusal(site, tile)
-            tags = self._tag_blender
-            tile = tags.empty_tile if self._has_classes[site] else tags.compute_tile(site)
+            tile = self._tag_blender.empty_tile
+            if not self._has_classes[site]:
+                tile = self._tag_blender.compute_tile(site, self._get_tags(site))
         if tile.selection.counts.any():
             cutoff = rule.Neighborhood(*tile.neighborhoods[0]).cutoff
             reason = f"no holder is similar enough: none is within distance {cutoff:.4g}"
@@ -122,6 +125,10 @@ class PeerBlender:
     @functools.cached_property
     def _holder_counts(self) -> list[int]:
         return [len(self._table.list_holders(label)) for label in range(CLASS_COUNT)]
+
+    def _get_tags(self, site: int) -> dict[str, str]:
+        tags = self._table.tags[site]
+        return self._room_types.correct_tags(site, tags) if self._room_types else tags
 
     def _pack_candidates(self, cell: int) -> Panels:
         if self._all_panels is not None:

@@ -66,9 +66,9 @@ class TagBlender:
         """A blend with no class."""
         return self._blend_keys(0, np.empty(0, np.int64), np.empty((1, 0), np.int64), 0.0)
 
-    def get_blend(self, site: int) -> TileBlends:
+    def get_blend(self, site: int, site_tags: dict[str, str]) -> TileBlends:
         """Return the blend of `site`, which holds no class. Sites with equal tags share it."""
-        for tags in list_required_tags(self._table.tags[site]):
+        for tags in list_required_tags(site_tags):
             if tags not in self._blends:
                 tile = self._blend_median(site, self._find_peers(tags))
                 self._blends[tags] = tile.blends if tile else None
@@ -76,9 +76,9 @@ class TagBlender:
                 return blend
         return self.empty_tile.blends
 
-    def compute_tile(self, site: int) -> Tile:
+    def compute_tile(self, site: int, site_tags: dict[str, str]) -> Tile:
         """Return the blend of `get_blend` with its holders and weights, which are not cached."""
-        for tags in list_required_tags(self._table.tags[site]):
+        for tags in list_required_tags(site_tags):
             if tile := self._blend_median(site, self._find_peers(tags)):
                 return tile
         return self.empty_tile

@@ -27,14 +27,16 @@ _NO_TYPE = -1
 _SAMPLE_SIZE = 384
 # A type with fewer sampled sites is not learned, and its sites keep their tag.
 _MIN_TYPE_SIZE = 6
+# A feature is a magnitude if at most this share of its values is negative or 0.
+_MAX_NEGATIVE_SHARE = 0.05
 # In units of each feature's median absolute deviation.
 _MAX_DEVIATION = 6.0
 # The ridge, as shares of a feature's variance for each sampled site and for each feature.
 _RIDGE_PER_SITE = 0.003
-_RIDGE_PER_FEATURE = 0.03
+_RIDGE_PER_FEATURE = 0.1
 # The log odds of a site's own tag against each other type.
 _TAG_LOG_ODDS = 2.5
-_RELABELLING_COUNT = 3
+_RELABELLING_COUNT = 6
 # The classifier must predict held-out tags better than the most common tag does, by this many
 # standard errors.
 _MIN_STANDARD_SCORE = 4.0
@@ -44,10 +46,18 @@ _BLOCK_SIZE = 1024
 
 
 class RoomTypes(NamedTuple):
-    # `[site]`: an index that stands for a value of the tag, or -1.
+    names: list[str]
+    # `[site]`: an index into `names`, or -1.
     indices: Integers
     # Whether the means confirm the tags. If not, `indices` are the tags as they were uploaded.
     is_verified: bool
+
+    def correct_tags(self, site: int, tags: dict[str, str]) -> dict[str, str]:
+        """Return the `tags` of `site`, or only its inferred room type if they name another."""
+        if self.indices[site] == _NO_TYPE:
+            return tags
+        name = self.names[self.indices[site]]
+        return tags if tags.get(ROOM_TYPE_TAG) == name else {ROOM_TYPE_TAG: name}
 
     def penalize_keys(
         self, keys: Integers, sites: Integers, peers: Integers, factors: Floats
@@ -70,28 +80,31 @@ def infer_room_types(table: SiteTable, thread_count: int) -> RoomTypes:
     known: dict[str | None, int] = {None: _NO_TYPE}
     indices = (known.setdefault(tags.get(ROOM_TYPE_TAG), len(known) - 1) for tags in table.tags)
     tagged = np.fromiter(indices, np.int64, len(table.tags))
+    names = [name for name in known if name is not None]
     is_eligible = (table.mean_addresses != 0) & (tagged != _NO_TYPE)
     is_eligible[table.excluded_sites] = False
     sample = sample_irregularly(np.flatnonzero(is_eligible), _SAMPLE_SIZE)
     values, counts = np.unique(tagged[sample], return_counts=True)
     types = values[counts >= _MIN_TYPE_SIZE]
     if len(types) < 2:
-        return RoomTypes(tagged, is_verified=False)
+        return RoomTypes(names, tagged, is_verified=False)
     sample = sample[np.isin(tagged[sample], types)]
     classifier = _Classifier(_read_means(table, sample), tagged[sample, None] == types)
     if not classifier.is_significant:
-        return RoomTypes(tagged, is_verified=False)
+        return RoomTypes(names, tagged, is_verified=False)
     sites = np.flatnonzero((table.mean_addresses != 0) & np.isin(tagged, [_NO_TYPE, *types]))
 
     def classify_range(start: int, stop: int) -> Integers:
         block = sites[start:stop]
         return classifier.predict(_read_means(table, block), tagged[block, None] == types)
 
-    inferred = tagged.copy()
-    parts = map_ranges(classify_range, len(sites), _BLOCK_SIZE, thread_count)
-    inferred[sites] = types[np.concatenate(parts)]
-    inferred[sample] = types[classifier.held_out_labels]
-    return RoomTypes(inferred, is_verified=True)
+    labels = np.full(len(tagged), _NO_TYPE)
+    labels[sites] = np.concatenate(
+        map_ranges(classify_range, len(sites), _BLOCK_SIZE, thread_count)
+    )
+    labels[sample] = np.where(labels[sample] == _NO_TYPE, _NO_TYPE, classifier.held_out_labels)
+    inferred = np.where(labels == _NO_TYPE, tagged, types[labels])
+    return RoomTypes(names, inferred, is_verified=True)
 
 
 class _Classifier:
@@ -102,8 +115,12 @@ class _Classifier:
 
     def __init__(self, means: Floats, is_tagged: Flags) -> None:
         site_count, dimension = means.shape
-        self._center = compute_lower_median(means, default=0.0)
-        deviations = compute_lower_median(np.abs(means - self._center), default=0.0)
+        self._is_magnitude = (
+            np.count_nonzero(means <= 0, axis=0) <= _MAX_NEGATIVE_SHARE * site_count
+        )
+        values = self._compress(means)
+        self._center = compute_lower_median(values, default=0.0)
+        deviations = compute_lower_median(np.abs(values - self._center), default=0.0)
         self._deviations = np.where(deviations > 0, deviations, np.inf)
         features = self._standardize(means)
         gram = multiply_exactly(features, features.T)
@@ -130,12 +147,20 @@ class _Classifier:
         self._weights = multiply_exactly(features.T, coefficients)
 
     def predict(self, means: Floats, is_tagged: Flags) -> Integers:
-        return self._decide(multiply_exactly(self._standardize(means), self._weights), is_tagged)
+        """Return each site's type, or -1 if its mean is unlike those of the sample."""
+        features = self._standardize(means)
+        labels = self._decide(multiply_exactly(features, self._weights), is_tagged)
+        clipped_counts = np.count_nonzero(np.abs(features[:, :-1]) == _MAX_DEVIATION, axis=1)
+        return np.where(2 * clipped_counts > means.shape[1], _NO_TYPE, labels)
+
+    def _compress(self, means: Floats) -> Floats:
+        """Take the 8th root of magnitudes. Like a logarithm, it turns a gain into an offset."""
+        return np.where(self._is_magnitude, np.sqrt(np.sqrt(np.sqrt(np.abs(means)))), means)
 
     def _standardize(self, means: Floats) -> Floats:
         """The last column is constant, so it is both the intercept and the largest magnitude."""
         features = np.full((len(means), means.shape[1] + 1), _MAX_DEVIATION)
-        deviations = (means - self._center) / self._deviations
+        deviations = (self._compress(means) - self._center) / self._deviations
         np.clip(deviations, -_MAX_DEVIATION, _MAX_DEVIATION, out=features[:, :-1])
         return features
 
