@@ -50,6 +50,23 @@ With the earlier site model and three fresh seeds, the list did not beat random 
 deployment (3.44 against 3.40). It did on `latent` (0.73 against 0.85), and tied on `multipath` (1.40
 against 1.42).
 
+## The check on fresh seeds
+
+With the first complete version of the present site model, seeds 601 to 603:
+
+| MAE by seed | Random sites | The list |
+|---|---|---|
+| `motion` deployment | 2.23, 1.90, 1.90 | 2.25, 1.88, 2.03 |
+| `motion` sparse | 1.98, 2.10, 2.06 | 2.22, 2.14, 2.05 |
+| `latent` deployment | 0.88, 0.78, 0.95 | 0.72, 0.72, 0.63 |
+| `latent` sparse | 1.14, 1.47, 0.94 | 0.90, 1.17, 0.93 |
+
+The list wins all six `latent` runs, by 18% on average, and loses on `motion` by 2% and 4%. The win on
+`motion` under Options did not hold: it was one seed, with a model whose error there was far higher.
+The cause is not known. The first thing to test is the counts: 21 counts labelled equally give 4
+samples each and hide how often each occurs, whereas a random visit labels the common ones. Passing
+`dict.fromkeys(listed)` as a policy separates the choice of sites from that of counts.
+
 ## Cost
 
 The planner keeps 2,048 labelled and 2,048 unlabelled sites, chosen by a hash of the site's identifier
