@@ -203,11 +203,13 @@ class Node:
                 self._is_first_aggregator,
             )
             steps += [
-                (recorder.record_outcomes, 0.1),
                 (self.clock.close_round_when_due, 0.001),
-                (self.checkpointer.maintain_log, 1.0),
-                (self.repairer.repair, 2.0),
                 (self.upgrader.raise_versions, 1.0),
+            ]
+            loops += [
+                run_periodically(recorder.record_outcomes, 0.1, self._may_maintain),
+                run_periodically(self.checkpointer.maintain_log, 1.0, self._may_maintain),
+                run_periodically(self.repairer.repair, 2.0, self._may_maintain),
             ]
         return loops + [
             run_periodically(step, interval_seconds, self._is_following)
@@ -261,6 +263,10 @@ class Node:
 
     def _is_following(self) -> bool:
         return self.follower.failure is None and self.role.get_waiting_reason() is None
+
+    def _may_maintain(self) -> bool:
+        """Work that grows with the fleet would compete with the blends for the GIL."""
+        return self._is_following() and not self.clock.is_delivery_expected()
 
     def _is_first_aggregator(self) -> bool:
         nodes = self.owners.serving_nodes.values()

@@ -41,15 +41,28 @@ class RoundClock:
         return self._heartbeats.get_cluster_time() - min(closed.closes_at, closed.closed_at)
 
     def get_current_round(self) -> CurrentRound:
-        state = self._follower.state
-        record = state.open_round.record
+        record = self._follower.state.open_round.record
         return CurrentRound(
             record.round,
             record.closes_at,
             self.get_seconds_until_close(),
             record.algorithm_version,
-            min(len(state.sites) * _BLEND_SECONDS_PER_SITE, _MAX_EXPECTED_BLEND_SECONDS),
+            self._estimate_blend_seconds(),
         )
+
+    def is_delivery_expected(self) -> bool:
+        """Return whether sites probably still await the newest close's blends."""
+        state = self._follower.state
+        if state.newest_closed_round is None:
+            return False
+        limit_seconds = min(
+            2 * self._estimate_blend_seconds(), state.settings.round_interval_seconds / 3
+        )
+        return 0 <= self.get_seconds_since_close(state.newest_closed_round) < limit_seconds
+
+    def _estimate_blend_seconds(self) -> float:
+        site_count = len(self._follower.state.sites)
+        return min(site_count * _BLEND_SECONDS_PER_SITE, _MAX_EXPECTED_BLEND_SECONDS)
 
     async def close_round_when_due(self) -> None:
         if (remaining_seconds := self.get_seconds_until_close()) > 0:
