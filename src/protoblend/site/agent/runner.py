@@ -18,7 +18,7 @@ from protoblend.site.errors import ClusterUnavailableError, SiteError, StateErro
 from protoblend.site.rounds import log_blend, log_failure
 from protoblend.site.site import Site
 
-MAX_BATCH_SIZE = 512
+MAX_BATCH_SIZE = 256
 # How long an unreachable cluster may delay the first count, and the exit.
 SYNC_TIMEOUT_SECONDS = 5.0
 SAVE_RETRY_SECONDS = 1.0

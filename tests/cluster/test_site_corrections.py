@@ -1,0 +1,80 @@
+"""An operator's correction takes effect in the next round, and a quiet round erases nothing."""
+
+import contextlib
+
+import numpy as np
+import pytest
+
+from protoblend import Site, create_encoder
+from protoblend.admin.client.api import AdminClient
+from tests.support.agent_rows import FEATURE_COUNT, draw_features
+
+LABELS = np.tile(np.arange(8), 12)
+# One person changes the features of a bus four times as much as those of a classroom.
+SLOPES = {"bus": 1.0, "classroom": 0.25}
+
+
+class Fleet:
+    def __init__(self, cluster, admin, stack, directory):
+        self.admin = admin
+        self._cluster, self._stack, self._directory = cluster, stack, directory
+        self._seed = 0
+
+    async def open_site(self, site_id, room_type):
+        token = (await self.admin.change_sites([site_id]))[site_id]
+        options = {"ca": self._cluster.ca_path, "state_directory": self._directory / site_id}
+        options |= {"encoder": create_encoder(FEATURE_COUNT), "tags": {"room_type": room_type}}
+        return self._stack.enter_context(Site(site_id, token, self._cluster.urls, **options))
+
+    async def open_peers(self, prefix, room_type, slope):
+        sites = {}
+        for site_id in map(f"{prefix}-{{}}".format, range(6)):
+            self._seed += 1
+            sites[site_id] = await self.open_site(site_id, room_type)
+            sites[site_id].add_samples(draw_features(LABELS, self._seed, slope=slope), LABELS)
+        return sites
+
+    async def run_round(self, site, *groups):
+        for participant in [site, *(peer for group in groups for peer in group.values())]:
+            participant.send_upload()
+        await self.admin.close_round()
+        site.fetch_blend()
+
+
+def compute_bus_error(site):
+    """Returns the MAE of a model that has not adapted to these rows."""
+    low, high = site.predict_interval(draw_features(LABELS, seed=0))
+    return np.abs((low + high) / 2 - LABELS).mean()
+
+
+@pytest.fixture
+async def fleet(embedded_cluster, tmp_path):
+    async with AdminClient(embedded_cluster.cluster) as admin:
+        with contextlib.ExitStack() as stack:
+            yield Fleet(embedded_cluster.cluster, admin, stack, tmp_path)
+
+
+@pytest.mark.parametrize("correction", ["tag", "exclude", "revoke"])
+async def test_correction_replaces_the_earlier_blend(fleet, correction):
+    site_id = f"{correction}-site"
+    buses = await fleet.open_peers(f"{correction}-bus", "bus", SLOPES["bus"])
+    wrong_type = "classroom" if correction == "tag" else "bus"
+    classrooms = await fleet.open_peers(f"{correction}-room", wrong_type, SLOPES["classroom"])
+    site = await fleet.open_site(site_id, wrong_type)
+    for _ in range(2):
+        await fleet.run_round(site, classrooms)
+    assert compute_bus_error(site) > 1
+    if correction == "tag":
+        site.close()
+        site = await fleet.open_site(site_id, "bus")
+    else:
+        await fleet.admin.change_sites(classrooms, correction)
+        # A round's exclusions are fixed when it opens.
+        await fleet.admin.close_round()
+    # Fewer buses than classrooms, so the newer blend has less support.
+    buses = dict(list(buses.items())[:4])
+    await fleet.run_round(site, buses, {} if correction == "revoke" else classrooms)
+    assert compute_bus_error(site) < 0.5
+    for _ in range(3):
+        await fleet.run_round(site)
+    assert compute_bus_error(site) < 0.5
