@@ -1,10 +1,11 @@
 """Makes the local disk hold every retained record, and deletes what retention has released."""
 
 import asyncio
+import errno
 import itertools
 import logging
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from protoblend.commit_log.state import ClusterState
 from protoblend.protocol.errors import ProblemError, UnavailableError
@@ -30,6 +31,7 @@ logger = logging.getLogger(__name__)
 _SCRUB_INTERVAL_SECONDS = 24 * 3600.0
 # Each search for a lost record scans its segment on this node.
 _LOST_RETRY_SECONDS = 60.0
+_UNREADABLE_TIMEOUT_SECONDS = 60.0
 # One fewer than the replica's writer threads, which leaves one for live uploads.
 _CONCURRENT_ROUND_COUNT = 3
 _DIGESTS_PER_STEP = 8192
@@ -55,6 +57,8 @@ class Repairer:
         self._store = replicator.replica.store
         # The version at which each segment was verified, and when to verify it again.
         self._verified: dict[SegmentKey, tuple[FileVersion | None, float]] = {}
+        # Since when each segment has failed to read.
+        self._unreadable_times: dict[SegmentKey, float] = {}
         self._lock = asyncio.Lock()
         # A node that serves sites verifies all of its files, which must take one core at most.
         self._scan_lock = asyncio.Lock()
@@ -105,10 +109,7 @@ class Repairer:
             expected = await self._iterate_expected_digests(key)
             # The index of a round that has just closed was built from verified writes.
             rescan = key.number != self._follower.state.newest_closed_round and is_final
-            async with self._scan_lock:
-                present = await self._replicator.replica.run_read(
-                    lambda: self._store.list_digests(key, rescan=rescan)
-                )
+            present = await self._scan_segment(key, rescan=rescan, is_final=is_final)
             missing: set[bytes] = set()
             expected_count = 0
             async for batch in iterate_batches(expected, _DIGESTS_PER_STEP):
@@ -127,6 +128,28 @@ class Repairer:
             seconds = _LOST_RETRY_SECONDS if key in self.lost_segments else _SCRUB_INTERVAL_SECONDS
             self._verified[key] = (self._store.get_version(key), time.monotonic() + seconds)
 
+    async def _scan_segment(self, key: SegmentKey, *, rescan: bool, is_final: bool) -> set[bytes]:
+        """Delete a file that keeps failing with EIO, once others are known to hold its records."""
+        try:
+            async with self._scan_lock:
+                present = await asyncio.to_thread(self._store.list_digests, key, rescan=rescan)
+        except OSError as error:
+            failure = UnavailableError(f"cannot read {key.kind} {key.number}: {error.strerror}")
+            first_time = self._unreadable_times.setdefault(key, time.monotonic())
+            is_persistent = time.monotonic() - first_time > _UNREADABLE_TIMEOUT_SECONDS
+            if not (error.errno == errno.EIO and is_final and is_persistent):
+                raise failure from None
+            try:
+                for batch in _split_batches(key, list(await self._iterate_expected_digests(key))):
+                    await self._replicator.fetch(key, batch)
+            except MissingRecordsError:
+                raise failure from None
+            logger.warning("replacing a segment: %s", failure.detail)
+            await asyncio.to_thread(self._store.delete_segment, key)
+            present = set()
+        self._unreadable_times.pop(key, None)
+        return present
+
     async def _copy_segment(
         self, key: SegmentKey, missing: set[bytes], expected_count: int
     ) -> None:
@@ -136,7 +159,7 @@ class Repairer:
 
     async def _fetch_records(self, key: SegmentKey, digests: list[bytes]) -> None:
         is_lost = False
-        for batch in split_digests(digests, MAX_RECORDS_PER_READ if key.kind == "uploads" else 1):
+        for batch in _split_batches(key, digests):
             try:
                 records = await self._replicator.fetch(key, batch)
             except MissingRecordsError as error:
@@ -174,6 +197,10 @@ class Repairer:
             return (await self._archive.load_manifest(key.number, digest)).iterate_digests()
         root = (await self._replicator.read(key, [digest]))[digest]
         return [digest, *list_part_digests(root)]
+
+
+def _split_batches(key: SegmentKey, digests: list[bytes]) -> list[Sequence[bytes]]:
+    return split_digests(digests, MAX_RECORDS_PER_READ if key.kind == "uploads" else 1)
 
 
 def _list_retained_segments(state: ClusterState) -> list[SegmentKey]:

@@ -149,7 +149,10 @@ class SegmentStore:
     def delete_below(self, kind: SegmentKind, oldest_number: int) -> None:
         for number in self.list_numbers(kind):
             if number < oldest_number:
-                self._get_path(SegmentKey(kind, number)).unlink(missing_ok=True)
+                self.delete_segment(SegmentKey(kind, number))
+
+    def delete_segment(self, key: SegmentKey) -> None:
+        self._get_path(key).unlink(missing_ok=True)
 
     def get_free_bytes(self) -> int:
         return shutil.disk_usage(self.directory).free

@@ -1,5 +1,6 @@
 """One script for each race of the repairer, and for each way in which a record can be absent."""
 
+import contextlib
 import errno
 import os
 
@@ -95,6 +96,28 @@ async def test_a_read_error_on_the_only_holder_is_not_a_loss(cluster, monkeypatc
     with pytest.raises(UnavailableError):
         await node.reader.read_records(KEY, digests)
     assert not node.repairer.lost_segments
+
+
+@pytest.mark.parametrize(("holders", "is_replaced"), [("abc", True), ("c", False)])
+async def test_an_unreadable_file_is_replaced_only_if_others_hold_its_records(
+    cluster, clock, monkeypatch, holders, is_replaced
+):
+    digests, node = await create_closed_round(cluster, holders), cluster.nodes["c"]
+    list_digests = node.store.list_digests
+
+    def fail_on_uploads(key, **options):
+        if key == KEY:
+            raise OSError(errno.EIO, "Input/output error")
+        return list_digests(key, **options)
+
+    monkeypatch.setattr(node.store, "list_digests", fail_on_uploads)
+    with pytest.raises(UnavailableError, match="Input/output"):
+        await node.repairer.repair()
+    clock.seconds += 61
+    with contextlib.nullcontext() if is_replaced else pytest.raises(UnavailableError):
+        await node.repairer.repair()
+    assert node.repairer.repaired_record_count == (3 if is_replaced else 0)
+    assert (list_digests(KEY), node.repairer.lost_segments) == (digests, set())
 
 
 async def test_a_round_that_expires_during_its_repair_is_not_lost(cluster):
