@@ -1,8 +1,8 @@
 """A user's own encoder, from an ONNX file. Needs the extra `onnx`."""
 
 import hashlib
+import os
 import zipfile
-from os import PathLike
 from pathlib import Path
 from typing import Any
 
@@ -45,6 +45,8 @@ class OnnxEncoder:
                 f"expected [1, 1 to {MAX_DIMENSION}]"
             )
         self.dimension: int = output_shape[1]
+        # Refuses a model that pools its rows.
+        self._run_model(np.ones((2, self.feature_count)))
         digest = hashlib.sha256(content).hexdigest()
         self.space = f"onnx-{self.feature_count}x{self.dimension}-{digest[:16]}"
 
@@ -61,7 +63,13 @@ class OnnxEncoder:
         embeddings = np.empty((len(rows), self.dimension))
         for start in range(0, len(rows), self._batch_size):
             batch = slice(start, start + self._batch_size)
-            embeddings[batch] = self._run_batch(rows[batch])
+            output = self._run_batch(rows[batch])
+            if output.shape != embeddings[batch].shape:
+                raise ValueError(
+                    f"the model's output has shape {output.shape}; "
+                    f"expected {embeddings[batch].shape}"
+                )
+            embeddings[batch] = output
         return embeddings
 
     def _run_batch(self, rows: NDArray[np.float32]) -> NDArray[Any]:
@@ -73,7 +81,7 @@ class OnnxEncoder:
             raise ValueError(f"the ONNX model failed on {len(rows)} rows: {error}") from None
 
 
-def load_encoder(path: str | PathLike[str]) -> FeatureEncoder:
+def load_encoder(path: str | os.PathLike[str]) -> FeatureEncoder:
     """Read an ONNX file, or a file that `Encoder.save` wrote. Raises `ValueError` for any other."""
     if Path(path).suffix == ".npz" or zipfile.is_zipfile(path):
         return Encoder.load(Path(path))
@@ -84,6 +92,8 @@ def load_encoder(path: str | PathLike[str]) -> FeatureEncoder:
 
 
 def _create_session(content: bytes) -> Any:
+    # onnxruntime's official builds send telemetry to their vendor unless this is set at import.
+    os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
     try:
         import onnxruntime
     except ImportError:
@@ -91,6 +101,10 @@ def _create_session(content: bytes) -> Any:
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = 1
     options.enable_cpu_mem_arena = False
+    # By default, external weights are read from the working directory. The hash omits them.
+    options.add_session_config_entry(
+        "session.model_external_initializers_file_folder_path", os.devnull
+    )
     try:
         return onnxruntime.InferenceSession(content, options, providers=["CPUExecutionProvider"])
     except Exception as error:

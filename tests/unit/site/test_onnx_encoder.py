@@ -1,33 +1,19 @@
+import os
+
 import numpy as np
+import onnx
 import pytest
-from onnx import TensorProto, helper, numpy_helper
 
 from protoblend import Site
 from protoblend.site.onnx_encoder import OnnxEncoder, load_encoder
 from tests.support.agent_rows import FEATURE_COUNT, draw_features, format_rows, parse_counts
 from tests.support.mock_cluster import SITE_ID, TOKEN
+from tests.support.onnx_models import build_model, draw_weights
 
 LABELS = np.repeat(np.arange(4), 9)
 FEATURES = 5 + draw_features(LABELS, seed=0)
 COUNTS = [2, 0, 3, 1]
 TEST_FEATURES = 5 + draw_features(COUNTS, seed=1)
-
-
-def draw_weights(seed):
-    return np.float32(np.random.default_rng(seed).normal(size=(FEATURE_COUNT, 6)))
-
-
-def build_model(seed=0, input_shape=("rows", FEATURE_COUNT)):
-    """Return the bytes of a model that computes `log(features) @ weights`."""
-    graph = helper.make_graph(
-        [helper.make_node("Log", ["x"], ["y"]), helper.make_node("MatMul", ["y", "w"], ["z"])],
-        "encoder",
-        [helper.make_tensor_value_info("x", TensorProto.FLOAT, input_shape)],
-        [helper.make_tensor_value_info("z", TensorProto.FLOAT, None)],
-        [numpy_helper.from_array(draw_weights(seed), "w")],
-    )
-    model = helper.make_model(graph, ir_version=8, opset_imports=[helper.make_opsetid("", 17)])
-    return model.SerializeToString()
 
 
 @pytest.mark.parametrize("batch_size", ["rows", 1])
@@ -44,13 +30,30 @@ def test_embeddings_and_space(batch_size):
     [
         (b"not a model", "expected an ONNX model"),
         (build_model(input_shape=("rows", 3, FEATURE_COUNT)), "expected one float tensor"),
+        (build_model(pools_rows=True), r"shape \(1, 6\); expected \(2, 6\)"),
     ],
-    ids=["text", "shape"],
+    ids=["text", "shape", "pooling"],
 )
 def test_unsuitable_file_is_refused(tmp_path, content, message):
     (tmp_path / "encoder.onnx").write_bytes(content)
     with pytest.raises(ValueError, match=rf"encoder\.onnx as an encoder: .*{message}"):
         load_encoder(tmp_path / "encoder.onnx")
+
+
+def test_weights_in_another_file_are_refused(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    model = onnx.load_from_string(build_model())
+    onnx.save(model, "encoder.onnx", save_as_external_data=True, size_threshold=0)
+    with pytest.raises(ValueError, match="with its weights in one file"):
+        load_encoder("encoder.onnx")
+
+
+def test_telemetry_is_disabled(monkeypatch):
+    # onnxruntime reads the variable once, so it must be imported before the variable is removed.
+    OnnxEncoder(build_model())
+    monkeypatch.delenv("ORT_DISABLE_TELEMETRY")
+    OnnxEncoder(build_model())
+    assert os.environ["ORT_DISABLE_TELEMETRY"] == "1"
 
 
 async def test_agent_keeps_its_labels_across_encoders_and_restarts(cluster, call_agent, tmp_path):
