@@ -1,11 +1,11 @@
 """Everything that a site model knows, and its two stored forms: a file, and records."""
 
-import functools
 import hashlib
 import io
+import itertools
 import weakref
 import zipfile
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import Literal, NamedTuple, cast
 
 import numpy as np
@@ -118,9 +118,10 @@ class StateRecords(Mapping[str, bytes]):
                 arrays = add_prefix("encoder", encoder.to_arrays())
                 _ENCODER_RECORDS[encoder] = _encode_part("encoder", arrays)
             parts.append(_ENCODER_RECORDS[encoder])
-        self._readers: dict[str, Callable[[], bytes]] = {
-            key: functools.partial(bytes, value) for key, value in parts
-        }
+        self._parts = dict(parts)
+        # Each table with its rows for one record, and the first row of each record.
+        self._tables: dict[str, tuple[NDArray[np.generic], int]] = {}
+        self._starts: dict[str, int] = {}
         samples, digests = state.window
         rows = state.unlabelled.rows
         versions = digests[samples["index"]] ^ samples["status"] << 32
@@ -140,18 +141,26 @@ class StateRecords(Mapping[str, bytes]):
         versions: NDArray[np.int64],
         step: int = 1,
     ) -> None:
-        keys = zip(indices.tolist(), versions.view(np.uint64).tolist(), strict=True)
-        for start, (index, version) in zip(range(0, len(table), step), keys, strict=True):
-            self._readers[f"{name}/{index:012x}-{version:x}"] = table[start : start + step].tobytes
+        keys = [
+            f"{name}/{index:012x}-{version:x}"
+            for index, version in zip(
+                indices.tolist(), versions.view(np.uint64).tolist(), strict=True
+            )
+        ]
+        self._tables[name] = table, step
+        self._starts.update(zip(keys, range(0, len(table), step), strict=True))
 
     def __getitem__(self, key: str) -> bytes:
-        return self._readers[key]()
+        if key in self._parts:
+            return self._parts[key]
+        start, (table, step) = self._starts[key], self._tables[key.partition("/")[0]]
+        return table[start : start + step].tobytes()
 
     def __iter__(self) -> Iterator[str]:
-        return iter(self._readers)
+        return itertools.chain(self._parts, self._starts)
 
     def __len__(self) -> int:
-        return len(self._readers)
+        return len(self._parts) + len(self._starts)
 
 
 def import_records(records: Mapping[str, bytes], encoder: FeatureEncoder | None) -> ModelState:
