@@ -79,6 +79,8 @@ class CommitUploads(_Command, frozen=True, tag="uploads/1"):
     round: int
     epoch: int
     uploads: list[UploadReference]
+    # Level 2: that of each upload's token. The sender may not have applied its withdrawal yet.
+    token_generations: list[int] = []
 
 
 class CloseRound(_AdminCommand, frozen=True, tag="close/1"):

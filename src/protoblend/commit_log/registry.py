@@ -64,6 +64,10 @@ class Registry(msgspec.Struct, kw_only=True):
     def has_token(self, site_id: str) -> bool:
         return not self.sites.get(site_id, _UNKNOWN_SITE).revoked
 
+    def is_token_current(self, site_id: str, generation: int) -> bool:
+        site = self.sites.get(site_id, _UNKNOWN_SITE)
+        return site.token_generation == generation and not site.revoked
+
     def get_next_generation(self, site_id: str) -> int:
         generation = self.sites.get(site_id, _UNKNOWN_SITE).token_generation
         return max(generation + 1, self.min_token_generation)

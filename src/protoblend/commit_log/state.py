@@ -93,9 +93,7 @@ class ClusterState(Registry, kw_only=True):
             case _ if command.epoch != self.membership.epoch:
                 return STALE_EPOCH
             case commands.CommitUploads():
-                if command.round != self.round:
-                    return [UploadOutcome.ROUND_CLOSED] * len(command.uploads)
-                return [self.open_round.add_upload(upload) for upload in command.uploads]
+                return self._commit_uploads(command)
             case commands.SealRound():
                 if self.unsealed_rounds.pop(command.round, None) is not None:
                     self.closed_rounds[command.round].manifest_digest = command.manifest_digest
@@ -135,6 +133,17 @@ class ClusterState(Registry, kw_only=True):
                 excluded_sites=tuple(sorted(self.excluded_sites)),
             )
         )
+
+    def _commit_uploads(self, command: commands.CommitUploads) -> list[UploadOutcome]:
+        if command.round != self.round:
+            return [UploadOutcome.ROUND_CLOSED] * len(command.uploads)
+        generations = command.token_generations[: len(command.uploads)]
+        return [
+            self.open_round.add_upload(upload)
+            if generation is None or self.is_token_current(upload.site_id, generation)
+            else UploadOutcome.TOKEN_WITHDRAWN
+            for upload, generation in itertools.zip_longest(command.uploads, generations)
+        ]
 
     def _close_round(self, command: commands.CloseRound) -> None:
         receipts, record = self.open_round, self.open_round.record

@@ -98,12 +98,7 @@ class Authenticator:
         if isinstance(credential, OperatorCredential):
             is_current = self._authenticate_operator(credential.token) == credential
         else:
-            site = self._follower.state.sites.get(credential.site_id)
-            is_current = (
-                site is not None
-                and not site.revoked
-                and site.token_generation == credential.generation
-            )
+            is_current = self._follower.state.is_token_current(*credential)
         if not is_current:
             raise create_token_error()
 

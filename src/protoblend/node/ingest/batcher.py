@@ -30,6 +30,7 @@ class PendingUpload(NamedTuple):
     round: int
     reference: UploadReference
     payload: bytes
+    token_generation: int
     # Fails if the outcome is unknown. Its upload is dropped if the client has gone.
     call: SiteCall
     # Gets the state machine's decision.
@@ -120,12 +121,20 @@ class UploadBatcher:
         round_number = batch[0].round
         records = {upload.reference.digest: upload.payload for upload in batch}
         references = [upload.reference for upload in batch]
+        # Released nodes would ignore the generations, and so decide differently.
+        checks_tokens = self._follower.state.feature_level >= 2
+        generations = [upload.token_generation for upload in batch if checks_tokens]
         while round_number == self._follower.state.round:
             self._follower.require_quorum()
             membership = self._follower.state.membership
             await self._replicator.write(SegmentKey("uploads", round_number), records, membership)
             outcomes = await self._follower.submit(
-                CommitUploads(round=round_number, epoch=membership.epoch, uploads=references)
+                CommitUploads(
+                    round=round_number,
+                    epoch=membership.epoch,
+                    uploads=references,
+                    token_generations=generations,
+                )
             )
             # Otherwise the membership changed, and the copies may be on a disk that is gone.
             if isinstance(outcomes, list):

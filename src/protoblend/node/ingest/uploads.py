@@ -12,6 +12,7 @@ from collections.abc import Callable
 
 from protoblend.commit_log.commands import UploadReference
 from protoblend.commit_log.receipts import UploadOutcome, classify_resend
+from protoblend.node.access.authentication import SiteCredential, create_token_error
 from protoblend.node.gateway import messages
 from protoblend.node.gateway.calls import SharedWaits, SiteCall
 from protoblend.node.ingest.batcher import PendingUpload, UploadBatcher
@@ -102,8 +103,10 @@ class Ingest:
         if outcome is UploadOutcome.CREATED:
             self._follower.require_quorum()
             on_outcome = functools.partial(self._answer_new_upload, call, query, time.monotonic())
+            assert isinstance(call.credential, SiteCredential)
+            generation = call.credential.generation
             self._batcher.add_upload(
-                PendingUpload(query.round, reference, content.payload, call, on_outcome)
+                PendingUpload(query.round, reference, content.payload, generation, call, on_outcome)
             )
         elif outcome is UploadOutcome.DUPLICATE:
             self._answer_upload(call, query, outcome)
@@ -176,6 +179,8 @@ class Ingest:
     def _answer_new_upload(
         self, call: SiteCall, query: messages.PutUpload, start_time: float, outcome: UploadOutcome
     ) -> None:
+        if outcome is UploadOutcome.TOKEN_WITHDRAWN:
+            raise create_token_error()
         self._acknowledgement_seconds.observe(time.monotonic() - start_time)
         self._answer_upload(call, query, outcome)
 

@@ -7,9 +7,10 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from protoblend.commit_log.commands import CloseRound, UploadReference
+from protoblend.commit_log.commands import ChangeSites, CloseRound, UploadReference
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.receipts import UploadOutcome
+from protoblend.commit_log.registry import SiteRecord
 from protoblend.commit_log.voters import Membership
 from protoblend.node.gateway.calls import SiteCall
 from protoblend.node.ingest import batcher
@@ -34,12 +35,14 @@ class Script:
             self.results[payload] = failure.code
 
         call = SiteCall(SimpleNamespace(send_reply=record_failure), 0, site_id or payload.decode())
+        self.state.sites[call.site_id] = SiteRecord(1)
         reference = UploadReference(call.site_id, 1, compute_digest(payload), "space/1")
         self._batcher.add_upload(
             batcher.PendingUpload(
                 round_number,
                 reference,
                 payload,
+                1,
                 call,
                 lambda outcome: self.results.update({payload: outcome}),
             )
@@ -161,3 +164,16 @@ async def test_uploads_wait_for_a_free_batch_and_are_dropped_if_their_client_has
         write.set_exception(UnavailableError("no majority"))
     await run_ready_tasks()
     assert b"abandoned" not in script.results
+
+
+@pytest.mark.parametrize(
+    ("feature_level", "expected"), [(1, UploadOutcome.CREATED), (2, UploadOutcome.TOKEN_WITHDRAWN)]
+)
+async def test_a_revocation_is_committed_before_the_batch(script, feature_level, expected):
+    script.state.feature_level = feature_level
+    script.add_upload(b"a")
+    script.add_upload(b"b")
+    await script.finish_write()
+    script.state.apply(ChangeSites(action="revoke", site_ids=["a"]))
+    await script.finish_append()
+    assert script.results == {b"a": expected, b"b": UploadOutcome.CREATED}
