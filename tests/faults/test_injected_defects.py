@@ -1,4 +1,6 @@
-"""The history checker must fail when a real node has one of four deliberate bugs."""
+"""The history checker must fail when a real node has a deliberate bug."""
+
+import pytest
 
 from protoblend.simulation.history.violations import Rule
 from tests.support.cluster import wait_until
@@ -16,9 +18,11 @@ async def start_defective_cluster(create_cluster, defect):
     return cluster
 
 
-def run_failing_load(cluster):
+def run_failing_load(cluster, **options):
     # A site whose upload is lost waits for its blend forever.
-    return run_load(cluster, expects_violations=True, stall_timeout_seconds=5, plain_fraction=0.8)
+    return run_load(
+        cluster, expects_violations=True, stall_timeout_seconds=5, plain_fraction=0.8, **options
+    )
 
 
 async def test_acknowledgement_before_replication_is_caught(create_cluster):
@@ -36,6 +40,18 @@ async def test_blend_from_a_partial_round_is_caught(create_cluster):
     async with run_failing_load(cluster) as load:
         await cluster.injectors[cluster.random.choice(cluster.names)].inject_faults(defect=True)
     assert {Rule.PARTIAL_ROUND, Rule.WRONG_BLEND} <= load.report.violation_counts.keys()
+
+
+@pytest.mark.fault_matrix
+@pytest.mark.parametrize(
+    ("defect", "rule"),
+    [("ignored-means", Rule.WRONG_BLEND), ("wrong-delta-base", Rule.UNEXPECTED_ANSWER)],
+)
+async def test_defect_that_needs_mixed_uploads_is_caught(create_cluster, defect, rule):
+    cluster = await start_defective_cluster(create_cluster, defect)
+    async with run_failing_load(cluster, uploads="mixed") as load:
+        await cluster.injectors[cluster.random.choice(cluster.names)].inject_faults(defect=True)
+    assert rule in load.report.violation_counts
 
 
 async def test_stale_read_is_caught(create_cluster):

@@ -43,10 +43,11 @@ def simulate_sites(
         ),
     ] = None,
     uploads: Annotated[
-        Literal["model", "typical", "full"],
+        Literal["model", "typical", "full", "mixed"],
         typer.Option(
             help="model: the real site model, which also measures counting error. typical, full: "
-            "cheap synthetic prototypes for about 9 or all 21 classes, with uneven traffic."
+            "cheap synthetic prototypes for about 9 or all 21 classes, with uneven traffic. "
+            "mixed: typical, with unlabelled means, sites without labels, and deltas."
         ),
     ] = "model",
     plain_fraction: Annotated[

@@ -14,7 +14,7 @@ from protoblend.protocol.limits import CLASS_COUNT, MIN_SAMPLE_COUNT
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, create_upload
 from protoblend.simulation.fleets.fleet import HARDWARE_KINDS, ROOM_TYPES
 
-UploadSize = Literal["typical", "full"]
+UploadSize = Literal["typical", "full", "mixed"]
 
 SPACE = "synthetic-load"
 DIMENSION = 256
@@ -22,6 +22,9 @@ _COHORT_COUNT = len(ROOM_TYPES) * len(HARDWARE_KINDS)
 # The number of directions along which the sites of one cohort differ.
 _FACTOR_COUNT = 3
 _COHORT_STREAM, _SITE_STREAM, _UPLOAD_STREAM = range(3)
+# In a mixed fleet: the revisions that share their prototypes, and the rows behind a mean.
+_REVISIONS_PER_CHANGE = 3
+_UNLABELLED_COUNT = 300
 
 
 class UploadRecipe(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -36,6 +39,8 @@ class UploadRecipe(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 def generate_upload(recipe: UploadRecipe) -> Upload:
     """Return the upload of `recipe`. A typical upload has 4 to 14 classes, a full one all 21."""
+    if recipe.size == "mixed":
+        return _generate_mixed_upload(recipe)
     site_random = np.random.default_rng([recipe.seed, _SITE_STREAM, recipe.site_index])
     upload_random = np.random.default_rng(
         [recipe.seed, _UPLOAD_STREAM, recipe.site_index, recipe.revision]
@@ -61,6 +66,23 @@ def generate_upload(recipe: UploadRecipe) -> Upload:
         sample_counts.tolist(),
         class_means[classes] + site_offset + noise,
         {ROOM_TYPE_TAG: ROOM_TYPES[room_index], HARDWARE_TAG: HARDWARE_KINDS[hardware_index]},
+    )
+
+
+def _generate_mixed_upload(recipe: UploadRecipe) -> Upload:
+    """Of five sites, three send an unlabelled mean and two no prototypes. Needs algorithm 2."""
+    revision = (recipe.revision + recipe.site_index) // _REVISIONS_PER_CHANGE
+    upload = generate_upload(UploadRecipe(recipe.seed, recipe.site_index, revision, "typical"))
+    prototypes, kind = upload.get_prototypes(), recipe.site_index % 5
+    rows, has_mean = slice(0 if kind in (0, 4) else None), kind < 3
+    return create_upload(
+        SPACE,
+        upload.classes[rows],
+        upload.sample_counts[rows],
+        prototypes[rows],
+        upload.tags,
+        unlabelled_mean=(prototypes[0] + prototypes[-1]) / 2 if has_mean else None,
+        unlabelled_count=_UNLABELLED_COUNT + recipe.revision // 2 if has_mean else None,
     )
 
 

@@ -6,12 +6,13 @@ import random
 import ssl
 import time
 from collections.abc import Collection, Mapping, Sequence
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
 
-from protoblend.protocol.errors import decode_problem
+from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, encode_delta
+from protoblend.protocol.errors import ErrorCode, decode_problem
 from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
 from protoblend.site.client.transport import Attempt, Observer
 
@@ -22,6 +23,13 @@ _EXCLUSION_SECONDS = 5.0
 _MAX_RETRY_DELAY_SECONDS = 1.0
 # A node holds a request for up to 30 s while it computes the blend.
 _MAX_TIMEOUT_SECONDS = 35.0
+
+
+class DeltaBase(NamedTuple):
+    round: int
+    sequence: int
+    # The canonical form of that upload.
+    payload: bytes
 
 
 class RoundRobinSession:
@@ -51,27 +59,43 @@ class RoundRobinSession:
         body: bytes | None = None,
         *,
         final_codes: Collection[str] = (),
+        base: DeltaBase | None = None,
     ) -> Attempt:
         """GET `path`, or PUT `body`, until a node answers with success or one of `final_codes`."""
         delay_seconds, timeout_seconds = 0.02, self._initial_timeout_seconds
         while True:
-            attempt = await self.send_request(site_id, token, path, body, timeout_seconds)
+            attempt = await self.send_request(site_id, token, path, body, timeout_seconds, base)
             if attempt.status in (200, 201, 204) or read_problem_code(attempt) in final_codes:
                 return attempt
+            if base and read_problem_code(attempt) == ErrorCode.BASE_UPLOAD_MISSING:
+                base = None
             if attempt.error == "timeout":
                 timeout_seconds = min(2 * timeout_seconds, _MAX_TIMEOUT_SECONDS)
             await asyncio.sleep(random.uniform(0, delay_seconds))
             delay_seconds = min(2 * delay_seconds, _MAX_RETRY_DELAY_SECONDS)
 
     async def send_request(
-        self, site_id: str, token: str, path: str, body: bytes | None, timeout_seconds: float
+        self,
+        site_id: str,
+        token: str,
+        path: str,
+        body: bytes | None,
+        timeout_seconds: float,
+        base: DeltaBase | None = None,
     ) -> Attempt:
-        """Make one attempt and report it to the observer, also if it is cancelled."""
+        """Make one attempt and report it to the observer, also if it is cancelled.
+
+        With `base`, a delta is sent, and the attempt still holds the whole `body`.
+        """
         url = self._choose_url()
         method = "PUT" if body else "GET"
         request_headers = {"Authorization": f"Bearer {token}", "Accept": self.media_type}
         if body:
             request_headers["Content-Type"] = self.media_type
+        data = body
+        if body and base:
+            request_headers[BASE_UPLOAD_HEADER] = f"{base.round}/{base.sequence}"
+            data = encode_delta(body, base.payload)
         headers: Mapping[str, str] = {}
         status, content = None, b""
         error: str | None = "cancelled"
@@ -80,7 +104,7 @@ class RoundRobinSession:
             async with (
                 asyncio.timeout(timeout_seconds),
                 self._get_session().request(
-                    method, url + path, data=body, headers=request_headers, allow_redirects=False
+                    method, url + path, data=data, headers=request_headers, allow_redirects=False
                 ) as response,
             ):
                 content = await response.read()

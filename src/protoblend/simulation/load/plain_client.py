@@ -11,10 +11,17 @@ import random
 from protoblend.protocol.blends import decode_blend
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.messages import CurrentRound
-from protoblend.protocol.uploads import Upload, create_upload, encode_upload
+from protoblend.protocol.uploads import (
+    Upload,
+    create_upload,
+    decode_upload,
+    encode_canonical,
+    encode_upload,
+)
 from protoblend.simulation.history.recorder import BlendHeading, Recorder
 from protoblend.simulation.load.clients import HeldBlend
 from protoblend.simulation.load.http_session import (
+    DeltaBase,
     RoundRobinSession,
     format_upload_path,
     read_problem_code,
@@ -38,12 +45,15 @@ class PlainClient:
         session: RoundRobinSession,
         recorder: Recorder,
         schedule: Schedule,
+        *,
+        sends_deltas: bool,
     ) -> None:
         self._site_id = site_id
         self._token = token
         self._session = session
         self._recorder = recorder
         self._schedule = schedule
+        self._sends_deltas = sends_deltas
         self._random = random.Random(site_id)
         self._round = 0
         self._sequence = 0
@@ -119,9 +129,16 @@ class PlainClient:
         """Return "" for a receipt, or the code of a final refusal."""
         path = format_upload_path(self._site_id, round_number, sequence)
         attempt = await self._session.send_until_answered(
-            self._site_id, self._token, path, body, final_codes=_FINAL_CODES
+            self._site_id, self._token, path, body, final_codes=_FINAL_CODES, base=self._get_base()
         )
         return read_problem_code(attempt)
+
+    def _get_base(self) -> DeltaBase | None:
+        if not self._sends_deltas or self._acknowledged is None:
+            return None
+        round_number, sequence, body = self._acknowledged
+        upload = decode_upload(body, self._session.media_type)
+        return DeltaBase(round_number, sequence, encode_canonical(upload))
 
     def _choose_concurrent_bodies(self, upload: Upload, body: bytes) -> list[bytes]:
         """Return what to send to a second node at once: nothing, a duplicate or other content."""

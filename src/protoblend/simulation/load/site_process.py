@@ -223,7 +223,14 @@ class _SiteProcess:
             session = self._create_session(
                 JSON_MEDIA_TYPE if profile.is_json else MSGPACK_MEDIA_TYPE
             )
-            client = PlainClient(site_id, token, session, self._recorder, self._schedule)
+            client = PlainClient(
+                site_id,
+                token,
+                session,
+                self._recorder,
+                self._schedule,
+                sends_deltas=options.uploads == "mixed" and not profile.is_json,
+            )
         else:
             client = SdkClient(
                 AsyncSiteClient(

@@ -14,10 +14,10 @@ from protoblend.commit_log.interface import LogPage
 from protoblend.membership import supervisor
 from protoblend.membership.disk import guard
 from protoblend.node.gateway.calls import SiteCall
-from protoblend.node.gateway.messages import ReceiptReply
+from protoblend.node.gateway.messages import ContentRequest, ReceiptReply
 from protoblend.node.ingest.uploads import Ingest
 from protoblend.protocol.rounds import compute_input_digest
-from protoblend.protocol.uploads import compute_upload_digest
+from protoblend.protocol.uploads import compute_upload_digest, downgrade_upload
 from protoblend.runtime.tasks import spawn_task
 
 
@@ -55,6 +55,30 @@ def install_partial_round(is_active):
         initialize(self, record, uploads, input_digest, *arguments, **options)
 
     PreparedRound.__init__ = initialize_partially
+
+
+def install_ignored_means(is_active):
+    """Compute a round without its unlabelled means."""
+    initialize = PreparedRound.__init__
+
+    def initialize_without_means(self, record, uploads, *arguments):
+        if is_active():
+            uploads = {site_id: downgrade_upload(upload, 1) for site_id, upload in uploads.items()}
+        initialize(self, record, uploads, *arguments)
+
+    PreparedRound.__init__ = initialize_without_means
+
+
+def install_wrong_delta_base(is_active):
+    """Expand a delta against other bytes than those of its base upload."""
+    send_reply = SiteCall.send_reply
+
+    def send_wrong_base(self, reply):
+        if is_active() and isinstance(reply, ContentRequest) and reply.base_payload:
+            reply = ContentRequest(reply.algorithm_version, reply.base_payload[1:])
+        send_reply(self, reply)
+
+    SiteCall.send_reply = send_wrong_base
 
 
 def install_stale_read(is_active):
@@ -97,6 +121,8 @@ INSTALLERS = {
     "kernel-memory-error": install_kernel_memory_error,
     "early-acknowledgement": install_early_acknowledgement,
     "partial-round": install_partial_round,
+    "ignored-means": install_ignored_means,
+    "wrong-delta-base": install_wrong_delta_base,
     "stale-read": install_stale_read,
     "empty-disk-vote": install_empty_disk_vote,
 }
