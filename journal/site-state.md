@@ -65,8 +65,12 @@ thread needs it, and glibc keeps freed blocks for each thread. Each change by it
 `malloc_trim` also changes no setting of a program that embeds `Site`. The runs are single, and each
 reading falls at an arbitrary moment of a 3 s round.
 
+The peak is still 106 MB at 256 features and 138 MB at 512: imports take 54 MB, and one fit at 512
+features allocates 32 MB. Neither malloc setting lowered it by more than about 4 MB.
+
 ## Checks
 
 Every truncation and one flipped bit in every byte of a small log; a seeded state machine of agent
-runs with torn writes, damaged copies, replayed rows and refused tokens; SIGKILL at each of the first
+runs with torn writes, damaged copies, replayed rows and refused tokens (it fails if
+unsaved samples are published); SIGKILL at each of the first
 24 syncs and renames of a real agent; and, once, a full and a read-only tmpfs.

@@ -30,5 +30,9 @@ Sent MB a day, counted at a proxy with TLS, from three 20 s rounds scaled to 144
 |---|---|---|---|
 | 21 classes of dimension 256 | 0.21 | 0.42 | 1.7 |
 
+Blends were 3.3 MB a day, and are 4.0 MB with the fleet's deviations. One real 10-minute round added
+0.16 MB sent and 0.11 MB received a day, for its repeated polls. So the budget holds up to a few labels
+in every round, and a site that changes nearly every class in every round exceeds it.
+
 zlib looks back 32 kB. An upload of 21 classes of dimension 512 is 43 kB, so every match is out of
 reach, and it sent 5.5 MB a day. A format with one reference for each row would lift that limit.
