@@ -5,9 +5,10 @@ import random
 import msgspec
 import pytest
 
-from tests.support.fuzzing import BLEND, TARGETS, check_blend_response
+from tests.support.fuzzing import load_targets
+from tests.support.fuzzing.protocol import BLEND, check_blend_response
 
-INPUT_COUNT = 3000
+TARGETS = load_targets()
 
 
 def mutate_bytes(generator, seed):
@@ -22,10 +23,10 @@ def mutate_bytes(generator, seed):
 
 @pytest.mark.parametrize("name", TARGETS)
 def test_a_damaged_input_is_refused_or_consistent(name):
-    seeds, check = TARGETS[name]
+    seeds, check, input_count = TARGETS[name]
     assert all(map(check, seeds))
     generator = random.Random(name)
-    inputs = {mutate_bytes(generator, generator.choice(seeds)) for _ in range(INPUT_COUNT)}
+    inputs = {mutate_bytes(generator, generator.choice(seeds)) for _ in range(input_count)}
     accepted_count = sum(map(check, sorted(inputs.difference(seeds))))
     assert accepted_count >= 10
 

@@ -1,6 +1,8 @@
 """Versioned `.npz` files of plain arrays, written atomically and read without pickle."""
 
+import tokenize
 import zipfile
+import zlib
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
@@ -12,6 +14,21 @@ from protoblend.runtime.files import open_atomically
 
 Arrays = dict[str, NDArray[Any]]
 T = TypeVar("T")
+
+# What NumPy, `zipfile` and its decompressors raise for a damaged `.npz` file.
+ARCHIVE_ERRORS = (
+    ValueError,
+    TypeError,
+    EOFError,
+    OSError,
+    MemoryError,
+    OverflowError,
+    RuntimeError,
+    SyntaxError,
+    tokenize.TokenError,
+    zipfile.BadZipFile,
+    zlib.error,
+)
 
 
 def write_archive(
@@ -39,7 +56,7 @@ def read_archive(
             return parse(arrays)
         except KeyError as error:
             raise ValueError(f"{path} is not a {format_name} file: no array {error}") from None
-        except (ValueError, TypeError, EOFError, zipfile.BadZipFile) as error:
+        except ARCHIVE_ERRORS as error:
             raise ValueError(f"{path} is not a {format_name} file: {error}") from None
 
 

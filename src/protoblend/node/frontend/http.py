@@ -146,6 +146,7 @@ class HttpConnection(asyncio.Protocol):
         self.is_writing_paused = False
         self._handle_request = handle_request
         self._connections = connections
+        # None once the rest of the input is ignored.
         self._parser: httptools.HttpRequestParser | None = httptools.HttpRequestParser(self)
         self._open_time = self._response_time = time.monotonic()
         self._url = b""
@@ -244,13 +245,17 @@ class HttpConnection(asyncio.Protocol):
             request, self._parser = self._queue[-1], None
             request.keeps_alive = False
             is_valid = not {b"content-length", b"transfer-encoding"} & request.headers.keys()
+            if not is_valid:
+                self._queue.pop()
         except httptools.HttpParserError:
             is_valid = False
         if not is_valid:
+            # The requests before the invalid one are answered first.
             self._parser = None
-            self.write(_BAD_REQUEST)
-            self._transport.close()
-            return
+            if self._queue and self._queue[-1] is self._incoming:
+                self._queue.pop()
+            if self._active is not self._incoming:
+                self._incoming = None
         if self._active is not None and self._active.on_body_progress is not None:
             self._active.on_body_progress()
         self.advance_queue()
@@ -298,6 +303,9 @@ class HttpConnection(asyncio.Protocol):
 
     def _start_next_request(self) -> bool:
         if (request := self._active) is not None:
+            if self._parser is None and not request.is_body_complete:
+                self._end_invalid_body(request)
+                return False
             # Closing on unread data would reset the connection, which can discard the response.
             if not request.is_finished or not (request.is_body_complete or request.is_body_late):
                 return False
@@ -305,8 +313,21 @@ class HttpConnection(asyncio.Protocol):
             if not request.keeps_alive or self.is_draining:
                 self._transport.close()
                 return False
+        if not self._queue and self._parser is None:
+            self._refuse_input()
         if not self._queue or self.is_writing_paused:
             return False
         self._active = self._queue.popleft()
         self._handle_request(self._active)
         return True
+
+    def _end_invalid_body(self, request: Request) -> None:
+        """A handler that has discarded the body sends its own response."""
+        if request.is_finished:
+            self._transport.close()
+        elif not request.is_body_discarded:
+            self._refuse_input()
+
+    def _refuse_input(self) -> None:
+        self.write(_BAD_REQUEST)
+        self._transport.close()

@@ -1,8 +1,5 @@
 """Typed access to the arrays of a `FLEET.npz`. Every error is a `ValueError` that names one."""
 
-import tokenize
-import zipfile
-import zlib
 from typing import Any
 
 import numpy as np
@@ -10,6 +7,7 @@ from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.agent.times import TimeParser
+from protoblend.site.archive import ARCHIVE_ERRORS
 
 _NUMERIC_KINDS = "biuf"
 _CHECKED_VALUES_PER_BATCH = 1 << 22
@@ -107,15 +105,7 @@ class FleetArrays:
         self.unread_names.discard(name)
         try:
             values = self._archive[name]
-        except (
-            ValueError,
-            EOFError,
-            MemoryError,
-            RuntimeError,
-            tokenize.TokenError,
-            zipfile.BadZipFile,
-            zlib.error,
-        ) as error:
+        except ARCHIVE_ERRORS as error:
             if "allow_pickle" in str(error):
                 raise ValueError(
                     f"{name} holds pickled Python objects, which are never loaded; "

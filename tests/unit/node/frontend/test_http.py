@@ -1,3 +1,4 @@
+import re
 import time
 
 import pytest
@@ -80,6 +81,26 @@ def test_an_invalid_head_gets_400_and_reaches_no_handler(server, data):
     assert head.startswith(b"HTTP/1.1 400")
     assert b"Content-Length: %d\r\n" % len(body) in head
     assert (requests, transport.is_closed) == ([], True)
+
+
+def test_a_request_before_an_invalid_one_gets_its_own_response(server):
+    requests, connection, transport = server
+    connection.data_received(GET + b"NOT HTTP\r\n\r\n")
+    assert transport.output == b""
+    requests[0].send_response(200, {})
+    assert re.findall(rb"HTTP/1.1 (\d+)", transport.output) == [b"200", b"400"]
+    assert transport.is_closed
+
+
+@pytest.mark.parametrize(("is_refused", "expected_status"), [(False, b"400"), (True, b"401")])
+def test_an_invalid_chunk_gets_one_response(server, is_refused, expected_status):
+    requests, connection, transport = server
+    connection.data_received(b"PUT /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n")
+    if is_refused:
+        requests[0].send_response(401, {})
+    connection.data_received(b"xyz\r\n")
+    assert re.findall(rb"HTTP/1.1 (\d+)", transport.output) == [expected_status]
+    assert transport.is_closed
 
 
 def test_an_offer_to_upgrade_is_ignored(server):

@@ -1,4 +1,4 @@
-"""Runs one target of `fuzzing` under atheris. Further arguments go to libFuzzer."""
+"""Runs one target under atheris. Further arguments go to libFuzzer."""
 
 import sys
 import tempfile
@@ -6,10 +6,11 @@ from pathlib import Path
 
 import atheris
 
-with atheris.instrument_imports(include=["protoblend"]):
-    from tests.support.fuzzing import TARGETS
+from tests.support.fuzzing import load_targets
 
-target = TARGETS[sys.argv[1]]
+with atheris.instrument_imports(include=["protoblend"]):
+    target = load_targets()[sys.argv[1]]
+
 with tempfile.TemporaryDirectory() as corpus_directory:
     for index, seed in enumerate(target.seeds):
         Path(corpus_directory, str(index)).write_bytes(seed)

@@ -1,0 +1,153 @@
+"""Fuzz targets for the files that users supply, and for a site's state."""
+
+import contextlib
+import io
+import os
+import tempfile
+import zipfile
+from pathlib import Path
+
+import numpy as np
+
+from protoblend.admin.errors import AdminError
+from protoblend.admin.provisioning.site_list import read_sites
+from protoblend.protocol import limits
+from protoblend.simulation.evaluation.fleet_csv import load_fleet_csv
+from protoblend.simulation.evaluation.fleet_file import load_fleet_file
+from protoblend.site.agent.rows import Row, RowReader
+from protoblend.site.encoder import create_encoder
+from protoblend.site.onnx_encoder import load_encoder
+from protoblend.site.state import record_log
+from tests.support.fleet_files import create_fleet_arrays
+from tests.support.fuzzing.target import Target
+from tests.support.onnx_models import build_model
+
+
+@contextlib.contextmanager
+def open_memory_file(content=b""):
+    """Yield the path of a file that holds `content`."""
+    with open(os.memfd_create("fuzzed"), "wb", buffering=0) as file:
+        file.write(content)
+        yield Path(f"/proc/self/fd/{file.fileno()}")
+
+
+def encode_archive(arrays, save=np.savez):
+    save(buffer := io.BytesIO(), **arrays)
+    return buffer.getvalue()
+
+
+def create_member_target(archive, name, check):
+    """Mutate the member `name` of a zip `archive`, whose checksum would refuse the mutation."""
+    with zipfile.ZipFile(io.BytesIO(archive)) as source:
+        members = {member: source.read(member) for member in source.namelist()}
+
+    def check_member(content):
+        with zipfile.ZipFile(buffer := io.BytesIO(), "w") as output:
+            for member, value in (members | {name: content}).items():
+                output.writestr(member, value)
+        return check(buffer.getvalue())
+
+    return Target([members[name]], check_member, 200)
+
+
+def check_encoder(content):
+    try:
+        with open_memory_file(content) as path:
+            encoder = load_encoder(path)
+    except ValueError:
+        return False
+    embeddings = encoder.encode(np.ones((2, encoder.feature_count)))
+    assert embeddings.shape == (2, encoder.dimension)
+    assert np.isfinite(embeddings).all()
+    return True
+
+
+def check_site_list(content):
+    try:
+        with open_memory_file(content) as path:
+            sites = read_sites(path)
+    except AdminError:
+        return False
+    assert all(site_id.isascii() and site_id.isprintable() for site_id in sites)
+    return True
+
+
+def create_fleet_check(load_fleet):
+    def check_fleet(content):
+        try:
+            with open_memory_file(content) as path:
+                fleet = load_fleet(path)
+        except ValueError:
+            return False
+        for site in map(fleet.load_site, range(fleet.site_count)):
+            assert len(site.train_features) == len(site.train_labels)
+            assert np.isfinite(site.train_features).all()
+            assert np.isfinite(site.test_features).all()
+            assert set(site.train_labels) <= set(range(limits.CLASS_COUNT))
+        return True
+
+    return check_fleet
+
+
+def check_agent_input(content):
+    """Both ways of parsing a row agree, and a valid row is finite and in range."""
+    results = []
+    for has_fast_path in True, False:
+        try:
+            reader = RowReader(io.StringIO(content.decode(errors="replace"), newline=None))
+        except ValueError:
+            return False
+        if not has_fast_path:
+            reader._parse_plain_row = lambda text: None
+        rows = [row for row in reader if isinstance(row, Row)]
+        results.append([row._replace(features=row.features.tolist()) for row in rows])
+    assert results[0] == results[1]
+    for row in rows:
+        assert np.isfinite(np.float32([*row.features, row.time or 0])).all()
+        assert row.label in (None, *range(limits.CLASS_COUNT))
+    return bool(rows)
+
+
+def create_site_state_target():
+    states = [{"a": b"1"}, {"a": b"1", "b": b"2"}, {"c": b"3"}]
+    with tempfile.TemporaryDirectory() as directory:
+        log = record_log.RecordLog(Path(directory))
+        for state in states:
+            log.save(state)
+        seed = Path(directory, record_log.FILE_NAMES[0]).read_bytes()
+
+    def check_site_state(content):
+        records = record_log.read_log(io.BytesIO(content), "fuzzed").records
+        assert records in [{}, *states]
+        return bool(records)
+
+    return Target([seed], check_site_state)
+
+
+AGENT_INPUTS = [
+    b"time,a,b,label\n2027/01/08 1:25 PM,0.5,-2e3,3\n20270108,1,4,\n1.8e12,1,4,0\n",
+    b'sep=;\nid;label;a;b;weather\n7;20;0,5;1;"wet"\n7;;1;2;dry\n',
+]
+SITE_LIST = b'Sites\nSite ID;room type;hardware\nbus-1;bus;"ap;1"\r\nbus-2;;\nbus-1;bus;\n'
+FLEET_CSV = (
+    b"site,time,hardware,tag_floor,label,a,b\nx,2027-01-08 09:00,ap,3,1,2,20\n"
+    b"x,2027-01-08 09:01,,,,1,10\ny,1799485200,ap,,4,8,-8e1\nx,2027-01-09T09:00:10Z,,,2,6,60\n"
+)
+ENCODER_ARRAYS = {"format": "protoblend-encoder", "format_version": 1} | create_encoder(
+    3
+).to_arrays()
+ENCODER_FILES = [encode_archive(ENCODER_ARRAYS, save) for save in (np.savez, np.savez_compressed)]
+FLEET_FILE = encode_archive(create_fleet_arrays(site_count=2, feature_count=1), np.savez_compressed)
+check_fleet_file = create_fleet_check(load_fleet_file)
+
+TARGETS = {
+    "agent-input": Target(AGENT_INPUTS, check_agent_input),
+    "site-state": create_site_state_target(),
+    "site-list": Target([SITE_LIST], check_site_list, 500),
+    "fleet-csv": Target([FLEET_CSV], create_fleet_check(load_fleet_csv), 300),
+    "fleet-file": Target([FLEET_FILE], check_fleet_file, 300),
+    "fleet-array": create_member_target(FLEET_FILE, "train_features.npy", check_fleet_file),
+    "encoder-file": Target(ENCODER_FILES, check_encoder, 400),
+    "encoder-array": create_member_target(ENCODER_FILES[0], "weights.npy", check_encoder),
+    "encoder-onnx": Target([build_model()], check_encoder, 100),
+}

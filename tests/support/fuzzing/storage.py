@@ -1,0 +1,137 @@
+"""Fuzz targets for what nodes store: segments, manifests, commands and checkpoints."""
+
+import contextlib
+import os
+
+import msgspec
+
+from protoblend.commit_log import commands
+from protoblend.commit_log.initial_state import create_initial_state
+from protoblend.commit_log.outcomes import Period, Tally
+from protoblend.commit_log.snapshots import decode_state, encode_state
+from protoblend.commit_log.voters import Membership, Voter
+from protoblend.protocol import uploads
+from protoblend.protocol.admin import AuditEntry, Cohort, NodeAddress
+from protoblend.protocol.reports import LabellingVisit
+from protoblend.protocol.rounds import Manifest, RoundSettings
+from protoblend.storage.records import encode_records, scan_records, split_records
+from tests.support.fuzzing.protocol import PAYLOADS
+from tests.support.fuzzing.target import Target
+
+# msgspec raises UnicodeDecodeError for a string that is not UTF-8.
+DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError)
+
+ADDRESS = NodeAddress(name="node1", host="127.0.0.1", port=1, peer_port=2)
+REFERENCES = [commands.UploadReference("bus-1", index, bytes(32), "a-1/2") for index in (1, 2)]
+COMMANDS = [
+    commands.CommitUploads(request_id=b"1", round=1, epoch=0, uploads=REFERENCES),
+    commands.ChangeSites(request_id=b"2", action="enroll", site_ids=["bus-1"]),
+    commands.IssueTokens(
+        request_id=b"7",
+        key_index=-1,
+        tokens=[commands.TokenRecord("bus-1", 1, bytes(16))],
+        cohorts={"bus-1": Cohort("bus", "ax200")},
+        audit=AuditEntry(0.0, "admin", "sites enroll", "bus-1"),
+    ),
+    commands.DeleteSites(request_id=b"8", site_ids=["bus-2"]),
+    commands.ChangeOperators(
+        request_id=b"9",
+        previous_revision=0,
+        operators={"admin": commands.Operator("admin", 0.0, bytes(16), bytes(32))},
+        site_key_count=1,
+    ),
+    commands.ChangeSettings(request_id=b"3", changes={"strategy": "fedapa"}),
+    commands.AdmitDisk(request_id=b"4", epoch=0, address=ADDRESS, disk_id="other"),
+    commands.RaiseVersions(request_id=b"a", epoch=0, versions=commands.NEWEST_VERSIONS),
+    commands.ImportTokens(request_id=b"b", tokens=[commands.TokenRecord("bus-1", 1, bytes(16))]),
+    commands.RemoveWorker(request_id=b"c", name="worker1"),
+    commands.RecordAudit(request_id=b"d", audit=AuditEntry(0.0, "admin", "rounds close", "1")),
+    commands.CloseRound(request_id=b"5", round=1, closed_at=600.0, is_scheduled=True),
+    commands.SealRound(request_id=b"6", round=1, epoch=0, manifest_digest=bytes(32)),
+    commands.RecordOutcomes(
+        request_id=b"7",
+        period=Period(1, 1, 1, 600.0, 600.0, ((("bus", "ap1"), Tally(1, 2, 1)), (None, Tally()))),
+        visits=[LabellingVisit("bus-1", "bus", "ap1", (0, 1), 1.5, "It has no labels")],
+    ),
+]
+
+
+def create_state(applied_commands=()):
+    membership = Membership(voters={"node1": Voter(ADDRESS, "disk")})
+    state = create_initial_state(RoundSettings(), membership, 0.0, None)
+    for command in applied_commands:
+        state.apply(command)
+    return state
+
+
+SEGMENT = b"".join(encode_records(PAYLOADS, 0)[0])
+
+
+def check_segment(content):
+    """Whatever precedes them, intact records are found, and every record matches its digest."""
+    with open(os.memfd_create("segment"), "wb", buffering=0) as file:
+        content += SEGMENT
+        locations = scan_records(file.fileno(), file.write(content))
+    records = {key: content[start : start + size] for key, (start, size) in locations.items()}
+    assert all(uploads.compute_digest(payload) == key for key, payload in records.items())
+    found_records = [
+        b"".join(encode_records({key: payload}, 0)[0]) for key, payload in records.items()
+    ]
+    # A fuzzer that traces comparisons can wrap an intact record in another valid one.
+    for key, payload in PAYLOADS.items():
+        assert any(
+            b"".join(encode_records({key: payload}, 0)[0]) in found for found in found_records
+        )
+    return True
+
+
+def check_manifest(payload):
+    try:
+        manifest = msgspec.msgpack.decode(payload, type=Manifest)
+    except DECODE_ERRORS:
+        return False
+    assert {len(digest) for digest in manifest.get_effective_digests().values()} <= {32}
+    assert manifest.get_site_receipts("bus-1").keys() <= set(manifest.sequences)
+    return True
+
+
+def check_command(entry):
+    """The command is applied, and the state can still be checkpointed."""
+    try:
+        command = commands.decode_command(entry)
+    except (*DECODE_ERRORS, RecursionError):
+        return False
+    state = create_state()
+    # Only nodes write commands, and their clocks are finite.
+    if not isinstance(command, commands.CloseRound) or abs(command.closed_at) < 1e300:
+        state.apply(command)
+    assert decode_state(encode_state(state)).round == state.round
+    return True
+
+
+def check_checkpoint(payload):
+    with contextlib.suppress(*DECODE_ERRORS):
+        state = decode_state(payload)
+        assert decode_state(encode_state(state)).sites == state.sites
+        return True
+    return False
+
+
+def check_segment_range(content):
+    """The reported size covers exactly the returned payloads."""
+    payloads, size_bytes = split_records(content)
+    assert split_records(content[:size_bytes]) == (payloads, size_bytes)
+    assert sum(map(len, payloads)) <= size_bytes <= len(content)
+    return bool(payloads)
+
+
+TARGETS = {
+    "segment": Target([SEGMENT], check_segment),
+    "segment-range": Target([SEGMENT], check_segment_range, 500),
+    "manifest": Target(
+        [msgspec.msgpack.encode(create_state(COMMANDS[:1]).open_round.build_manifest())],
+        check_manifest,
+    ),
+    "command": Target(list(map(commands.encode_command, COMMANDS)), check_command),
+    "checkpoint": Target([encode_state(create_state(COMMANDS))], check_checkpoint),
+}
