@@ -56,7 +56,7 @@ from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
 logger = logging.getLogger(__name__)
 
 _LIVE_ROUND_NICENESS = 1
-_OLD_ROUND_NICENESS = 10
+_OLD_ROUND_NICENESS = 8
 _MAX_KERNEL_RETRY_SECONDS = 300
 
 
@@ -136,7 +136,7 @@ class Node:
         self._kernel_detail = "compiling and checking the aggregation kernel"
         thread_count = config.compute_thread_count or len(os.sched_getaffinity(0))
         live_pool = ComputePool(thread_count, _LIVE_ROUND_NICENESS, self.is_kernel_verified)
-        old_pool = ComputePool(1, _OLD_ROUND_NICENESS, self.is_kernel_verified)
+        old_pool = ComputePool(thread_count, _OLD_ROUND_NICENESS, self.is_kernel_verified)
         cache = BlendCache(data_directory / "blend-cache.sqlite")
         self.inputs = RoundInputs(self.follower, self.reader, self.archive, buffer)
         self.owners = Owners(self.heartbeats, self.create_heartbeat)
@@ -166,7 +166,11 @@ class Node:
         )
         self.front_ends = FrontEndPool(bundle, dispatcher.handle_call, self.metrics)
         self.sites = SiteLifecycle(
-            self.front_ends, self.follower, self._delivery, self.role.get_waiting_reason
+            self.front_ends,
+            self.follower,
+            self.scheduler,
+            self._delivery,
+            self.role.get_waiting_reason,
         )
 
     async def start(self) -> list[Loop]:

@@ -4,15 +4,18 @@ A record is the magic bytes, a u32 payload size, the payload's SHA-256 and the p
 skips a torn or damaged record and resumes at the next magic bytes, so damage stays local.
 """
 
+import hashlib
 import os
 import struct
 from collections.abc import Mapping
 
-from protoblend.protocol.uploads import compute_digest
-
 _MAGIC = b"\xf7PBSEG1\n"
 _HEADER = struct.Struct("<8sI32s")
 _SEARCH_SIZE_BYTES = 1 << 16
+# A thread that releases the GIL waits up to 0.5 ms for it behind a busy event loop. So a scan reads
+# large blocks, and hashes in parts below the size at which hashlib releases the GIL.
+_BLOCK_SIZE_BYTES = 4 << 20
+_HASH_PART_SIZE_BYTES = 2047
 
 # Payloads by digest.
 Records = Mapping[bytes, bytes]
@@ -31,10 +34,32 @@ def encode_records(records: Records, offset: int) -> tuple[list[bytes], Location
     return parts, locations
 
 
+def _hash_holding_gil(payload: bytes | memoryview) -> bytes:
+    if len(payload) > _BLOCK_SIZE_BYTES:
+        return hashlib.sha256(payload).digest()
+    view, hasher = memoryview(payload), hashlib.sha256()
+    for start in range(0, len(view), _HASH_PART_SIZE_BYTES):
+        hasher.update(view[start : start + _HASH_PART_SIZE_BYTES])
+    return hasher.digest()
+
+
+class _BlockReader:
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor = descriptor
+        self._block, self._offset = memoryview(b""), 0
+
+    def read_bytes(self, offset: int, size_bytes: int) -> memoryview:
+        """Return fewer than `size_bytes` at the end of the file."""
+        if not 0 <= offset - self._offset <= len(self._block) - size_bytes:
+            block = os.pread(self._descriptor, max(size_bytes, _BLOCK_SIZE_BYTES), offset)
+            self._block, self._offset = memoryview(block), offset
+        return self._block[offset - self._offset :][:size_bytes]
+
+
 def read_payload(descriptor: int, digest: bytes, location: tuple[int, int]) -> bytes | None:
     """Return the payload at `location`, or None if it does not match `digest`."""
     payload = os.pread(descriptor, location[1], location[0])
-    return payload if compute_digest(payload) == digest else None
+    return payload if _hash_holding_gil(payload) == digest else None
 
 
 def split_records(content: bytes) -> tuple[list[bytes], int]:
@@ -53,16 +78,16 @@ def split_records(content: bytes) -> tuple[list[bytes], int]:
 
 def scan_records(descriptor: int, file_size_bytes: int) -> Locations:
     """Return the location of every intact record."""
-    locations = {}
+    locations, reader = {}, _BlockReader(descriptor)
     offset, search_offset = 0, 1
     while offset < file_size_bytes:
-        header = os.pread(descriptor, _HEADER.size, offset)
+        header = bytes(reader.read_bytes(offset, _HEADER.size))
         magic, size_bytes, digest = _HEADER.unpack(header.ljust(_HEADER.size))
         location = (offset + _HEADER.size, size_bytes)
         if (
             magic == _MAGIC
             and sum(location) <= file_size_bytes
-            and read_payload(descriptor, digest, location) is not None
+            and _hash_holding_gil(reader.read_bytes(*location)) == digest
         ):
             locations[digest] = location
             # A torn record passes its check if the next one begins with its missing bytes.

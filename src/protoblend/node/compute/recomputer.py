@@ -1,8 +1,9 @@
 """Recomputes blends of rounds before the newest: one round at a time, at the lowest priority."""
 
 import asyncio
+import contextlib
 import itertools
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from typing import TypeVar
 
 from protoblend.aggregation import PreparedRound
@@ -15,6 +16,8 @@ from protoblend.storage.blend_cache import BlendCache
 
 _Result = TypeVar("_Result")
 
+_KEEP_PREPARED_SECONDS = 10.0
+
 
 class BlendRecomputer:
     def __init__(
@@ -26,6 +29,8 @@ class BlendRecomputer:
         self._cache = cache
         # Bounds memory to one old round.
         self._lock = asyncio.Lock()
+        self._prepared: dict[int, PreparedRound] = {}
+        self._expiry: asyncio.TimerHandle | None = None
         self._requested: dict[int, set[str]] = {}
         self._batches: dict[int, asyncio.Task[dict[str, Blend]]] = {}
 
@@ -42,28 +47,50 @@ class BlendRecomputer:
     async def run_on_round(
         self, round_number: int, function: Callable[[PreparedRound], _Result]
     ) -> _Result:
+        async with self._open_round(round_number) as prepared:
+            return await self._pool.run(function, prepared)
+
+    @contextlib.asynccontextmanager
+    async def _open_round(self, round_number: int) -> AsyncIterator[PreparedRound]:
+        """The round stays prepared for a while, because the sites that need it ask one by one."""
         async with self._lock:
-            data = await self._inputs.load_round(round_number)
-            return await self._pool.run(lambda: function(data.prepare(thread_count=1)))
+            if self._expiry is not None:
+                self._expiry.cancel()
+            if round_number not in self._prepared:
+                self._prepared.clear()
+                data = await self._inputs.load_round(round_number)
+                prepared = await self._pool.run(data.prepare, self._pool.thread_count)
+                self._prepared[round_number] = prepared
+            try:
+                yield self._prepared[round_number]
+            finally:
+                loop = asyncio.get_running_loop()
+                self._expiry = loop.call_later(_KEEP_PREPARED_SECONDS, self._prepared.clear)
 
     async def _compute_batch(self, round_number: int) -> dict[str, Blend]:
         requested = self._requested[round_number]
-        latest_rounds = self._follower.state.latest_rounds
-        # Preparing the round costs more than one tile, so fill the tile with sites that may ask.
-        prefetch_site_ids = [
-            site_id for site_id, latest in latest_rounds.items() if latest == round_number
-        ]
 
-        def compute_blends(prepared: PreparedRound) -> list[Blend]:
-            site_ids = requested.copy().union(
-                itertools.islice(prefetch_site_ids, prepared.tile_size)
-            )
-            blends = prepared.compute_blends(sorted(site_ids))
+        def compute_tile(prepared: PreparedRound, site_ids: list[str]) -> list[Blend]:
+            blends = prepared.compute_blends(site_ids)
             self._cache.put_blends(blends)
             return blends
 
         try:
-            blends = await self.run_on_round(round_number, compute_blends)
-            return {blend.site_id: blend for blend in blends}
+            is_prepared = round_number in self._prepared
+            async with self._open_round(round_number) as prepared:
+                site_ids, size = set(requested), prepared.tile_size
+                if not is_prepared:
+                    # Preparing cost more than one tile does, so add a tile of sites that may ask.
+                    latest_rounds = self._follower.state.latest_rounds.items()
+                    absent = (site for site, latest in latest_rounds if latest == round_number)
+                    site_ids.update(itertools.islice(absent, size))
+                ordered = prepared.sort_sites(site_ids)
+                tiles = await asyncio.gather(
+                    *(
+                        self._pool.run(compute_tile, prepared, ordered[start : start + size])
+                        for start in range(0, len(ordered), size)
+                    )
+                )
+            return {blend.site_id: blend for tile in tiles for blend in tile}
         finally:
             del self._batches[round_number], self._requested[round_number]

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable
 
+from protoblend.node.compute.scheduler import Scheduler
 from protoblend.node.delivery.long_poll import Delivery
 from protoblend.node.gateway.messages import STATUS_INTERVAL_SECONDS
 from protoblend.node.gateway.supervisor import STOPPING_REASON, FrontEndPool
@@ -13,6 +14,9 @@ from protoblend.replication.follower import LogFollower
 _HANDOVER_SECONDS = 1.0
 _DRAIN_TIMEOUT_SECONDS = 4.0
 _DRAIN_STEP_SECONDS = 0.05
+# For this long after an outage, a round that is slow to load goes before the sites' requests.
+_RECOVERY_SECONDS = 15.0
+_SLOW_LOAD_SECONDS = 0.5
 
 
 class SiteLifecycle:
@@ -20,13 +24,16 @@ class SiteLifecycle:
         self,
         front_ends: FrontEndPool,
         follower: LogFollower,
+        scheduler: Scheduler,
         delivery: Delivery,
         get_waiting_reason: Callable[[], str | None],
     ) -> None:
         self._front_ends = front_ends
         self._follower = follower
+        self._scheduler = scheduler
         self._delivery = delivery
         self._get_waiting_reason = get_waiting_reason
+        self._outage_time = time.monotonic()
 
     async def publish_status(self) -> None:
         """Send the status, and wait until the next one is due."""
@@ -48,7 +55,15 @@ class SiteLifecycle:
 
     def _send_status(self) -> None:
         state = self._follower.current_state
-        self._front_ends.send_statuses(
-            state.open_round.record if state else None,
-            self._get_waiting_reason() or self._follower.failure,
-        )
+        record = state.open_round.record if state else None
+        self._front_ends.send_statuses(record, self._get_unavailable_reason())
+
+    def _get_unavailable_reason(self) -> str | None:
+        if reason := self._get_waiting_reason() or self._follower.failure:
+            self._outage_time = time.monotonic()
+            return reason
+        # A request that is held times out, and its client comes back with a new handshake.
+        is_recovering = time.monotonic() - self._outage_time < _RECOVERY_SECONDS
+        if is_recovering and self._scheduler.get_preparing_seconds() > _SLOW_LOAD_SECONDS:
+            return "this node is loading the newest closed round"
+        return None
