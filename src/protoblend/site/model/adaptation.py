@@ -23,9 +23,9 @@ from protoblend.site.model.unlabelled import RUN_LENGTH
 _ITERATION_COUNT = 3
 _OFFSET_STEP_COUNT = 3
 # A residual holds the signal of every wrong assignment, so it counts as this part of a contrast.
-_RESIDUAL_WEIGHT = 0.17
+_RESIDUAL_WEIGHT = 0.4
 # Before any assignment, differences of consecutive rows stand in for noise, with this weight.
-_DIFFERENCE_WEIGHT = 0.08
+_DIFFERENCE_WEIGHT = 0.05
 _DIFFERENCE_SHARE = 0.8
 # The variance of the offset along the curve, relative to that of the noise, if the offset across
 # the curve is as large as the noise.
@@ -35,16 +35,17 @@ _INITIAL_CONCENTRATION, _CONCENTRATION = 5.0, 60.0
 # Before any assignment, the share of the empty room also has this variance.
 _EMPTY_SHARE_VARIANCE = 0.03
 # The class prior counts as this many independent rows: for the offset, and for the decision.
-_OFFSET_PRIOR_WEIGHT, _DECISION_PRIOR_WEIGHT = 8.0, 150.0
+_OFFSET_PRIOR_WEIGHT, _DECISION_PRIOR_WEIGHT = 5.0, 600.0
 # The prior covariance of the drift between classes, in units of the noise variance.
 _DRIFT_KERNEL = 0.006 * (CLASS_KERNELS[1] + CLASS_KERNELS[2] + 0.1 * CLASS_KERNELS[5])
-_UNCERTAINTY_WEIGHT = 0.03
+_UNCERTAINTY_WEIGHT = 0.1
 _GAIN_SHRINKAGE = 0.5
 # The inverse temperature of the decision. Errors of the means make the likelihood overconfident.
-_SHARPNESS, _ASSIGNMENT_SHARPNESS = 0.3, 0.6
+_SHARPNESS, _ASSIGNMENT_SHARPNESS = 0.35, 0.7
 _MIN_PRIOR_SHARE = 0.2
-_PERSISTENCE_EXPONENT = 2.0
-_LEVEL_EXPONENT = 0.25
+_PERSISTENCE_EXPONENT = 1.25
+_OFFSET_EXPONENT = 0.5
+_LEVEL_EXPONENT = 0.4
 # Quiet rows are empty only if the others are this part of the way to the occupied classes.
 _MIN_EMPTY_SEPARATION = 0.15
 # The offset along the curve is fully estimated from this many runs of a count, and if the rows
@@ -157,7 +158,7 @@ class _Geometry:
         residual = mean_row - self.center
         explained = self.shrink_offset(residual, 100 * _compute_covariance(self.prior), 1.0)
         across = np.square(self.metric.whiten_noise(explained)).mean()
-        return float(_OFFSET_VARIANCE * np.sqrt(across) * self.noise_level)
+        return float(_OFFSET_VARIANCE * across**_OFFSET_EXPONENT * self.noise_level)
 
     def shrink_offset(self, residual: Floats, covariance: Floats, variance: float) -> Floats:
         """Return the posterior offset, given the mean row's `residual` from the expected one.

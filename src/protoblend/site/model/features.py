@@ -16,6 +16,8 @@ _MAX_DEVIATION = 30.0
 # The scale of a feature ignores this share of the rows on either side.
 _TRIMMED_SHARE = 0.01
 _MAX_ROW_COUNT = 512
+# Magnitudes are compressed only if a fifth of them vary by this factor. Others are near normal.
+_MIN_RANGE_RATIO = 1.5
 # A row is a glitch if most of its values are this many times as far out as in the typical row.
 _GLITCH_RATIO = 15.0
 _MIN_RELATIVE_NOISE = 0.1
@@ -66,7 +68,7 @@ def fit_scaler(labelled: Rows, unlabelled: Rows, blend_means: Floats) -> Feature
     # A column that is constant in each part can differ between them, and still says nothing.
     is_used = np.any([part.min(axis=0) < part.max(axis=0) for part in parts], axis=0)
     is_used &= ~_find_monotonic_columns(sequence)
-    is_logarithmic = all(is_magnitude_data(part) for part in parts)
+    is_logarithmic = all(map(is_magnitude_data, parts)) and any(map(_varies_widely, parts))
     scaler = FeatureScaler(is_used, is_logarithmic, np.zeros(1), np.ones(1))
     means, variances = [], []
     for part in parts:
@@ -95,6 +97,11 @@ def remove_glitches(rows: Rows) -> Rows:
     )
     is_far = (distances > _GLITCH_RATIO * typical) & (typical > 0)
     return rows[np.flatnonzero(is_far.mean(axis=1) <= 0.5)]
+
+
+def _varies_widely(rows: Rows) -> bool:
+    low, high = np.quantile(rows[:: 1 + len(rows) // 128].astype(np.float64), [0.1, 0.9], axis=0)
+    return bool(np.mean(high > _MIN_RANGE_RATIO * low) > 0.2)
 
 
 def _compute_trimmed_range(rows: Rows) -> Floats:

@@ -11,7 +11,7 @@ import numpy as np
 from protoblend.site.model.arrays import Floats
 
 # The diagonal has the weight _LOADING + _LOADING_PER_DIMENSION * dimension / row count.
-_LOADING = 0.2
+_LOADING = 0.1
 _LOADING_PER_DIMENSION = 1.3
 # Without data, noise has this share of a feature's variance, with the weight of this many rows.
 _PRIOR_VARIANCE, _PRIOR_ROW_COUNT = 0.1, 1.0

@@ -7,11 +7,11 @@ from protoblend.site.model.arrays import ClassMeans, Floats, Integers, compute_s
 # Of the kernels that smooth the site's histogram, in counts.
 _BANDWIDTHS = np.array([0.01, 1.5, 4.0])
 _ITERATION_COUNT = 10
-_PEER_WEIGHT = 1.0
+_PEER_WEIGHT = 0.1
 # Occupancy changes, so no count in the range is ruled out however many samples lack it.
-_UNIFORM_SHARE = 0.05
+_UNIFORM_SHARE = 0.08
 # The prior probability that the site's room holds as many people as its peers' rooms.
-_FULL_RANGE_PROBABILITY = 0.3
+_FULL_RANGE_PROBABILITY = 0.8
 
 
 def estimate_class_prior(labels: Integers, blend: ClassMeans | None, class_count: int) -> Floats:
