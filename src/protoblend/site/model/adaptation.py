@@ -29,7 +29,7 @@ _DIFFERENCE_WEIGHT = 0.05
 _DIFFERENCE_SHARE = 0.8
 # The variance of the offset along the curve, relative to that of the noise, if the offset across
 # the curve is as large as the noise.
-_OFFSET_VARIANCE = 5.0
+_OFFSET_VARIANCE = 400.0
 # The class frequencies vary like those of this many draws: before any assignment, and after.
 _INITIAL_CONCENTRATION, _CONCENTRATION = 5.0, 60.0
 # Before any assignment, the share of the empty room also has this variance.
@@ -44,7 +44,7 @@ _GAIN_SHRINKAGE = 0.5
 _SHARPNESS, _ASSIGNMENT_SHARPNESS = 0.35, 0.7
 _MIN_PRIOR_SHARE = 0.2
 _PERSISTENCE_EXPONENT = 1.25
-_OFFSET_EXPONENT = 0.5
+_OFFSET_EXPONENT = 2
 _LEVEL_EXPONENT = 0.4
 # Quiet rows are empty only if the others are this part of the way to the occupied classes.
 _MIN_EMPTY_SEPARATION = 0.15

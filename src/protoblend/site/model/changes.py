@@ -10,7 +10,7 @@ from protoblend.site.model.unlabelled import RUN_LENGTH
 _CHANGE_RATIO = 1.5
 _MIN_RUN_COUNT = 2
 # A device was moved if all of its latest runs are this far from the labelled means, likewise.
-_MOVE_RATIO = 1.5
+_MOVE_RATIO = 0.9
 MOVE_ROW_COUNT = 12 * RUN_LENGTH
 # Counts move a row along about this many directions.
 _CURVE_RANK = 3

@@ -31,6 +31,7 @@ from protoblend.site.model.fitting import (
     Validation,
     choose_blend,
     detect_move,
+    find_class_mean_rows,
     fit_classifier,
     validate_blends,
 )
@@ -47,7 +48,7 @@ from protoblend.site.model.state import (
     import_arrays,
     import_records,
 )
-from protoblend.site.model.unlabelled import UnlabelledRows
+from protoblend.site.model.unlabelled import UnlabelledRows, find_flat_rows
 
 # The model adds PEERS_ONLY_TAG, MODE_TAG and GAIN_TAG.
 MAX_SITE_TAG_COUNT = MAX_TAG_COUNT - 3
@@ -188,7 +189,12 @@ class SiteModel:
     def find_sensor_faults(self, features: ArrayLike) -> Booleans:
         """Mark the rows of a stuck or dead sensor. Call it before `add_unlabelled_rows`."""
         rows = convert_features(features, self.encoder.feature_count)
-        return self._state.unlabelled.find_faults(rows)
+        is_dead = find_flat_rows(rows)
+        if is_dead.any():
+            is_dead[is_dead] = ~find_class_mean_rows(
+                self._collect_data(), self._convert_features(rows[is_dead])
+            )
+        return is_dead | self._state.unlabelled.find_stuck_rows(rows)
 
     def set_encoder(self, encoder: FeatureEncoder) -> None:
         """Switch to another encoder. The samples stay, and so do blends that can be decoded."""

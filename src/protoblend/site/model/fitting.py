@@ -6,7 +6,15 @@ import numpy as np
 
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.model.adaptation import LabelledModel, adapt_discriminant, fit_discriminant
-from protoblend.site.model.arrays import ClassMeans, Floats, Integers, Rows
+from protoblend.site.model.arrays import (
+    Booleans,
+    ClassMeans,
+    Floats,
+    Integers,
+    Rows,
+    compute_class_means,
+    compute_squared_distances,
+)
 from protoblend.site.model.calibration import Calibration, Whitener, fit_calibration
 from protoblend.site.model.changes import MOVE_ROW_COUNT, find_last_change, measure_move
 from protoblend.site.model.classifier import CountClassifier, Discriminant
@@ -83,6 +91,18 @@ def detect_move(data: SiteData) -> float:
     if (data.labels > 0).sum() < _MIN_MOVE_SAMPLE_COUNT or len(data.unlabelled) < MOVE_ROW_COUNT:
         return False
     return _ScaledSite(data._replace(unlabelled=data.unlabelled[-MOVE_ROW_COUNT:])).detect_move()
+
+
+def find_class_mean_rows(data: SiteData, rows: Rows) -> Booleans:
+    """Mark the `rows` that are less than half a step from a mean of the samples or the blend."""
+    is_near = np.zeros(len(rows), bool)
+    own = compute_class_means(data.rows.astype(np.float64), data.labels)
+    for means in (own.means, *([data.history.latest.means] if data.history else [])):
+        if len(means) > 1:
+            squared_step = np.median(np.square(np.diff(means, axis=0)).sum(axis=1))
+            distances = compute_squared_distances(rows - means[0], means - means[0])
+            is_near |= distances.min(axis=1) < squared_step / 4
+    return is_near
 
 
 def choose_blend(data: SiteData) -> ClassMeans | None:
@@ -179,7 +199,7 @@ class _ScaledSite:
         self._own = ClassMeans(keys % CLASS_COUNT, counts.astype(np.float64), means)
         self._occupied_scatter = Scatter(matrices[0], row_counts[0])
         self._scatter = Scatter(matrices[1], row_counts.sum())
-        self.noise_scales = np.sqrt((np.diag(matrices[1]) + 0.1) / (row_counts.sum() + 1))
+        self.noise_scales = np.sqrt((np.diag(matrices[0]) + 0.1) / (row_counts[0] + 1))
 
     def _choose_blend(self) -> None:
         """Choose the candidate that explains the samples best, or else has the most support."""

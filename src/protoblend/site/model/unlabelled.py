@@ -60,16 +60,16 @@ class UnlabelledRows(NamedTuple):
         """Return how many more accepted rows cause the next refresh; at least 1."""
         return _find_refresh_indices(self.total_row_count)[1] - self.total_row_count
 
-    def find_faults(self, features: NDArray[np.float32]) -> Booleans:
-        """Mark the rows of a stuck or dead sensor, if `features` continue the stream."""
-        return (self._count_repeats(features) >= _STUCK_REPEAT_COUNT) | _find_dead_rows(features)
+    def find_stuck_rows(self, features: NDArray[np.float32]) -> Booleans:
+        """Mark the rows of a stuck sensor, if `features` continue the stream."""
+        return self._count_repeats(features) >= _STUCK_REPEAT_COUNT
 
     def add_rows(self, features: NDArray[np.float32]) -> "UnlabelledRows":
-        """Return the state after `features`. Repeated and dead rows are not accepted."""
+        """Return the state after `features`. Repeated and flat rows are not accepted."""
         if not len(features):
             return self
         repeat_counts = self._count_repeats(features)
-        accepted = np.flatnonzero((repeat_counts == 0) & ~_find_dead_rows(features))
+        accepted = np.flatnonzero((repeat_counts == 0) & ~find_flat_rows(features))
         total_row_count = self.total_row_count + len(accepted)
         indices = np.append(self.rows["index"], np.arange(self.total_row_count, total_row_count))
         current_index, next_index = _find_refresh_indices(total_row_count)
@@ -93,7 +93,7 @@ class UnlabelledRows(NamedTuple):
         return np.asarray(positions - np.maximum.accumulate(starts))
 
 
-def _find_dead_rows(features: NDArray[np.float32]) -> Booleans:
+def find_flat_rows(features: NDArray[np.float32]) -> Booleans:
     """Mark the rows in which every feature has the same value, such as 0 or a saturated one."""
     is_flat = (features == features[:, :1]).all(axis=1)
     return np.asarray(is_flat & (features.shape[1] >= _MIN_CHECKED_FEATURE_COUNT))

@@ -115,7 +115,7 @@ def test_feature_units_and_offsets_do_not_matter():
         model = SiteModel(ENCODER)
         model.add_samples((features + 100) * scales, labels)
         maes.append(np.abs(model.predict((test_features + 100) * scales) - test_labels).mean())
-    assert maes[1:3] == pytest.approx([maes[0]] * 2, abs=0.02)
+    assert maes[1:3] == pytest.approx([maes[0]] * 2, abs=0.005)
     assert maes[3] < 1.3 * maes[0]
 
 

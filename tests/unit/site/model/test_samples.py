@@ -54,3 +54,59 @@ def test_class_is_published_in_blocks_of_three():
         counts.append(model.build_upload().sample_counts)
     assert counts == [(), (), (3,), (3,), (3,), (6,), (6,)]
     assert model.build_upload().get_prototypes().tolist() == [[2.5]]
+
+
+@pytest.mark.parametrize("times", [None, np.arange(5)])
+def test_sample_that_is_added_again_changes_nothing(times):
+    model, labels = SiteModel(create_encoder(SAMPLE_COUNT)), [2, 2, 2, 2, 7]
+    assert model.add_samples(ONE_HOT[:5], labels, times) == 5
+    records = dict(model.export_records())
+    for later_times in (None, np.arange(5), 100 + np.arange(5)):
+        assert model.add_samples(ONE_HOT[:5], labels, later_times) == 0
+    assert dict(model.export_records()) == records
+    assert model.build_upload().sample_counts == (3,)
+
+
+def test_evicted_sample_is_still_recognized_after_a_restart(monkeypatch):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 30)
+    model = SiteModel(create_encoder(SAMPLE_COUNT))
+    model.add_samples(ONE_HOT, np.zeros(SAMPLE_COUNT))
+    assert len(model.get_samples()[1]) <= 30
+    restored = SiteModel.from_records(model.export_records())
+    assert restored.add_samples(ONE_HOT, np.zeros(SAMPLE_COUNT)) == 0
+
+
+def test_corrected_label_replaces_the_sample_and_is_never_published():
+    model = SiteModel(create_encoder(SAMPLE_COUNT))
+    model.add_samples(ONE_HOT[:8], [1, 1, 1, 1, 1, 1, 4, 4])
+    assert model.add_samples(ONE_HOT[:1], [4]) == 1
+    upload = model.build_upload()
+    assert (upload.classes, upload.sample_counts) == ((1,), (3,))
+    assert not upload.get_prototypes()[0, :3].any()
+    assert model.add_samples(ONE_HOT[:1], [1]) == 0
+
+
+@pytest.mark.parametrize("sample_count", [3, 6, 60])
+@pytest.mark.parametrize("value", [9999.0, -1e30])
+def test_corrupt_value_enters_no_prototype(sample_count, value):
+    features = np.random.default_rng(0).normal(10, 1, (sample_count, 16))
+    features[1, 5] = value
+    model = SiteModel(create_encoder(16))
+    model.add_samples(features, np.zeros(sample_count))
+    upload = model.build_upload()
+    assert sum(upload.sample_counts) == sample_count - 3
+    assert (np.abs(upload.get_prototypes() - 10) < 3).all()
+
+
+def test_window_is_bounded_keeps_a_rare_class_and_ignores_batch_size():
+    features = np.arange(12_000.0)[:, None]
+    labels = np.append([20] * 5, np.arange(11_995) % 3)
+    whole, split = SiteModel(create_encoder(1)), SiteModel(create_encoder(1))
+    whole.add_samples(features, labels)
+    for start in range(0, len(labels), 701):
+        split.add_samples(features[start : start + 701], labels[start : start + 701])
+    assert dict(whole.export_records()) == dict(split.export_records())
+    kept_features, kept_labels, _ = whole.get_samples()
+    assert len(kept_labels) <= samples.WINDOW_SIZE
+    assert (kept_labels == 20).sum() == 5
+    assert np.median(kept_features) > 8000

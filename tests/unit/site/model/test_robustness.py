@@ -1,0 +1,124 @@
+"""Faulty columns, faulty blends, corrections, capacity, intervals and moved devices."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from protoblend.protocol.blends import FleetDeviations
+from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG
+from protoblend.site.encoder import create_encoder
+from protoblend.site.model import SiteModel
+from tests.support.toy_site import ALL_CLASSES, FEATURE_COUNT, ToySite, create_blend
+
+ENCODER = create_encoder(FEATURE_COUNT)
+PEER_MEANS, UNLIKE_MEANS = ToySite(seed=99).means, ToySite(cohort=1).means
+JITTER = np.random.default_rng(0).normal(0, 0.01, 600)
+# The values of one more column in 200 samples and 400 later rows.
+COLUMNS = {
+    "clock": 1.8e9 + 30 * np.arange(600),
+    "wrapping counter": np.arange(600) % 256,
+    "identifier": np.repeat([17, 18], [200, 400]),
+    "null subcarrier": np.repeat([14_000, 15_000], [200, 400]),
+    "noisy null subcarrier": np.repeat([14_000, 15_000], [200, 400]) + JITTER,
+}
+
+
+@pytest.mark.parametrize("adapts", [False, True])
+@pytest.mark.parametrize("name", COLUMNS)
+def test_column_that_is_no_signal_decides_no_count(name, adapts):
+    features, labels = ToySite().draw(600)
+    # A labelling visit goes through the counts in order, so a clock predicts its labels.
+    order = np.append(np.argsort(labels[:200]), np.arange(200, 600))
+    features, labels, maes = features[order], labels[order], []
+    for rows in (features, np.column_stack([features, COLUMNS[name]])):
+        model = SiteModel(create_encoder(rows.shape[1]))
+        model.add_samples(rows[:200], labels[:200])
+        if adapts:
+            model.add_unlabelled_rows(rows[200:])
+        maes.append(np.abs(model.predict(rows[200:]) - labels[200:]).mean())
+    assert maes[1] < maes[0] + 0.05
+
+
+@pytest.mark.parametrize("scale", [1e15, 1e37, np.nan])
+@pytest.mark.parametrize("sample_count", [0, 60])
+def test_no_blend_breaks_a_site(scale, sample_count):
+    site = ToySite()
+    model = site.train(sample_count)
+    model.add_unlabelled_rows(site.draw(200)[0])
+    mae = site.compute_mae(model)
+    blend = create_blend(ENCODER, PEER_MEANS)
+    prototypes = (scale * blend.get_prototypes()).tobytes()
+    deviations = FleetDeviations(True, np.full(FEATURE_COUNT, scale, "<f4").tobytes(), b"\x7f" * 48)
+    model.apply_blend(
+        msgspec.structs.replace(blend, prototypes=prototypes, fleet_deviations=deviations)
+    )
+    assert site.compute_mae(model) <= mae + 0.01
+    model = SiteModel.from_records(model.export_records())
+    model.apply_blend(create_blend(ENCODER, site.means, round=2))
+    assert site.compute_mae(model) < 0.5
+
+
+@pytest.mark.parametrize(("room_type", "digest"), [("bus", "a"), ("classroom", "b")])
+def test_corrected_tags_or_settings_void_a_better_supported_blend(room_type, digest):
+    site, model = ToySite(), SiteModel(ENCODER)
+    for tag, blend, settings_digest in (
+        ("classroom", create_blend(ENCODER, UNLIKE_MEANS, support=500.0), "a"),
+        (room_type, create_blend(ENCODER, site.means, round=2, support=20.0), digest),
+    ):
+        model.build_upload({"room_type": tag})
+        model.apply_blend(msgspec.structs.replace(blend, settings_digest=settings_digest))
+    assert site.compute_mae(model) < 0.5
+
+
+def test_counts_stay_within_the_capacity_and_the_known_range():
+    site = ToySite()
+    rows, model = site.draw(300)[0], site.train(100, ALL_CLASSES[:9])
+    assert np.max(model.estimate_counts(rows)) == 8
+    model.capacity = 5
+    assert np.max(model.estimate_counts(rows)) == 5
+    with pytest.raises(ValueError, match="capacity is 0"):
+        model.capacity = 0
+
+
+def test_interval_covers_most_rows_and_is_narrow():
+    site = ToySite()
+    site.means /= 3
+    model, (rows, labels) = site.train(200), site.draw(500)
+    model.add_unlabelled_rows(rows)
+    low, high = model.predict_interval(rows)
+    assert np.mean((low <= labels) & (labels <= high)) > 0.75
+    assert np.mean(high - low) < 4
+
+
+def test_moved_device_stops_publishing_but_a_gain_change_does_not():
+    site, other_site = ToySite(), ToySite(seed=5)
+    site.means += 10
+    model = site.train(100)
+    model.add_unlabelled_rows(1.26 * site.draw(512)[0])
+    assert not model.is_moved
+    model.add_unlabelled_rows(10 + 3 * other_site.means[0] + other_site.draw(512)[0])
+    upload = model.build_upload()
+    assert (model.is_moved, upload.tags[MODE_TAG], upload.classes) == (True, "moved", ())
+
+
+def test_adaptation_survives_an_unlabelled_empty_room():
+    site = ToySite()
+    model = site.train(150, ALL_CLASSES[1:])
+    mae = site.compute_mae(model, ALL_CLASSES[1:])
+    model.add_unlabelled_rows(site.draw(512, np.append(ALL_CLASSES[1:], np.zeros(180, int)))[0])
+    assert site.compute_mae(model, ALL_CLASSES[1:]) < mae + 0.15
+
+
+def test_site_falls_back_when_its_latest_samples_reject_the_blend():
+    site, model = ToySite(), SiteModel(ENCODER)
+    model.add_samples(*site.draw(140, ALL_CLASSES[::4]))
+    model.add_samples(*site.draw(60, ALL_CLASSES[2::4]))
+    rows = site.draw(200)[0]
+    local_counts = model.predict(rows)
+    # The peers are right on the classes of the earlier samples, and wrong between them.
+    means = PEER_MEANS.copy()
+    means[1:20:4], means[2::4] = PEER_MEANS[2::4], PEER_MEANS[1:20:4]
+    model.apply_blend(create_blend(ENCODER, means))
+    tags = model.build_upload().tags
+    assert (tags[MODE_TAG], float(tags[GAIN_TAG]) < 0) == ("fallback", True)
+    assert np.array_equal(model.predict(rows), local_counts)
