@@ -1,5 +1,7 @@
 # Adapting to unlabelled rows
 
+This describes the estimator of release 0.1.0. [recorded-csi.md](recorded-csi.md) has its successor.
+
 ## Problem
 
 In the `drift` scenario of `latent`, sharing made 19% of sites worse by over 0.05 MAE, although it
@@ -179,7 +181,7 @@ window. Only the final noise model needs all samples. The models for the calibra
 for the folds now take 384 evenly spaced contrasts, which also bounds their order. Contrasts and the
 eigenvalue shrinkage run in blocks, the window is not copied to float64, a complete basis whitens
 with one product, and an encoder with orthonormal rows is inverted without a decomposition (0.5 s at
-start). These were measured together; [the docs](../docs/algorithm.md#cost-at-a-site) have the result.
+start). These were measured together.
 
 The adaptation's noise estimates have a total order of 720 at most. Above that it moves only the
 means and the prior, which helps `peer` (0.734 to 0.705) and costs `none` (0.910 to 0.916) on a very

@@ -1,5 +1,7 @@
 # The site model
 
+This describes the estimator of release 0.1.0. [recorded-csi.md](recorded-csi.md) has its successor.
+
 ## Problem
 
 A site has 20 to 200 labelled samples of 21 classes, in up to 1,024 dimensions, and a blend of

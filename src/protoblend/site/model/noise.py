@@ -12,7 +12,7 @@ from protoblend.site.model.arrays import Floats
 
 # The diagonal has the weight _LOADING + _LOADING_PER_DIMENSION * dimension / row count.
 _LOADING = 0.1
-_LOADING_PER_DIMENSION = 1.3
+_LOADING_PER_DIMENSION = 1.0
 # Without data, noise has this share of a feature's variance, with the weight of this many rows.
 _PRIOR_VARIANCE, _PRIOR_ROW_COUNT = 0.1, 1.0
 _MIN_RECURSION_ORDER = 32

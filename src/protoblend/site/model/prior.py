@@ -10,6 +10,8 @@ _ITERATION_COUNT = 10
 _PEER_WEIGHT = 0.1
 # Occupancy changes, so no count in the range is ruled out however many samples lack it.
 _UNIFORM_SHARE = 0.08
+# Above the room's likely capacity, that share fades once the site has this many samples.
+_FLOOR_SAMPLE_COUNT = 200.0
 # The prior probability that the site's room holds as many people as its peers' rooms.
 _FULL_RANGE_PROBABILITY = 0.8
 
@@ -49,7 +51,9 @@ def estimate_class_prior(labels: Integers, blend: ClassMeans | None, class_count
         # The first candidate needs no labels, and starts with the weight of one run for each class.
         weights += np.append(_PEER_WEIGHT * class_count, np.full(len(weights) - 1, 0.5))
         weights /= weights.sum()
-    return np.asarray((1 - _UNIFORM_SHARE) * (weights @ candidates) + _UNIFORM_SHARE * uniform)
+    floor = np.maximum(in_range / in_range[0], 1 / (1 + len(labels) / _FLOOR_SAMPLE_COUNT) ** 2)
+    prior = (1 - _UNIFORM_SHARE) * (weights @ candidates) + _UNIFORM_SHARE * uniform * floor
+    return np.asarray(prior / prior.sum())
 
 
 def _estimate_range_weights(frequencies: Floats, run_counts: Integers) -> Floats:

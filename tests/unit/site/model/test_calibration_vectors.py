@@ -1,4 +1,4 @@
-"""The published vectors match both the site model and the steps in docs/algorithm.md."""
+"""The published vectors match the site model and the steps in docs/algorithm-reference.md."""
 
 import json
 from pathlib import Path
