@@ -14,7 +14,6 @@ from protoblend.site.model.estimator import SiteModel
 from protoblend.site.model.samples import WINDOW_SIZE
 from protoblend.site.model.unlabelled import MAX_ROW_COUNT
 
-# The cost does not grow steadily with the sample count: fewer samples need more folds.
 _SAMPLE_COUNTS = (180, 480, 980, WINDOW_SIZE)
 _NOISE_FACTOR_COUNT = 8
 
@@ -34,7 +33,6 @@ def _measure_round(feature_count: int, sample_count: int) -> tuple[float, float]
     labels = rng.integers(CLASS_COUNT, size=sample_count + MAX_ROW_COUNT)
     features = means[labels] + 5 * rng.normal(size=(len(labels), feature_count))
     features += rng.normal(size=(len(labels), _NOISE_FACTOR_COUNT)) @ factors
-    # A blend that gains little costs the most, because the site then often pools two counters.
     prototypes = (means + 4 * rng.normal(size=means.shape)).astype("<f4")
     classes, support = tuple(range(CLASS_COUNT)), (50.0,) * CLASS_COUNT
 

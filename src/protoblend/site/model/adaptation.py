@@ -20,43 +20,40 @@ from protoblend.site.model.empty_room import EmptyRoom, compute_empty_evidence, 
 from protoblend.site.model.noise import Metric, Scatter, estimate_metric
 from protoblend.site.model.unlabelled import RUN_LENGTH
 
+# journal/recorded-csi.md has the effect of each constant.
 _ITERATION_COUNT = 3
 _OFFSET_STEP_COUNT = 3
-# A residual holds the signal of every wrong assignment, so it counts as this part of a contrast.
+# A residual holds the signal of every wrong assignment, so it counts as this part of a sample.
 _RESIDUAL_WEIGHT = 0.4
-# Before any assignment, differences of consecutive rows stand in for noise, with this weight.
-_DIFFERENCE_WEIGHT = 0.05
-_DIFFERENCE_SHARE = 0.8
-# The variance of the offset along the curve, relative to that of the noise, if the offset across
-# the curve is as large as the noise.
-_OFFSET_VARIANCE = 400.0
+# Before any assignment, this share of the differences of consecutive rows stands in for noise.
+_DIFFERENCE_SHARE, _DIFFERENCE_WEIGHT = 0.8, 0.05
+# Relative to the noise, the offset's variance along the curve is this multiple of the square of
+# its variance across the curve: a small drift is nearly ignored, and a large one fully removed.
+_OFFSET_VARIANCE = 200.0
 # The class frequencies vary like those of this many draws: before any assignment, and after.
-_INITIAL_CONCENTRATION, _CONCENTRATION = 5.0, 60.0
+_INITIAL_CONCENTRATION, _CONCENTRATION = 5.0, 35.0
 # Before any assignment, the share of the empty room also has this variance.
 _EMPTY_SHARE_VARIANCE = 0.03
 # The class prior counts as this many independent rows: for the offset, and for the decision.
-_OFFSET_PRIOR_WEIGHT, _DECISION_PRIOR_WEIGHT = 5.0, 600.0
-# The prior covariance of the drift between classes, in units of the noise variance.
-_DRIFT_KERNEL = 0.006 * (CLASS_KERNELS[1] + CLASS_KERNELS[2] + 0.1 * CLASS_KERNELS[5])
-_UNCERTAINTY_WEIGHT = 0.1
+_OFFSET_PRIOR_WEIGHT, _DECISION_PRIOR_WEIGHT = 2.5, 600.0
+# The offset along the curve is fully estimated from this many runs of a count, and if the rows
+# have this share of the variance that the class prior implies.
+_FULL_RUN_COUNT, _FULL_VARIANCE_SHARE = 16.0, 0.3
+# The prior covariance of the drift between classes, in units of the noise variance. This share of
+# the labelled means' uncertainty is added to it.
+_DRIFT_KERNEL = 0.005 * (CLASS_KERNELS[1] + CLASS_KERNELS[2] + 0.1 * CLASS_KERNELS[5])
+_UNCERTAINTY_SHARE = 0.1
 _GAIN_SHRINKAGE = 0.5
-# The inverse temperature of the decision. Errors of the means make the likelihood overconfident.
-_SHARPNESS, _ASSIGNMENT_SHARPNESS = 0.35, 0.7
-_MIN_PRIOR_SHARE = 0.2
-_PERSISTENCE_EXPONENT = 1.25
-_OFFSET_EXPONENT = 2
+# Inverse temperatures, at a noise level of 1. Errors of the means make likelihoods overconfident.
+_SHARPNESS, _ASSIGNMENT_SHARPNESS = 0.29, 0.7
 _LEVEL_EXPONENT = 0.4
 # Quiet rows are empty only if the others are this part of the way to the occupied classes.
 _MIN_EMPTY_SEPARATION = 0.15
-# The offset along the curve is fully estimated from this many runs of a count, and if the rows
-# have this share of the variance that the class prior implies.
-_FULL_RUN_COUNT = 16.0
-_FULL_VARIANCE_SHARE = 0.3
-_PERSISTENCE_GRID = np.array([0, 0.2, 0.4, 0.5, 0.6, 0.7, 0.8, 0.85, 0.9, 0.95, 0.99])
-_MIN_LIKELIHOOD = 1e-4
 # If the rows reach this much farther above their median than below it, they may be mostly empty.
-_MIN_SKEW_RATIO = 1.8
-_MOSTLY_EMPTY_SHARE = 0.85
+_MIN_SKEW_RATIO, _MOSTLY_EMPTY_SHARE = 1.8, 0.85
+_PERSISTENCE_GRID = np.array([0, 0.2, 0.4, 0.5, 0.6, 0.7, 0.8, 0.85, 0.9, 0.95, 0.99])
+_PERSISTENCE_EXPONENT = 1.35
+_MIN_LIKELIHOOD = 1e-4
 
 
 class LabelledModel(NamedTuple):
@@ -72,49 +69,51 @@ class LabelledModel(NamedTuple):
     mean_errors: Floats
     min_variances: Floats
 
+    def estimate_metric(self, scatter: Scatter) -> Metric:
+        return estimate_metric(scatter, self.mean_errors, self.min_variances)
+
 
 def fit_discriminant(model: LabelledModel) -> Discriminant:
     """Return the discriminant of a site that has no unlabelled rows."""
-    metric = estimate_metric(model.scatter, model.mean_errors, model.min_variances)
-    return _Geometry(model.estimate_means(metric)[0], metric, model.prior).build_discriminant()
+    metric = model.estimate_metric(model.scatter)
+    return _Geometry(model.estimate_means(metric)[0], metric, model.prior).build_discriminant(
+        _SHARPNESS
+    )
 
 
 def adapt_discriminant(model: LabelledModel, rows: Floats) -> tuple[Discriminant, EmptyRoom | None]:
     """Return the discriminant after adaptation to `rows`, which are in time order."""
-    scatter = model.scatter.add_rows(_select_differences(rows), _DIFFERENCE_WEIGHT)
-    metric = estimate_metric(scatter, model.mean_errors, model.min_variances)
-    labelled = _Geometry(model.estimate_means(metric)[0], metric, model.prior)
-    empty_room = find_empty_room(rows, *labelled.compute_occupancy_axis())
+    mixture, current, empty_room = _start_mixture(model, rows)
     scatter = model.occupied_scatter if empty_room else model.scatter
-
-    priors = [model.prior]
-    if empty_room is None and _is_skewed(rows @ labelled.compute_count_axis()[0]):
-        # A second start, for an empty room that is frequent but not quieter than other counts.
-        priors.append(
-            np.append(
-                _MOSTLY_EMPTY_SHARE,
-                (1 - _MOSTLY_EMPTY_SHARE) * model.prior[1:] / model.prior[1:].sum(),
-            )
-        )
-    mixtures = [_Mixture(rows, prior, empty_room) for prior in priors]
-    starts = [
-        (mixture, mixture.fit_offset(mixture.start(labelled), labelled)) for mixture in mixtures
-    ]
-    mixture, current = max(starts, key=lambda start: start[1].compute_log_likelihood(rows))
-    del starts, mixtures
     for iteration in range(_ITERATION_COUNT):
-        if iteration:
-            current = mixture.fit_offset(current, labelled)
         mixture.assign_runs(current)
-        noise = scatter.add_rows(mixture.compute_residuals(current), _RESIDUAL_WEIGHT)
-        metric = estimate_metric(noise, model.mean_errors, model.min_variances)
+        residuals = mixture.compute_residuals(current)
+        metric = model.estimate_metric(scatter.add_rows(residuals, _RESIDUAL_WEIGHT))
         if iteration == 0:
             means, uncertainty = model.estimate_means(metric)
         labelled = _Geometry(means, metric, model.prior)
         current = mixture.update_means(labelled, uncertainty)
-    # The next rows may show other counts, as in the morning.
-    prior = (1 - _MIN_PRIOR_SHARE) * current.prior + _MIN_PRIOR_SHARE * model.prior
-    return _Geometry(current.means, metric, prior).build_discriminant(), empty_room
+        if iteration < _ITERATION_COUNT - 1:
+            current = mixture.fit_offset(current, labelled)
+    return current.build_discriminant(_SHARPNESS), empty_room
+
+
+def _start_mixture(
+    model: LabelledModel, rows: Floats
+) -> tuple["_Mixture", "_Geometry", EmptyRoom | None]:
+    """Find the empty room and a first offset, in a metric that needs no assignments."""
+    metric = model.estimate_metric(
+        model.scatter.add_rows(_select_differences(rows), _DIFFERENCE_WEIGHT)
+    )
+    labelled = _Geometry(model.estimate_means(metric)[0], metric, model.prior)
+    empty_room = find_empty_room(rows, *labelled.compute_occupancy_axis())
+    priors = [model.prior]
+    if empty_room is None and _is_skewed(rows @ labelled.compute_count_axis()[0]):
+        # A second start, for an empty room that is frequent but not quieter than other counts.
+        priors.append(_replace_empty_share(model.prior, _MOSTLY_EMPTY_SHARE))
+    mixtures = [_Mixture(rows, prior, empty_room) for prior in priors]
+    starts = [(item, item.fit_offset(item.start(labelled), labelled)) for item in mixtures]
+    return *max(starts, key=lambda start: start[1].compute_log_likelihood(rows)), empty_room
 
 
 class _Geometry:
@@ -130,8 +129,8 @@ class _Geometry:
         # The variance of the noise along the curve, in whitened units.
         self.noise_level = (prior @ noise + 1e-12) / (prior @ np.diag(self.products) + 1e-12)
 
-    def build_discriminant(self, sharpness: float | None = None) -> Discriminant:
-        factor = (sharpness or _SHARPNESS) / self.noise_level**_LEVEL_EXPONENT
+    def build_discriminant(self, sharpness: float) -> Discriminant:
+        factor = sharpness / self.noise_level**_LEVEL_EXPONENT
         biases = -factor * (self.discriminants @ self.center + np.diag(self.products) / 2)
         return Discriminant(self.means, factor * self.discriminants, biases + np.log(self.prior))
 
@@ -158,7 +157,7 @@ class _Geometry:
         residual = mean_row - self.center
         explained = self.shrink_offset(residual, 100 * _compute_covariance(self.prior), 1.0)
         across = np.square(self.metric.whiten_noise(explained)).mean()
-        return float(_OFFSET_VARIANCE * across**_OFFSET_EXPONENT * self.noise_level)
+        return float(_OFFSET_VARIANCE * across**2 * self.noise_level)
 
     def shrink_offset(self, residual: Floats, covariance: Floats, variance: float) -> Floats:
         """Return the posterior offset, given the mean row's `residual` from the expected one.
@@ -181,9 +180,10 @@ class _Mixture:
         if empty_room:
             # The share of the empty room is then known.
             share = np.clip(self._is_quiet.mean(), 0.01, 0.99)
-            occupied = np.append(0, prior[1:] / prior[1:].sum())
-            prior = np.append(share, (1 - share) * occupied[1:])
-            self._covariance = (1 - share) ** 2 * _compute_covariance(occupied)
+            prior = _replace_empty_share(prior, share)
+            self._covariance = (1 - share) ** 2 * _compute_covariance(
+                _replace_empty_share(prior, 0)
+            )
         self._prior = prior
         self._assignments = np.tile(prior, (len(rows), 1))
         # The probability that a row keeps the count of the row before it, beyond chance.
@@ -235,7 +235,7 @@ class _Mixture:
             np.vdot(weights, counts[:, None] * shape) + 1.0
         )
         means = means + _GAIN_SHRINKAGE * self._variety * gain * shape
-        kernel = _DRIFT_KERNEL[: len(counts), : len(counts)] + _UNCERTAINTY_WEIGHT * uncertainty
+        kernel = _DRIFT_KERNEL[: len(counts), : len(counts)] + _UNCERTAINTY_SHARE * uncertainty
         kernel = self._variety * centering @ kernel @ centering.T
         posterior = np.linalg.solve(kernel * counts + np.eye(len(counts)), kernel)
         means += posterior @ (sums - counts[:, None] * means)
@@ -275,6 +275,10 @@ class _Mixture:
 def _compute_covariance(probabilities: Floats) -> Floats:
     """Return the covariance of one draw's class indicators."""
     return np.diag(probabilities) - np.outer(probabilities, probabilities)
+
+
+def _replace_empty_share(prior: Floats, share: float) -> Floats:
+    return np.append(share, (1 - share) * prior[1:] / prior[1:].sum())
 
 
 def _compute_occupancy_contrast(prior: Floats) -> Floats:

@@ -33,15 +33,15 @@ def find_last_change(rows: Floats, curve: Floats, noise_scales: Floats) -> int:
     return 0
 
 
-def measure_move(
+def is_other_room(
     rows: Floats, origin: Floats, curve: Floats, noise_scales: Floats, gains: Floats
-) -> float:
-    """Return a number above 1 if `rows` are not from the room whose `curve` passes `origin`.
+) -> bool:
+    """Return whether `rows` are not from the room whose `curve` passes `origin`.
 
     `noise_scales` are those of the samples, and `gains` the directions in which a gain moves a row.
     """
     if rows.shape[1] < _MIN_DIMENSION:
-        return 0.0
+        return False
     run_means, deviations = _summarize_runs(rows, noise_scales)
     limit = np.sqrt(_MAX_FEATURE_RATIO)
     directions = np.concatenate([_compute_axes(curve / deviations), gains / deviations])
@@ -49,7 +49,7 @@ def measure_move(
     # A few faulty features must not leak into the others through the projection.
     is_typical = np.abs(offsets).min(axis=0) <= limit * max(np.median(np.abs(offsets)), 1.0)
     residuals = _remove_directions(offsets[:, is_typical], directions[:, is_typical])
-    return float(np.square(residuals).mean(axis=1).min() / _MOVE_RATIO)
+    return bool(np.square(residuals).mean(axis=1).min() > _MOVE_RATIO)
 
 
 def _summarize_runs(rows: Floats, noise_scales: Floats) -> tuple[Floats, Floats]:

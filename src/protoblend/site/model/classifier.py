@@ -16,8 +16,9 @@ from protoblend.site.model.empty_room import (
 )
 from protoblend.site.model.features import FeatureScaler
 
-# The posterior median minimizes the expected absolute error. The others bound the 80% interval.
-_QUANTILES = np.array([0.5, 0.1, 0.9])
+# The posterior median minimizes the expected absolute error. The others bound the 80% interval,
+# with a margin for a shift of all counts, which the posterior does not include.
+_QUANTILES = np.array([0.5, 0.08, 0.92])
 # A row is scored without the adaptation if that reduces its log misfit by this much.
 _UNADAPTED_MARGIN = 0.4
 # Bounds temporary memory.

@@ -13,7 +13,7 @@ _DENSEST_SHARE = 0.02
 _QUIET_RANGE = 1.0
 _MIN_GAP = 1.6
 # The log likelihood ratios of an empty room, given a quiet row and given any other row.
-_QUIET_EVIDENCE, _LOUD_EVIDENCE = 4.0, -1.6
+_QUIET_EVIDENCE, _LOUD_EVIDENCE = 8.0, -3.0
 
 
 class EmptyRoom(NamedTuple):

@@ -144,7 +144,7 @@ class SiteModel:
     def is_moved(self) -> bool:
         """Whether the recent rows are not from the room in which the samples were labelled."""
         if self._fit.is_moved is None:
-            self._fit = self._fit._replace(is_moved=detect_move(self._collect_data()) > 1)
+            self._fit = self._fit._replace(is_moved=detect_move(self._collect_data()))
         return bool(self._fit.is_moved)
 
     def add_samples(

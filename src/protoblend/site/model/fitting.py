@@ -16,7 +16,7 @@ from protoblend.site.model.arrays import (
     compute_squared_distances,
 )
 from protoblend.site.model.calibration import Calibration, Whitener, fit_calibration
-from protoblend.site.model.changes import MOVE_ROW_COUNT, find_last_change, measure_move
+from protoblend.site.model.changes import MOVE_ROW_COUNT, find_last_change, is_other_room
 from protoblend.site.model.classifier import CountClassifier, Discriminant
 from protoblend.site.model.features import FeatureScaler, fit_scaler, remove_glitches
 from protoblend.site.model.history import BlendHistory
@@ -86,7 +86,7 @@ def fit_classifier(data: SiteData, unadapted: CountClassifier | None = None) -> 
     return CountClassifier(site.scaler, *adapt_discriminant(site.build_model(), rows), unadapted)
 
 
-def detect_move(data: SiteData) -> float:
+def detect_move(data: SiteData) -> bool:
     """Return whether the latest unlabelled rows are not from the room of the samples."""
     if (data.labels > 0).sum() < _MIN_MOVE_SAMPLE_COUNT or len(data.unlabelled) < MOVE_ROW_COUNT:
         return False
@@ -173,13 +173,13 @@ class _ScaledSite:
         parts = [part.means for part in (self._own, self._blend) if part and len(part.labels)]
         return np.concatenate([means - means.mean(axis=0) for means in parts])
 
-    def detect_move(self) -> float:
+    def detect_move(self) -> bool:
         unlabelled = self._data.unlabelled
         # A gain multiplies magnitudes, and adds to decibels.
-        level = np.median(unlabelled, axis=0).astype(np.float64)
+        level = np.median(self._data.rows[-MOVE_ROW_COUNT:], axis=0).astype(np.float64)
         gains = self.scaler.scale_differences(np.array([level, np.ones_like(level)]), level)
         rows, origin = self.scaler.scale_rows(unlabelled), self._own.means.mean(axis=0)
-        return measure_move(rows, origin, self.compute_curve(), self.noise_scales, gains)
+        return is_other_room(rows, origin, self.compute_curve(), self.noise_scales, gains)
 
     def _summarize_samples(self) -> None:
         """Compute the groups' means and the noise, one group at a time to bound memory."""

@@ -11,12 +11,11 @@ import numpy as np
 from protoblend.site.model.arrays import Floats
 
 # The diagonal has the weight _LOADING + _LOADING_PER_DIMENSION * dimension / row count.
-_LOADING = 0.1
-_LOADING_PER_DIMENSION = 1.0
+_LOADING = 0.15
+_LOADING_PER_DIMENSION = 0.9
 # Without data, noise has this share of a feature's variance, with the weight of this many rows.
 _PRIOR_VARIANCE, _PRIOR_ROW_COUNT = 0.1, 1.0
 _MIN_RECURSION_ORDER = 32
-_NORM = 1.0
 
 
 class Scatter(NamedTuple):
@@ -55,6 +54,7 @@ def estimate_metric(scatter: Scatter, mean_errors: Floats, min_variances: Floats
     """Return the metric of the noise in `scatter` plus the outer products of `mean_errors`."""
     dimension, row_count = len(min_variances), scatter.row_count + _PRIOR_ROW_COUNT
     covariance = scatter.matrix / row_count
+    del scatter
     variances = np.maximum(
         np.diag(covariance) + _PRIOR_VARIANCE * _PRIOR_ROW_COUNT / row_count, min_variances
     )
@@ -63,19 +63,21 @@ def estimate_metric(scatter: Scatter, mean_errors: Floats, min_variances: Floats
     loaded = mean_errors.T @ mean_errors
     loaded += covariance
     loaded.flat[:: dimension + 1] += loading * variances
-    loaded /= (1 + loading) ** _NORM
-    whitening = _invert_triangular(np.asarray(np.linalg.cholesky(loaded), np.float64)).T
+    loaded /= 1 + loading
+    loaded[:] = np.linalg.cholesky(loaded)
+    whitening = _invert_triangular(loaded).T
     noise_level = np.einsum("ij,ij", covariance @ whitening, whitening) / dimension
     return Metric(whitening, covariance, float(noise_level))
 
 
 def _invert_triangular(lower: Floats) -> Floats:
-    """Invert by blocks, with an eighth of the arithmetic of `np.linalg.inv`."""
+    """Invert in place and by blocks, with an eighth of the arithmetic of `np.linalg.inv`."""
     if len(lower) <= _MIN_RECURSION_ORDER:
-        return np.asarray(np.linalg.inv(lower), np.float64)
+        lower[:] = np.linalg.inv(lower)
+        return lower
     first, second = slice(len(lower) // 2), slice(len(lower) // 2, None)
-    inverse = np.zeros_like(lower)
-    inverse[first, first] = _invert_triangular(lower[first, first])
-    inverse[second, second] = _invert_triangular(lower[second, second])
-    inverse[second, first] = -inverse[second, second] @ lower[second, first] @ inverse[first, first]
-    return inverse
+    upper_left = _invert_triangular(lower[first, first])
+    lower[second, first] = (
+        -_invert_triangular(lower[second, second]) @ lower[second, first] @ upper_left
+    )
+    return lower

@@ -7,11 +7,12 @@ from protoblend.site.model.arrays import ClassMeans, Floats, Integers, compute_s
 # Of the kernels that smooth the site's histogram, in counts.
 _BANDWIDTHS = np.array([0.01, 1.5, 4.0])
 _ITERATION_COUNT = 10
-_PEER_WEIGHT = 0.1
+# The candidate that needs no labels starts with the weight of this many runs.
+_PEER_RUN_COUNT = 2.0
 # Occupancy changes, so no count in the range is ruled out however many samples lack it.
-_UNIFORM_SHARE = 0.08
+_UNIFORM_SHARE = 0.12
 # Above the room's likely capacity, that share fades once the site has this many samples.
-_FLOOR_SAMPLE_COUNT = 200.0
+_FLOOR_SAMPLE_COUNT = 100.0
 # The prior probability that the site's room holds as many people as its peers' rooms.
 _FULL_RANGE_PROBABILITY = 0.8
 
@@ -33,7 +34,8 @@ def estimate_class_prior(labels: Integers, blend: ClassMeans | None, class_count
     in_range = _estimate_range_weights(candidates[0], counts)
     held_out = candidates = candidates * in_range
     run_count = counts.sum()
-    if run_count > 1:
+    # A visit that stages each count once says nothing about their frequencies.
+    if counts.max() > 1:
         classes = np.arange(class_count)
         gaps = (classes[:, None] - classes) / _BANDWIDTHS[:, None, None]
         smoothers = np.exp(-np.square(gaps) / 2)
@@ -48,8 +50,7 @@ def estimate_class_prior(labels: Integers, blend: ClassMeans | None, class_count
     weights = np.ones(len(candidates))
     for _ in range(_ITERATION_COUNT):
         weights *= held_out @ (counts / (weights @ held_out + 1e-12))
-        # The first candidate needs no labels, and starts with the weight of one run for each class.
-        weights += np.append(_PEER_WEIGHT * class_count, np.full(len(weights) - 1, 0.5))
+        weights += np.append(_PEER_RUN_COUNT, np.full(len(weights) - 1, 0.5))
         weights /= weights.sum()
     floor = np.maximum(in_range / in_range[0], 1 / (1 + len(labels) / _FLOOR_SAMPLE_COUNT) ** 2)
     prior = (1 - _UNIFORM_SHARE) * (weights @ candidates) + _UNIFORM_SHARE * uniform * floor

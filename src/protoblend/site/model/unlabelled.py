@@ -16,7 +16,7 @@ RUN_LENGTH = 16
 MAX_ROW_COUNT = 512
 MAX_SPAN = 8192
 RECENT_ROW_COUNT = 64
-# The sample is refreshed when the stream has grown by about an eighth, within these limits.
+# The sample is refreshed often until it is full, and then twice while the stream doubles.
 _MIN_REFRESH_INTERVAL, _MAX_REFRESH_INTERVAL = 32, 1024
 # A sensor is stuck from this repetition of one row on.
 _STUCK_REPEAT_COUNT = 3
@@ -101,8 +101,9 @@ def find_flat_rows(features: NDArray[np.float32]) -> Booleans:
 
 def _find_refresh_indices(row_count: int) -> tuple[int, int]:
     """Return the stream lengths of the last refresh and of the next one."""
-    interval = (1 << row_count.bit_length()) // 16
-    interval = min(max(interval, _MIN_REFRESH_INTERVAL), _MAX_REFRESH_INTERVAL)
+    interval = _MIN_REFRESH_INTERVAL
+    if row_count >= MAX_ROW_COUNT:
+        interval = min((1 << row_count.bit_length()) // 4, _MAX_REFRESH_INTERVAL)
     last_index = row_count // interval * interval
     return last_index, last_index + interval
 

@@ -82,7 +82,7 @@ def test_counts_stay_within_the_capacity_and_the_known_range():
 
 def test_interval_covers_most_rows_and_is_narrow():
     site = ToySite()
-    site.means /= 3
+    site.means /= 1.5
     model, (rows, labels) = site.train(200), site.draw(500)
     model.add_unlabelled_rows(rows)
     low, high = model.predict_interval(rows)
@@ -111,14 +111,13 @@ def test_adaptation_survives_an_unlabelled_empty_room():
 
 def test_site_falls_back_when_its_latest_samples_reject_the_blend():
     site, model = ToySite(), SiteModel(ENCODER)
-    model.add_samples(*site.draw(140, ALL_CLASSES[::4]))
-    model.add_samples(*site.draw(60, ALL_CLASSES[2::4]))
+    site.means /= 30
+    model.add_samples(*site.draw(140, [2]))
+    model.add_samples(*site.draw(60, [1, 2]))
     rows = site.draw(200)[0]
     local_counts = model.predict(rows)
-    # The peers are right on the classes of the earlier samples, and wrong between them.
-    means = PEER_MEANS.copy()
-    means[1:20:4], means[2::4] = PEER_MEANS[2::4], PEER_MEANS[1:20:4]
-    model.apply_blend(create_blend(ENCODER, means))
+    # With so weak a signal, the peers' much fuller rooms would decide the counts.
+    model.apply_blend(create_blend(ENCODER, site.means))
     tags = model.build_upload().tags
     assert (tags[MODE_TAG], float(tags[GAIN_TAG]) < 0) == ("fallback", True)
     assert np.array_equal(model.predict(rows), local_counts)
