@@ -22,16 +22,17 @@ from protoblend.site.model.unlabelled import RUN_LENGTH
 
 # journal/recorded-csi.md has the effect of each constant.
 _ITERATION_COUNT = 3
-_OFFSET_STEP_COUNT = 3
+_OFFSET_STEP_COUNT = 5
 # A residual holds the signal of every wrong assignment, so it counts as this part of a sample.
 _RESIDUAL_WEIGHT = 0.4
 # Before any assignment, this share of the differences of consecutive rows stands in for noise.
-_DIFFERENCE_SHARE, _DIFFERENCE_WEIGHT = 0.8, 0.05
+# Their weight is this multiple of the rows' autocorrelation: shuffled rows differ by their signal.
+_DIFFERENCE_SHARE, _DIFFERENCE_WEIGHT = 0.8, 0.07
 # Relative to the noise, the offset's variance along the curve is this multiple of the square of
 # its variance across the curve: a small drift is nearly ignored, and a large one fully removed.
 _OFFSET_VARIANCE = 200.0
 # The class frequencies vary like those of this many draws: before any assignment, and after.
-_INITIAL_CONCENTRATION, _CONCENTRATION = 5.0, 35.0
+_INITIAL_CONCENTRATION, _CONCENTRATION = 5.0, 55.0
 # Before any assignment, the share of the empty room also has this variance.
 _EMPTY_SHARE_VARIANCE = 0.03
 # The class prior counts as this many independent rows: for the offset, and for the decision.
@@ -45,7 +46,7 @@ _DRIFT_KERNEL = 0.005 * (CLASS_KERNELS[1] + CLASS_KERNELS[2] + 0.1 * CLASS_KERNE
 _UNCERTAINTY_SHARE = 0.1
 _GAIN_SHRINKAGE = 0.5
 # Inverse temperatures, at a noise level of 1. Errors of the means make likelihoods overconfident.
-_SHARPNESS, _ASSIGNMENT_SHARPNESS = 0.29, 0.7
+_SHARPNESS, _UNADAPTED_SHARPNESS, _ASSIGNMENT_SHARPNESS = 0.29, 0.45, 0.7
 _LEVEL_EXPONENT = 0.4
 # Quiet rows are empty only if the others are this part of the way to the occupied classes.
 _MIN_EMPTY_SEPARATION = 0.15
@@ -76,9 +77,8 @@ class LabelledModel(NamedTuple):
 def fit_discriminant(model: LabelledModel) -> Discriminant:
     """Return the discriminant of a site that has no unlabelled rows."""
     metric = model.estimate_metric(model.scatter)
-    return _Geometry(model.estimate_means(metric)[0], metric, model.prior).build_discriminant(
-        _SHARPNESS
-    )
+    labelled = _Geometry(model.estimate_means(metric)[0], metric, model.prior)
+    return labelled.build_discriminant(_UNADAPTED_SHARPNESS)
 
 
 def adapt_discriminant(model: LabelledModel, rows: Floats) -> tuple[Discriminant, EmptyRoom | None]:
@@ -102,9 +102,7 @@ def _start_mixture(
     model: LabelledModel, rows: Floats
 ) -> tuple["_Mixture", "_Geometry", EmptyRoom | None]:
     """Find the empty room and a first offset, in a metric that needs no assignments."""
-    metric = model.estimate_metric(
-        model.scatter.add_rows(_select_differences(rows), _DIFFERENCE_WEIGHT)
-    )
+    metric = model.estimate_metric(_add_differences(model.scatter, rows))
     labelled = _Geometry(model.estimate_means(metric)[0], metric, model.prior)
     empty_room = find_empty_room(rows, *labelled.compute_occupancy_axis())
     priors = [model.prior]
@@ -290,11 +288,14 @@ def _is_skewed(positions: Floats) -> bool:
     return bool(high - median > _MIN_SKEW_RATIO * (median - low))
 
 
-def _select_differences(rows: Floats) -> Floats:
-    """Return the smaller differences of consecutive rows, scaled like the noise of one row."""
+def _add_differences(scatter: Scatter, rows: Floats) -> Scatter:
+    """Return `scatter` with the smaller differences of consecutive `rows`."""
     differences = np.diff(rows, axis=0) / np.sqrt(2)
-    sizes = np.square(differences) @ (1 / (np.square(differences).mean(axis=0) + 1e-12))
-    return np.asarray(differences[sizes <= np.quantile(sizes, _DIFFERENCE_SHARE)])
+    variances = np.square(differences).mean(axis=0) + 1e-12
+    autocorrelation = max(1 - np.mean(variances / (rows.var(axis=0) + 1e-12)), 0.0)
+    sizes = np.square(differences) @ (1 / variances)
+    is_small = sizes <= np.quantile(sizes, _DIFFERENCE_SHARE)
+    return scatter.add_rows(differences[is_small], float(_DIFFERENCE_WEIGHT * autocorrelation))
 
 
 def _smooth_runs(likelihoods: Floats, prior: Floats, persistence: float) -> Floats:

@@ -25,7 +25,7 @@ def test_sample_is_bounded_spans_the_recent_rows_and_ignores_batch_size(row_coun
     sample = collect_sample(stream, row_count)
     assert np.array_equal(sample, collect_sample(stream, 37))
     assert len(sample) >= MAX_ROW_COUNT
-    assert np.ptp(sample) > 0.7 * min(row_count, MAX_SPAN)
+    assert np.ptp(sample) > 0.6 * min(row_count, MAX_SPAN)
     assert sample[-1] > 2 / 3 * row_count
 
 

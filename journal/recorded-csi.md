@@ -1,0 +1,105 @@
+# A site model for recorded CSI
+
+## Problem
+
+On the Wi-CaL recordings (Choi and others, 2022), tested on another day, the estimator of release
+0.1.0 was worse than a constant: MAE 2.2 to 4.1 on `links` against 2.0. On the `latent` and
+`multipath` generators it was near the oracle. One estimator had to do both.
+
+## Method
+
+NumPy prototypes, then the real code, on cached cases: Wi-CaL `links`, `days` and `paper`, variants
+with 80% to 90% empty rows, and 60 sites of each generator scenario. Constants came from a coordinate
+search on the mean log ratio to each case's goal, and were then rounded by hand. The search used seeds
+0 to 2 and 10 to 13 of the splits, and generator seeds 1 and 7. **No room or day was left out:** seeds
+change only the labels and the order of rows, so the Wi-CaL figures are those of development data.
+The generators, which share every constant, are the only independent constraint.
+
+"0", "10", "30" and "100" are `links` by labels. Prototype tables use an idealized blend (all other
+sites, aligned, cut to the room's range) and differ in other settings, so compare within a row.
+
+## Each idea by itself
+
+| Idea | Case | Without | With |
+|---|---|---|---|
+| Fleet deviations in the metric | 0 / 10 / 30 | 1.88 / 1.18 / 1.14 | 1.35 / 1.14 / 1.13 |
+| `arcsinh` of magnitudes, at the site | 0 / 10 / 30 | 1.48 / 1.23 / 1.16 | 1.35 / 1.14 / 1.13 |
+| The empty room as a dense cluster | 0 / 30, mostly empty; `motion`, mostly empty | 0.97 / 0.81; 1.87 | 0.37 / 0.49; 0.66 |
+| The same | 0 / 30 | 1.43 / 1.14 | 1.35 / 1.13 |
+| Hidden Markov assignments, in the adaptation only | 3 / 10 / 30 | 1.42 / 1.21 / 1.16 | 1.33 / 1.14 / 1.13 |
+| Smooth drift of the means (prior variance 0.0006 against 0.006) | 0 | 1.54 | 1.35 |
+| A gain of the whole curve | 0 | 1.40 | 1.35 |
+| An offset from the mean row | 0 / 30 | 2.70 / 1.54 | 2.19 / 1.43 |
+| Its variance as the square, not the root, of that across the curve | `days` 30; `latent` drift | 0.92; 0.51 | 0.82; 0.45 |
+| Rows count by their persistence | `days` 30; 0 | 0.76; 1.31 | 0.65; 1.23 |
+| A run of one label counts once in the prior | 30 | 1.19 | 1.12 |
+| A second start when the rows are skewed | `latent`, 90% empty; 0 | 2.94; 1.29 | 0.42; 1.32 |
+| Only the classes of the site's room type | 0 / 30; `motion` | 1.57 / 1.26; 3.33 | 1.31 / 1.14; 2.46 |
+| Older samples thinned, not dropped | `paper`, medium room | 0.56 | 0.47 |
+| Restart after a sudden change | 30, mostly empty | 0.64 | 0.52 |
+| All adaptation | 0 / 30 / 100 / `days` 30 | 2.14 / 1.44 / 1.23 / 1.06 | 1.28 / 1.17 / 1.09 / 0.89 |
+
+Three defaults cost a little on recordings, and stay for the cases that they rescue: the second start
+(above), the limit on the offset when rows show little variety (0: 1.28 to 1.32), and scoring a row
+without the adaptation when that fits it better (30: 1.17 to 1.18). Diagonal loading has a flat
+optimum once residuals replace differences: from 0.1 to 0.4, no `links` case moves by more than 2%.
+
+## Failures and wrong guesses
+
+- **Noise from differences of consecutive rows.** One difference in eight spans two counts, and that
+  little signal in the metric cancels the true signal wherever the estimated curve is slightly off:
+  `days` 30 scored 1.52, against 0.87 with only differences within a count. They now only start the
+  iteration, trimmed and weighted by the autocorrelation.
+- **The true noise within counts** gives 1.09 with 30 labels and 0.98 with 100. No estimate without
+  labels came close, and that is most of the remaining gap.
+- **`arcsinh` as the default encoder** cost `multipath`, whose decibel features cross zero, 5% to 25%,
+  and would have split fleets into two spaces. Choosing it by Box-Cox likelihood did not separate
+  `links` from `latent`. The site applies it to features that are positive and vary widely.
+- **A search over class frequencies by the mixture's likelihood** solved the empty night (0.25 with
+  100 labels), but prefers narrow hypotheses when the curve's amplitude is wrong: 2.16 without labels,
+  and 3.6 on correlated `multipath`.
+- **Otsu's and the minimum-error threshold** for the dense cluster called up to 25% of occupied rows
+  empty. A fixed range above the densest rows, with a required gap, calls 1% so.
+- **The fleet's covariance of offsets,** in the metric or as the offset's prior, gained nothing (1.31
+  against 1.30 to 1.81), so blends do not carry it. Nor do they carry the fleet's mean curve, which
+  gained 4% without labels and cost `latent` installation 12%.
+- **The fleet deviations at full weight for labelled sites** cost the generators up to 13%. Their
+  weight now falls with the number of samples.
+- No gain: Student-t weights, leaving a row out of its own score, noise that grows with the count, an
+  eigenvalue floor in place of loading, more than three iterations.
+- **Smoothing the predictions over time** gained only on `paper` (0.47 to 0.38), and would make a
+  count depend on its neighbours in a file. Not taken.
+
+## What the earlier estimator did better
+
+It had nonlinear eigenvalue shrinkage, a cross-validated temperature and a pool of two posteriors.
+They suit independent noise, and are gone. `benchmarks.accuracy.regression` measures the cost on the
+generators. Four unit tests on the toy site changed:
+
+| Test | Before | Now |
+|---|---|---|
+| Ordinary rows after adapting to random numbers | Under 0.04 worse | 0.053 worse; the limit is 0.06 |
+| 324 features, 40 labels, white noise: gain from 500 rows | Over 20% | None (1.17 to 1.20). The drift prior is too tight to learn means from rows; removed |
+| Waiting for more rows when noise is correlated | Unchanged after 100 rows (1.77) | It adapts at once (0.20); removed |
+| A blend that repeats the site's classes at higher counts | Fallback | The range prior makes it harmless. Another test provokes the fallback |
+
+## Detecting a move
+
+The statistic is the least mean squared residual of the last 12 runs, without the curve and the two
+directions of a gain, relative to the noise. Its limit is 0.9.
+
+| Rows | Median | Highest |
+|---|---|---|
+| The same link on the next day, also with a gain of 2 dB | 0.05 | 0.45 |
+| `latent` with strong drift | 0.36 | 0.88 |
+| Another room, one link | 0.9 | |
+| Another room, four links; another `motion` or `latent` site | 3.5 or more | |
+
+So a move between two similar rooms is noticed about half of the time with one link. The first version
+took the gain's direction from the new rows, which removed the very offset that it looked for.
+
+## Privacy of the unlabelled mean
+
+Blocks of rows are not enough. If 256 rows are both labelled and counted, and 255 are published, the
+exact mean minus the prototypes is the last row. Weights that are seeded by the rows themselves leave
+noise of about 4.6 standard deviations in that difference, and move the mean by 0.02 of one.
