@@ -16,7 +16,7 @@ RUN_LENGTH = 16
 MAX_ROW_COUNT = 512
 MAX_SPAN = 8192
 RECENT_ROW_COUNT = 64
-# The sample is refreshed often until it is full, and then twice while the stream doubles.
+# The sample is refreshed eight times while a short stream doubles, and twice for a long one.
 _MIN_REFRESH_INTERVAL, _MAX_REFRESH_INTERVAL = 32, 1024
 # A sensor is stuck from this repetition of one row on.
 _STUCK_REPEAT_COUNT = 3
@@ -101,9 +101,9 @@ def find_flat_rows(features: NDArray[np.float32]) -> Booleans:
 
 def _find_refresh_indices(row_count: int) -> tuple[int, int]:
     """Return the stream lengths of the last refresh and of the next one."""
-    interval = _MIN_REFRESH_INTERVAL
-    if row_count >= MAX_ROW_COUNT:
-        interval = min((1 << row_count.bit_length()) // 4, _MAX_REFRESH_INTERVAL)
+    refresh_count = 8 if row_count < 2 * MAX_ROW_COUNT else 2
+    interval = (1 << row_count.bit_length()) // (2 * refresh_count)
+    interval = min(max(interval, _MIN_REFRESH_INTERVAL), _MAX_REFRESH_INTERVAL)
     last_index = row_count // interval * interval
     return last_index, last_index + interval
 
