@@ -7,6 +7,7 @@ import pytest
 
 from protoblend import create_encoder
 from protoblend.cli.main import app
+from protoblend.protocol.uploads import MODE_TAG
 from protoblend.site.agent import runner
 from tests.support.agent_rows import FEATURE_COUNT, draw_features, format_rows, parse_counts
 
@@ -118,3 +119,16 @@ async def test_reset_that_keeps_labels_joins_a_new_cluster(cluster, call_agent, 
     )
     assert parse_counts(await call_agent(format_rows(FEATURES))) == COUNTS
     assert cluster.uploads[1, 1].sample_counts == (9,) * 5
+
+
+async def test_moved_device_warns_and_stops_publishing(cluster, call_agent, caplog):
+    labels = np.arange(2000) // 40 % 5
+    await call_agent(format_rows(draw_features(labels[:200], seed=2), labels[:200]))
+    await call_agent(format_rows(draw_features(labels[:600], seed=3)))
+    assert get_latest_upload(cluster).classes == (0, 1, 2, 3, 4)
+    assert "site reset" not in caplog.text
+    offset = np.random.default_rng(0).normal(0, 5, FEATURE_COUNT)
+    await call_agent(format_rows(offset + draw_features(labels, seed=4)[:, ::-1]))
+    assert caplog.text.count("run `protoblend site reset`") == 1
+    upload = get_latest_upload(cluster)
+    assert (upload.classes, upload.tags[MODE_TAG]) == ((), "moved")
