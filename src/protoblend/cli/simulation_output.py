@@ -49,7 +49,7 @@ def print_counting_errors(report: "Report") -> None:
     has_fedapa = report.counting_errors[-1].with_fedapa is not None
     print_line()
     print_line(
-        "Mean absolute error, in people. Half of the sites have no labels, and count 0 alone:"
+        "Mean absolute error, in people. A site without labels or a blend gets its best constant:"
     )
     print_table(
         ("ROOM TYPE", "NO SHARING", *["FEDAPA"] * has_fedapa, report.rounds[-1].strategy.upper()),

@@ -120,6 +120,9 @@ class ModelWorkload:
         site = self._generate_site()
 
         def compute_error(model: SiteModel) -> float:
+            if not model.can_predict:
+                # The best constant. Counting 0 would overstate the gain from sharing.
+                return float(np.abs(site.test.labels - np.median(site.test.labels)).mean())
             model = copy.copy(model)
             model.add_unlabelled_rows(site.test.features)
             return float(np.abs(model.predict(site.test.features) - site.test.labels).mean())
