@@ -4,10 +4,10 @@ import asyncio
 import functools
 import heapq
 import itertools
-import unicodedata
 from collections.abc import AsyncIterator, Callable
 
 from protoblend.commit_log.state import ClusterState
+from protoblend.node.monitoring.site_tags import is_same_tag
 from protoblend.protocol.admin import SiteDeletion, SiteFilter, SiteSummary
 
 # The sites to handle between two iterations of the event loop: about 3 ms of work.
@@ -50,7 +50,7 @@ def _create_predicate(state: ClusterState, expected: SiteFilter) -> Callable[[st
     def is_cohort_match(index: int) -> bool:
         cohort = state.cohorts[index]
         pairs = (expected.room_type, cohort.room_type), (expected.hardware, cohort.hardware)
-        return all(text is None or _fold_tag(text) == _fold_tag(tag) for text, tag in pairs)
+        return all(text is None or is_same_tag(text, tag) for text, tag in pairs)
 
     def is_match(site_id: str) -> bool:
         site = state.sites.get(site_id)
@@ -64,10 +64,6 @@ def _create_predicate(state: ClusterState, expected: SiteFilter) -> Callable[[st
         )
 
     return is_match
-
-
-def _fold_tag(tag: str) -> str:
-    return unicodedata.normalize("NFKC", tag).casefold()
 
 
 def _is_silent(state: ClusterState, site_id: str) -> bool:

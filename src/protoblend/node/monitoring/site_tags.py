@@ -1,6 +1,7 @@
 """Reads the cohort and the status of a site from its tags, which are untrusted."""
 
 import math
+import unicodedata
 
 from protoblend.protocol.admin import Cohort
 from protoblend.protocol.limits import CLASS_COUNT
@@ -17,10 +18,16 @@ _UNKNOWN_COHORT = Cohort()
 
 
 def get_cohort(tags: dict[str, str], enrolled: Cohort = _UNKNOWN_COHORT) -> tuple[str, str]:
-    """Return `room_type` and `hardware`. A tag overrides the value of the enrollment."""
-    return tags.get(ROOM_TYPE_TAG) or enrolled.room_type, tags.get(
-        HARDWARE_TAG
-    ) or enrolled.hardware
+    """Return `room_type` and `hardware`. A tag overrides an enrolled value that differs from it."""
+    return (
+        _select_tag(tags.get(ROOM_TYPE_TAG), enrolled.room_type),
+        _select_tag(tags.get(HARDWARE_TAG), enrolled.hardware),
+    )
+
+
+def is_same_tag(first: str, second: str) -> bool:
+    """Return whether the tags differ at most in letter case and Unicode form."""
+    return first == second or _fold_tag(first) == _fold_tag(second)
 
 
 def parse_gain(tags: dict[str, str]) -> float | None:
@@ -30,3 +37,12 @@ def parse_gain(tags: dict[str, str]) -> float | None:
     except ValueError:
         return None
     return gain if abs(gain) < CLASS_COUNT else None
+
+
+def _select_tag(uploaded: str | None, enrolled: str) -> str:
+    # The enrolled spelling keeps a site in one cohort, whether it uploads or is silent.
+    return uploaded if uploaded and not (enrolled and is_same_tag(uploaded, enrolled)) else enrolled
+
+
+def _fold_tag(tag: str) -> str:
+    return unicodedata.normalize("NFKC", tag).casefold()
