@@ -10,8 +10,7 @@ import schemathesis
 from schemathesis.checks import not_a_server_error
 from schemathesis.specs.openapi import checks
 
-from protoblend.node.frontend.operations import OPERATIONS
-from protoblend.node.frontend.server import API_ROUTES
+from protoblend.node.frontend.routes.openapi import OPERATIONS
 from protoblend.protocol import limits
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.identifiers import IDENTIFIER_PATTERN
@@ -20,7 +19,6 @@ from tests.support.api_client import MSGPACK, ApiClient, create_upload_body
 API_PAGE = Path(__file__).parents[2] / "docs/api.md"
 EXAMPLE_COUNT = 15
 # The front ends serve these operations.
-SITE_TOKENS = ("site", "any")
 SITE_ID = "site-0"
 DISRUPTIVE_OPERATIONS = {"remove_node", "set_node_keys"}
 CHECKS = [
@@ -78,8 +76,7 @@ def test_the_document_is_valid_and_has_every_route(schema):
         for path, methods in schema.raw_schema["paths"].items()
         for method, operation in methods.items()
     }
-    routes = {(route.handler.__name__, route.method, route.path) for route in API_ROUTES}
-    assert routes == {route for route in described if OPERATIONS[route[0]].token not in SITE_TOKENS}
+    assert described == {(name, *entry.route.split()) for name, entry in OPERATIONS.items()}
 
 
 def test_the_api_page_has_every_route_error_code_and_limit():

@@ -1,12 +1,16 @@
 """Every route in the route table against every kind of caller."""
 
+import contextlib
+import http.client
+import itertools
+import json
 import re
 
 import pytest
 
-from protoblend.node.frontend.operations import OPERATIONS
-from protoblend.node.frontend.server import API_ROUTES
-from tests.support.api_client import ApiClient
+from protoblend.node.frontend.routes.dashboard import page_routes
+from protoblend.node.frontend.routes.openapi import OPERATIONS
+from tests.support.api_client import JSON, ApiClient, create_upload_body
 
 # A new route is for admins alone until it is listed here.
 PUBLIC_OPERATIONS = {"get_liveness", "get_readiness", "get_metrics", "get_openapi_document"}
@@ -46,6 +50,24 @@ def tokens(api):
     }
 
 
+@pytest.fixture
+def connection(api):
+    """All callers of a test share it, so that one who inherits another's access is detected."""
+    node = api.cluster.nodes[0]
+    connection = http.client.HTTPSConnection(node.host, node.port, timeout=60, context=api.context)
+    with contextlib.closing(connection):
+        yield connection
+
+
+def send_request(connection, method, path, token, body=None):
+    """Return the response's status."""
+    headers = {"Content-Type": JSON} | ({"Authorization": f"Bearer {token}"} if token else {})
+    connection.request(method, path, body, headers)
+    with connection.getresponse() as response:
+        response.read()
+        return response.status
+
+
 def get_expected_access(name):
     """Return the operation's `token` field, and the valid callers that it admits."""
     if name in PUBLIC_OPERATIONS:
@@ -58,18 +80,52 @@ def get_expected_access(name):
 
 
 @pytest.mark.parametrize("name", OPERATIONS)
-def test_only_the_expected_callers_are_admitted(api, tokens, name):
+def test_only_the_expected_callers_are_admitted(connection, tokens, name):
     token_kind, admitted_callers = get_expected_access(name)
     assert OPERATIONS[name].token == token_kind
     method, template = OPERATIONS[name].route.split()
     path = re.sub(r"{(\w+)}", lambda match: PATH_VALUES.get(match[1], "unknown"), template)
-    for caller, token in tokens.items():
-        status = api.send_request(method, path, token=token).status
-        if caller in admitted_callers or token_kind == "none":
-            assert status not in (401, 403, 500), caller
+    methods = [method, "HEAD"] if method == "GET" else [method]
+    for (caller, token), method in itertools.product(tokens.items(), methods):
+        status = send_request(connection, method, path, token)
+        if token_kind == "none":
+            assert status == 200, caller
+        elif caller in admitted_callers:
+            assert status not in (401, 403, 405, 500), caller
         else:
             assert status == (403 if caller in VALID_CALLERS else 401), caller
 
 
-def test_every_route_is_an_operation():
-    assert {route.handler.__name__ for route in API_ROUTES} <= OPERATIONS.keys()
+@pytest.mark.parametrize(
+    "path",
+    [
+        "/v1/%61dmin/audit",
+        "/v1/admin%2Faudit",
+        "//v1/admin/audit",
+        "/healthz/../v1/admin/audit",
+        "/dashboard/..%2Fv1%2Fadmin%2Faudit",
+        "/v1/sites/site/../../admin/audit",
+        "/v1/sites/site/../other/blend",
+        "/v1/sites/%6Fther/blend",
+        "/v1/sites/site%2F..%2Fother/blend",
+        "/v1/%73ites/other/blend",
+        "https://node/v1/admin/audit",
+        "https://node/v1/sites/other/blend",
+    ],
+)
+def test_another_spelling_of_a_path_admits_nobody_else(connection, tokens, path):
+    for caller in ("anonymous", "site", "viewer"):
+        assert send_request(connection, "GET", path, tokens[caller]) in (401, 403, 404), caller
+
+
+def test_an_upload_needs_its_own_token_on_a_connection_that_has_sent_one(api, connection, tokens):
+    path = f"/v1/sites/site/rounds/{api.get_open_round()}/uploads/0"
+    body = json.dumps(create_upload_body())
+    for caller in tokens.keys() - {"site"}:
+        assert send_request(connection, "PUT", path, tokens["site"], body) in (200, 201)
+        status = send_request(connection, "PUT", path, tokens[caller], body)
+        assert status == (403 if caller in VALID_CALLERS else 401), caller
+
+
+def test_only_the_static_page_has_routes_that_are_no_operations():
+    assert [route.path for route in page_routes if route.path.startswith("/v1/")] == []

@@ -15,11 +15,11 @@ import uvloop
 from protoblend.config.node import PID_FILE, NodeBundle, load_node_bundle
 from protoblend.config.tls import NodeTls
 from protoblend.node.access.node_keys import create_callee_check
-from protoblend.node.frontend.server import start_servers
 from protoblend.node.monitoring.logs import configure_logging, log_loop_error
 from protoblend.node.node import Node
 from protoblend.node.pid_file import PidFile
 from protoblend.node.process import configure_process
+from protoblend.node.servers import start_servers
 from protoblend.runtime.files import create_directory
 from protoblend.runtime.tasks import run_periodically
 from protoblend.storage.key_pairs import finish_installation

@@ -1,33 +1,4 @@
-"""Messages of the admin API. Bodies are JSON unless stated.
-
-GET    /v1/admin/status                        -> NodeStatus (answers without a quorum too)
-GET    /v1/admin/settings                      -> RoundSettings
-PATCH  /v1/admin/settings                      some RoundSettings fields -> RoundSettings
-GET    /v1/admin/versions                      -> ClusterVersions
-GET    /v1/admin/sites                         SiteFilter as the query -> list[SiteSummary]
-POST   /v1/admin/site-deletions                SiteSelection -> SiteDeletion
-POST   /v1/admin/sites                         SiteChange -> {site_id: token}
-GET    /v1/admin/sites/{site_id}/explanation   -> SiteExplanation
-GET    /v1/admin/rounds                        -> list[RoundSummary], ascending, the open one last
-POST   /v1/admin/rounds/{round}/close          -> CurrentRound; no effect if already closed
-GET    /v1/admin/rounds/{round}/manifest       -> Manifest, as MessagePack
-POST   /v1/admin/rounds/{round}/uploads        SiteSelection -> MessagePack {site_id: canonical}
-POST   /v1/admin/rounds/{round}/blend-digests  SiteSelection -> {site_id: hex SHA-256 of the
-                                               MessagePack blend that this node serves}
-GET    /v1/admin/report?since=SECONDS          -> Report
-GET    /v1/admin/snapshot                      -> the encoded state, for a backup
-POST   /v1/admin/records                       MessagePack [[kind, number], [digest, ...]] as the
-                                               fields `key` and `digests` -> MessagePack payloads
-DELETE /v1/admin/nodes/{name}                  -> 202; the removal shows in NodeStatus
-GET    /v1/admin/operators                     -> list[OperatorSummary]
-POST   /v1/admin/operators                     NewOperator -> OperatorToken
-DELETE /v1/admin/operators/{name}              -> 204
-PUT    /v1/admin/secrets/admin                 OperatorToken -> 204
-POST   /v1/admin/secrets/sites                 -> 204
-GET    /v1/admin/secrets/node                  -> NodeKeyState of the answering node
-PUT    /v1/admin/secrets/node                  NodeKeys -> 204
-GET    /v1/admin/audit                         -> list[AuditEntry], oldest first
-"""
+"""Messages of the admin API. docs/api.md lists its routes."""
 
 from typing import Annotated, Literal
 

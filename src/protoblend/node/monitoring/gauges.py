@@ -3,6 +3,7 @@
 A gauge that the node cannot know is left out, so that a stale value never hides or raises an alert.
 """
 
+import asyncio
 import contextlib
 from collections.abc import Iterator
 
@@ -11,50 +12,59 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from protoblend.commit_log.state import ClusterState
-from protoblend.node.monitoring.status import create_node_status
-from protoblend.node.node import Node
+from protoblend.config.node import NodeBundle
+from protoblend.membership.heartbeats import FailureDetector
+from protoblend.membership.roles import Role
+from protoblend.node.compute.scheduler import Scheduler
+from protoblend.node.ingest.round_clock import RoundClock
+from protoblend.node.monitoring.status import StatusReader
+from protoblend.replication.follower import LogFollower
+from protoblend.replication.repair import Repairer
+from protoblend.replication.replica import Replica
 
 _Gauge = tuple[str, str, float]
 
 
-class GaugeCollector(Collector):
-    def __init__(self, node: Node) -> None:
-        self._node = node
-        bundle, files = node.bundle, node.config.files
-        self._certificate_paths = {
-            "ca": bundle.resolve_path(files.ca_certificate),
-            "node": bundle.resolve_path(files.node_certificate),
-            "server": bundle.resolve_path(files.server_certificate),
-        }
+class NodeCollector(Collector):
+    def __init__(
+        self,
+        bundle: NodeBundle,
+        status: StatusReader,
+        role: Role,
+        replica: Replica,
+        repairer: Repairer,
+        is_kernel_verified: asyncio.Event,
+    ) -> None:
+        self._bundle = bundle
+        self._status = status
+        self._role = role
+        self._replica = replica
+        self._repairer = repairer
+        self._is_kernel_verified = is_kernel_verified
 
     def collect(self) -> Iterator[Metric]:
-        gauges = self._list_node_gauges()
-        if self._node.follower.failure is None:
-            gauges += self._list_round_gauges(self._node.follower.state)
-        for name, description, value in gauges:
-            yield GaugeMetricFamily(f"protoblend_{name}", description, value)
+        yield from map(_create_gauge, self._list_gauges())
         yield CounterMetricFamily(
             "protoblend_repaired_records",
             "Records that this node lacked and fetched from another.",
-            self._node.repairer.repaired_record_count,
+            self._repairer.repaired_record_count,
         )
         yield self._collect_certificate_expiries()
 
-    def _list_node_gauges(self) -> list[_Gauge]:
-        node = self._node
-        status = create_node_status(node)
+    def _list_gauges(self) -> list[_Gauge]:
+        status = self._status.read_status()
         aggregator_names = {summary.name for summary in status.nodes if summary.is_voter}
         ready_names = {summary.name for summary in status.nodes if summary.ready}
         gauges: list[_Gauge] = [
-            ("ready", "1 if /readyz answers 200.", node.name in ready_names),
+            ("ready", "1 if /readyz answers 200.", status.name in ready_names),
             ("commit_log", "1 if this node can read the commit log.", status.has_commit_log),
             ("quorum", "1 if, besides, a majority of aggregators is ready.", status.has_quorum),
             (
                 "kernel_verified",
                 "1 once the kernel has reproduced its golden digest.",
-                node.is_kernel_verified.is_set(),
+                self._is_kernel_verified.is_set(),
             ),
-            ("etcd_leader", "1 if this node's etcd member leads.", node.role.is_etcd_leader()),
+            ("etcd_leader", "1 if this node's etcd member leads.", self._role.is_etcd_leader()),
             ("aggregators", "Voting nodes.", len(aggregator_names)),
             (
                 "ready_aggregators",
@@ -69,30 +79,68 @@ class GaugeCollector(Collector):
             (
                 "lost_segments",
                 "Segments with a record that no aggregator holds.",
-                len(node.repairer.lost_segments),
+                len(self._repairer.lost_segments),
             ),
             (
                 "disk_failing",
                 "1 if the data directory fails its probe, or failed the last write.",
-                bool(node.role.get_disk_failure() or node.replicator.replica.failure),
+                bool(self._role.get_disk_failure() or self._replica.failure),
             ),
             (
                 "disk_reserved_bytes",
                 "The node stores no upload below this much free space.",
-                node.config.min_free_disk_bytes,
+                self._bundle.config.min_free_disk_bytes,
             ),
         ]
         with contextlib.suppress(OSError):
-            free_bytes = node.store.get_free_bytes()
+            free_bytes = self._replica.store.get_free_bytes()
             gauges.append(("disk_free_bytes", "Free space in the data directory.", free_bytes))
         return gauges
 
-    def _list_round_gauges(self, state: ClusterState) -> list[_Gauge]:
-        node, receipts, closed_round = self._node, state.open_round, state.newest_closed_round
-        overdue_seconds = node.heartbeats.get_cluster_time() - receipts.record.closes_at
+    def _collect_certificate_expiries(self) -> Metric:
+        family = GaugeMetricFamily(
+            "protoblend_certificate_expiry_timestamp_seconds",
+            "When the first certificate in the file expires.",
+            labels=["certificate"],
+        )
+        files = self._bundle.config.files
+        paths = {
+            "ca": files.ca_certificate,
+            "node": files.node_certificate,
+            "server": files.server_certificate,
+        }
+        for name, path in paths.items():
+            # The certificate reload logs an unreadable file.
+            with contextlib.suppress(OSError, ValueError):
+                content = self._bundle.resolve_path(path).read_bytes()
+                certificate = x509.load_pem_x509_certificates(content)[0]
+                family.add_metric([name], certificate.not_valid_after_utc.timestamp())
+        return family
+
+
+class RoundCollector(Collector):
+    def __init__(
+        self,
+        follower: LogFollower,
+        heartbeats: FailureDetector,
+        clock: RoundClock,
+        scheduler: Scheduler,
+    ) -> None:
+        self._follower = follower
+        self._heartbeats = heartbeats
+        self._clock = clock
+        self._scheduler = scheduler
+
+    def collect(self) -> Iterator[Metric]:
+        if self._follower.failure is None:
+            yield from map(_create_gauge, self._list_gauges(self._follower.state))
+
+    def _list_gauges(self, state: ClusterState) -> list[_Gauge]:
+        receipts, closed_round = state.open_round, state.newest_closed_round
+        overdue_seconds = self._heartbeats.get_cluster_time() - receipts.record.closes_at
         pending_seconds = 0.0
-        if closed_round is not None and node.scheduler.computed_round < closed_round:
-            pending_seconds = node.clock.get_seconds_since_close(closed_round)
+        if closed_round is not None and self._scheduler.computed_round < closed_round:
+            pending_seconds = self._clock.get_seconds_since_close(closed_round)
         return [
             ("open_round", "The open round.", state.round),
             ("open_round_sites", "Sites with an upload in the open round.", len(receipts.site_ids)),
@@ -105,7 +153,7 @@ class GaugeCollector(Collector):
             (
                 "computed_round",
                 "The newest round whose shards this node has computed.",
-                node.scheduler.computed_round,
+                self._scheduler.computed_round,
             ),
             (
                 "blends_pending_seconds",
@@ -121,15 +169,7 @@ class GaugeCollector(Collector):
             ("excluded_sites", "Sites that are nobody's peer.", len(state.excluded_sites)),
         ]
 
-    def _collect_certificate_expiries(self) -> Metric:
-        family = GaugeMetricFamily(
-            "protoblend_certificate_expiry_timestamp_seconds",
-            "When the first certificate in the file expires.",
-            labels=["certificate"],
-        )
-        for name, path in self._certificate_paths.items():
-            # The certificate reload logs an unreadable file.
-            with contextlib.suppress(OSError, ValueError):
-                certificate = x509.load_pem_x509_certificates(path.read_bytes())[0]
-                family.add_metric([name], certificate.not_valid_after_utc.timestamp())
-        return family
+
+def _create_gauge(gauge: _Gauge) -> Metric:
+    name, description, value = gauge
+    return GaugeMetricFamily(f"protoblend_{name}", description, value)

@@ -1,47 +1,73 @@
 """This node's view of the nodes and the rounds."""
 
+import time
+from collections.abc import Callable
+
 from protoblend.commit_log.state import ClusterState
 from protoblend.commit_log.voters import get_majority_size
-from protoblend.node.node import Node
-from protoblend.protocol.admin import NodeStatus, NodeSummary, RoundSummary
+from protoblend.config.node import NodeConfig
+from protoblend.membership.heartbeats import FailureDetector, Heartbeat
+from protoblend.membership.roles import Role
+from protoblend.protocol.admin import NodeAddress, NodeStatus, NodeSummary, RoundSummary
+from protoblend.replication.follower import LogFollower
 
 
-def create_node_status(node: Node) -> NodeStatus:
-    state = node.follower.current_state
-    heartbeats = node.heartbeats.get_live_heartbeats() | {node.name: node.create_heartbeat()}
-    voters = {address.name: address for address in node.role.list_aggregators()}
-    addresses = {name: peer.address for name, peer in node.heartbeats.peers.items()}
-    addresses |= {node.name: node.config.node}
-    removed_names = state.membership.removed_names if state else ()
-    summaries = []
-    for name, address in sorted((voters | addresses).items()):
-        heartbeat = heartbeats.get(name)
-        if heartbeat is not None or name not in removed_names:
-            summaries.append(
-                NodeSummary(
-                    name=name,
-                    url=address.url,
-                    role=address.role,
-                    pid=heartbeat.pid if heartbeat else None,
-                    ready=heartbeat is not None and heartbeat.ready,
-                    detail=heartbeat.detail if heartbeat else f"does not answer {node.name}",
-                    is_voter=name in voters,
-                    disk_failure=heartbeat.disk_failure if heartbeat else None,
-                    is_etcd_leader=heartbeat is not None and heartbeat.is_etcd_leader,
+class StatusReader:
+    def __init__(
+        self,
+        config: NodeConfig,
+        follower: LogFollower,
+        heartbeats: FailureDetector,
+        role: Role,
+        create_heartbeat: Callable[[], Heartbeat],
+    ) -> None:
+        self._config = config
+        self._follower = follower
+        self._heartbeats = heartbeats
+        self._role = role
+        self._create_heartbeat = create_heartbeat
+        self._name = config.node.name
+        self._started_at = time.time()
+
+    def read_status(self) -> NodeStatus:
+        state = self._follower.current_state
+        heartbeats = self._heartbeats.get_live_heartbeats() | {self._name: self._create_heartbeat()}
+        voters = {address.name: address for address in self._role.list_aggregators()}
+        addresses = {address.name: address for address in self.list_addresses()}
+        removed_names = state.membership.removed_names if state else ()
+        summaries = []
+        for name, address in sorted((voters | addresses).items()):
+            heartbeat = heartbeats.get(name)
+            if heartbeat is not None or name not in removed_names:
+                summaries.append(
+                    NodeSummary(
+                        name=name,
+                        url=address.url,
+                        role=address.role,
+                        pid=heartbeat.pid if heartbeat else None,
+                        ready=heartbeat is not None and heartbeat.ready,
+                        detail=heartbeat.detail if heartbeat else f"does not answer {self._name}",
+                        is_voter=name in voters,
+                        disk_failure=heartbeat.disk_failure if heartbeat else None,
+                        is_etcd_leader=heartbeat is not None and heartbeat.is_etcd_leader,
+                    )
                 )
-            )
-    has_commit_log = node.follower.failure is None
-    ready_count = sum(summary.is_voter and summary.ready for summary in summaries)
-    return NodeStatus(
-        name=node.name,
-        cluster_id=node.config.cluster_id,
-        round=state.round if state else None,
-        closes_at=state.open_round.record.closes_at if state else None,
-        has_quorum=has_commit_log and ready_count >= get_majority_size(len(voters)),
-        has_commit_log=has_commit_log,
-        nodes=summaries,
-        started_at=node.started_at,
-    )
+        has_commit_log = self._follower.failure is None
+        ready_count = sum(summary.is_voter and summary.ready for summary in summaries)
+        return NodeStatus(
+            name=self._name,
+            cluster_id=self._config.cluster_id,
+            round=state.round if state else None,
+            closes_at=state.open_round.record.closes_at if state else None,
+            has_quorum=has_commit_log and ready_count >= get_majority_size(len(voters)),
+            has_commit_log=has_commit_log,
+            nodes=summaries,
+            started_at=self._started_at,
+        )
+
+    def list_addresses(self) -> list[NodeAddress]:
+        """Return every known node, including this one."""
+        return [*(other.address for other in self._heartbeats.peers.values()), self._config.node]
 
 
 def list_round_summaries(state: ClusterState) -> list[RoundSummary]:

@@ -8,20 +8,23 @@ from typing import get_args
 
 from aiohttp import hdrs, web
 
-from protoblend.node.frontend import context
+from protoblend.membership.heartbeats import FailureDetector
+from protoblend.node.frontend.routes import context
+from protoblend.node.frontend.routes.operations import Operation
 from protoblend.node.monitoring.dashboard.activity import Activity
 from protoblend.node.monitoring.dashboard.fleet import Fleet
 from protoblend.node.monitoring.dashboard.messages import (
     DEFAULT_PAGE_SIZE,
     MAX_PAGE_SIZE,
+    FleetStatus,
+    Overview,
     SiteCategory,
+    SitePage,
 )
 from protoblend.node.monitoring.report.builder import build_report
 from protoblend.protocol.errors import ErrorCode, ProblemError
-from protoblend.protocol.reports import DEFAULT_REPORT_SECONDS
-
-ACTIVITY = web.AppKey("activity", Activity)
-FLEET = web.AppKey("fleet", Fleet)
+from protoblend.protocol.reports import DEFAULT_REPORT_SECONDS, Report
+from protoblend.replication.follower import LogFollower
 
 _MEDIA_TYPES = {
     ".html": "text/html",
@@ -42,52 +45,77 @@ _ASSET_HEADERS = {
 }
 _DATA_HEADERS: dict[str, str] = {hdrs.CACHE_CONTROL: "no-store"}
 
-routes = web.RouteTableDef()
 page_routes = web.RouteTableDef()
 
 
-@routes.get("/v1/admin/report")
-async def get_report(request: web.Request) -> web.Response:
-    node = await context.authorize_viewer(request)
-    since = context.parse_integer("since", request.query.get("since", str(DEFAULT_REPORT_SECONDS)))
-    state = await node.follower.synchronize()
-    visits = [visit for visit in state.outcomes.visits if state.has_token(visit.site_id)]
-    start_time = node.heartbeats.get_cluster_time() - since
-    report = await asyncio.to_thread(
-        build_report, state.outcomes.list_periods(), visits, start_time
+class DashboardRoutes:
+    def __init__(
+        self, follower: LogFollower, heartbeats: FailureDetector, activity: Activity, fleet: Fleet
+    ) -> None:
+        self._follower = follower
+        self._heartbeats = heartbeats
+        self._activity = activity
+        self._fleet = fleet
+
+    @Operation(
+        "GET /v1/admin/report",
+        "Get the gain and participation by cohort, and the best labelling visits",
+        {200: Report},
+        token="viewer",
+        query=("since",),
     )
-    return context.create_response(request, report, headers=_DATA_HEADERS)
-
-
-@routes.get("/v1/admin/dashboard/overview")
-async def get_overview(request: web.Request) -> web.Response:
-    await context.authorize_viewer(request)
-    overview = await request.app[ACTIVITY].create_overview()
-    return context.create_response(request, overview, headers=_DATA_HEADERS)
-
-
-@routes.get("/v1/admin/dashboard/fleet")
-async def get_fleet(request: web.Request) -> web.Response:
-    await context.authorize_viewer(request)
-    status = await request.app[FLEET].read_status()
-    return context.create_response(request, status, headers=_DATA_HEADERS)
-
-
-@routes.get("/v1/admin/dashboard/sites/{category}")
-async def list_category_sites(request: web.Request) -> web.Response:
-    await context.authorize_viewer(request)
-    category, categories = request.match_info["category"], get_args(SiteCategory)
-    if category not in categories:
-        raise ProblemError(
-            ErrorCode.INVALID_PARAMETER,
-            f"category is {category[:40]!r}; expected one of {', '.join(categories)}",
+    async def get_report(self, request: web.Request) -> web.Response:
+        since = context.parse_integer(
+            "since", request.query.get("since", str(DEFAULT_REPORT_SECONDS))
         )
-    offset = context.parse_integer("offset", request.query.get("offset", "0"))
-    limit = context.parse_integer("limit", request.query.get("limit", str(DEFAULT_PAGE_SIZE)))
-    page = await request.app[FLEET].read_page(
-        categories[categories.index(category)], offset, min(limit, MAX_PAGE_SIZE)
+        state = await self._follower.synchronize()
+        visits = [visit for visit in state.outcomes.visits if state.has_token(visit.site_id)]
+        start_time = self._heartbeats.get_cluster_time() - since
+        report = await asyncio.to_thread(
+            build_report, state.outcomes.list_periods(), visits, start_time
+        )
+        return context.create_response(request, report, headers=_DATA_HEADERS)
+
+    @Operation(
+        "GET /v1/admin/dashboard/overview",
+        "Get nodes, rounds, latencies and the last hour's counts for the whole cluster",
+        {200: Overview},
+        token="viewer",
     )
-    return context.create_response(request, page, headers=_DATA_HEADERS)
+    async def get_overview(self, request: web.Request) -> web.Response:
+        overview = await self._activity.create_overview()
+        return context.create_response(request, overview, headers=_DATA_HEADERS)
+
+    @Operation(
+        "GET /v1/admin/dashboard/fleet",
+        "Get the newest finished fleet view, and start to build a newer one if a round has closed",
+        {200: FleetStatus},
+        token="viewer",
+    )
+    async def get_fleet(self, request: web.Request) -> web.Response:
+        status = await self._fleet.read_status()
+        return context.create_response(request, status, headers=_DATA_HEADERS)
+
+    @Operation(
+        "GET /v1/admin/dashboard/sites/{category}",
+        "Get one page of the fleet view's sites in a category",
+        {200: SitePage},
+        token="viewer",
+        query=("offset", "limit"),
+    )
+    async def list_category_sites(self, request: web.Request) -> web.Response:
+        category, categories = request.match_info["category"], get_args(SiteCategory)
+        if category not in categories:
+            raise ProblemError(
+                ErrorCode.INVALID_PARAMETER,
+                f"category is {category[:40]!r}; expected one of {', '.join(categories)}",
+            )
+        offset = context.parse_integer("offset", request.query.get("offset", "0"))
+        limit = context.parse_integer("limit", request.query.get("limit", str(DEFAULT_PAGE_SIZE)))
+        page = await self._fleet.read_page(
+            categories[categories.index(category)], offset, min(limit, MAX_PAGE_SIZE)
+        )
+        return context.create_response(request, page, headers=_DATA_HEADERS)
 
 
 @page_routes.get("/")

@@ -1,34 +1,63 @@
 """Liveness, readiness, metrics and the OpenAPI document. They need no token."""
 
+from collections.abc import Callable
+
 from aiohttp import hdrs, web
+from prometheus_client import CollectorRegistry
 from prometheus_client.exposition import CONTENT_TYPE_PLAIN_0_0_4, generate_latest
 
-from protoblend.node.frontend import context
-from protoblend.node.frontend.openapi import encode_openapi_document
-from protoblend.protocol.errors import UnavailableError
-from protoblend.protocol.messages import JSON_MEDIA_TYPE
-
-routes = web.RouteTableDef()
-
-
-@routes.get("/healthz")
-async def get_liveness(request: web.Request) -> web.Response:
-    return context.create_response(request, {"status": "alive"})
+from protoblend.node.frontend.routes import context
+from protoblend.node.frontend.routes.operations import Operation
+from protoblend.protocol.errors import ErrorCode, UnavailableError
+from protoblend.protocol.messages import (
+    JSON_MEDIA_TYPE,
+)
 
 
-@routes.get("/readyz")
-async def get_readiness(request: web.Request) -> web.Response:
-    if reason := request.app[context.NODE].get_unready_reason():
-        raise UnavailableError(reason)
-    return context.create_response(request, {"status": "ready"})
+class HealthRoutes:
+    def __init__(
+        self,
+        get_unready_reason: Callable[[], str | None],
+        registry: CollectorRegistry,
+        encode_openapi_document: Callable[[], bytes],
+    ) -> None:
+        self._get_unready_reason = get_unready_reason
+        self._registry = registry
+        self._encode_openapi_document = encode_openapi_document
 
+    @Operation("GET /healthz", "Check that the process runs", {200: dict[str, str]}, token="none")
+    async def get_liveness(self, request: web.Request) -> web.Response:
+        return context.create_response(request, {"status": "alive"})
 
-@routes.get("/metrics")
-async def get_metrics(request: web.Request) -> web.Response:
-    body = generate_latest(request.app[context.NODE].metrics.registry)
-    return web.Response(body=body, headers={hdrs.CONTENT_TYPE: CONTENT_TYPE_PLAIN_0_0_4})
+    @Operation(
+        "GET /readyz",
+        "Check that the node can serve sites",
+        {200: dict[str, str]},
+        token="none",
+        errors=(ErrorCode.UNAVAILABLE,),
+    )
+    async def get_readiness(self, request: web.Request) -> web.Response:
+        if reason := self._get_unready_reason():
+            raise UnavailableError(reason)
+        return context.create_response(request, {"status": "ready"})
 
+    @Operation(
+        "GET /metrics",
+        "Get Prometheus metrics",
+        {200: str},
+        token="none",
+        media_types=("text/plain",),
+    )
+    async def get_metrics(self, request: web.Request) -> web.Response:
+        body = generate_latest(self._registry)
+        return web.Response(body=body, headers={hdrs.CONTENT_TYPE: CONTENT_TYPE_PLAIN_0_0_4})
 
-@routes.get("/openapi.json")
-async def get_openapi_document(request: web.Request) -> web.Response:
-    return web.Response(body=encode_openapi_document(), content_type=JSON_MEDIA_TYPE)
+    @Operation(
+        "GET /openapi.json",
+        "Get this document",
+        {200: dict},
+        token="none",
+        media_types=(JSON_MEDIA_TYPE,),
+    )
+    async def get_openapi_document(self, request: web.Request) -> web.Response:
+        return web.Response(body=self._encode_openapi_document(), content_type=JSON_MEDIA_TYPE)

@@ -8,13 +8,16 @@ import time
 import msgspec
 import prometheus_client
 
+from protoblend.node.compute.scheduler import Scheduler
+from protoblend.node.ingest.round_clock import RoundClock
 from protoblend.node.monitoring.dashboard.live_nodes import LiveNodes
 from protoblend.node.monitoring.dashboard.messages import NodeLoad, Overview, RoundLatency
-from protoblend.node.monitoring.metrics import RECENT_ROUND_COUNT
-from protoblend.node.monitoring.status import create_node_status, list_round_summaries
-from protoblend.node.node import Node
+from protoblend.node.monitoring.metrics import RECENT_ROUND_COUNT, Metrics
+from protoblend.node.monitoring.status import StatusReader, list_round_summaries
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.health import describe_health
+from protoblend.replication.follower import LogFollower
+from protoblend.storage.segments import SegmentStore
 
 _Counts = collections.Counter[str]
 
@@ -31,9 +34,23 @@ class NodeActivity(msgspec.Struct):
 
 
 class Activity:
-    def __init__(self, node: Node, live_nodes: LiveNodes) -> None:
-        self._node = node
+    def __init__(
+        self,
+        status: StatusReader,
+        live_nodes: LiveNodes,
+        follower: LogFollower,
+        clock: RoundClock,
+        scheduler: Scheduler,
+        store: SegmentStore,
+        metrics: Metrics,
+    ) -> None:
+        self._status = status
         self._live_nodes = live_nodes
+        self._follower = follower
+        self._clock = clock
+        self._scheduler = scheduler
+        self._store = store
+        self._metrics = metrics
         self._samples = collections.deque([self._read_counters()], _WINDOW_SAMPLE_COUNT)
         self._sample_time = time.monotonic()
 
@@ -48,21 +65,20 @@ class Activity:
         uploads, refusals = self._read_counters()
         uploads -= self._samples[0][0]
         refusals -= self._samples[0][1]
-        node = self._node
         return NodeActivity(
             uploads,
             refusals,
-            dict(node.metrics.latency_counts_by_round),
-            NodeLoad(uploads.total(), node.scheduler.computed_round, node.store.get_free_bytes()),
+            dict(self._metrics.latency_counts_by_round),
+            NodeLoad(uploads.total(), self._scheduler.computed_round, self._store.get_free_bytes()),
         )
 
     async def create_overview(self) -> Overview:
         """Needs no quorum, because an operator looks at it most during an outage."""
-        node = self._node
         activities = await self._live_nodes.call_all(
             "read-activity", None, NodeActivity, _NODE_TIMEOUT_SECONDS
         )
-        activities[node.name] = await self.read_activity()
+        status = self._status.read_status()
+        activities[status.name] = await self.read_activity()
         uploads, refusals = _Counts(), _Counts()
         latency_counts: dict[int, collections.Counter[float]] = {}
         for activity in activities.values():
@@ -70,16 +86,14 @@ class Activity:
             refusals.update(activity.refusals)
             for round_number, counts in activity.latency_counts_by_round.items():
                 latency_counts.setdefault(round_number, collections.Counter()).update(counts)
-        state = node.follower.current_state
-        status = create_node_status(node)
+        state = self._follower.current_state
         silent_names = [summary.name for summary in status.nodes if summary.pid is None]
-        addresses = [node.config.node, *(other.address for other in node.heartbeats.peers.values())]
         return Overview(
             status=status,
             health=describe_health(status.nodes, silent_names, has_quorum=status.has_quorum),
-            node_urls=_map_node_urls(addresses),
+            node_urls=_map_node_urls(self._status.list_addresses()),
             summarized_round=state.outcomes.newest_round if state else 0,
-            seconds_until_close=node.clock.get_seconds_until_close() if state else None,
+            seconds_until_close=self._clock.get_seconds_until_close() if state else None,
             duration_seconds=state.open_round.record.duration_seconds if state else None,
             rounds=list_round_summaries(state)[-RECENT_ROUND_COUNT:] if state else [],
             latencies=[
@@ -92,7 +106,7 @@ class Activity:
         )
 
     def _read_counters(self) -> tuple[_Counts, _Counts]:
-        return _read_counts(self._node.metrics.uploads), _read_counts(self._node.metrics.refusals)
+        return _read_counts(self._metrics.uploads), _read_counts(self._metrics.refusals)
 
 
 def _map_node_urls(addresses: list[NodeAddress]) -> dict[str, str]:

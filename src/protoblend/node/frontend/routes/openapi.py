@@ -9,14 +9,30 @@ from collections.abc import Iterable
 import msgspec
 
 from protoblend import __version__
-from protoblend.node.frontend.operations import OPERATIONS, Operation
-from protoblend.node.frontend.schemas import PARAMETERS, Schema, create_schemas, select_message_type
+from protoblend.node.frontend.routes.admin_access import AccessRoutes
+from protoblend.node.frontend.routes.admin_cluster import ClusterRoutes
+from protoblend.node.frontend.routes.admin_rounds import RoundRoutes
+from protoblend.node.frontend.routes.admin_sites import InventoryRoutes
+from protoblend.node.frontend.routes.dashboard import DashboardRoutes
+from protoblend.node.frontend.routes.health import HealthRoutes
+from protoblend.node.frontend.routes.operations import Operation, collect_operations
+from protoblend.node.frontend.routes.schemas import (
+    PARAMETERS,
+    Schema,
+    create_schemas,
+    select_message_type,
+)
+from protoblend.node.frontend.routes.sites import SITE_OPERATIONS
 from protoblend.protocol.errors import PROBLEM_MEDIA_TYPE, ErrorCode, Problem
 from protoblend.protocol.messages import (
     HIGHEST_SEQUENCE_HEADER,
     JSON_MEDIA_TYPE,
     MSGPACK_MEDIA_TYPE,
     OWNERS_HEADER,
+)
+
+OPERATIONS = SITE_OPERATIONS | collect_operations(
+    HealthRoutes, ClusterRoutes, InventoryRoutes, AccessRoutes, RoundRoutes, DashboardRoutes
 )
 
 _MEDIA_TYPES = (JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE)

@@ -1,4 +1,4 @@
-"""What every route needs: the node, the caller's identity, parameters, bodies and responses."""
+"""What every route needs: the caller's identity, parameters, bodies and responses."""
 
 import asyncio
 import contextlib
@@ -14,51 +14,26 @@ from protoblend.node.access.authentication import OperatorCredential
 from protoblend.node.frontend import inputs
 from protoblend.node.frontend.inputs import parse_integer as parse_integer
 from protoblend.node.frontend.responses import choose_media_type, encode_message
-from protoblend.node.node import Node
 from protoblend.protocol.admin import AuditEntry
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.limits import BODY_TIMEOUT_SECONDS, MAX_BODY_SIZE_BYTES
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
+from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import POLL_INTERVAL_SECONDS
 
 _Message = TypeVar("_Message")
 
-NODE = web.AppKey("node", Node)
 OPERATOR = web.RequestKey("operator", OperatorCredential)
-
-
-async def authorize_viewer(request: web.Request) -> Node:
-    """Require any operator's token. A node without a quorum goes by what it last knew."""
-    authorization = request.headers.get(hdrs.AUTHORIZATION, "")
-    credential = await request.app[NODE].authenticator.authenticate(authorization)
-    if not isinstance(credential, OperatorCredential):
-        raise ProblemError(ErrorCode.FORBIDDEN, "this path needs an operator's token")
-    request[OPERATOR] = credential
-    return request.app[NODE]
-
-
-async def authorize_admin(request: web.Request, *, needs_quorum: bool = True) -> Node:
-    """Require an admin's token that is valid at the head of the commit log."""
-    node = await authorize_viewer(request)
-    operator = request[OPERATOR]
-    if operator.role != "admin":
-        raise ProblemError(
-            ErrorCode.FORBIDDEN, f"this path needs an admin; {operator.name} is a {operator.role}"
-        )
-    if needs_quorum:
-        await node.follower.synchronize()
-        node.authenticator.require_current(operator)
-    return node
 
 
 def create_audit_entry(request: web.Request, action: str, detail: str = "") -> AuditEntry:
     return AuditEntry(time.time(), request[OPERATOR].name, action, detail)
 
 
-async def confirm_withdrawal(node: Node) -> None:
+async def confirm_withdrawal(checkpointer: Checkpointer) -> None:
     """Return when every healthy node refuses a withdrawn token, and a restore would too."""
     polls = asyncio.sleep(2 * POLL_INTERVAL_SECONDS)
-    await asyncio.gather(polls, node.checkpointer.store_checkpoint())
+    await asyncio.gather(polls, checkpointer.store_checkpoint())
 
 
 async def read_body(request: web.Request) -> bytes:
