@@ -102,7 +102,7 @@ async def test_site_without_labels_counts_from_its_first_blend(three_node_cluste
             site.send_upload()
         await admin.close_round()
         new_site.fetch_blend()
-        assert new_site.predict(labels[:4, None] + random.normal(0, 0.01, (4, 8))).tolist() == [
+        assert new_site.predict(np.repeat(labels[:4, None], 8, axis=1)).tolist() == [
             0,
             1,
             2,
