@@ -72,3 +72,19 @@ fleet and gains `multipath` 12%.
 
 This prevents exact copies and no more. `docs/security.md` lists what a site can still learn.
 Noise on every row would also resist solving for several holders, and was not tried.
+
+## Version 2: noise that could be 0
+
+Two buses without a shared class and a third with only tags returned both buses' prototypes exactly:
+with no comparable pair, the fleet scale is 0, and so was the noise. The same happened if most sites
+were copies, if a holder's adjacent classes coincided, or if two copies split a class's weight
+evenly. Each distance now stands in for the other, and copies count as one holder.
+
+Wrong guess: I first bounded the noise from below by the span of the holder's classes. One wrong
+class of 3e38 then put noise of 1e35 into the holder's healthy classes, which an existing test
+caught. The span now only limits that bound.
+
+The seed included the noise's size, which changes a little in every round, so averaging rounds
+removed the noise. Each value's amplitude is now a power of two, and the draw depends on that power.
+Rounding to the nearest power raised the noise by up to 40% in the reference test, so each value has
+its own secret rounding threshold, which keeps the variance.

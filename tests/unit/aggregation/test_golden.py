@@ -43,6 +43,7 @@ def test_digest_depends_on_parameter(monkeypatch, name):
         (cold_start, "list_required_tags", lambda tags, f=list_required_tags: f(tags)[:1]),
         (rule, "_BANDWIDTH_GROWTH", 1.0),
         (rule, "_SUFFICIENT_EVIDENCE", 5.0),
+        (rule, "_FEW_LABELS_PENALTY", 1.0),
         (room_types, "_MIN_STANDARD_SCORE", 100.0),
         (cells, "_CELL_SHARE", 0.3),
         (cells, "_CLASS_SHARE", 0.3),

@@ -142,3 +142,13 @@ def test_small_room_gets_no_class_that_only_large_rooms_hold(own_classes, max_cl
     small, large = prepared.compute_blends([SITE_ID, format_site_id(7)])
     assert (small.classes, large.classes) == (tuple(range(max_class + 1)), tuple(range(11)))
     assert "other room types" in prepared.explain_blend(SITE_ID)[10].unfilled_reason
+
+
+def test_nearer_sites_with_only_an_empty_room_do_not_hide_well_labelled_ones():
+    prototypes, _ = generate_fleet(30, 32, cohort_count=1)
+    prototypes[10:] += 0.45 * np.random.default_rng(5).normal(size=(20, 1, 32))
+    sample_counts = np.zeros((30, 21), int)
+    sample_counts[1:, 0] = sample_counts[10:] = 50
+    means = dict(enumerate(prototypes[:, 0]))
+    blends = compute_blends(build_uploads(prototypes, sample_counts, means=means))
+    assert len(blends[SITE_ID].classes) == 21

@@ -144,12 +144,15 @@ class PeerBlender:
         if types is None:
             reach = Reach(limits, np.ones(len(sites)))
             return blend_tile(self._fleet, sites, peers, keys, reach, output)
-        deficits = rule.compute_label_deficits(queries.weights[:, :CLASS_COUNT])
-        limit_factors, bandwidth_factors, type_factors = rule.compute_growth_factors(
-            deficits * self._may_widen[sites], types.is_verified, parameters
+        preferences = rule.compute_preferences(
+            queries.weights[:, :CLASS_COUNT],
+            self._may_widen[sites],
+            self._signatures.rows.weights[peers, :CLASS_COUNT],
+            types.is_verified,
+            parameters,
         )
-        types.penalize_keys(keys, sites, peers, type_factors)
-        reach = Reach(limits * limit_factors, bandwidth_factors)
+        types.penalize_keys(keys, sites, peers, preferences)
+        reach = Reach(limits * preferences.limit_factors, preferences.bandwidth_factors)
         tile = blend_tile(self._fleet, sites, peers, keys, reach, output)
         if parameters.room_type_penalty > 0:
             types.limit_classes(sites, queries.addresses, tile.selection, output.support)

@@ -8,6 +8,7 @@ import functools
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, compute_decay, compute_lower_median
 from protoblend.aggregation.native.jit import compile_inline, compile_subroutine
@@ -23,12 +24,16 @@ _MIN_DISTANCE = 1e-100
 _WIDE_CUTOFF_SHARE = 0.25
 _MAX_WIDENING = 2.5
 # A site whose reliabilities add up to this chooses its peers by distance alone.
-_SUFFICIENT_EVIDENCE = 6.0
+_SUFFICIENT_EVIDENCE = 12.0
+# For a site without labels, the distance to a peer grows by up to this multiple, the further the
+# peer's reliabilities fall short of this sum.
+_FEW_LABELS_PENALTY = 3.0
+_SUFFICIENT_PEER_EVIDENCE = 6.0
 # For a site without labels, the bandwidth and the distance limit grow by these multiples.
 _BANDWIDTH_GROWTH = 1.5
 _LIMIT_GROWTH = 3.0
 # The share of `room_type_penalty` that applies if the fleet's means do not confirm its tags.
-_UNVERIFIED_PENALTY_SHARE = 0.03
+_UNVERIFIED_PENALTY_SHARE = 0.003
 
 
 class PeerParameters(NamedTuple):
@@ -60,8 +65,8 @@ class PeerParameters(NamedTuple):
     # The number of sites nearest to a cell's centroid with which its members are compared.
     candidate_count: float = 2048.0
     # For a site with an unlabelled mean and no labels, the distance to a site of another room type
-    # grows by this multiple. See `compute_label_deficits`.
-    room_type_penalty: float = 10.0
+    # grows by this multiple. See `compute_preferences`.
+    room_type_penalty: float = 100.0
 
 
 PARAMETER_RANGES = {
@@ -137,25 +142,46 @@ def compute_distance_limits(
     return fleet_scale * np.maximum(parameters.abstention_ratio, 1 + relative_noise)
 
 
-def compute_label_deficits(reliabilities: Floats) -> Floats:
-    """Return for each site a value from 1 (no labels) to 0 (labels of several classes).
+class Preferences(NamedTuple):
+    """How sites with few labels depart from the plain distance. See `compute_preferences`."""
+
+    # `[query]`: multiply the distance limit, the bandwidth, and distances to other room types.
+    limit_factors: Floats
+    bandwidth_factors: Floats
+    room_type_factors: Floats
+    # `[query]` and `[peer]`: each distance is multiplied by 1 plus their product.
+    deficits: Floats
+    peer_penalties: Floats
+
+
+def compute_preferences(
+    reliabilities: Floats,
+    is_eligible: NDArray[np.bool_],
+    peer_reliabilities: Floats,
+    are_types_verified: bool,
+    parameters: PeerParameters,
+) -> Preferences:
+    """Return the preferences of the sites with the `[query, class]` `reliabilities`.
 
     The distances of a site with few classes measure its offset, which says little about its count
-    curve. So it averages over more sites, and prefers those of its room type.
+    curve. So it averages over more sites, and prefers well-labelled ones of its room type.
     """
-    evidence = functools.reduce(np.add, reliabilities.T)
-    deficits: Floats = np.maximum(1 - evidence / _SUFFICIENT_EVIDENCE, 0.0)
-    return deficits
-
-
-def compute_growth_factors(
-    deficits: Floats, are_types_verified: bool, parameters: PeerParameters
-) -> tuple[Floats, Floats, Floats]:
-    """Return the factors for the distance limit, the bandwidth and other room types' distances."""
-    penalty = parameters.room_type_penalty * (
-        1 if are_types_verified else _UNVERIFIED_PENALTY_SHARE
+    deficits = _compute_deficits(reliabilities, _SUFFICIENT_EVIDENCE) * is_eligible
+    share = 1.0 if are_types_verified else _UNVERIFIED_PENALTY_SHARE
+    return Preferences(
+        1 + _LIMIT_GROWTH * deficits,
+        1 + _BANDWIDTH_GROWTH * deficits,
+        1 + parameters.room_type_penalty * share * deficits,
+        deficits,
+        _FEW_LABELS_PENALTY * _compute_deficits(peer_reliabilities, _SUFFICIENT_PEER_EVIDENCE),
     )
-    return 1 + _LIMIT_GROWTH * deficits, 1 + _BANDWIDTH_GROWTH * deficits, 1 + penalty * deficits
+
+
+def _compute_deficits(reliabilities: Floats, sufficient_evidence: float) -> Floats:
+    """Return for each site a value from 1 (no labels) to 0 (labels of enough classes)."""
+    evidence = functools.reduce(np.add, reliabilities.T)
+    deficits: Floats = np.maximum(1 - evidence / sufficient_evidence, 0.0)
+    return deficits
 
 
 @compile_subroutine

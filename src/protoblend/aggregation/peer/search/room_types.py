@@ -15,6 +15,7 @@ from protoblend.aggregation.arithmetic import Floats, Integers, compute_lower_me
 from protoblend.aggregation.matrices import invert_positive_definite, multiply_exactly
 from protoblend.aggregation.native.jit import compile_kernel, map_ranges
 from protoblend.aggregation.native.simd import view_row
+from protoblend.aggregation.peer.rule import Preferences
 from protoblend.aggregation.peer.search.distances import SITE_MASK, decode_distance, encode_key
 from protoblend.aggregation.peer.search.selection import Selection
 from protoblend.aggregation.sites import MEAN_ROW, SiteTable, sample_irregularly
@@ -60,10 +61,10 @@ class RoomTypes(NamedTuple):
         return tags if tags.get(ROOM_TYPE_TAG) == name else {ROOM_TYPE_TAG: name}
 
     def penalize_keys(
-        self, keys: Integers, sites: Integers, peers: Integers, factors: Floats
+        self, keys: Integers, sites: Integers, peers: Integers, preferences: Preferences
     ) -> None:
-        """Multiply by its factor each site's distances to the `peers` of another room type."""
-        _penalize_keys(keys, self.indices[sites], self.indices[peers], factors)
+        """Multiply the distances from `sites` to `peers` by the factors in `preferences`."""
+        _penalize_keys(keys, self.indices[sites], self.indices[peers], preferences)
 
     def limit_classes(
         self, sites: Integers, own_addresses: Integers, selection: Selection, support: Floats
@@ -193,14 +194,18 @@ def _copy_rows(addresses: Integers, rows: Floats) -> None:
 
 
 @compile_kernel
-def _penalize_keys(keys: Integers, types: Integers, peer_types: Integers, factors: Floats) -> None:
+def _penalize_keys(
+    keys: Integers, types: Integers, peer_types: Integers, preferences: Preferences
+) -> None:
     for query in range(len(keys)):
-        query_keys, own_type, factor = keys[query], types[query], factors[query]
-        for column in range(len(query_keys) if own_type != _NO_TYPE and factor > 1 else 0):
+        query_keys, own_type, deficit = keys[query], types[query], preferences.deficits[query]
+        type_factor = preferences.room_type_factors[query] if own_type != _NO_TYPE else 1.0
+        for column in range(len(query_keys) if deficit > 0 else 0):
             key, peer_type = query_keys[column], peer_types[column]
-            penalized = encode_key(decode_distance(key) * factor, key & SITE_MASK)
             is_other = (peer_type != own_type) & (peer_type != _NO_TYPE)
-            query_keys[column] = penalized if is_other else key
+            factor = 1.0 + deficit * preferences.peer_penalties[column]
+            factor *= type_factor if is_other else 1.0
+            query_keys[column] = encode_key(decode_distance(key) * factor, key & SITE_MASK)
 
 
 @compile_kernel

@@ -1,0 +1,62 @@
+# The search by cells
+
+## Problem
+
+Comparing all pairs is quadratic: 13 times the time for 4 times the sites, and 15 nodes of 8 cores
+for 100,000 sites. A design study ran the unchanged kernel on one candidate list for each cell of
+similar sites, and was 5 to 18 times faster with the same error (design-study figures). It left four
+gaps: tiny cohorts lost classes, sites far from every centroid were compared pairwise without bound,
+the centroid pass was quadratic, and it kept two quantized copies of all rows. The same study
+rejected sketches, exact lower bounds and FAISS.
+
+## Design
+
+- **No stored copy.** A tile packs its cell's candidates from the uploads, for 10 to 18 ms. The
+  survey reads the peers in blocks, and gives the same quantizer and fleet scale as with all pairs.
+- **At most 1,024 centroids**, so the pass is linear. Sites are the queries and centroids the panels.
+- **Thresholds from a sample.** Keeping each centroid's nearest 2,048 exactly needs state that all
+  threads share. Ranks in the training sample give thresholds instead, and the pass is a filter.
+- **Hash shards stay.** Sharding by cell would send blends between nodes, because a site polls its
+  owner before its cell is known. Each node packs every cell instead, about 15 core-seconds at most.
+
+## Small cohorts: what failed
+
+The test puts cohorts of five into 4,000 sites, with lists scaled down 16 times, near and far from a
+large cohort, with and without 10% unrelated sites.
+
+| Attempt | Result |
+|---|---|
+| One outlier list for each centroid, filled by rank | With 10% unrelated sites, a member lost all four peers. The lists overflowed |
+| Remote sites get their own lists, by medians of arbitrary groups | Far cohorts pass. Near ones still lose peers |
+| The outlier bound at 1.3 fleet scales instead of 2, and lists that reach past it | One cohort of eight still splits: a centroid sat on three of its members, which made them ordinary |
+| An ordinary list also holds the centroid's own outliers | All pass |
+
+Ordinary sites were 0.5 to 0.6 fleet scales from their centroid in that fleet, so 1.3 costs little.
+
+A fleet of 5,000 unrelated cohorts of about ten is the hardest. Medians of unrelated sites are near
+every site, so one cell took 16,429 of 50,000. Calling a site remote at a third of the typical
+distance raised the filled classes from 12.3 to 14.7, against 17.3 with all pairs, and doubled the
+list size. That gap is open. Its classes are independent random vectors, so two sites with different
+classes do not agree on a direction.
+
+## Speed
+
+Packing costs 430 to 510 ns a row on a busy machine, where I had guessed 200: half is arithmetic and
+half is memory. Rounding by addition and 32-bit sums took it from 220 to 198 ns in the cache, which
+is within the noise; it stayed because it removes a buffer.
+
+At 4,000 sites nothing changed for the better. On an idle Zen 3, version 2 takes 0.78 to 1.01 s
+against 0.70 to 0.74 s for version 1 (three alternating runs), and NumPy FedAPA 0.92 to 1.10 s. It
+adds the fleet deviations, and orders sites by a pass of their own so that unlabelled ones are
+ordered too. Twice NumPy's speed is out of reach with AVX2: the products alone take half of the time
+([kernel-speed.md](kernel-speed.md)). 7-bit levels would save a quarter of the multiply instructions
+at four times the squared error; I did not build them.
+
+At a million sites, preparation is 16 of a node's 19 s, and about half of it reads `Upload` objects
+in Python on one thread. Filling the table as uploads arrive is the next step.
+
+## The kernel cache
+
+Numba's cache unpickles whatever it finds, raises on an empty file, and raises at import if no
+directory is writable. Catching those errors would still execute a flipped bit. `native/cache.py`
+replaces it with one checksummed file for each kernel, signature and CPU.
