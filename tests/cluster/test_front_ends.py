@@ -116,6 +116,14 @@ def test_a_site_has_one_rate_limit_and_one_counter_for_the_whole_node(api, conne
     assert read_metric(api, metric) - earlier_count == counts[429]
 
 
+def test_process_metrics_cover_the_front_ends(api, connections):
+    earlier_count = read_metric(api, "process_open_fds")
+    with contextlib.ExitStack() as stack:
+        for _ in range(40):
+            stack.enter_context(api.open_connection())
+        assert read_metric(api, "process_open_fds") >= earlier_count + 30
+
+
 def test_a_revocation_reaches_every_front_end_and_waiting_poll(api, site, connections):
     waiting, idle = connections.values()
     api.put_upload(site, api.get_open_round(), 0, UPLOAD)

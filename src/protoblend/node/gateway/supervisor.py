@@ -19,6 +19,7 @@ from protoblend.node.gateway import messages
 from protoblend.node.gateway.calls import SiteCall
 from protoblend.node.gateway.channel import Channel
 from protoblend.node.monitoring.metrics import Metrics
+from protoblend.node.monitoring.processes import NodeProcessCollector
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.runtime.tasks import run_periodically
 
@@ -113,6 +114,7 @@ class FrontEndPool:
         self._front_ends: list[FrontEnd] = []
         # The kernel kills a front end when the thread that started it ends. This one never does.
         self._executor = ThreadPoolExecutor(1, "front-end-parent")
+        metrics.registry.register(NodeProcessCollector(self.list_pids))
 
     async def start(self) -> list[Coroutine[Any, Any, NoReturn]]:
         """Bind the public port, and return a loop for each front end. Raises `ConfigError`."""

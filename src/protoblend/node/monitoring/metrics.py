@@ -7,7 +7,6 @@ from prometheus_client import (
     CollectorRegistry,
     Counter,
     Histogram,
-    ProcessCollector,
     disable_created_metrics,
 )
 
@@ -24,7 +23,6 @@ class Metrics:
     def __init__(self) -> None:
         disable_created_metrics()  # type: ignore[no-untyped-call]
         self.registry = CollectorRegistry()
-        ProcessCollector(registry=self.registry)
         self.uploads = self._create_counter("uploads", "Acknowledged uploads.", "outcome")
         self.refusals = self._create_counter("refusals", "Error responses.", "code")
         self.blends_served = self._create_counter("blends_served", "Blends sent to sites.")

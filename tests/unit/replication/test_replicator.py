@@ -1,0 +1,84 @@
+"""One script for each race of a quorum write."""
+
+import asyncio
+import errno
+
+import pytest
+
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.uploads import compute_digest
+from protoblend.storage.segments import SegmentKey
+from tests.support.cluster import wait_until
+from tests.support.scripted import Gate
+
+KEY = SegmentKey("uploads", 1)
+RECORDS = {compute_digest(b"payload"): b"payload"}
+
+
+def write_records(cluster, membership=None):
+    node = cluster.nodes["a"]
+    return node.replicator.write(KEY, RECORDS, membership or node.follower.state.membership)
+
+
+def list_holders(cluster):
+    return [name for name, node in cluster.nodes.items() if node.store.read(KEY, RECORDS)]
+
+
+def fail_appends(node, error_number):
+    def append(key, records):
+        raise OSError(error_number, "injected")
+
+    node.store.append = append
+
+
+@pytest.mark.parametrize("slow_name", ["a", "c"])
+async def test_a_write_waits_for_a_majority_and_still_reaches_the_slow_disk(cluster, slow_name):
+    gate = Gate(cluster.nodes[slow_name].replica, "store_records")
+    await write_records(cluster)
+    assert list_holders(cluster) == [name for name in "abc" if name != slow_name]
+    gate.open()
+    await wait_until(lambda: len(list_holders(cluster)) == 3, interval_seconds=0.01)
+
+
+async def test_one_disk_is_no_majority(cluster):
+    cluster.nodes["c"].is_reachable = False
+    gate = Gate(cluster.nodes["b"].replica, "store_records")
+    write = asyncio.create_task(write_records(cluster))
+    await wait_until(lambda: list_holders(cluster) == ["a"], interval_seconds=0.01)
+    await asyncio.sleep(0.05)
+    assert not write.done()
+    gate.open()
+    await write
+
+
+@pytest.mark.parametrize(
+    ("error_number", "code"),
+    [(errno.ENOSPC, ErrorCode.DISK_FULL), (errno.EIO, ErrorCode.UNAVAILABLE)],
+)
+async def test_a_write_without_a_majority_names_each_cause(cluster, error_number, code):
+    cluster.nodes["c"].is_reachable = False
+    fail_appends(cluster.nodes["b"], error_number)
+    with pytest.raises(ProblemError, match="node b cannot write") as raised:
+        await write_records(cluster)
+    assert (raised.value.code, "node c" in raised.value.detail) == (code, True)
+
+
+async def test_a_disk_that_loses_its_trust_during_the_write_does_not_count(cluster):
+    cluster.nodes["c"].is_reachable = False
+    replica = cluster.nodes["b"].replica
+    gate = Gate(replica, "_write_records")
+    with pytest.raises(ProblemError, match="majority"):
+        async with gate.hold(write_records(cluster)):
+            replica._get_disk_id = lambda: None
+
+
+async def test_a_replaced_disk_counts_only_toward_the_new_membership(cluster):
+    """While `b` changes its disk, the old set needs `a` and `c`."""
+    membership = cluster.nodes["a"].follower.state.membership
+    changing = membership.admit_disk(cluster.nodes["b"].address, "new")
+    cluster.nodes["b"].replica._get_disk_id = lambda: "new"
+    cluster.nodes["c"].is_reachable = False
+    with pytest.raises(ProblemError, match="majority"):
+        await write_records(cluster, changing)
+    cluster.nodes["c"].is_reachable = True
+    await write_records(cluster, changing)
