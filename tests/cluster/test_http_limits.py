@@ -246,6 +246,28 @@ def test_only_complete_gzip_is_decompressed(api, site, open_round, encoding, con
     assert api.put_upload(site, open_round, 0, body, headers=headers).outcome == expected
 
 
+@pytest.mark.parametrize(
+    ("query", "headers"),
+    [
+        (b"", b"Cookie: %b\r\n" % (30_000 * b"x")),
+        (b"", b"".join(b"X-%d: y\r\n" % index for index in range(500))),
+        (30_000 * b"x", b""),
+    ],
+    ids=["long field", "many fields", "long URL"],
+)
+def test_a_forwarded_route_accepts_any_head_within_the_limit(api, query, headers):
+    request = b"GET /dashboard/?%b HTTP/1.1\r\nHost: node\r\n%b\r\n" % (query, headers)
+    assert api.send_raw_request(request)[0] == 200
+
+
+def test_a_forwarded_route_accepts_a_chunked_body(api):
+    head = f"POST /v1/admin/sites HTTP/1.1\r\nAuthorization: Bearer {api.cluster.admin_token}\r\n"
+    body = "".join(f"1\r\n{byte}\r\n" for byte in '{"site_ids":["chunked"],"action":"enroll"}')
+    request = f"{head}Transfer-Encoding: chunked\r\n\r\n{body}0\r\n\r\n"
+    status, response = api.send_raw_request(request.encode())
+    assert (status, list(json.loads(response))) == (200, ["chunked"])
+
+
 def test_the_body_of_a_refused_request_is_not_decompressed(api):
     # A decompressor would fail on this body, and end the connection before the second request.
     refused = b"GET /v1/admin/status HTTP/1.1\r\nHost: node\r\nContent-Encoding: gzip\r\n"

@@ -9,6 +9,7 @@ from aiohttp.typedefs import Middleware
 
 from protoblend.config.tls import NodeTls
 from protoblend.node.access.node_keys import create_caller_check
+from protoblend.node.frontend.http import MAX_HEAD_SIZE_BYTES
 from protoblend.node.frontend.listener import Listener, bind_socket
 from protoblend.node.frontend.routes.admin_access import AccessRoutes
 from protoblend.node.frontend.routes.admin_cluster import ClusterRoutes
@@ -90,6 +91,10 @@ async def _create_server(
         access_log=None,
         handler_cancellation=True,
         keepalive_timeout=_IDLE_TIMEOUT_SECONDS,
+        # A front end has already limited the head. Repeated fields arrive joined by ", ".
+        max_line_size=2 * MAX_HEAD_SIZE_BYTES,
+        max_field_size=2 * MAX_HEAD_SIZE_BYTES,
+        max_headers=MAX_HEAD_SIZE_BYTES,
         read_bufsize=MAX_BODY_SIZE_BYTES,
         # aiohttp would also decompress, without yielding, the whole body of a refused request.
         auto_decompress=False,

@@ -81,7 +81,8 @@ def _send_request(request: Request, writer: asyncio.StreamWriter) -> None:
     is_chunked = b"transfer-encoding" in headers
 
     def send_chunks() -> None:
-        chunks, request.chunks = request.chunks, []
+        # Joined, so that many small chunks cost the state process no more than one.
+        chunks, request.chunks = [b"".join(request.chunks)] if request.chunks else [], []
         if request.is_body_complete:
             request.on_body_progress = None
             chunks.append(b"")

@@ -21,6 +21,7 @@ AUTHENTICATION_TIMEOUT_SECONDS = 30.0
 IDLE_TIMEOUT_SECONDS = 2 * MAX_WAIT_SECONDS
 MAX_HEAD_SIZE_BYTES = 32 << 10
 
+_MAX_LENGTH_DIGIT_COUNT = 64
 _STATUS_LINES = {
     status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" for status in http.HTTPStatus
 }
@@ -275,6 +276,9 @@ class HttpConnection(asyncio.Protocol):
         assert self._parser is not None
         if self._head_size_bytes + len(self._url) > MAX_HEAD_SIZE_BYTES:
             raise ValueError(f"the head exceeds {MAX_HEAD_SIZE_BYTES} bytes")
+        # The parser accepts any number of leading zeros, but `int` does not.
+        if len(self._headers.get(b"content-length", b"")) > _MAX_LENGTH_DIGIT_COUNT:
+            raise ValueError(f"Content-Length has over {_MAX_LENGTH_DIGIT_COUNT} digits")
         request = Request(self, self._parser.get_method(), self._url, self._headers)
         request.keeps_alive = (
             self._parser.should_keep_alive() and self._parser.get_http_version() == "1.1"

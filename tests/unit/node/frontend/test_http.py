@@ -71,8 +71,9 @@ def test_a_body_is_buffered_only_up_to_its_limit(server):
         b"GET / HTTP/1.1\r\n" + 9000 * b"Name: x\r\n" + b"\r\n",
         b"PUT / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nxx",
         b"PUT / HTTP/1.1\r\nContent-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+        b"PUT / HTTP/1.1\r\nContent-Length: " + 5000 * b"0" + b"\r\n\r\n",
     ],
-    ids=["garbage", "endless header", "many headers", "two lengths", "length and chunks"],
+    ids=["garbage", "endless header", "many headers", "two lengths", "length and chunks", "zeros"],
 )
 def test_an_invalid_head_gets_400_and_reaches_no_handler(server, data):
     requests, connection, transport = server
