@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import functools
+import time
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -25,6 +26,8 @@ _Result = TypeVar("_Result")
 
 _OWNER_HEDGE_DELAY_SECONDS = 0.1
 _CACHE_TIMEOUT_SECONDS = 10.0
+# After an outage, most sites may still need the previous round. It stays in memory while they ask.
+_RETIRED_IDLE_SECONDS = 1.0
 _BLENDS_PER_MESSAGE = 256
 _BLENDS_PER_STEP = 4096
 
@@ -48,6 +51,7 @@ class BlendSource:
         self._cache = cache
         self._peers = peers
         self._fetcher = BlendFetcher(peers)
+        self._retired_use_time = -_RETIRED_IDLE_SECONDS
 
     def request_blend(self, round_number: int, site_id: str) -> asyncio.Future[Blend]:
         """The site must have taken part in that closed round. Fails with `ProblemError`."""
@@ -84,9 +88,13 @@ class BlendSource:
 
     async def get_stored_blend(self, key: BlendKey) -> Blend | None:
         """Return the blend if this node need not compute it."""
-        for job in (self._scheduler.get_live_job(), self._scheduler.get_retired_job()):
-            if job is not None and job.round == key.round and key.site_id in job.blends:
-                return job.blends[key.site_id]
+        job = self._scheduler.get_live_job()
+        if job is not None and job.round == key.round:
+            return job.blends.get(key.site_id)
+        job = self._scheduler.get_retired_job()
+        if job is not None and job.round == key.round:
+            self._retired_use_time = time.monotonic()
+            return job.blends.get(key.site_id)
         if key.round == self._follower.state.newest_closed_round:
             return None
         return await asyncio.to_thread(self._cache.get_blend, key.site_id, key.round)
@@ -108,6 +116,8 @@ class BlendSource:
         """Give the previous round's blends of sites that missed the newest one to their owners."""
         job = self._scheduler.get_retired_job()
         if job is None or self._scheduler.computed_round <= job.round:
+            return
+        if time.monotonic() - self._retired_use_time < _RETIRED_IDLE_SECONDS:
             return
         state = self._follower.state
         blends_by_node: dict[NodeAddress, list[Blend]] = collections.defaultdict(list)

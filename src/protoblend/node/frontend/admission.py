@@ -22,6 +22,7 @@ _MIN_COMPLETION_COUNT = 8
 _BURST_SECONDS = 0.5
 # Overload ends when no upload has been refused for this long.
 _RECOVERY_SECONDS = 0.5
+_FLOOD_COUNT = 100
 _LATENCY_WINDOW_SECONDS = 30.0
 
 
@@ -32,13 +33,18 @@ class UploadAdmission:
         self._end_times: collections.deque[float] = collections.deque(maxlen=MAX_UPLOAD_COUNT)
         # When the queue became too long, or None if it is short.
         self._excess_time: float | None = None
-        self._refusal_time = -math.inf
+        self._refusal_times = collections.deque([-math.inf] * _FLOOD_COUNT, _FLOOD_COUNT)
         self._min_latency_seconds = 0.0
         self._min_latency_time = -math.inf
 
     @property
     def is_overloaded(self) -> bool:
-        return self._get_time() - self._refusal_time < _RECOVERY_SECONDS
+        return self._get_time() - self._refusal_times[-1] < _RECOVERY_SECONDS
+
+    @property
+    def is_flooded(self) -> bool:
+        """Whether many uploads are refused. A reconnection storm causes only a few refusals."""
+        return self._get_time() - self._refusal_times[0] < _RECOVERY_SECONDS
 
     def admit_upload(self) -> None:
         """Raises `ProblemError` if an upload to the open round must be refused."""
@@ -52,7 +58,7 @@ class UploadAdmission:
             is_burst = now - self._excess_time < _BURST_SECONDS + self._min_latency_seconds
             if is_burst and not self.is_overloaded:
                 return
-        self._refusal_time = now
+        self._refusal_times.append(now)
         raise ProblemError(ErrorCode.OVERLOADED, "too many uploads are queued")
 
     def admit_replay(self) -> None:

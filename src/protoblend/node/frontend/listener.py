@@ -5,14 +5,12 @@ none, and accepting all at once stalls the loop for seconds. See journal/node-sp
 """
 
 import asyncio
-import collections
 import contextlib
 import errno
 import logging
 import resource
 import socket
 import ssl
-import time
 from collections.abc import Callable
 
 import aiofastnet
@@ -23,11 +21,8 @@ from protoblend.runtime.tasks import spawn_task
 logger = logging.getLogger(__name__)
 
 _BACKLOG = 4096
-_MAX_ACCEPTS_PER_ITERATION = 32
 # A handshake takes 0.5 ms with X25519, and 5 ms where the client prefers P-384.
-_MAX_HANDSHAKES_PER_ITERATION = 4
-# Once a connection has waited for this long, the newest ones go first.
-_MAX_ORDERED_WAIT_SECONDS = 0.5
+_MAX_ACCEPTS_PER_ITERATION = 8
 _HANDSHAKE_TIMEOUT_SECONDS = 20.0
 _RETRY_SECONDS = 0.5
 # Descriptors that stay free for files and for connections to other processes.
@@ -35,16 +30,12 @@ _RESERVED_FILE_COUNT = 128
 # The front ends of a killed node hold its port for a moment.
 _BIND_ATTEMPT_COUNT = 20
 _BIND_RETRY_SECONDS = 0.05
-# The first byte of Linux's `tcp_info` until the client hangs up.
-_TCP_ESTABLISHED = b"\x01"
+# The first byte of Linux's `tcp_info` once the client has hung up.
+_TCP_CLOSE_WAIT = b"\x08"
 
 
 def get_max_connection_count() -> int:
     return resource.getrlimit(resource.RLIMIT_NOFILE)[0] - _RESERVED_FILE_COUNT
-
-
-def _has_hung_up(connection: socket.socket) -> bool:
-    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _TCP_ESTABLISHED
 
 
 async def bind_socket(host: str, port: int) -> socket.socket:
@@ -83,8 +74,6 @@ class Listener:
         self._context = context
         self._buffer_size_bytes = buffer_size_bytes
         self._max_descriptor = get_max_connection_count()
-        # Accepted connections whose handshake has not started, oldest first.
-        self._waiting: collections.deque[tuple[float, socket.socket]] = collections.deque()
         self._loop = asyncio.get_running_loop()
         self._watch_socket()
 
@@ -92,8 +81,6 @@ class Listener:
         if self._server.fileno() >= 0:
             self._loop.remove_reader(self._server.fileno())
             self._server.close()
-        while self._waiting:
-            self._waiting.pop()[1].close()
 
     def _watch_socket(self) -> None:
         if self._server.fileno() >= 0:
@@ -112,41 +99,25 @@ class Listener:
             self._accept_connections(1)
 
     def _accept_connections(self, max_count: int) -> None:
-        is_idle = not self._waiting
-        for _ in range(max_count):
+        while max_count:
             try:
                 connection = self._server.accept()[0]
             except (BlockingIOError, ConnectionAbortedError):
-                break
+                return
             except OSError as error:
                 logger.warning("cannot accept a connection: %s", error.strerror)
                 self._pause_accepting()
-                break
-            self._waiting.append((time.monotonic(), connection))
-            if connection.fileno() >= self._max_descriptor:
-                self._pause_accepting()
-                break
-        if is_idle:
-            self._start_handshakes()
-
-    def _start_handshakes(self) -> None:
-        """Runs once in each iteration of the loop while connections wait."""
-        now, waiting, start_count = time.monotonic(), self._waiting, 0
-        while waiting and start_count < _MAX_HANDSHAKES_PER_ITERATION:
-            accept_time, oldest = waiting[0]
-            if now - accept_time > _HANDSHAKE_TIMEOUT_SECONDS or _has_hung_up(oldest):
-                waiting.popleft()[1].close()
-                continue
-            # The oldest client is about to time out, and would come back for another handshake.
-            is_behind = now - accept_time > _MAX_ORDERED_WAIT_SECONDS
-            _, connection = waiting.pop() if is_behind else waiting.popleft()
-            if _has_hung_up(connection):
+                return
+            # Handshakes with clients that gave up in the backlog would keep the backlog full.
+            if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _TCP_CLOSE_WAIT:
                 connection.close()
-            else:
-                start_count += 1
-                spawn_task(self._start_connection(connection))
-        if waiting:
-            self._loop.call_soon(self._start_handshakes)
+                continue
+            max_count -= 1
+            is_full = connection.fileno() >= self._max_descriptor
+            spawn_task(self._start_connection(connection))
+            if is_full:
+                self._pause_accepting()
+                return
 
     def _pause_accepting(self) -> None:
         self._loop.remove_reader(self._server.fileno())

@@ -93,7 +93,7 @@ class FrontEndServer:
         self._state.send_report(len(self._connections))
 
     def _choose_accept_delay(self, status: messages.Status) -> float:
-        if self._admission.is_overloaded:
+        if self._admission.is_flooded:
             return _OVERLOADED_ACCEPT_DELAY_SECONDS
         max_count = _MAX_CONNECTION_SHARE * status.mean_connection_count + 2
         return _ACCEPT_DELAY_SECONDS if len(self._connections) > max_count else 0.0

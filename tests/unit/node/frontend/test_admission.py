@@ -48,6 +48,7 @@ def test_overload_keeps_the_throughput_and_a_short_delay(rate):
     assert len(latencies) == 10_000
     assert refusal_count == pytest.approx(10 * (rate - 1000), abs=10)
     assert max(latencies) < 0.3
+    assert server.admission.is_flooded
 
 
 def test_replays_are_refused_during_overload_and_only_then():

@@ -43,8 +43,8 @@ async def run_iterations(count):
 async def test_one_iteration_accepts_several_connections_but_not_all(connect_clients):
     _, protocols = connect_clients(64)
     await run_iterations(5)
-    assert 8 <= len(protocols) <= 20
-    await run_iterations(20)
+    assert 16 <= len(protocols) <= 40
+    await run_iterations(10)
     assert len(protocols) == 64
 
 
@@ -54,24 +54,6 @@ async def test_a_client_that_gave_up_in_the_backlog_gets_no_handshake(connect_cl
     clients[3].close()
     await run_iterations(10)
     assert len(protocols) == 3
-
-
-async def test_the_newest_client_goes_first_once_the_oldest_has_waited_long(
-    connect_clients, monkeypatch
-):
-    ports = []
-
-    async def record_port(self, connection):
-        with connection:
-            ports.append(connection.getpeername()[1])
-
-    monkeypatch.setattr(listener.Listener, "_start_connection", record_port)
-    for max_wait_seconds, step in [(60, 1), (-1, -1)]:
-        monkeypatch.setattr(listener, "_MAX_ORDERED_WAIT_SECONDS", max_wait_seconds)
-        ports.clear()
-        clients, _ = connect_clients(6)
-        await run_iterations(10)
-        assert ports == [client.getsockname()[1] for client in clients][::step]
 
 
 async def test_a_process_at_its_descriptor_limit_leaves_the_backlog_to_others(connect_clients):
