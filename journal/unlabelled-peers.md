@@ -47,6 +47,9 @@ of 60 sites are left uncorrected. With 30% wrong tags among 120 sites, one fleet
 types, and each such site had an MAE near 10. In a continuous fleet, which has no types, wrong tags
 still cost 26%.
 
+The penalty at first applied without condition, so a site with a misspelled or rare type lost all its
+peers. Such a tag now counts as missing, and the penalty needs two near peers of the type.
+
 ## Each preference by itself
 
 With the site model, on the seeds of the constants. The base has a room type penalty of 10, bandwidth

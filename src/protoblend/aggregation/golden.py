@@ -16,7 +16,7 @@ from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, cre
 # By algorithm version. The digest of a released version never changes.
 GOLDEN_DIGESTS = {
     1: "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2",
-    2: "012b15888defc455b23eaa48083690d0a0fdda464fc6c482b940ba8aea3124d7",
+    2: "1e539161c9dee1d2310dd60fdfa0503ec55227f99f075db8eda48ee189749bae",
 }
 _COHORT_COUNT = 5
 

@@ -101,12 +101,13 @@ def compute_own_type_share(prepared, sites):
 
 
 @pytest.mark.parametrize("site_count", [150, 900])
-@pytest.mark.parametrize("shift", [0, 1, None], ids=["right", "wrong", "missing"])
-def test_room_type_is_inferred_from_the_means_of_the_fleet(site_count, shift):
+@pytest.mark.parametrize("kind", ["right", "wrong", "missing", "misspelled"])
+def test_room_type_is_inferred_from_the_means_of_the_fleet(site_count, kind):
     prototypes, sample_counts, means = build_offset_fleet(site_count)
     tags = [{"room_type": str(site % 3)} for site in range(site_count)]
     for site in range(0, site_count, 5):
-        tags[site] = {} if shift is None else {"room_type": str((site + shift) % 3)}
+        names = {"right": str(site % 3), "wrong": str((site + 1) % 3), "misspelled": f"x{site}"}
+        tags[site] = {"room_type": names[kind]} if kind in names else {}
     uploads, sites = build_uploads(prototypes, sample_counts, "a", tags, means), range(0, 75, 5)
     assert compute_own_type_share(prepare_round(uploads), sites) > 0.95
     unaided = prepare_round(uploads, parameters={"room_type_penalty": 0})
@@ -152,3 +153,12 @@ def test_nearer_sites_with_only_an_empty_room_do_not_hide_well_labelled_ones():
     means = dict(enumerate(prototypes[:, 0]))
     blends = compute_blends(build_uploads(prototypes, sample_counts, means=means))
     assert len(blends[SITE_ID].classes) == 21
+
+
+@pytest.mark.parametrize("own_class_count", [0, 3])
+def test_site_whose_room_type_has_no_near_peer_uses_other_types(own_class_count):
+    prototypes, sample_counts, means = build_fleet()
+    sample_counts[0] = 30 * (np.arange(21) < own_class_count)
+    tags = [{"room_type": "lab" if site < 3 else str(site % 3)} for site in range(120)]
+    prepared = prepare_round(build_uploads(prototypes, sample_counts, "a", tags, means))
+    assert {peer % 3 for peer in list_peers(prepared, SITE_ID)} == {0}

@@ -92,9 +92,8 @@ class PeerBlender:
             if self._has_classes[site := int(sites[query])]:
                 blends.support[query] = 0.0
             else:
-                _copy_blend(
-                    self._tag_blender.get_blend(site, self._get_tags(site)), 0, blends, query
-                )
+                blend = self._tag_blender.get_blend(site, self._get_tags(site))
+                _copy_blend(blend, 0, blends, query)
         return blends
 
     def explain_site(self, site: int) -> list[ClassPeers]:
@@ -151,8 +150,8 @@ class PeerBlender:
             types.is_verified,
             parameters,
         )
-        types.penalize_keys(keys, sites, peers, preferences)
         reach = Reach(limits * preferences.limit_factors, preferences.bandwidth_factors)
+        types.penalize_keys(keys, sites, peers, reach.limits, preferences)
         tile = blend_tile(self._fleet, sites, peers, keys, reach, output)
         if parameters.room_type_penalty > 0:
             types.limit_classes(sites, queries.addresses, tile.selection, output.support)

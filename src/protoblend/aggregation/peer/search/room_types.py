@@ -26,8 +26,10 @@ Flags = NDArray[np.bool_]
 
 _NO_TYPE = -1
 _SAMPLE_SIZE = 384
-# A type with fewer sampled sites is not learned, and its sites keep their tag.
+# A type with fewer sampled sites is not learned.
 _MIN_TYPE_SIZE = 6
+# A type with fewer labelled sites cannot serve a site.
+_MIN_PEER_COUNT = 2
 # A feature is a magnitude if at most this share of its values is negative or 0.
 _MAX_NEGATIVE_SHARE = 0.05
 # In units of each feature's median absolute deviation.
@@ -61,10 +63,18 @@ class RoomTypes(NamedTuple):
         return tags if tags.get(ROOM_TYPE_TAG) == name else {ROOM_TYPE_TAG: name}
 
     def penalize_keys(
-        self, keys: Integers, sites: Integers, peers: Integers, preferences: Preferences
+        self,
+        keys: Integers,
+        sites: Integers,
+        peers: Integers,
+        limits: Floats,
+        preferences: Preferences,
     ) -> None:
-        """Multiply the distances from `sites` to `peers` by the factors in `preferences`."""
-        _penalize_keys(keys, self.indices[sites], self.indices[peers], preferences)
+        """Multiply the distances from `sites` to `peers` by the factors in `preferences`.
+
+        A site with too few peers of its room type within its limit does not penalize other types.
+        """
+        _penalize_keys(keys, self.indices[sites], self.indices[peers], limits, preferences)
 
     def limit_classes(
         self, sites: Integers, own_addresses: Integers, selection: Selection, support: Floats
@@ -93,7 +103,10 @@ def infer_room_types(table: SiteTable, thread_count: int) -> RoomTypes:
     classifier = _Classifier(_read_means(table, sample), tagged[sample, None] == types)
     if not classifier.is_significant:
         return RoomTypes(names, tagged, is_verified=False)
-    sites = np.flatnonzero((table.mean_addresses != 0) & np.isin(tagged, [_NO_TYPE, *types]))
+    # A rare type keeps its sites if it has peers. Otherwise it is like a missing tag, as a typo is.
+    values, counts = np.unique(tagged[(table.class_masks != 0) & (tagged >= 0)], return_counts=True)
+    rare_types = np.setdiff1d(values[counts >= _MIN_PEER_COUNT], types)
+    sites = np.flatnonzero((table.mean_addresses != 0) & ~np.isin(tagged, rare_types))
 
     def classify_range(start: int, stop: int) -> Integers:
         block = sites[start:stop]
@@ -195,17 +208,26 @@ def _copy_rows(addresses: Integers, rows: Floats) -> None:
 
 @compile_kernel
 def _penalize_keys(
-    keys: Integers, types: Integers, peer_types: Integers, preferences: Preferences
+    keys: Integers, types: Integers, peer_types: Integers, limits: Floats, preferences: Preferences
 ) -> None:
     for query in range(len(keys)):
         query_keys, own_type, deficit = keys[query], types[query], preferences.deficits[query]
-        type_factor = preferences.room_type_factors[query] if own_type != _NO_TYPE else 1.0
-        for column in range(len(query_keys) if deficit > 0 else 0):
+        if deficit == 0:
+            continue
+        limit, match_count = limits[query], 0
+        for column in range(len(query_keys)):
+            key = query_keys[column]
+            distance = decode_distance(key) * (1.0 + deficit * preferences.peer_penalties[column])
+            query_keys[column] = encode_key(distance, key & SITE_MASK)
+            match_count += (peer_types[column] == own_type) & (distance <= limit)
+        if own_type == _NO_TYPE or match_count < _MIN_PEER_COUNT:
+            continue
+        factor = preferences.room_type_factors[query]
+        for column in range(len(query_keys)):
             key, peer_type = query_keys[column], peer_types[column]
+            penalized = encode_key(decode_distance(key) * factor, key & SITE_MASK)
             is_other = (peer_type != own_type) & (peer_type != _NO_TYPE)
-            factor = 1.0 + deficit * preferences.peer_penalties[column]
-            factor *= type_factor if is_other else 1.0
-            query_keys[column] = encode_key(decode_distance(key) * factor, key & SITE_MASK)
+            query_keys[column] = penalized if is_other else key
 
 
 @compile_kernel
