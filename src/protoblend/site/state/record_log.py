@@ -25,6 +25,7 @@ from protoblend.site.errors import StateError
 FILE_NAMES = ("state-a.log", "state-b.log")
 FORMAT_VERSION = 1
 # The magic, the format version, and the payload's size and CRC-32. Its own CRC-32 follows.
+# The payload's CRC starts from the header's offset, so a transaction is valid only at that offset.
 _HEADER = struct.Struct("<6sHII")
 _HEADER_SIZE_BYTES = _HEADER.size + 4
 _MAGIC = b"PBSITE"
@@ -176,7 +177,7 @@ def read_log(file: IO[bytes], name: str) -> LogContent:
             )
         if len(payload := file.read(size_bytes)) < size_bytes:
             break
-        if zlib.crc32(payload) != checksum:
+        if zlib.crc32(payload, content.size_bytes) != checksum:
             return content._replace(is_damaged=True)
         transaction = msgspec.msgpack.decode(payload, type=_Transaction)
         content.records.update(transaction.added)
@@ -202,7 +203,7 @@ def _add_checksum(content: bytes) -> bytes:
 def _write_transaction(file: IO[bytes], transaction: _Transaction) -> int:
     """Write and sync at the file's position. Returns the number of bytes."""
     payload = msgspec.msgpack.encode(transaction)
-    header = _HEADER.pack(_MAGIC, FORMAT_VERSION, len(payload), zlib.crc32(payload))
+    header = _HEADER.pack(_MAGIC, FORMAT_VERSION, len(payload), zlib.crc32(payload, file.tell()))
     file.writelines([_add_checksum(header), payload])
     file.flush()
     os.fsync(file.fileno())
