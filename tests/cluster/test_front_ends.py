@@ -14,7 +14,7 @@ import time
 import aiohttp
 import pytest
 
-from protoblend.admin.provisioning.processes import is_process_alive, list_front_end_pids
+from protoblend.admin.processes import is_process_alive, list_front_end_pids
 from protoblend.node.frontend.admission import MAX_UPLOAD_COUNT
 from protoblend.protocol import limits
 from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, encode_delta

@@ -8,8 +8,8 @@ import signal
 import time
 from pathlib import Path
 
+from protoblend.admin.processes import list_front_end_pids
 from protoblend.admin.provisioning.nodes import add_node
-from protoblend.admin.provisioning.processes import list_front_end_pids
 from protoblend.config.cluster import load_cluster
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.uploads import encode_upload

@@ -5,7 +5,7 @@ import functools
 import os
 import signal
 
-from protoblend.admin.provisioning.processes import is_process_alive, list_front_end_pids
+from protoblend.admin.processes import is_process_alive, list_front_end_pids
 from tests.support.cluster import wait_until
 
 

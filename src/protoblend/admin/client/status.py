@@ -8,7 +8,7 @@ import msgspec
 
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
-from protoblend.admin.provisioning.processes import find_node_pid
+from protoblend.admin.processes import find_node_pid
 from protoblend.protocol.admin import NodeAddress, NodeStatus, NodeSummary
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 

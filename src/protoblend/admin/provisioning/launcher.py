@@ -13,13 +13,13 @@ from typing import Any, Self
 
 from protoblend.admin.client.tls import create_client_context
 from protoblend.admin.errors import AdminError
-from protoblend.admin.provisioning.bundles import create_cluster
-from protoblend.admin.provisioning.ports import is_listening
-from protoblend.admin.provisioning.processes import (
+from protoblend.admin.processes import (
     find_node_pid,
     is_process_alive,
     list_front_end_pids,
 )
+from protoblend.admin.provisioning.bundles import create_cluster
+from protoblend.admin.provisioning.ports import is_listening
 from protoblend.config.cluster import Cluster, load_cluster
 from protoblend.protocol.rounds import RoundSettings
 
