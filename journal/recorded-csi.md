@@ -30,7 +30,8 @@ sites, aligned, cut to the room's range) and differ in other settings, so compar
 | Smooth drift of the means (prior variance 0.0006 against 0.006) | 0 | 1.54 | 1.35 |
 | A gain of the whole curve | 0 | 1.40 | 1.35 |
 | An offset from the mean row | 0 / 30 | 2.70 / 1.54 | 2.19 / 1.43 |
-| Its variance as the square, not the root, of that across the curve | `days` 30; `latent` drift | 0.92; 0.51 | 0.82; 0.45 |
+| Session effects (the class means' residuals from a smooth curve) in the metric | 100 / `days` 100 / `paper`, small room | 1.12 / 0.73 / 0.41 | 1.00 / 0.64 / 0.35 |
+| The offset's variance as the square, not the root, of that across the curve | `days` 30; `latent` drift | 0.92; 0.51 | 0.82; 0.45 |
 | Rows count by their persistence | `days` 30; 0 | 0.76; 1.31 | 0.65; 1.23 |
 | A run of one label counts once in the prior | 30 | 1.19 | 1.12 |
 | A second start when the rows are skewed | `latent`, 90% empty; 0 | 2.94; 1.29 | 0.42; 1.32 |
@@ -65,6 +66,8 @@ optimum once residuals replace differences: from 0.1 to 0.4, no `links` case mov
   gained 4% without labels and cost `latent` installation 12%.
 - **The fleet deviations at full weight for labelled sites** cost the generators up to 13%. Their
   weight now falls with the number of samples.
+- **A limit on the posterior's sharpness** for persistent rows raised the intervals' coverage on `days`
+  from 63% to 82%, but cost correlated `multipath` 7% and `paper` 10%. Not taken.
 - No gain: Student-t weights, leaving a row out of its own score, noise that grows with the count, an
   eigenvalue floor in place of loading, more than three iterations.
 - **Smoothing the predictions over time** gained only on `paper` (0.47 to 0.38), and would make a

@@ -46,7 +46,7 @@ _DRIFT_KERNEL = 0.005 * (CLASS_KERNELS[1] + CLASS_KERNELS[2] + 0.1 * CLASS_KERNE
 _UNCERTAINTY_SHARE = 0.1
 _GAIN_SHRINKAGE = 0.5
 # Inverse temperatures, at a noise level of 1. Errors of the means make likelihoods overconfident.
-_SHARPNESS, _UNADAPTED_SHARPNESS, _ASSIGNMENT_SHARPNESS = 0.29, 0.45, 0.7
+_SHARPNESS, _UNADAPTED_SHARPNESS, _ASSIGNMENT_SHARPNESS = 0.29, 0.45, 0.55
 _LEVEL_EXPONENT = 0.4
 # Quiet rows are empty only if the others are this part of the way to the occupied classes.
 _MIN_EMPTY_SEPARATION = 0.15

@@ -15,7 +15,12 @@ from protoblend.site.model.arrays import (
     compute_class_means,
     compute_squared_distances,
 )
-from protoblend.site.model.calibration import Calibration, Whitener, fit_calibration
+from protoblend.site.model.calibration import (
+    CLASS_POSITIONS,
+    Calibration,
+    Whitener,
+    fit_calibration,
+)
 from protoblend.site.model.changes import MOVE_ROW_COUNT, find_last_change, is_other_room
 from protoblend.site.model.classifier import CountClassifier, Discriminant
 from protoblend.site.model.features import FeatureScaler, fit_scaler, remove_glitches
@@ -30,7 +35,14 @@ _PERIOD_SHARES = (0.5, 0.8)
 _MIN_RECURRING_SHARE = 0.7
 # The weight of the fleet's deviations in the metric. It halves with this many samples above 0.
 _FLEET_WEIGHT = 3.0
-_FLEET_HALF_WEIGHT_SAMPLE_COUNT = 1.0
+_FLEET_HALF_WEIGHT_SAMPLE_COUNT = 2.0
+# In standard deviations of the site's rows.
+_MAX_DEVIATION = 10.0
+# The weight of session effects in the metric. It halves at this multiple of the noise's
+# variance: classes that are much farther from a smooth curve really differ that way.
+_SESSION_WEIGHT, _MAX_SESSION_VARIANCE = 1.3, 2.0
+# The smooth curve is a parabola from this many groups, and else a line.
+_MIN_PARABOLA_GROUP_COUNT = 8
 # A blend is ignored if its classes are this many standard deviations of the site's rows apart.
 _MAX_BLEND_SPREAD = 1e3
 # The latest blend wins a near tie: in nats for each dimension, or without samples, in support.
@@ -153,12 +165,13 @@ class _ScaledSite:
 
     def build_model(self) -> LabelledModel:
         labels, history = self._data.labels, self._data.history
-        mean_errors = self._own.means[:0]
+        mean_errors = self._estimate_session_effects()
         if history and self._blend:
             weight = _FLEET_WEIGHT / (1 + (labels > 0).sum() / _FLEET_HALF_WEIGHT_SAMPLE_COUNT)
             origin = history.latest.means.mean(axis=0)
             deviations = self.scaler.scale_differences(history.fleet_deviations, origin)
-            mean_errors = np.sqrt(weight) * np.clip(deviations, -10, 10)
+            deviations = np.sqrt(weight) * np.clip(deviations, -_MAX_DEVIATION, _MAX_DEVIATION)
+            mean_errors = np.concatenate([mean_errors, deviations])
         return LabelledModel(
             self._estimate_means,
             estimate_class_prior(labels, self._blend, self.class_count),
@@ -180,6 +193,26 @@ class _ScaledSite:
         gains = self.scaler.scale_differences(np.array([level, np.ones_like(level)]), level)
         rows, origin = self.scaler.scale_rows(unlabelled), self._own.means.mean(axis=0)
         return is_other_room(rows, origin, self.compute_curve(), self.noise_scales, gains)
+
+    def _estimate_session_effects(self) -> Floats:
+        """Return the groups' residuals from a smooth curve, as far as each is one recording.
+
+        They tell the recordings apart, but will not recur on another day.
+        """
+        own = self._own
+        term_count = 3 if len(own.labels) >= _MIN_PARABOLA_GROUP_COUNT else 2
+        positions, weights = CLASS_POSITIONS[own.labels], np.sqrt(own.counts)[:, None]
+        basis = weights * np.column_stack([np.vander(positions, term_count), positions == 0])
+        if len(own.labels) <= term_count:
+            return own.means[:0]
+        values = weights * own.means
+        residuals = (
+            values - basis @ np.linalg.lstsq(basis, values, rcond=None)[0]
+        ) / np.linalg.norm(weights)
+        variance = np.square(residuals / self.noise_scales).sum(axis=0).mean()
+        weight = _SESSION_WEIGHT / (1 + (variance / _MAX_SESSION_VARIANCE) ** 2)
+        persistence = np.mean(np.diff(self._data.labels) == 0)
+        return np.asarray(np.sqrt(weight) * persistence**2 * residuals)
 
     def _summarize_samples(self) -> None:
         """Compute the groups' means and the noise, one group at a time to bound memory."""

@@ -121,3 +121,14 @@ def test_site_falls_back_when_its_latest_samples_reject_the_blend():
     tags = model.build_upload().tags
     assert (tags[MODE_TAG], float(tags[GAIN_TAG]) < 0) == ("fallback", True)
     assert np.array_equal(model.predict(rows), local_counts)
+
+
+@pytest.mark.parametrize("adapts", [False, True])
+def test_unordered_classes_in_one_recording_each_are_not_taken_for_session_effects(adapts):
+    site, model = ToySite(), SiteModel(ENCODER)
+    site.means = site.rng.normal(0, 2, site.means.shape)
+    features, labels = site.draw(400)
+    model.add_samples(features[np.argsort(labels)], np.sort(labels))
+    if adapts:
+        model.add_unlabelled_rows(site.draw(300)[0])
+    assert site.compute_mae(model) < 0.1
