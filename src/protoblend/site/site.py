@@ -249,10 +249,10 @@ class Site:
 
 def _prepare_model(store: SiteStore, encoder: FeatureEncoder) -> SiteModel:
     model = store.model
-    if model is None or (
-        model.encoder.feature_count != encoder.feature_count and not model.can_predict
-    ):
+    if model is None:
         store.replace_model(model := SiteModel(encoder))
+    elif model.encoder.feature_count != encoder.feature_count and not model.can_predict:
+        store.replace_model(model := model.create_successor(encoder))
     elif model.encoder.space != encoder.space:
         try:
             model.set_encoder(encoder)

@@ -223,6 +223,13 @@ class SiteModel:
         )
         return model
 
+    def create_successor(self, encoder: FeatureEncoder) -> "SiteModel":
+        """Return an empty model whose uploads, combined with this one's, isolate no sample."""
+        model = SiteModel(encoder)
+        window = self._state.window.retire_blocks(encoder.feature_count)
+        model._state = model._state._replace(window=window)
+        return model
+
     def build_upload(self, tags: Mapping[str, str] | None = None) -> Upload:
         """Return the site's current prototypes, with `tags` and the model's own tags."""
         tags = dict(tags or {})

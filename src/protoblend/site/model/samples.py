@@ -4,7 +4,8 @@ Privacy invariant: the samples of a class form blocks of `BLOCK_SIZE` in order o
 is published whole and evicted whole, and a feature row is in at most one published block. Every
 linear combination of uploads therefore weighs the samples of a block equally, and none isolates a
 sample. The state depends only on the sequence of samples, not on how calls split it, so this also
-holds when a site restores an older state and reads the same samples again.
+holds when a site restores an older state and reads the same samples again. A reset keeps the
+digests of the blocks: a row that is added again is published only in the block that it had before.
 """
 
 import hashlib
@@ -42,10 +43,22 @@ class SampleWindow(NamedTuple):
 
     samples: NDArray[np.void]
     digests: Integers
+    # The blocks that were complete before a reset, as `BLOCK_SIZE` consecutive digests each.
+    retired_digests: Integers
 
     @classmethod
     def create_empty(cls, feature_count: int) -> "SampleWindow":
-        return cls(np.empty(0, create_sample_dtype(feature_count)), np.empty(0, np.int64))
+        digests = np.empty(0, np.int64)
+        return cls(np.empty(0, create_sample_dtype(feature_count)), digests, digests)
+
+    def retire_blocks(self, feature_count: int) -> "SampleWindow":
+        """Return an empty window that remembers every block that may have been published."""
+        blocks = _find_blocks(self._compute_queues(self.digests))
+        is_original = _mark_first_occurrences(self.digests >> _LABEL_BITS, self.digests[:0])
+        digests = self.digests[blocks[is_original[blocks].all(axis=1)]]
+        return self.create_empty(feature_count)._replace(
+            retired_digests=np.append(self.retired_digests, digests)
+        )
 
     def add_samples(
         self, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None
@@ -83,7 +96,9 @@ class SampleWindow(NamedTuple):
         samples["features"] = self.samples["features"][:, indices]
         digests = self.digests.copy()
         digests[samples["index"]] = _compute_digests(samples)
-        return SampleWindow(samples, digests)
+        renamed = dict(zip(self.digests.tolist(), digests.tolist(), strict=True))
+        retired = [renamed.get(digest, digest) for digest in self.retired_digests.tolist()]
+        return SampleWindow(samples, digests, np.array(retired, np.int64))
 
     def select_valid(self) -> NDArray[np.void]:
         """Return the samples that are neither superseded nor corrupt, in time order if known."""
@@ -96,12 +111,18 @@ class SampleWindow(NamedTuple):
     def select_published(self) -> NDArray[np.void]:
         """Return the complete blocks of valid original samples. Prototypes depend on no others."""
         is_valid = (self.samples["status"] == _ORIGINAL) & ~self._find_corrupt()
-        is_published = np.zeros(len(self.samples), bool)
-        for label in range(CLASS_COUNT):
-            indices = np.flatnonzero(self.samples["label"] == label)
-            blocks = indices[: len(indices) // BLOCK_SIZE * BLOCK_SIZE].reshape(-1, BLOCK_SIZE)
-            is_published[blocks[is_valid[blocks].all(axis=1)]] = True
+        digests = self.digests[self.samples["index"]]
+        retired = self.retired_digests.reshape(-1, BLOCK_SIZE)
+        is_restored = np.isin(retired, digests[is_valid]).all(axis=1)
+        is_published: Booleans = np.isin(digests, retired[is_restored]) & is_valid
+        blocks = _find_blocks(self._compute_queues(digests))
+        is_published[blocks[is_valid[blocks].all(axis=1)]] = True
         return self.samples[is_published]
+
+    def _compute_queues(self, digests: Integers) -> Integers:
+        """Return each sample's label, plus `CLASS_COUNT` if its row is in a retired block."""
+        is_retired = np.isin(digests >> _LABEL_BITS, self.retired_digests >> _LABEL_BITS)
+        return np.asarray(digests % (1 << _LABEL_BITS) + CLASS_COUNT * is_retired)
 
     def _append_samples(self, new: NDArray[np.void], new_digests: Integers) -> "SampleWindow":
         new["index"] = len(self.digests) + np.arange(len(new))
@@ -114,8 +135,9 @@ class SampleWindow(NamedTuple):
         if len(samples) > WINDOW_SIZE:
             hashes = digests[samples["index"]] >> _LABEL_BITS
             expiries = samples["index"] + hashes % (_MAX_EXTENSION_RATIO * WINDOW_SIZE)
-            samples = samples[_select_retained(samples["label"], expiries)]
-        return SampleWindow(samples, digests)
+            queues = self._compute_queues(digests[samples["index"]])
+            samples = samples[_select_retained(queues, expiries)]
+        return SampleWindow(samples, digests, self.retired_digests)
 
     def _find_corrupt(self) -> Booleans:
         """Mark the samples with a value far outside the range of its feature in every class."""
@@ -143,20 +165,27 @@ def _compute_median_and_deviation(rows: NDArray[np.float32]) -> tuple[Floats, Fl
     return median.astype(np.float64), 2 * deviation.astype(np.float64)
 
 
-def _select_retained(labels: Integers, expiries: Integers) -> Booleans:
-    """Replay the arrivals. When the window overflows, its largest class loses a block.
+def _find_blocks(queues: Integers) -> Integers:
+    """Return the `[block, BLOCK_SIZE]` indices of the complete blocks that are not retired."""
+    classes = [np.flatnonzero(queues == label) for label in range(CLASS_COUNT)]
+    complete = [indices[: len(indices) // BLOCK_SIZE * BLOCK_SIZE] for indices in classes]
+    return np.concatenate(complete).reshape(-1, BLOCK_SIZE)
+
+
+def _select_retained(queues: Integers, expiries: Integers) -> Booleans:
+    """Replay the arrivals. When the window overflows, its largest queue loses a block.
 
     That is the complete block whose first sample has the lowest of `expiries`.
     """
-    is_retained = np.ones(len(labels), bool)
-    heaps: list[list[tuple[int, list[int]]]] = [[] for _ in range(CLASS_COUNT)]
-    pending: list[list[int]] = [[] for _ in range(CLASS_COUNT)]
+    is_retained = np.ones(len(queues), bool)
+    heaps: list[list[tuple[int, list[int]]]] = [[] for _ in range(2 * CLASS_COUNT)]
+    pending: list[list[int]] = [[] for _ in heaps]
     sample_count = 0
-    for index, label in enumerate(labels.tolist()):
-        pending[label].append(index)
-        if len(block := pending[label]) == BLOCK_SIZE:
-            heapq.heappush(heaps[label], (int(expiries[block[0]]), block))
-            pending[label] = []
+    for index, queue in enumerate(queues.tolist()):
+        pending[queue].append(index)
+        if len(block := pending[queue]) == BLOCK_SIZE:
+            heapq.heappush(heaps[queue], (int(expiries[block[0]]), block))
+            pending[queue] = []
         sample_count += 1
         if sample_count > WINDOW_SIZE:
             is_retained[heapq.heappop(max(heaps, key=len))[1]] = False

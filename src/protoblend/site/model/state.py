@@ -63,7 +63,7 @@ def export_arrays(state: ModelState) -> Arrays:
         | _export_history(state.history)
         | _export_mean(state.shared_mean)
         | {"samples": state.window.samples, "digests": state.window.digests}
-        | {"rows": state.unlabelled.rows}
+        | {"retired": state.window.retired_digests, "rows": state.unlabelled.rows}
     )
 
 
@@ -81,15 +81,15 @@ def import_arrays(arrays: Arrays, encoder: FeatureEncoder | None) -> ModelState:
         encoder = cast(FeatureEncoder, _OpaqueEncoder(space, feature_count, 0))
     samples = arrays["samples"].view(create_sample_dtype(feature_count))
     rows = arrays["rows"].view(create_row_dtype(feature_count))
-    digests = arrays["digests"].view("<i8")
-    if [len(samples), len(digests), len(rows)] != arrays["lengths"].tolist():
+    window = SampleWindow(samples, arrays["digests"].view("<i8"), arrays["retired"].view("<i8"))
+    if [*map(len, window), len(rows)] != arrays["lengths"].tolist():
         raise ValueError("samples or rows are missing")
     row_counts = int(arrays["total_row_count"]), int(arrays["repeat_count"])
     history, mean = select_prefix("history", arrays), select_prefix("mean", arrays)
     scalars = {name: array.item() for name, array in mean.items() if array.ndim == 0}
     return ModelState(
         encoder,
-        SampleWindow(samples, digests),
+        window,
         UnlabelledRows(rows, row_counts[0], arrays["last_row"], row_counts[1]),
         _import_history(history) if history else None,
         SharedMean(**scalars, embedding=mean["embedding"]) if mean else None,
@@ -122,16 +122,16 @@ class StateRecords(Mapping[str, bytes]):
         # Each table with its rows for one record, and the first row of each record.
         self._tables: dict[str, tuple[NDArray[np.generic], int]] = {}
         self._starts: dict[str, int] = {}
-        samples, digests = state.window
+        samples, digests, retired_digests = state.window
         rows = state.unlabelled.rows
         versions = digests[samples["index"]] ^ samples["status"] << 32
         self._add_table("samples", samples, samples["index"], versions)
         row_hashes = rows["features"].view("<u4").sum(axis=1, dtype=np.int64)
         self._add_table("rows", rows, rows["index"], row_hashes)
-        starts = np.arange(0, len(digests), _DIGESTS_PER_RECORD)
-        self._add_table(
-            "digests", digests, starts, np.add.reduceat(digests, starts), _DIGESTS_PER_RECORD
-        )
+        for name, table in ("digests", digests), ("retired", retired_digests):
+            starts = np.arange(0, len(table), _DIGESTS_PER_RECORD)
+            sums = np.add.reduceat(table, starts)
+            self._add_table(name, table, starts, sums, _DIGESTS_PER_RECORD)
 
     def _add_table(
         self,
@@ -165,7 +165,7 @@ class StateRecords(Mapping[str, bytes]):
 
 def import_records(records: Mapping[str, bytes], encoder: FeatureEncoder | None) -> ModelState:
     """Invert `StateRecords`. Raises `ValueError` if records are corrupt or missing."""
-    tables = {"samples": bytearray(), "digests": bytearray(), "rows": bytearray()}
+    tables = {name: bytearray() for name in ("samples", "digests", "retired", "rows")}
     arrays: Arrays = {}
     try:
         for key in sorted(records):

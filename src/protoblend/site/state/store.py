@@ -106,9 +106,7 @@ class SiteStore:
         if not keeps_labels:
             self.settings = SiteSettings(min_blend_round=MAX_INTEGER)
             self.released_row_digests = None
-            self.replace_model(
-                SiteModel(self.model.encoder) if self.model and self.has_own_encoder else None
-            )
+            self.replace_model(self.model and self.model.create_successor(self.model.encoder))
 
     @property
     def has_own_encoder(self) -> bool:

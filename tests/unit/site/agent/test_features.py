@@ -107,6 +107,16 @@ async def test_reset_forgets_the_labels_and_their_blend(cluster, call_agent, tmp
     assert parse_counts(await call_agent(format_rows(FEATURES), state="restored")) == COUNTS
 
 
+async def test_labels_fed_again_after_a_reset_form_no_new_block(cluster, call_agent, tmp_path):
+    await call_agent(TRAINING_TEXT)
+    cluster.close_round()
+    app(["site", "reset", "--state", str(tmp_path / "state")], standalone_mode=False)
+    await call_agent(format_rows(TRAINING_FEATURES[1:], LABELS[1:]))
+    upload = get_latest_upload(cluster)
+    assert upload.sample_counts == (6, 9, 9, 9, 9)
+    np.testing.assert_allclose(upload.get_prototypes()[0], TRAINING_FEATURES[3:9].mean(0), 1e-4)
+
+
 async def test_reset_that_keeps_labels_joins_a_new_cluster(cluster, call_agent, tmp_path):
     cluster.round = 50
     await call_agent(TRAINING_TEXT)

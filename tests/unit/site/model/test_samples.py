@@ -47,6 +47,33 @@ def test_no_combination_of_uploads_isolates_a_sample(seed, tmp_path, monkeypatch
     assert count_recoverable_samples(prototypes) == 0
 
 
+@pytest.mark.parametrize("window_size", [20, 2048])
+@pytest.mark.parametrize("seed", range(3))
+def test_no_combination_of_uploads_isolates_a_sample_across_resets(seed, window_size, monkeypatch):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", window_size)
+    rng = np.random.default_rng(seed)
+    labels, encoder = rng.choice(2, 40), create_encoder(SAMPLE_COUNT)
+    model, prototypes = SiteModel(encoder), []
+    for start in rng.integers(15, size=8):
+        for rows in np.array_split(np.arange(start, start + 25), 6):
+            # Some labels differ from those before the reset.
+            model.add_samples(ONE_HOT[rows], labels[rows] ^ (rng.random(len(rows)) < 0.1))
+            prototypes += list(model.build_upload().get_prototypes())
+        model = SiteModel.from_records(model.create_successor(encoder).export_records())
+    assert len(prototypes) > 20
+    assert count_recoverable_samples(prototypes) == 0
+
+
+def test_samples_added_again_after_a_reset_are_published_in_their_previous_blocks():
+    model = SiteModel(create_encoder(SAMPLE_COUNT))
+    model.add_samples(ONE_HOT[:7], np.zeros(7))
+    model = model.create_successor(model.encoder)
+    assert model.add_samples(ONE_HOT[8:0:-1], np.zeros(8)) == len(model.get_samples()[1]) == 8
+    assert model.build_upload().get_prototypes()[0].nonzero()[0].tolist() == [3, 4, 5, 6, 7, 8]
+    model = model.select_features(range(20))
+    assert model.build_upload().get_prototypes()[0].nonzero()[0].tolist() == [3, 4, 5, 6, 7, 8]
+
+
 def test_class_is_published_in_blocks_of_three():
     model, counts = SiteModel(create_encoder(1)), []
     for value in range(7):
