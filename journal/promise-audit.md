@@ -1,0 +1,86 @@
+# The promises, and what checks each one
+
+## Problem
+
+The node was rebuilt as front ends and a state process, and gained deltas, draining, hashed tokens,
+feature levels and algorithm version 2. The evidence in [separate-machines.md](separate-machines.md)
+is about the earlier node, and a checker only sees what its clients send. So the promises were
+listed again from the design, the README and the docs, and each was matched with a check that can
+fail.
+
+## The list
+
+"Machines" is the run on separate machines below. "Matrix" is `pytest tests/faults -m ""`. Other
+test files are in `tests/cluster/` unless a directory is given; for those, this audit only matched
+the promise with its test.
+
+| Promise | Stated in | Checked by |
+|---|---|---|
+| P1: an acknowledged upload survives the loss of a minority with its disks, and a power loss of all nodes | README, guarantees | Machines, matrix: every key is looked up at the end, and compared with the manifest |
+| A resend gets the same receipt, also after the close; other content gets `sequence_conflict`; the highest sequence counts | api | Machines, matrix: plain clients race both on two nodes |
+| `round_closed`, `sequence_conflict`, `round_not_open` and `receipt_not_found` never prove false | guarantees, api | Machines, matrix |
+| A delta gives the receipt of the whole body, or a refusal after which the whole body succeeds | site-protocol | Machines; `faults/test_recorded_agents.py` |
+| P2: bit-identical blends on every node and machine, also with cells, unlabelled means and sites without labels | README, guarantees | Machines: the checker recomputes each received blend on another machine |
+| P3: versions never go backward, even without `after`; each blend is of one whole closed round | README, guarantees | Machines, matrix |
+| P4: blends within 60 s while a majority is reachable | README, guarantees | Machines, matrix |
+| Without a majority: 503 with `Retry-After`, no receipt, and recovery without an operator | guarantees | Matrix |
+| A front end, the state process or etcd may die or hang alone | guarantees, architecture | Machines, matrix |
+| An empty, old or damaged disk catches up before it votes | guarantees | Matrix; machines for an empty disk |
+| Full and stalled disks, wrong clocks, and each state of `/readyz` | guarantees | Matrix only |
+| A lost record costs only its own round | guarantees | `test_damage.py` |
+| Overload costs time, and no right answer | guarantees, api | Machines |
+| After a revocation returns, no node commits an upload or serves a blend with that token; a new token works on every node at once | security | Machines; `faults/test_recorded_agents.py` |
+| The agent counts while the cluster is unreachable, and resumes after a kill or a new token | site-agent, devices | Machines; `faults/test_devices.py` |
+| The agent loses no saved label to a kill, a full disk or a damaged file | devices | `faults/test_devices.py` |
+| A restart, an upgrade and a rotation of secrets fail no round | upgrades, security | Matrix |
+| Stored files and clients of the release keep working | CHANGELOG | `tests/compatibility/` |
+| A restore keeps closed rounds, raises versions, and revives no token | backup | `test_operations_backup.py` |
+| Nodes can be added, removed and replaced; a removed one is refused | nodes | `test_operations_nodes.py`, `faults/test_credentials.py` |
+| Each token opens only its routes; a deleted or excluded site is nobody's peer | api, sites | `test_roles.py`, `test_site_isolation.py`, `test_credentials.py` |
+| Limits of size, rate and time | api | `test_http_limits.py` |
+| Any node serves any site behind a load balancer | load-balancers | `test_load_balancer.py` |
+| No blend returns one site's prototypes, and no upload isolates a sample | security | `tests/unit/aggregation/test_privacy.py`, `tests/unit/site/model/` |
+
+## Gaps in the checker's evidence
+
+The rules were sufficient. The traffic was not.
+
+| Gap | Why | Now |
+|---|---|---|
+| No checked history had a delta | Only `Site` sends them, and simulated sites use the bare client. Every real agent takes that path | With `--uploads mixed`, plain clients send deltas. A node that expands one against wrong bytes fails the checker |
+| No fault test had an unlabelled mean or a site without labels | Synthetic uploads date from version 1 | `mixed` has both. A node that ignores the means fails the checker |
+| No request of a real agent was recorded | `test_devices.py` asserts only final states | `recorded_agent.py` logs each request before it is sent, and `agent_fleet.py` turns the logs into a history |
+| No token was withdrawn during a fault | The checker treats every 401 as a violation | `agent_fleet.py` revokes and reissues tokens, and tries both on every node |
+
+The existing cases keep their workload, so `mixed` runs only in new ones.
+
+## Reading the write, read and close paths
+
+| Suspicion | Result |
+|---|---|
+| A node authenticates from its applied state, and a revocation only waits 0.2 s for the others | **A violation.** A node that was paused across `sites revoke` answered 201 on resuming, and the upload entered the round |
+| Duplicates and `round_closed` are answered without a log read | Safe: both rest on facts that never change. Only their `open_round` and highest sequence can lag |
+| A front end decides from an old status to skip the probe | Safe: the state process decides again, and an empty payload is sent only for a closed round |
+| Overlapping log reads release a barrier early | Safe: each releases only the barriers that existed when it began |
+| A checkpoint is encoded in steps while the state changes | Safe: sizes and small fields are captured before the first step, and rows are only appended |
+| Uploads that are collected during the round keep a replaced one | Safe: a site's last effective row is always processed, and a late read is matched by digest |
+| A delta is expanded against another base than the client's | Safe: zlib checks the dictionary, and the client checks the receipt's digest |
+
+| Fix for the revocation | Verdict |
+|---|---|
+| Read the log before each upload | One more round trip for every upload |
+| A lease: trust the applied state for 1 s after a read, and let a revocation wait that long | Depends on clocks, slows every revocation, and adds reads on slow links |
+| Put each upload's token generation in the commit, and let the state machine refuse it | Chosen. It is exact, and costs one integer and one lookup for each upload |
+
+## Changes to existing tests
+
+Every test file that differs from `7f70cfb` was read for looser limits, timing, workloads, seeds and
+assertions. No fault test is looser.
+
+| Change | Verdict |
+|---|---|
+| The reference server keeps its lost upload lost | As strict. A resend used to store the upload, which removed the defect, so the test of the checker could fail by chance. The defect is still one upload |
+| `pause-node` also pauses the front ends | The same fault as before. `pause-state` is new |
+| Test clusters have one front end a node | The same as before, but the matrix does not show several. The run on separate machines has up to eight |
+| A slow, lossy link is in the quick subset; the log contract test has 650 entries, not 260 | Stricter |
+| The label-free site of `test_site_sdk.py` counts rows with noise of 0.01 | The same expected counts. Its former rows, with every feature equal, now count as those of a dead sensor |
