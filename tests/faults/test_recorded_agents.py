@@ -18,7 +18,7 @@ FAULTS = ("kill", "restart", "pause", "pause-state", "kill-etcd", "kill-front-en
 
 @pytest.mark.parametrize(("fault", "role"), create_matrix(FAULTS, ("leader", "follower")))
 async def test_agents_and_tokens_while_a_node_fails(create_cluster, tmp_path, fault, role):
-    cluster = await create_cluster(worker_count=1)
+    cluster = await create_cluster(worker_count=1, node_options={"front_end_count": 2})
     fleet = AgentFleet(cluster.admin, cluster.local.cluster, tmp_path / "agents", 3, cluster.seed)
     async with run_load(cluster, uploads="mixed") as load, fleet.run_agents():
         await load.wait_for_full_round()
