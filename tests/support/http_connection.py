@@ -11,6 +11,9 @@ class RecordingTransport:
     def write(self, data):
         self.output += data
 
+    def get_extra_info(self, name):
+        return None
+
     def is_closing(self):
         return self.is_closed
 

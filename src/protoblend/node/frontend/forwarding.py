@@ -25,20 +25,18 @@ class Forwarder:
         self._socket_name = socket_name
         self._admin_slots = asyncio.Semaphore(_MAX_ACTIVE_ADMIN_COUNT)
         self._public_slots = asyncio.Semaphore(_MAX_ACTIVE_PUBLIC_COUNT)
-        self._request_count = 0
+        # Those that await the head of their response. A slow reader must not hold a slot.
+        self._pending_requests: set[Request] = set()
 
     def forward_request(self, request: Request) -> None:
         """Raises `ProblemError` if the request cannot be queued."""
         self._state.require_answering()
-        if self._request_count >= _MAX_REQUEST_COUNT:
-            raise ProblemError(ErrorCode.OVERLOADED, f"{self._request_count} requests are queued")
-        self._request_count += 1
+        if len(self._pending_requests) >= _MAX_REQUEST_COUNT:
+            raise ProblemError(ErrorCode.OVERLOADED, f"{_MAX_REQUEST_COUNT} requests are queued")
+        self._pending_requests.add(request)
         task = spawn_task(self._relay_exchange(request))
-        task.add_done_callback(self._end_request)
+        task.add_done_callback(lambda _: self._pending_requests.discard(request))
         request.on_abort = task.cancel
-
-    def _end_request(self, task: asyncio.Task[None]) -> None:
-        self._request_count -= 1
 
     async def _relay_exchange(self, request: Request) -> None:
         slots = self._admin_slots if request.path.startswith("/v1/admin/") else self._public_slots
@@ -53,6 +51,7 @@ class Forwarder:
                 error = UnavailableError("the state process of this node closed the connection")
                 self._state.refuse_request(request, error)
                 return
+            self._pending_requests.discard(request)
             request.discard_body()
             await _relay_response(request, head, reader)
 
