@@ -177,3 +177,24 @@ def test_restore_follows_a_restored_cluster_and_else_needs_trust(start_cluster, 
     assert restore("fourth", "--cluster", tmp_path / "second") == [401]
     shutil.rmtree(tmp_path / "second")
     assert restore("fifth", "--trust-backup-tokens") == [200]
+
+
+def test_restore_does_not_revive_a_token_that_another_admin_revoked(
+    start_cluster, new_directory, tmp_path
+):
+    local = start_cluster(1)
+    cluster, option, path = local.cluster, ["--cluster", local.directory], tmp_path / "backup.zip"
+    tokens = enroll_sites(cluster)
+    other_token = run_cli("operators", "add", "ana", "--role", "admin", *option).stdout.strip()
+    run_cli("backup", path, *option)
+    change = {"action": "revoke", "site_ids": ["bus-1"]}
+    assert call_node(cluster, other_token, "POST", "/v1/admin/sites", change)[0] == 200
+    assert "still listens" in run_cli("restore", path, new_directory, expected_status=1).stderr
+    local.stop()
+    shutil.rmtree(local.directory / "node1/data")
+
+    assert "admin, ana" in run_cli("restore", path, new_directory, expected_status=1).stderr
+    run_cli("restore", path, new_directory, "--trust-backup-tokens")
+    # The first attempt saved the registry of the running cluster.
+    statuses = get_token_statuses(load_cluster(new_directory), tokens["bus-0"], tokens["bus-1"])
+    assert statuses == [200, 401]

@@ -81,11 +81,17 @@ def restore_cluster(
 
     config = _plan_addresses(node_count, hosts, workers, public_urls)
     options = RestoreOptions(config, cluster, trusts_backup_tokens, skips_damage)
-    restoration, source = restore_backup(file, directory, options)
-    if source is None:
+    restoration, later = restore_backup(file, directory, options)
+    if later is None:
         note = "Tokens that were revoked or rotated after the backup WORK AGAIN. Repeat that."
+    elif later.source == "directory":
+        note = _describe_unknown_changes(later.cluster.directory)
+    elif later.source == "disks":
+        note = (
+            f"Sites, operators and tokens are current, from the disks in {later.cluster.directory}."
+        )
     else:
-        note = f"Sites, operators and their tokens are current, from {source}."
+        note = "Sites, operators and tokens are current, from the running cluster."
     _finish_restore(restoration, note)
 
 
@@ -123,7 +129,13 @@ def recover_cluster(
     old_cluster = load_cluster(cluster)
     _finish_restore(
         recovery.recover_cluster(old_cluster, survivors or [], directory, config),
-        f"Repeat any later change of sites, operators or tokens that was not made from {cluster}.",
+        _describe_unknown_changes(cluster),
+    )
+
+
+def _describe_unknown_changes(directory: Path) -> str:
+    return (
+        f"Repeat any later change of sites, operators or tokens that was not made from {directory}."
     )
 
 

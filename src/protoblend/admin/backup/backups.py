@@ -102,7 +102,7 @@ async def create_backup(client: AdminClient, path: Path) -> Backup:
 
 def restore_backup(
     path: Path, directory: Path, options: RestoreOptions
-) -> tuple[Restoration, str | None]:
+) -> tuple[Restoration, LaterRegistry | None]:
     """Create the cluster `directory` from a backup. Also return where its credentials are from."""
     require_new_directory(directory)
     with (
@@ -122,7 +122,7 @@ def restore_backup(
             old_cluster, saved, batches, directory, options.config
         )
         record_successor(old_cluster, restoration.cluster.directory, saved.state)
-        return restoration, later and later.source
+        return restoration, later
 
 
 def _find_credentials(
@@ -143,11 +143,21 @@ def _find_credentials(
     else:
         # Only a running cluster can answer for the copy of the directory in the backup.
         later = find_later_registry(backup_cluster, backup)
-    if later is None and not options.trusts_backup_tokens:
+    if options.trusts_backup_tokens:
+        return later
+    if later is None:
         raise AdminError(
             "cannot find the revocations and rotations that were made after the backup, so "
             "withdrawn tokens could work again; pass the old cluster's directory as --cluster, "
             "or accept that with --trust-backup-tokens"
+        )
+    admins = [name for name, item in later.registry.operators.items() if item.role == "admin"]
+    if later.source == "directory" and len(admins) > 1:
+        raise AdminError(
+            f"{later.cluster.directory} cannot know the revocations and rotations that the other "
+            f"admins made since its last change (admins: {', '.join(admins)}); copy data/ from a "
+            "majority of the aggregators into their bundles there, or pass --trust-backup-tokens "
+            "and repeat those changes"
         )
     return later
 

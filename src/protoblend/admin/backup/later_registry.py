@@ -5,15 +5,16 @@ confirms a revocation), and in the cluster directory from which they were made.
 """
 
 import asyncio
+import contextlib
 from collections.abc import Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
 from protoblend.admin.backup.survivors import open_stores, read_newest_state
 from protoblend.admin.client.api import AdminClient
-from protoblend.admin.client.saved_registry import load_saved_registry
+from protoblend.admin.client.saved_registry import load_saved_registry, save_registry
 from protoblend.admin.client.status import collect_status
 from protoblend.admin.errors import AdminError
 from protoblend.commit_log.registry import Registry
@@ -31,9 +32,8 @@ class LaterRegistry(NamedTuple):
     registry: Registry
     # The directory whose secrets belong to `registry`.
     cluster: Cluster
-    # Where it was found, as a noun phrase.
-    source: str
-    is_running: bool = False
+    # A directory's saved registry lacks later changes that were made from elsewhere.
+    source: Literal["running", "disks", "directory"]
 
 
 class _Successor(msgspec.Struct):
@@ -46,25 +46,26 @@ class _Successor(msgspec.Struct):
 def find_later_registry(cluster: Cluster, backup: Registry) -> LaterRegistry | None:
     """Return the current registry of `cluster`, or None if nothing vouches for one."""
     if (snapshot := asyncio.run(_request_snapshot(cluster))) is not None:
-        source = "the running cluster"
-        return LaterRegistry(decode_state(snapshot), cluster, source, is_running=True)
+        # A restore at the old addresses is repeated after the cluster has been stopped.
+        with contextlib.suppress(OSError):
+            save_registry(cluster.directory, snapshot)
+        return LaterRegistry(decode_state(snapshot), cluster, "running")
     states = [read_newest_state([store]) for store in open_stores(cluster, [])]
     registries: list[Registry] = [found.state for found in states if found]
-    source = ""
+    saved = load_saved_registry(cluster.directory)
+    newest = _get_newest([backup, *registries, *([saved] if saved else [])])
     if len(registries) >= get_majority_size(len(cluster.aggregators)):
-        source = f"the disks in {cluster.directory}"
-    if (saved := load_saved_registry(cluster.directory)) is not None:
-        # An older copy shows that changes are also made from elsewhere.
-        if saved.get_age_order() >= _get_newest([backup, *registries]).get_age_order():
-            source = source or f"{cluster.directory}, which knows only the changes made from it"
-        registries.append(saved)
-    return LaterRegistry(_get_newest([backup, *registries]), cluster, source) if source else None
+        return LaterRegistry(newest, cluster, "disks")
+    # An older copy shows that changes are also made from elsewhere.
+    if saved and saved.get_age_order() >= newest.get_age_order():
+        return LaterRegistry(newest, cluster, "directory")
+    return None
 
 
 def follow_successors(cluster: Cluster, backup: Registry) -> LaterRegistry | None:
     """Like `find_later_registry`, but for the cluster that has since replaced `cluster`, if any."""
     own = find_later_registry(cluster, backup)
-    if own is not None and own.is_running:
+    if own is not None and own.source == "running":
         return own
     changed = []
     for successor in _read_successors(cluster):

@@ -60,7 +60,8 @@ def find_etcd_program(bundle: NodeBundle) -> EtcdProgram:
 @functools.cache
 def _read_version(path: str, ctime_ns: int) -> tuple[int, int]:
     """`ctime_ns` is part of the cache key, so an upgraded program is asked again."""
-    output = subprocess.run([path, "--version"], capture_output=True, env=_ENVIRONMENT).stdout
+    result = subprocess.run([path, "--version"], capture_output=True, env=_ENVIRONMENT)
+    output = result.stdout or result.stderr
     match = re.search(rb"etcd Version: (\d+)\.(\d+)", output)
     if match is None or (version := (int(match[1]), int(match[2]))) < _MIN_VERSION:
         first_line = output.decode(errors="replace").partition("\n")[0]
