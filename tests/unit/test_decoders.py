@@ -6,7 +6,12 @@ import msgspec
 import pytest
 
 from tests.support.fuzzing import load_targets
-from tests.support.fuzzing.protocol import BLEND, check_blend_response
+from tests.support.fuzzing.protocol import (
+    BLEND,
+    BLEND_WITH_DEVIATIONS,
+    check_applied_blend,
+    check_blend_response,
+)
 
 TARGETS = load_targets()
 
@@ -37,3 +42,9 @@ def test_a_damaged_input_is_refused_or_consistent(name):
 def test_the_sdk_refuses_a_blend_whose_fields_differ_in_length(changes):
     blend = msgspec.structs.replace(BLEND, **changes)
     assert not check_blend_response(msgspec.msgpack.encode(blend))
+
+
+@pytest.mark.parametrize("changes", [{"support": (1e-308, 9.5)}, {"classes": (0, 2**63)}])
+def test_a_site_counts_after_a_blend_with_an_extreme_value(changes):
+    blend = msgspec.structs.replace(BLEND_WITH_DEVIATIONS, **changes)
+    assert check_applied_blend(msgspec.msgpack.encode(blend))

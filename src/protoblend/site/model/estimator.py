@@ -52,6 +52,8 @@ from protoblend.site.model.unlabelled import UnlabelledRows, find_flat_rows
 
 # The model adds PEERS_ONLY_TAG, MODE_TAG and GAIN_TAG.
 MAX_SITE_TAG_COUNT = MAX_TAG_COUNT - 3
+# The fit divides by the support, and overflows far below this.
+_MIN_SUPPORT = 1e-200
 # A stream of samples causes this many fits while their number doubles.
 _FITS_PER_DOUBLING = 16
 
@@ -412,8 +414,9 @@ def _convert_blend(blend: Blend, encoder: FeatureEncoder) -> ClassMeans | None:
     if len(blend.prototypes) != 4 * shape[0] * shape[1] or len(blend.support) != shape[0]:
         return None
     means = blend.get_prototypes().astype(np.float64).reshape(shape)
-    labels, support = np.array(blend.classes, np.int64), np.array(blend.support, np.float64)
-    is_valid = np.isfinite(means).all(axis=1) & (support > 0) & (support < np.inf)
+    labels = np.array([min(label, CLASS_COUNT) for label in blend.classes], np.int64)
+    support = np.array(blend.support, np.float64)
+    is_valid = np.isfinite(means).all(axis=1) & (support > _MIN_SUPPORT) & (support < np.inf)
     is_valid &= (labels > np.maximum.accumulate(np.append(-1, labels))[:-1]) & (
         labels < CLASS_COUNT
     )
