@@ -4,7 +4,7 @@ Every name loads on first use, so `import protoblend` is quick and a site never 
 dependency. Only `aggregate` needs one (Numba).
 """
 
-import importlib
+import importlib.util
 from typing import TYPE_CHECKING
 
 __version__ = "0.2.0"
@@ -57,6 +57,9 @@ else:
         "site.client.transport": ["Attempt"],
     }
     _MODULES = {name: module for module, names in _EXPORTS_BY_MODULE.items() for name in names}
+    # The package `protoblend-site` has no kernel.
+    if not importlib.util.find_spec(f"{__name__}.aggregation"):
+        del _MODULES["aggregate"]
     __all__ = sorted(_MODULES)
 
     def __getattr__(name):

@@ -56,7 +56,7 @@ def test_requirements_are_those_of_the_full_package():
 
 
 def test_every_site_export_loads(program_directory):
-    program = "import protoblend as p; [getattr(p, n) for n in p.__all__ if n != 'aggregate']"
+    program = "from protoblend import *; import protoblend as p; assert not hasattr(p, 'aggregate')"
     assert run_program(
         program_directory / "python", "-Ic", f"{program}; print(p.__file__)"
     ).startswith(str(program_directory.parent))

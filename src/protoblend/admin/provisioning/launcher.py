@@ -21,6 +21,7 @@ from protoblend.admin.processes import (
 from protoblend.admin.provisioning.bundles import create_cluster
 from protoblend.admin.provisioning.ports import is_listening
 from protoblend.config.cluster import Cluster, load_cluster
+from protoblend.protocol.errors import decode_problem
 from protoblend.protocol.rounds import RoundSettings
 
 READY_TIMEOUT_SECONDS = 180.0
@@ -129,13 +130,17 @@ class LocalCluster:
                 if self.get_pid(name) is None:
                     raise AdminError(f"{name} is not running; {self._describe_log(name)}")
             if time.monotonic() > deadline:
+                name = pending_names[0]
                 raise AdminError(
                     f"{', '.join(pending_names)} not ready after {timeout_seconds:g} s; "
-                    f"{self._describe_log(pending_names[0])}"
+                    f"{name}: {self._find_unready_reason(name)}; {self._describe_log(name)}"
                 )
             time.sleep(2 * _POLL_INTERVAL_SECONDS)
 
     def is_ready(self, name: str) -> bool:
+        return self._find_unready_reason(name) is None
+
+    def _find_unready_reason(self, name: str) -> str | None:
         node = self.cluster.get_node(name)
         context = create_client_context(self.cluster)
         # The operator's own certificate may be for the public name alone.
@@ -143,9 +148,13 @@ class LocalCluster:
         connection = http.client.HTTPSConnection(node.host, node.port, timeout=2, context=context)
         try:
             connection.request("GET", "/readyz")
-            return connection.getresponse().status == 200
-        except (OSError, http.client.HTTPException):
-            return False
+            response = connection.getresponse()
+            if response.status == 200:
+                return None
+            problem = decode_problem(response.read())
+            return problem.detail if problem else f"/readyz answers {response.status}"
+        except (OSError, http.client.HTTPException) as error:
+            return f"no answer to /readyz ({error})"
         finally:
             connection.close()
 
