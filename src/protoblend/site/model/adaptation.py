@@ -31,8 +31,9 @@ _DIFFERENCE_SHARE, _DIFFERENCE_WEIGHT = 0.8, 0.07
 # Relative to the noise, the offset's variance along the curve is this multiple of the square of
 # its variance across the curve: a small drift is nearly ignored, and a large one fully removed.
 _OFFSET_VARIANCE = 200.0
-# The class frequencies vary like those of this many draws: before any assignment, and after.
-_INITIAL_CONCENTRATION, _CONCENTRATION = 5.0, 55.0
+# The class frequencies vary like those of this many draws before any assignment. Later, like those
+# of the independent rows plus this many.
+_INITIAL_CONCENTRATION, _MIN_CONCENTRATION = 5.0, 25.0
 # Before any assignment, the share of the empty room also has this variance.
 _EMPTY_SHARE_VARIANCE = 0.03
 # The class prior counts as this many independent rows: for the offset, and for the decision.
@@ -250,18 +251,20 @@ class _Mixture:
         logits[:, 0] += self._evidence
         return np.asarray(logits)
 
+    def _count_independent_rows(self) -> float:
+        # The exponent would be 1 if only the count persisted, but the noise does too.
+        share = (1 - self._persistence) / (1 + self._persistence)
+        return float(len(self._rows) * share**_PERSISTENCE_EXPONENT)
+
     def _estimate_frequencies(self, prior_weight: float) -> Floats:
-        # Both the count and the noise persist, and each reduces the number of independent rows.
-        row_count = (
-            len(self._rows)
-            * ((1 - self._persistence) / (1 + self._persistence)) ** _PERSISTENCE_EXPONENT
-        )
-        counts = row_count * self._assignments.mean(axis=0) + prior_weight * self._prior
+        counts = self._count_independent_rows() * self._assignments.mean(axis=0)
+        counts += prior_weight * self._prior
         return np.asarray(counts / counts.sum())
 
     def _place_means(self, labelled: _Geometry) -> _Geometry:
         frequencies = self._estimate_frequencies(_OFFSET_PRIOR_WEIGHT)
-        return self._shift_means(labelled, frequencies, self._covariance / _CONCENTRATION)
+        concentration = _MIN_CONCENTRATION + self._count_independent_rows()
+        return self._shift_means(labelled, frequencies, self._covariance / concentration)
 
     def _shift_means(self, labelled: _Geometry, frequencies: Floats, spread: Floats) -> _Geometry:
         variance = self._variety * labelled.estimate_offset_variance(self._mean_row)
