@@ -8,12 +8,13 @@ prior, and the rows count by their number of runs. Every adaptation starts again
 means, so errors do not accumulate. Nothing here reaches a prototype.
 """
 
+import functools
 from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.site.model.arrays import Floats, compute_softmax
+from protoblend.site.model.arrays import Floats, Rows, compute_softmax
 from protoblend.site.model.calibration import CLASS_KERNELS, CLASS_POSITIONS
 from protoblend.site.model.classifier import Discriminant
 from protoblend.site.model.empty_room import EmptyRoom, compute_empty_evidence, find_empty_room
@@ -88,8 +89,8 @@ def adapt_discriminant(model: LabelledModel, rows: Floats) -> tuple[Discriminant
     scatter = model.occupied_scatter if empty_room else model.scatter
     for iteration in range(_ITERATION_COUNT):
         mixture.assign_runs(current)
-        residuals = mixture.compute_residuals(current)
-        metric = model.estimate_metric(scatter.add_rows(residuals, _RESIDUAL_WEIGHT))
+        noise = scatter.add_rows(mixture.compute_residuals(current), _RESIDUAL_WEIGHT)
+        metric = model.estimate_metric(noise)
         if iteration == 0:
             means, uncertainty = model.estimate_means(metric)
         labelled = _Geometry(means, metric, model.prior)
@@ -118,15 +119,24 @@ def _start_mixture(
 class _Geometry:
     """Class means in a metric, with their prior."""
 
-    def __init__(self, means: Floats, metric: Metric, prior: Floats) -> None:
+    def __init__(
+        self, means: Floats, metric: Metric, prior: Floats, discriminants: Floats | None = None
+    ) -> None:
+        """`discriminants` are those of `means` plus any offset, if they are known."""
         self.means, self.metric, self.prior = means, metric, prior
         self.center = prior @ means
-        self.discriminants = metric.compute_discriminants(means - self.center)
+        if discriminants is None:
+            discriminants = metric.compute_discriminants(means - self.center)
+        self.discriminants: Floats = discriminants - prior @ discriminants
         # `[class, class]`: the inner products of the centered means.
         self.products = self.discriminants @ (means - self.center).T
-        noise = np.einsum("ij,ij->i", self.discriminants @ metric.covariance, self.discriminants)
-        # The variance of the noise along the curve, in whitened units.
-        self.noise_level = (prior @ noise + 1e-12) / (prior @ np.diag(self.products) + 1e-12)
+
+    @functools.cached_property
+    def noise_level(self) -> float:
+        """The variance of the noise along the curve, in whitened units."""
+        squares = np.diag(self.products)
+        noise = self.metric.compute_noise_variances(self.discriminants, squares)
+        return float((self.prior @ noise + 1e-12) / (self.prior @ squares + 1e-12))
 
     def build_discriminant(self, sharpness: float) -> Discriminant:
         factor = sharpness / self.noise_level**_LEVEL_EXPONENT
@@ -221,7 +231,7 @@ class _Mixture:
             target = self._place_means(labelled).means
             means = current.means + self._assignments.mean(axis=0) @ (target - current.means)
             frequencies = self._estimate_frequencies(_DECISION_PRIOR_WEIGHT)
-            current = _Geometry(means, current.metric, frequencies)
+            current = _Geometry(means, current.metric, frequencies, current.discriminants)
         return current
 
     def update_means(self, labelled: _Geometry, uncertainty: Floats) -> _Geometry:
@@ -240,10 +250,13 @@ class _Mixture:
         means += posterior @ (sums - counts[:, None] * means)
         return _Geometry(means, labelled.metric, self._estimate_frequencies(_DECISION_PRIOR_WEIGHT))
 
-    def compute_residuals(self, current: _Geometry) -> Floats:
+    def compute_residuals(self, current: _Geometry) -> Rows:
         """Return the noise of the rows that are not quiet."""
-        residuals = (self._rows - self._assignments @ current.means)[~self._is_quiet]
-        return np.asarray(residuals - residuals.sum(axis=0) / max(len(residuals), 1))
+        expected = self._assignments @ current.means
+        residuals = np.subtract(self._rows, expected, out=expected)
+        is_loud = ~self._is_quiet
+        residuals -= is_loud @ residuals / max(is_loud.sum(), 1)
+        return residuals.astype(np.float32)[is_loud]
 
     def _compute_logits(self, current: _Geometry) -> Floats:
         discriminant = current.build_discriminant(_ASSIGNMENT_SHARPNESS)
@@ -270,7 +283,9 @@ class _Mixture:
         variance = self._variety * labelled.estimate_offset_variance(self._mean_row)
         residual = self._mean_row - frequencies @ labelled.means
         offset = labelled.shrink_offset(residual, spread, variance)
-        return _Geometry(labelled.means + offset, labelled.metric, self._prior)
+        return _Geometry(
+            labelled.means + offset, labelled.metric, self._prior, labelled.discriminants
+        )
 
 
 def _compute_covariance(probabilities: Floats) -> Floats:
@@ -293,12 +308,15 @@ def _is_skewed(positions: Floats) -> bool:
 
 def _add_differences(scatter: Scatter, rows: Floats) -> Scatter:
     """Return `scatter` with the smaller differences of consecutive `rows`."""
-    differences = np.diff(rows, axis=0) / np.sqrt(2)
-    variances = np.square(differences).mean(axis=0) + 1e-12
-    autocorrelation = max(1 - np.mean(variances / (rows.var(axis=0) + 1e-12)), 0.0)
-    sizes = np.square(differences) @ (1 / variances)
-    is_small = sizes <= np.quantile(sizes, _DIFFERENCE_SHARE)
-    return scatter.add_rows(differences[is_small], float(_DIFFERENCE_WEIGHT * autocorrelation))
+    row_variances = rows.var(axis=0) + 1e-12
+    differences = np.diff(rows, axis=0)
+    differences *= np.sqrt(0.5)
+    variances = np.einsum("ij,ij->j", differences, differences) / len(differences) + 1e-12
+    autocorrelation = max(1 - np.mean(variances / row_variances), 0.0)
+    sizes = np.einsum("ij,ij,j->i", differences, differences, 1 / variances)
+    small = differences.astype(np.float32)[sizes <= np.quantile(sizes, _DIFFERENCE_SHARE)]
+    del differences
+    return scatter.add_rows(small, float(_DIFFERENCE_WEIGHT * autocorrelation))
 
 
 def _smooth_runs(likelihoods: Floats, prior: Floats, persistence: float) -> Floats:

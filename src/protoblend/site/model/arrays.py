@@ -30,6 +30,22 @@ def compute_class_means(rows: Floats, labels: Integers) -> ClassMeans:
     return ClassMeans(classes, counts.astype(np.float64), weights @ rows)
 
 
+def sort_columns(rows: Rows) -> Rows:
+    """Like `np.sort(rows, axis=0)`, which is slower than sorting contiguous columns."""
+    columns = rows.T.copy()
+    columns.sort()
+    return columns.T
+
+
+def compute_quantiles(rows: Rows, shares: float | list[float]) -> Floats:
+    """Like `np.quantile(rows, shares, axis=0)`, which is slower than a vectorized sort."""
+    ordered = sort_columns(rows)
+    fractions, indices = np.modf(np.multiply(shares, len(rows) - 1))
+    low = ordered[indices.astype(int)].astype(np.float64)
+    high = ordered[(indices + (fractions > 0)).astype(int)]
+    return np.asarray(low + fractions[..., None] * (high - low))
+
+
 def compute_softmax(logits: Floats) -> Floats:
     weights = np.exp(logits - logits.max(axis=-1, keepdims=True))
     return np.asarray(weights / weights.sum(axis=-1, keepdims=True))
@@ -37,7 +53,8 @@ def compute_softmax(logits: Floats) -> Floats:
 
 def compute_squared_distances(rows: Floats, others: Floats) -> Floats:
     """Return the `[row, other]` squared Euclidean distances."""
-    distances = rows @ (-2 * others.T)
+    distances = rows @ others.T
+    distances *= -2
     distances += np.einsum("ij,ij->i", rows, rows)[:, None]
     distances += np.einsum("ij,ij->i", others, others)
     return np.asarray(distances)

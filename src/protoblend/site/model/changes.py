@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from protoblend.site.model.arrays import Floats, compute_squared_distances
+from protoblend.site.model.arrays import Floats, compute_quantiles, compute_squared_distances
 from protoblend.site.model.unlabelled import RUN_LENGTH
 
 # Two runs are from different regimes beyond this mean squared difference, relative to the variance
@@ -55,7 +55,7 @@ def is_other_room(
 def _summarize_runs(rows: Floats, noise_scales: Floats) -> tuple[Floats, Floats]:
     """Return the mean of each run, and each feature's standard deviation within noisy runs."""
     runs = rows[: len(rows) // RUN_LENGTH * RUN_LENGTH].reshape(-1, RUN_LENGTH, rows.shape[1])
-    return runs.mean(axis=1), np.maximum(np.quantile(runs.std(axis=1), 0.9, axis=0), noise_scales)
+    return runs.mean(axis=1), np.maximum(compute_quantiles(runs.std(axis=1), 0.9), noise_scales)
 
 
 def _compute_axes(curve: Floats) -> Floats:

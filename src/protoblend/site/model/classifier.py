@@ -14,15 +14,15 @@ from protoblend.site.model.empty_room import (
     EmptyRoom,
     compute_empty_evidence,
 )
-from protoblend.site.model.features import FeatureScaler
+from protoblend.site.model.features import FeatureScaler, replace_outliers
 
 # The posterior median minimizes the expected absolute error. The others bound the 80% interval,
 # with a margin for a shift of all counts, which the posterior does not include.
 _QUANTILES = np.array([0.5, 0.08, 0.92])
 # A row is scored without the adaptation if that reduces its log misfit by this much.
 _UNADAPTED_MARGIN = 0.4
-# Bounds temporary memory.
-_BATCH_SIZE = 1024
+# The temporary arrays of a batch fit in the CPU's cache.
+_BATCH_VALUE_COUNT = 1 << 15
 
 
 class Discriminant(NamedTuple):
@@ -45,8 +45,9 @@ class CountClassifier(NamedTuple):
     def estimate_counts(self, rows: Rows) -> Integers:
         """Return the `[3, row]` counts, lower bounds and upper bounds."""
         estimates = np.empty((len(_QUANTILES), len(rows)), np.int64)
-        for start in range(0, len(rows), _BATCH_SIZE):
-            batch = slice(start, start + _BATCH_SIZE)
+        batch_size = 1 + _BATCH_VALUE_COUNT // rows.shape[1]
+        for start in range(0, len(rows), batch_size):
+            batch = slice(start, start + batch_size)
             estimates[:, batch], misfits = self._score_rows(rows[batch])
             if self.unadapted is not None:
                 unadapted, unadapted_misfits = self.unadapted._score_rows(rows[batch])
@@ -56,10 +57,11 @@ class CountClassifier(NamedTuple):
 
     def _score_rows(self, features: Rows) -> tuple[Integers, Floats]:
         """Return the estimates, and each row's misfit."""
-        rows = self.scaler.scale_rows(features)
+        values = self.scaler.scale_means(features)
+        rows = replace_outliers(values)
         logits = rows @ self.discriminant.weights.T + self.discriminant.biases
         logits[:, 0] += compute_empty_evidence(self.empty_room, rows)
         probabilities = compute_softmax(logits)
         estimates = (probabilities.cumsum(axis=1) < _QUANTILES[:, None, None]).sum(axis=2)
         expected = probabilities @ self.discriminant.means
-        return estimates, self.scaler.measure_misfits(features, expected)
+        return estimates, self.scaler.measure_misfits(features, values - expected)

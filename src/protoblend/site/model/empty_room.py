@@ -29,7 +29,8 @@ class EmptyRoom(NamedTuple):
 
 def find_empty_room(rows: Floats, direction: Floats, distance: float) -> EmptyRoom | None:
     """Return the dense cluster of `rows`, if the others are over `distance` along `direction`."""
-    distances = np.partition(compute_squared_distances(rows, rows), _NEIGHBOUR_RANK, axis=1)
+    distances = compute_squared_distances(rows, rows)
+    distances.partition(_NEIGHBOUR_RANK, axis=1)
     sparsities = np.log(np.maximum(distances[:, _NEIGHBOUR_RANK], 1e-12))
     rank = max(int(_DENSEST_SHARE * len(rows)), _NEIGHBOUR_RANK)
     limit = np.sort(sparsities)[rank] + _QUIET_RANGE

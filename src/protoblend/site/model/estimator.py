@@ -15,14 +15,19 @@ from protoblend.protocol.blends import PEERS_ONLY_TAG, Blend
 from protoblend.protocol.limits import CLASS_COUNT, MAX_TAG_COUNT
 from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG, Upload, create_upload
 from protoblend.site.archive import read_archive, write_archive
-from protoblend.site.encoder import Encoder, FeatureEncoder, convert_features, create_encoder
+from protoblend.site.encoder import (
+    Encoder,
+    FeatureEncoder,
+    convert_features,
+    create_encoder,
+    encode_mean,
+)
 from protoblend.site.model.arrays import (
     Booleans,
     ClassMeans,
     Floats,
     Integers,
     Rows,
-    compute_class_means,
 )
 from protoblend.site.model.classifier import CountClassifier
 from protoblend.site.model.encoder_training import train_encoder
@@ -36,6 +41,7 @@ from protoblend.site.model.fitting import (
     validate_blends,
 )
 from protoblend.site.model.history import BlendHistory, decay_support
+from protoblend.site.model.sample_statistics import SampleSet
 from protoblend.site.model.samples import WINDOW_SIZE, SampleWindow
 from protoblend.site.model.shared_mean import update_shared_mean
 from protoblend.site.model.state import (
@@ -102,6 +108,8 @@ class SiteModel:
             shares_unlabelled_mean=shares_unlabelled_mean,
         )
         self._fit = _Fit(0)
+        # The valid samples of the window. None once the window or the encoder has changed.
+        self._samples: SampleSet | None = None
         self.mode, self.capacity = mode, capacity
 
     @property
@@ -159,7 +167,9 @@ class SiteModel:
         """
         old = self._state.window
         new = old.add_samples(features, labels, times)
-        self._state = self._state._replace(window=new)
+        if new is old:
+            return 0
+        self._state, self._samples = self._state._replace(window=new), None
         old_count, new_count = len(old.digests), len(new.digests)
         interval = (1 << min(old_count, WINDOW_SIZE).bit_length()) // (2 * _FITS_PER_DOUBLING) or 1
         has_new_class = not np.isin(new.samples["label"], old.samples["label"]).all()
@@ -249,7 +259,7 @@ class SiteModel:
                 )
                 state = state._replace(shared_mean=mean)
                 mean = mean if mean and mean.space == self.encoder.space else None
-        published = compute_class_means(self.encoder.encode(samples["features"]), samples["label"])
+        published = _compute_prototypes(self.encoder, samples)
         upload = create_upload(
             self.encoder.space,
             published.labels.tolist(),
@@ -357,6 +367,8 @@ class SiteModel:
         return model
 
     def _set_state(self, state: ModelState) -> None:
+        if state.encoder is not self._state.encoder:
+            self._samples = None
         self._state, self._fit = state, _Fit(len(state.window.digests))
 
     def _drop_outdated_fit(self) -> None:
@@ -373,13 +385,14 @@ class SiteModel:
         return validation
 
     def _collect_data(self) -> SiteData:
-        samples = self._state.window.select_valid()
+        if self._samples is None:
+            samples = self._state.window.select_valid()
+            self._samples = SampleSet(self._convert_features(samples["features"]), samples["label"])
         unlabelled = self._state.unlabelled.select_sample()
         # A replayed row would look like a room in which nothing moves.
         first_indices = {row.tobytes(): index for index, row in reversed([*enumerate(unlabelled)])}
         return SiteData(
-            self._convert_features(samples["features"]),
-            samples["label"],
+            self._samples,
             self._convert_features(unlabelled[sorted(first_indices.values())]),
             self._state.history,
             min(self.capacity or CLASS_COUNT, CLASS_COUNT - 1),
@@ -402,6 +415,15 @@ class SiteModel:
             status = "fallback"
         gain_tags = {} if validation.gain is None else {GAIN_TAG: f"{validation.gain:.2f}"}
         return {MODE_TAG: status} | gain_tags
+
+
+def _compute_prototypes(encoder: FeatureEncoder, samples: NDArray[np.void]) -> ClassMeans:
+    """One class at a time, so that a prototype's bytes depend on no other class."""
+    labels, counts = np.unique(samples["label"], return_counts=True)
+    means = np.empty((len(labels), encoder.dimension))
+    for label, mean in zip(labels, means, strict=True):
+        mean[:] = encode_mean(encoder, samples["features"][samples["label"] == label])
+    return ClassMeans(labels, counts.astype(np.float64), means)
 
 
 def _is_invertible(encoder: FeatureEncoder) -> bool:

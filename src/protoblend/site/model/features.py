@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from protoblend.protocol.blends import is_magnitude_data
-from protoblend.site.model.arrays import Booleans, Floats, Rows
+from protoblend.site.model.arrays import Booleans, Floats, Rows, compute_quantiles, sort_columns
 
 # A column is a counter, a clock or an identifier if, over at least this many consecutive rows,
 # this share of its changes have one sign.
@@ -16,6 +16,7 @@ _MAX_DEVIATION = 30.0
 # The scale of a feature ignores this share of the rows on either side.
 _TRIMMED_SHARE = 0.01
 _MAX_ROW_COUNT = 512
+_MIN_SCALE = 1e-150
 # Magnitudes are compressed only if a fifth of them vary by this factor. Others are near normal.
 _MIN_RANGE_RATIO = 1.5
 # A row is a glitch if most of its values are this many times as far out as in the typical row.
@@ -32,30 +33,55 @@ class FeatureScaler(NamedTuple):
     centers: Floats
     scales: Floats
 
+    @classmethod
+    def create_for_range(cls, extremes: Rows, is_logarithmic: bool) -> "FeatureScaler":
+        """Return a scaler of all features that maps the two rows `extremes` to 0 and 1."""
+        scaler = cls(np.ones(extremes.shape[1], bool), is_logarithmic, np.zeros(1), np.ones(1))
+        low, high = scaler.scale_means(extremes)
+        return scaler._replace(centers=low, scales=np.maximum(high - low, _MIN_SCALE))
+
     def scale_means(self, means: Rows) -> Floats:
-        return np.asarray((self._transform_values(means) - self.centers) / self.scales)
+        values = self._select_features(means).astype(np.float64)
+        if self.is_logarithmic:
+            np.arcsinh(values, out=values)
+        values -= self.centers
+        values /= self.scales
+        return values
 
     def scale_rows(self, rows: Rows) -> Floats:
         """Like `scale_means`, but a value far outside its feature's range becomes the center."""
-        values = self.scale_means(rows)
-        values[np.abs(values) > _MAX_DEVIATION] = 0
-        return values
+        return replace_outliers(self.scale_means(rows))
+
+    def has_outliers(self, rows: Rows) -> bool:
+        """Return whether `scale_rows` replaces a value of `rows`."""
+        return bool((np.abs(self.scale_means(rows)) > _MAX_DEVIATION).any())
 
     def scale_differences(self, differences: Floats, origin: Floats) -> Floats:
         """Scale small `differences` from the row `origin`."""
         slopes = 1 / np.hypot(1, origin) if self.is_logarithmic else 1
         return np.asarray((differences * slopes)[:, self.is_used] / self.scales)
 
-    def measure_misfits(self, rows: Rows, expected: Floats) -> Floats:
-        """Return each row's mean log distance from `expected`, comparable between scalers."""
-        distances = np.abs(self.scale_means(rows) - expected) * self.scales
+    def measure_misfits(self, rows: Rows, residuals: Floats) -> Floats:
+        """Return the mean log size of each row's scaled `residuals`, comparable between scalers."""
+        distances = np.abs(residuals) * self.scales
         if self.is_logarithmic:
-            distances *= np.hypot(1, rows[:, self.is_used], dtype=np.float64)
+            distances *= np.sqrt(1 + np.square(self._select_features(rows), dtype=np.float64))
         return np.asarray(np.log(distances + 1e-300).sum(axis=1) / max(len(self.scales), 1))
 
-    def _transform_values(self, rows: Rows) -> Floats:
-        values = rows[:, self.is_used].astype(np.float64)
-        return np.arcsinh(values, out=values) if self.is_logarithmic else values
+    def _select_features(self, rows: Rows) -> Rows:
+        return rows if self.is_used.all() else rows.compress(self.is_used, axis=1)
+
+
+def replace_outliers(values: Floats) -> Floats:
+    """Return scaled `values`, with 0 for those far outside their feature's range."""
+    if max(values.max(initial=0), -values.min(initial=0)) <= _MAX_DEVIATION:
+        return values
+    return np.where(np.abs(values) > _MAX_DEVIATION, 0, values)
+
+
+def find_sparse_columns(rows: Rows) -> Booleans:
+    """Mark the columns that have their least value in most `rows`."""
+    return np.asarray((rows == rows.min(axis=0)).mean(axis=0) > 0.5)
 
 
 def fit_scaler(labelled: Rows, unlabelled: Rows, blend_means: Floats) -> FeatureScaler:
@@ -73,40 +99,43 @@ def fit_scaler(labelled: Rows, unlabelled: Rows, blend_means: Floats) -> Feature
     means, variances = [], []
     for part in parts:
         values = scaler.scale_means(part)
-        low, high = _compute_trimmed_range(values)
+        low, high = scaler.scale_means(_compute_trimmed_range(part))
         # A sparse feature has no trimmed range.
-        np.clip(values, low, high, out=values, where=high > low)
+        np.maximum(values, np.where(high > low, low, -np.inf), out=values)
+        np.minimum(values, np.where(high > low, high, np.inf), out=values)
         means.append(values.mean(axis=0))
-        variances.append(values.var(axis=0))
+        values -= means[-1]
+        variances.append(np.einsum("ij,ij->j", values, values) / len(values))
     # A shift between the samples and the later rows must stay within `_MAX_DEVIATION`.
     shifts = (
         (means[-1] - means[-2]) * (len(labelled) > 0) if len(unlabelled) and len(means) > 1 else 0
     )
     scales = np.maximum(np.sqrt(np.max(variances, axis=0)), 3 * np.abs(shifts) / _MAX_DEVIATION)
-    return scaler._replace(centers=means[-1], scales=np.maximum(scales, 1e-150))
+    return scaler._replace(centers=means[-1], scales=np.maximum(scales, _MIN_SCALE))
 
 
 def remove_glitches(rows: Rows) -> Rows:
     """Return `rows` without those that are far from the others in most features."""
     if len(rows) < _MIN_SEQUENCE_LENGTH:
         return rows
-    distances = np.abs(rows - np.median(rows, axis=0).astype(np.float64))
+    medians = compute_quantiles(rows, 0.5)
+    distances = rows - medians
+    np.abs(distances, out=distances)
     # The lower bound keeps occupied rows when most rows show an empty room with little noise.
-    typical = np.maximum(
-        np.median(distances, axis=0), _MIN_RELATIVE_NOISE * np.abs(np.median(rows, axis=0))
-    )
+    typical = np.maximum(compute_quantiles(distances, 0.5), _MIN_RELATIVE_NOISE * np.abs(medians))
     is_far = (distances > _GLITCH_RATIO * typical) & (typical > 0)
-    return rows[np.flatnonzero(is_far.mean(axis=1) <= 0.5)]
+    is_glitch = np.count_nonzero(is_far, axis=1) > rows.shape[1] / 2
+    return rows[~is_glitch] if is_glitch.any() else rows
 
 
 def _varies_widely(rows: Rows) -> bool:
-    low, high = np.quantile(rows[:: 1 + len(rows) // 128].astype(np.float64), [0.1, 0.9], axis=0)
+    low, high = compute_quantiles(rows[:: 1 + len(rows) // 128], [0.1, 0.9])
     return bool(np.mean(high > _MIN_RANGE_RATIO * low) > 0.2)
 
 
-def _compute_trimmed_range(rows: Rows) -> Floats:
+def _compute_trimmed_range(rows: Rows) -> Rows:
     count = int(np.ceil(_TRIMMED_SHARE * len(rows))) if len(rows) >= _MIN_SEQUENCE_LENGTH else 0
-    return np.sort(rows, axis=0)[[count, -1 - count]].astype(np.float64)
+    return sort_columns(rows)[[count, -1 - count]]
 
 
 def _find_monotonic_columns(rows: Rows) -> Booleans:

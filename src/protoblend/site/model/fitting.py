@@ -4,7 +4,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.model.adaptation import LabelledModel, adapt_discriminant, fit_discriminant
 from protoblend.site.model.arrays import (
     Booleans,
@@ -13,6 +12,7 @@ from protoblend.site.model.arrays import (
     Integers,
     Rows,
     compute_class_means,
+    compute_quantiles,
     compute_squared_distances,
 )
 from protoblend.site.model.calibration import (
@@ -23,16 +23,19 @@ from protoblend.site.model.calibration import (
 )
 from protoblend.site.model.changes import MOVE_ROW_COUNT, find_last_change, is_other_room
 from protoblend.site.model.classifier import CountClassifier, Discriminant
-from protoblend.site.model.features import FeatureScaler, fit_scaler, remove_glitches
+from protoblend.site.model.features import (
+    FeatureScaler,
+    find_sparse_columns,
+    fit_scaler,
+    remove_glitches,
+)
 from protoblend.site.model.history import BlendHistory
-from protoblend.site.model.noise import Metric, Scatter
+from protoblend.site.model.noise import Metric
 from protoblend.site.model.prior import estimate_class_prior
+from protoblend.site.model.sample_statistics import SampleSet
 from protoblend.site.model.screening import screen_blend
 
 _MIN_UNLABELLED_ROW_COUNT = 32
-# The samples are split into periods at these shares, if classes recur from period to period.
-_PERIOD_SHARES = (0.5, 0.8)
-_MIN_RECURRING_SHARE = 0.7
 # The weight of the fleet's deviations in the metric. It halves with this many samples above 0.
 _FLEET_WEIGHT = 3.0
 _FLEET_HALF_WEIGHT_SAMPLE_COUNT = 2.0
@@ -60,11 +63,18 @@ _MIN_MOVE_SAMPLE_COUNT = 8
 class SiteData(NamedTuple):
     """The input of a fit. Samples and unlabelled rows are in time order."""
 
-    rows: Rows
-    labels: Integers
+    samples: SampleSet
     unlabelled: Rows
     history: BlendHistory | None
     max_count: int
+
+    @property
+    def rows(self) -> Rows:
+        return self.samples.rows
+
+    @property
+    def labels(self) -> Integers:
+        return self.samples.labels
 
 
 class Validation(NamedTuple):
@@ -129,8 +139,7 @@ def validate_blends(data: SiteData) -> Validation:
         return Validation()
     # As in service, the classifier adapts to the rows that it counts and to those before them.
     training = data._replace(
-        rows=data.rows[:-held_out_count],
-        labels=data.labels[:-held_out_count],
+        samples=SampleSet(data.rows[:-held_out_count], data.labels[:-held_out_count]),
         unlabelled=data.rows[-_MAX_VALIDATION_ROW_COUNT:],
     )
     rows, labels = data.rows[-held_out_count:], data.labels[-held_out_count:]
@@ -152,7 +161,13 @@ class _ScaledSite:
         latest = data.history.latest.means if data.history else np.empty((0, data.rows.shape[1]))
         scaler = fit_scaler(data.rows, data.unlabelled, latest)
         self._data, self.scaler = data, scaler
-        self._summarize_samples()
+        self._own, self._ages, self._scatter, self._occupied_scatter = data.samples.summarize(
+            scaler
+        )
+        occupied = self._occupied_scatter
+        self.noise_scales = np.sqrt(
+            (np.diag(occupied.matrix).astype(np.float64) + 0.1) / (occupied.row_count + 1)
+        )
         self._candidates: list[tuple[ClassMeans, ClassMeans]] = []
         for blend in data.history.list_candidates() if data.history else []:
             scaled = blend._replace(means=scaler.scale_means(blend.means))
@@ -189,7 +204,7 @@ class _ScaledSite:
     def detect_move(self) -> bool:
         unlabelled = self._data.unlabelled
         # A gain multiplies magnitudes, and adds to decibels.
-        level = np.median(self._data.rows[-MOVE_ROW_COUNT:], axis=0).astype(np.float64)
+        level = compute_quantiles(self._data.rows[-MOVE_ROW_COUNT:], 0.5)
         gains = self.scaler.scale_differences(np.array([level, np.ones_like(level)]), level)
         rows, origin = self.scaler.scale_rows(unlabelled), self._own.means.mean(axis=0)
         return is_other_room(rows, origin, self.compute_curve(), self.noise_scales, gains)
@@ -213,26 +228,6 @@ class _ScaledSite:
         weight = _SESSION_WEIGHT / (1 + (variance / _MAX_SESSION_VARIANCE) ** 2)
         persistence = np.mean(np.diff(self._data.labels) == 0)
         return np.asarray(np.sqrt(weight) * persistence**2 * residuals)
-
-    def _summarize_samples(self) -> None:
-        """Compute the groups' means and the noise, one group at a time to bound memory."""
-        groups, self._ages = _group_samples(self._data.labels)
-        keys, counts = np.unique(groups, return_counts=True)
-        dimension = len(self.scaler.scales)
-        means = np.empty((len(keys), dimension))
-        # Of the occupied room, and of the empty one.
-        matrices, row_counts = np.zeros((2, dimension, dimension)), np.zeros(2)
-        for key, mean in zip(keys, means, strict=True):
-            rows = self.scaler.scale_rows(self._data.rows[groups == key])
-            mean[:] = rows.mean(axis=0)
-            rows -= mean
-            matrices[int(key % CLASS_COUNT == 0)] += rows.T @ rows
-            row_counts[int(key % CLASS_COUNT == 0)] += len(rows) - 1
-        matrices[1] += matrices[0]
-        self._own = ClassMeans(keys % CLASS_COUNT, counts.astype(np.float64), means)
-        self._occupied_scatter = Scatter(matrices[0], row_counts[0])
-        self._scatter = Scatter(matrices[1], row_counts.sum())
-        self.noise_scales = np.sqrt((np.diag(matrices[0]) + 0.1) / (row_counts[0] + 1))
 
     def _choose_blend(self) -> None:
         """Choose the candidate that explains the samples best, or else has the most support."""
@@ -280,25 +275,14 @@ class _ScaledSite:
 
     def _compute_min_variances(self) -> Floats:
         """A sparse feature, as after a ReLU, can be silent in the samples and active later."""
-        rows = max(self._data.rows, self._data.unlabelled, key=len)[:, self.scaler.is_used]
         if not self._scatter.row_count:
-            return np.full(rows.shape[1], 1e-6)
-        is_sparse = (rows == rows.min(axis=0)).mean(axis=0) > 0.5
+            return np.full(len(self.scaler.scales), 1e-6)
+        samples, unlabelled = self._data.samples, self._data.unlabelled
+        has_more_samples = len(samples.rows) >= len(unlabelled)
+        is_sparse = samples.is_sparse if has_more_samples else find_sparse_columns(unlabelled)
+        is_sparse = is_sparse[self.scaler.is_used]
         variances = np.square(self.noise_scales * self.scaler.scales)
         return np.where(is_sparse, np.median(variances) / np.square(self.scaler.scales), 1e-6)
-
-
-def _group_samples(labels: Integers) -> tuple[Integers, Floats]:
-    """Return each sample's group (period and class), and each group's age from 0 to 1."""
-    positions = np.arange(len(labels)) / max(len(labels), 1)
-    periods = np.searchsorted(_PERIOD_SHARES, positions, "right")
-    # In a single visit, one count follows another, and drift cannot be told from the counts.
-    is_recurring = np.isin(labels[periods > 0], labels[periods == 0])
-    if is_recurring.sum() < _MIN_RECURRING_SHARE * len(is_recurring):
-        periods[:] = 0
-    groups = periods * CLASS_COUNT + labels
-    period_ages = np.bincount(periods, 1 - positions) / np.maximum(np.bincount(periods), 1)
-    return groups, period_ages[np.unique(groups) // CLASS_COUNT] * periods.any()
 
 
 def _create_constant_classifier(scaler: FeatureScaler, count: int) -> CountClassifier:

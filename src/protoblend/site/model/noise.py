@@ -7,8 +7,9 @@ only their error, and recognize the labelled recording instead of the count (Car
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from protoblend.site.model.arrays import Floats
+from protoblend.site.model.arrays import Booleans, Floats, Rows
 
 # The diagonal has the weight _LOADING + _LOADING_PER_DIMENSION * dimension / row count.
 _LOADING = 0.15
@@ -21,23 +22,37 @@ _MIN_RECURSION_ORDER = 32
 class Scatter(NamedTuple):
     """A sum of outer products of noise rows, and the number of rows that it stands for."""
 
-    matrix: Floats
+    # Its rounding errors are far below the loading.
+    matrix: NDArray[np.float32]
     row_count: float
 
-    def add_rows(self, rows: Floats, weight: float) -> "Scatter":
+    def add_rows(self, rows: Rows, weight: float) -> "Scatter":
         """Return the scatter with `rows`, each of which counts as `weight` rows."""
+        rows = rows.astype(np.float32, copy=False)
         matrix = rows.T @ rows
         matrix *= weight
         matrix += self.matrix
         return Scatter(matrix, self.row_count + weight * len(rows))
 
+    def rescale_features(self, is_used: Booleans, factors: Floats) -> "Scatter":
+        """Return the scatter of the features `is_used`, multiplied by `factors`."""
+        matrix = self.matrix if is_used.all() else self.matrix[is_used].compress(is_used, axis=1)
+        matrix = matrix * factors.astype(np.float32)
+        matrix *= factors.astype(np.float32)[:, None]
+        return Scatter(matrix, self.row_count)
+
 
 class Metric(NamedTuple):
-    """Distances are Euclidean between rows times `whitening`."""
+    """Distances are Euclidean between rows times `whitening`.
+
+    With L the inverse of `whitening @ whitening.T`, the noise covariance is
+    `(1 + loading) * L - mean_errors.T @ mean_errors - loading * diag(variances)`.
+    """
 
     whitening: Floats
-    # The noise covariance without loading.
-    covariance: Floats
+    loading: float
+    variances: Floats
+    mean_errors: Floats
     # The mean variance of whitened noise. Loading makes it less than 1.
     noise_level: float
 
@@ -49,35 +64,42 @@ class Metric(NamedTuple):
         """Return the vectors whose dot products with a row are its inner products with `means`."""
         return np.asarray(means @ self.whitening @ self.whitening.T)
 
+    def compute_noise_variances(self, vectors: Floats, loaded_variances: Floats | float) -> Floats:
+        """Return the variance of the noise along `vectors`, given that under L."""
+        added = self.loading * np.einsum("ij,ij,j->i", vectors, vectors, self.variances)
+        added += np.square(vectors @ self.mean_errors.T).sum(axis=1)
+        return np.asarray(np.maximum((1 + self.loading) * loaded_variances - added, 0))
+
 
 def estimate_metric(scatter: Scatter, mean_errors: Floats, min_variances: Floats) -> Metric:
     """Return the metric of the noise in `scatter` plus the outer products of `mean_errors`."""
     dimension, row_count = len(min_variances), scatter.row_count + _PRIOR_ROW_COUNT
-    covariance = scatter.matrix / row_count
-    del scatter
-    variances = np.maximum(
-        np.diag(covariance) + _PRIOR_VARIANCE * _PRIOR_ROW_COUNT / row_count, min_variances
-    )
-    np.fill_diagonal(covariance, variances)
     loading = _LOADING + _LOADING_PER_DIMENSION * dimension / row_count
-    loaded = mean_errors.T @ mean_errors
-    loaded += covariance
-    loaded.flat[:: dimension + 1] += loading * variances
-    loaded /= 1 + loading
-    loaded[:] = np.linalg.cholesky(loaded)
-    whitening = _invert_triangular(loaded).T
-    noise_level = np.einsum("ij,ij", covariance @ whitening, whitening) / dimension
-    return Metric(whitening, covariance, float(noise_level))
-
-
-def _invert_triangular(lower: Floats) -> Floats:
-    """Invert in place and by blocks, with an eighth of the arithmetic of `np.linalg.inv`."""
-    if len(lower) <= _MIN_RECURSION_ORDER:
-        lower[:] = np.linalg.inv(lower)
-        return lower
-    first, second = slice(len(lower) // 2), slice(len(lower) // 2, None)
-    upper_left = _invert_triangular(lower[first, first])
-    lower[second, first] = (
-        -_invert_triangular(lower[second, second]) @ lower[second, first] @ upper_left
+    diagonal = np.diag(scatter.matrix).astype(np.float64)
+    variances = np.maximum(
+        (diagonal + _PRIOR_VARIANCE * _PRIOR_ROW_COUNT) / row_count, min_variances
     )
-    return lower
+    loaded = row_count * mean_errors.T @ mean_errors
+    loaded += scatter.matrix
+    del scatter
+    loaded.flat[:: dimension + 1] += (1 + loading) * row_count * variances - diagonal
+    loaded *= 1 / ((1 + loading) * row_count)
+    inverse = _invert_cholesky_factor(loaded)
+    metric = Metric(inverse.T, loading, variances, mean_errors, 1.0)
+    return metric._replace(noise_level=float(metric.compute_noise_variances(inverse, 1.0).mean()))
+
+
+def _invert_cholesky_factor(matrix: Floats) -> Floats:
+    """Replace `matrix` by the inverse of its lower Cholesky factor, by blocks."""
+    if len(matrix) <= _MIN_RECURSION_ORDER:
+        matrix[:] = np.linalg.inv(np.linalg.cholesky(matrix))
+        return matrix
+    first, second = slice(len(matrix) // 2), slice(len(matrix) // 2, None)
+    upper_left = _invert_cholesky_factor(matrix[first, first])
+    factor = matrix[second, first] @ upper_left.T
+    matrix[second, second] -= factor @ factor.T
+    lower_right = _invert_cholesky_factor(matrix[second, second])
+    factor *= -1
+    np.matmul(lower_right, factor @ upper_left, out=matrix[second, first])
+    matrix[first, second] = 0
+    return matrix

@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT, MIN_SAMPLE_COUNT
 from protoblend.site.encoder import convert_features
-from protoblend.site.model.arrays import Booleans, Floats, Integers
+from protoblend.site.model.arrays import Booleans, Floats, Integers, sort_columns
 
 BLOCK_SIZE = MIN_SAMPLE_COUNT
 WINDOW_SIZE = 2048
@@ -106,7 +106,8 @@ class SampleWindow(NamedTuple):
         indices = np.flatnonzero(is_valid)
         if not np.isnan(times := self.samples["time"][indices]).any():
             indices = indices[np.argsort(times, kind="stable")]
-        return self.samples[indices]
+        is_unchanged = np.array_equal(indices, np.arange(len(self.samples)))
+        return self.samples if is_unchanged else self.samples[indices]
 
     def select_published(self) -> NDArray[np.void]:
         """Return the complete blocks of valid original samples. Prototypes depend on no others."""
@@ -158,11 +159,13 @@ class SampleWindow(NamedTuple):
 
 def _compute_median_and_deviation(rows: NDArray[np.float32]) -> tuple[Floats, Floats]:
     """Return each column's median, and the median absolute deviation from it."""
-    middle = len(rows) // 2
-    median = np.sort(rows, axis=0)[middle]
+    columns, middle = sort_columns(rows).T, len(rows) // 2
+    median = columns[:, middle].copy()
     # Halving avoids overflow in float32.
-    deviation = np.sort(np.abs(rows / 2 - median / 2), axis=0)[middle]
-    return median.astype(np.float64), 2 * deviation.astype(np.float64)
+    columns /= 2
+    columns -= median[:, None] / 2
+    np.abs(columns, out=columns).sort()
+    return median.astype(np.float64), 2 * columns[:, middle].astype(np.float64)
 
 
 def _find_blocks(queues: Integers) -> Integers:

@@ -1,0 +1,101 @@
+"""The statistics of a site's valid samples, which every fit to the same samples shares."""
+
+import functools
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.site.model.arrays import Booleans, ClassMeans, Floats, Integers, Rows
+from protoblend.site.model.features import FeatureScaler, find_sparse_columns
+from protoblend.site.model.noise import Scatter
+
+# The samples are split into periods at these shares, if classes recur from period to period.
+_PERIOD_SHARES = (0.5, 0.8)
+_MIN_RECURRING_SHARE = 0.7
+# Bounds temporary memory, in rows.
+_BATCH_SIZE = 256
+
+
+class SampleSummary(NamedTuple):
+    """A group is the samples of one class and period."""
+
+    groups: ClassMeans
+    # Of each group, from 0 (present) to 1.
+    ages: Floats
+    # The noise of all samples, and of those with a count above 0.
+    scatter: Scatter
+    occupied_scatter: Scatter
+
+
+class SampleSet:
+    """Immutable samples in time order. No result depends on the order of calls."""
+
+    def __init__(self, rows: Rows, labels: Integers) -> None:
+        self.rows, self.labels = rows, labels
+        # By `FeatureScaler.is_logarithmic`: a scaler of the samples' range, and its summary.
+        self._summaries: dict[bool, tuple[FeatureScaler, SampleSummary]] = {}
+
+    @functools.cached_property
+    def is_sparse(self) -> Booleans:
+        return find_sparse_columns(self.rows)
+
+    def summarize(self, scaler: FeatureScaler) -> SampleSummary:
+        """Return the summary of `scaler.scale_rows(rows)`."""
+        if not len(self.rows) or scaler.has_outliers(self._extremes):
+            return self._compute_summary(scaler)
+        # Without outliers, two scalers differ by an affine map of each feature.
+        if scaler.is_logarithmic not in self._summaries:
+            base = FeatureScaler.create_for_range(self._extremes, scaler.is_logarithmic)
+            self._summaries[scaler.is_logarithmic] = base, self._compute_summary(base)
+        base, (groups, ages, *scatters) = self._summaries[scaler.is_logarithmic]
+        is_used = scaler.is_used
+        factors = base.scales[is_used] / scaler.scales
+        offsets = (base.centers[is_used] - scaler.centers) / scaler.scales
+        return SampleSummary(
+            groups._replace(means=groups.means[:, is_used] * factors + offsets),
+            ages,
+            *(scatter.rescale_features(is_used, factors) for scatter in scatters),
+        )
+
+    @functools.cached_property
+    def _extremes(self) -> Rows:
+        return np.array([self.rows.min(axis=0), self.rows.max(axis=0)])
+
+    def _compute_summary(self, scaler: FeatureScaler) -> SampleSummary:
+        groups, ages = _group_samples(self.labels)
+        keys, counts = np.unique(groups, return_counts=True)
+        means = np.empty((len(keys), len(scaler.scales)))
+        # The residuals of the occupied room, and of the empty one.
+        pending: tuple[list[NDArray[np.float32]], ...] = [], []
+        scatters = 2 * [Scatter(np.zeros(2 * means.shape[1:], np.float32), 0)]
+        is_empty = keys % CLASS_COUNT == 0
+        for key, mean, part in zip(keys, means, is_empty.tolist(), strict=True):
+            rows = scaler.scale_rows(self.rows[groups == key])
+            mean[:] = rows.mean(axis=0)
+            rows -= mean
+            pending[part].append(rows.astype(np.float32))
+            if sum(map(len, pending[part])) >= _BATCH_SIZE or key == keys[is_empty == part][-1]:
+                scatters[part] = scatters[part].add_rows(np.concatenate(pending[part]), 1)
+                pending[part].clear()
+        occupied, empty = (scatter.matrix for scatter in scatters)
+        return SampleSummary(
+            ClassMeans(keys % CLASS_COUNT, counts.astype(np.float64), means),
+            ages,
+            Scatter(occupied + empty, (counts - 1).sum()),
+            Scatter(occupied, (counts - 1)[~is_empty].sum()),
+        )
+
+
+def _group_samples(labels: Integers) -> tuple[Integers, Floats]:
+    """Return each sample's group (period and class), and each group's age from 0 to 1."""
+    positions = np.arange(len(labels)) / max(len(labels), 1)
+    periods = np.searchsorted(_PERIOD_SHARES, positions, "right")
+    # In a single visit, one count follows another, and drift cannot be told from the counts.
+    is_recurring = np.isin(labels[periods > 0], labels[periods == 0])
+    if is_recurring.sum() < _MIN_RECURRING_SHARE * len(is_recurring):
+        periods[:] = 0
+    groups = periods * CLASS_COUNT + labels
+    period_ages = np.bincount(periods, 1 - positions) / np.maximum(np.bincount(periods), 1)
+    return groups, period_ages[np.unique(groups) // CLASS_COUNT] * periods.any()
