@@ -39,6 +39,12 @@ distance raised the filled classes from 12.3 to 14.7, against 17.3 with all pair
 list size. That gap is open. Its classes are independent random vectors, so two sites with different
 classes do not agree on a direction.
 
+Wrong guess: I turned off the preferences of sites with few labels for remote sites, whose candidates
+I took for faulty ones. In the `motion` deployment 12% of the sites are remote, and cells then cost
+1.4% of MAE, and one cohort 23%. With the preferences, the share of all sites whose highest class is
+over two lower than with all pairs fell from 2% to 0.07%. Also widening the remote bound added
+nothing, and cost small cohorts peers.
+
 ## Speed
 
 Packing costs 430 to 510 ns a row on a busy machine, where I had guessed 200: half is arithmetic and

@@ -58,19 +58,17 @@ class PeerBlender:
         noise /= compute_lower_median(noise[survey.sample], default=1.0)
         self._distance_limits = rule.compute_distance_limits(survey.fleet_scale, noise, parameters)
         # Without a mean, a site has no signal against which its tags could be checked.
-        self._may_widen = table.mean_addresses != 0
-        self._room_types = infer_room_types(table, thread_count) if self._may_widen.any() else None
+        self._has_mean = table.mean_addresses != 0
+        self._room_types = infer_room_types(table, thread_count) if self._has_mean.any() else None
         if self.uses_cells:
             self._cells = partition_space(signatures, survey, noise, parameters, thread_count)
             keys = self._cells.site_cells
-            # Their candidates are only outliers, so a wider search would find worse peers.
-            self._may_widen[self._cells.remote_sites] = False
         else:
             # Sites that are nearest to the same sampled site have peers in common.
             sample = signatures.select_rows(survey.sample)
             search = CentroidSearch(signatures, sample, survey, parameters, thread_count)
             keys = search.find_nearest(np.arange(len(noise))) & SITE_MASK
-        has_rows = self._has_classes | (table.mean_addresses != 0)
+        has_rows = self._has_classes | self._has_mean
         self.sort_keys = np.where(has_rows, keys, _TAGS_ONLY_CELL)
         self._site_cells = self.sort_keys if self.uses_cells else np.minimum(self.sort_keys, 0)
         self._tag_blender = TagBlender(table, signatures, survey.quantizer, self._fleet)
@@ -109,7 +107,7 @@ class PeerBlender:
         if tile.selection.counts.any():
             cutoff = rule.Neighborhood(*tile.neighborhoods[0]).cutoff
             reason = f"no holder is similar enough: none is within distance {cutoff:.4g}"
-            if self._table.mean_addresses[site]:
+            if self._has_mean[site]:
                 reason += ", or only other room types reach this count"
         explanations = []
         for label, count in enumerate(tile.selection.counts[:, 0]):
@@ -145,7 +143,7 @@ class PeerBlender:
             return blend_tile(self._fleet, sites, peers, keys, reach, output)
         preferences = rule.compute_preferences(
             queries.weights[:, :CLASS_COUNT],
-            self._may_widen[sites],
+            self._has_mean[sites],
             self._signatures.rows.weights[peers, :CLASS_COUNT],
             types.is_verified,
             parameters,

@@ -69,7 +69,6 @@ class Cells(NamedTuple):
     site_cells: Integers
     # `[cell]`: the site lists whose union is the cell's candidates.
     candidate_lists: list[list[Integers]]
-    remote_sites: Integers
 
     def list_candidates(self, cell: int) -> Integers:
         return np.unique(np.concatenate(self.candidate_lists[cell]))
@@ -162,7 +161,7 @@ def partition_space(
     max_count = candidate_count * _MAX_REMOTE_SHARE
     if len(remote_peers) <= max_count or not len(remote_sites):
         site_cells[remote_sites] = len(lists)
-        return Cells(site_cells, [*lists, [remote_peers]], remote_sites)
+        return Cells(site_cells, [*lists, [remote_peers]])
     # Medians of arbitrary groups lie in random directions from their common centre.
     count = min(_LISTS_PER_REMOTE_SITE * len(remote_peers) // max_count, _MAX_CENTROID_COUNT)
     sample = sample_irregularly(remote_peers, count * _TRAINING_SITES_PER_CENTROID)
@@ -171,7 +170,7 @@ def partition_space(
     search = create_search(centroids.rows._replace(weights=np.sign(centroids.rows.weights)))
     site_cells[remote_sites] = len(lists) + (search.find_nearest(remote_sites) & SITE_MASK)
     lists += [[sites] for sites in _list_by_rank(search, remote_peers, max_count)]
-    return Cells(site_cells, lists, remote_sites)
+    return Cells(site_cells, lists)
 
 
 def _compute_remote_radii(units: Floats, sample_distances: Floats, survey: Survey) -> Floats:
