@@ -32,6 +32,8 @@ sites, aligned, cut to the room's range) and differ in other settings, so compar
 | An offset from the mean row | 0 / 30 | 2.70 / 1.54 | 2.19 / 1.43 |
 | Session effects (the class means' residuals from a smooth curve) in the metric | 100 / `days` 100 / `paper`, small room | 1.12 / 0.73 / 0.41 | 1.00 / 0.64 / 0.35 |
 | The offset's variance as the square, not the root, of that across the curve | `days` 30; `latent` drift | 0.92; 0.51 | 0.82; 0.45 |
+| The offset's precision grows with the independent rows | `latent`, many samples; correlated `multipath` | 0.385; 1.01 | 0.373; 0.98 |
+| A blend that repeats the site's own samples is ignored | Four sites that replay one recording | 0.33 | 0.14 |
 | Rows count by their persistence | `days` 30; 0 | 0.76; 1.31 | 0.65; 1.23 |
 | A run of one label counts once in the prior | 30 | 1.19 | 1.12 |
 | A second start when the rows are skewed | `latent`, 90% empty; 0 | 2.94; 1.29 | 0.42; 1.32 |
@@ -68,6 +70,10 @@ optimum once residuals replace differences: from 0.1 to 0.4, no `links` case mov
   weight now falls with the number of samples.
 - **A limit on the posterior's sharpness** for persistent rows raised the intervals' coverage on `days`
   from 63% to 82%, but cost correlated `multipath` 7% and `paper` 10%. Not taken.
+- **Against harm from unlike peers** in six-site `motion` fleets (2.05 alone, 2.19 with the blend): mixing
+  in the unshared means gave 2.16, trusting a thin blend's range less 2.13, and falling back at one
+  standard error nothing. Each cost other cases. A site with a few dozen correlated labels cannot
+  tell that its peers are other rooms, and this harm remains.
 - No gain: Student-t weights, leaving a row out of its own score, noise that grows with the count, an
   eigenvalue floor in place of loading, more than three iterations.
 - **Smoothing the predictions over time** gained only on `paper` (0.47 to 0.38), and would make a

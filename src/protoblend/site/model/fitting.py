@@ -33,7 +33,7 @@ from protoblend.site.model.history import BlendHistory
 from protoblend.site.model.noise import Metric
 from protoblend.site.model.prior import estimate_class_prior
 from protoblend.site.model.sample_statistics import SampleSet
-from protoblend.site.model.screening import screen_blend
+from protoblend.site.model.screening import is_copy, screen_blend
 
 _MIN_UNLABELLED_ROW_COUNT = 32
 # The weight of the fleet's deviations in the metric. It halves with this many samples above 0.
@@ -254,7 +254,7 @@ class _ScaledSite:
         return np.asarray(rows / self.noise_scales)
 
     def _calibrate(self, blend: ClassMeans | None, whiten: Whitener) -> Calibration:
-        if blend is None:
+        if blend is None or is_copy(blend, self._own, whiten):
             return fit_calibration(self._own, self._ages, None, whiten)
         blend = screen_blend(blend, self._data.labels, whiten)
         calibration = fit_calibration(self._own, self._ages, blend, whiten)

@@ -132,3 +132,13 @@ def test_unordered_classes_in_one_recording_each_are_not_taken_for_session_effec
     if adapts:
         model.add_unlabelled_rows(site.draw(300)[0])
     assert site.compute_mae(model) < 0.1
+
+
+def test_blend_that_repeats_the_sites_own_samples_is_no_evidence():
+    site = ToySite()
+    model = site.train(200)
+    mae, upload = site.compute_mae(model), model.build_upload()
+    means = np.zeros_like(site.means)
+    means[list(upload.classes)] = upload.get_prototypes()
+    model.apply_blend(create_blend(ENCODER, means, upload.classes))
+    assert site.compute_mae(model) < mae + 0.01
