@@ -34,6 +34,7 @@ sites, aligned, cut to the room's range) and differ in other settings, so compar
 | The offset's variance as the square, not the root, of that across the curve | `days` 30; `latent` drift | 0.92; 0.51 | 0.82; 0.45 |
 | The offset's precision grows with the independent rows | `latent`, many samples; correlated `multipath` | 0.385; 1.01 | 0.373; 0.98 |
 | A blend that repeats the site's own samples is ignored | Four sites that replay one recording | 0.33 | 0.14 |
+| Logits averaged with those of a fit without the blend (weight 0.5) | 30 / 100; sites harmed in `latent` drift, shuffled `multipath` | 1.05 / 0.98; 5%, 7% | 1.04 / 0.93; 2%, 2% |
 | Rows count by their persistence | `days` 30; 0 | 0.76; 1.31 | 0.65; 1.23 |
 | A run of one label counts once in the prior | 30 | 1.19 | 1.12 |
 | A second start when the rows are skewed | `latent`, 90% empty; 0 | 2.94; 1.29 | 0.42; 1.32 |
@@ -81,7 +82,7 @@ optimum once residuals replace differences: from 0.1 to 0.4, no `links` case mov
 
 ## What the earlier estimator did better
 
-It had nonlinear eigenvalue shrinkage, a cross-validated temperature and a pool of two posteriors.
+It had nonlinear eigenvalue shrinkage and a cross-validated temperature.
 They suit independent noise, and are gone. `benchmarks.accuracy.regression` measures the cost on the
 generators. Four unit tests on the toy site changed:
 

@@ -41,6 +41,8 @@ class CountClassifier(NamedTuple):
     empty_room: EmptyRoom | None = None
     # From labels and blend alone, for rows that do not resemble those of the adaptation.
     unadapted: "CountClassifier | None" = None
+    # Fitted without the blend, and the `[class]` weights of its logits. They limit a blend's harm.
+    local: "tuple[CountClassifier, Floats] | None" = None
 
     def estimate_counts(self, rows: Rows) -> Integers:
         """Return the `[3, row]` counts, lower bounds and upper bounds."""
@@ -58,10 +60,22 @@ class CountClassifier(NamedTuple):
     def _score_rows(self, features: Rows) -> tuple[Integers, Floats]:
         """Return the estimates, and each row's misfit."""
         values = self.scaler.scale_means(features)
+        logits = self._compute_logits(values)
+        probabilities = compute_softmax(logits)
+        expected = probabilities @ self.discriminant.means
+        if self.local is not None:
+            local, class_weights = self.local
+            local_logits = local._compute_logits(local.scaler.scale_means(features))
+            # Classes above the local range keep their odds against its highest class.
+            classes = np.minimum(np.arange(logits.shape[1]), local_logits.shape[1] - 1)
+            weights = (probabilities @ class_weights)[:, None]
+            logits += weights * (local_logits[:, classes] - logits[:, classes])
+            probabilities = compute_softmax(logits)
+        estimates = (probabilities.cumsum(axis=1) < _QUANTILES[:, None, None]).sum(axis=2)
+        return estimates, self.scaler.measure_misfits(features, values - expected)
+
+    def _compute_logits(self, values: Floats) -> Floats:
         rows = replace_outliers(values)
         logits = rows @ self.discriminant.weights.T + self.discriminant.biases
         logits[:, 0] += compute_empty_evidence(self.empty_room, rows)
-        probabilities = compute_softmax(logits)
-        estimates = (probabilities.cumsum(axis=1) < _QUANTILES[:, None, None]).sum(axis=2)
-        expected = probabilities @ self.discriminant.means
-        return estimates, self.scaler.measure_misfits(features, values - expected)
+        return np.asarray(logits)

@@ -38,6 +38,7 @@ from protoblend.site.model.fitting import (
     detect_move,
     find_class_mean_rows,
     fit_classifier,
+    pool_classifier,
     validate_blends,
 )
 from protoblend.site.model.history import BlendHistory, decay_support
@@ -309,7 +310,7 @@ class SiteModel:
         data = data._replace(history=data.history if uses_blend else None)
         unadapted = self._fit.unadapted or fit_classifier(data._replace(unlabelled=data.rows[:0]))
         self._fit = self._fit._replace(
-            unadapted=unadapted, classifier=fit_classifier(data, unadapted)
+            unadapted=unadapted, classifier=pool_classifier(data, fit_classifier(data, unadapted))
         )
 
     def estimate_counts(self, features: ArrayLike) -> CountEstimates:

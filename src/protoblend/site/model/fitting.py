@@ -58,6 +58,10 @@ _MAX_VALIDATION_ROW_COUNT = 512
 # The site counts without its blend if that costs more than this many standard errors.
 _FALLBACK_Z_SCORE = 3.0
 _MIN_MOVE_SAMPLE_COUNT = 8
+# The weight of the classifier without blends, for rows of a labelled class. It has half of that
+# with this many samples above 0.
+_LOCAL_WEIGHT, _LOCAL_HALF_WEIGHT_SAMPLE_COUNT = 0.6, 15.0
+_MIN_POOLED_CLASS_COUNT = 3
 
 
 class SiteData(NamedTuple):
@@ -108,6 +112,21 @@ def fit_classifier(data: SiteData, unadapted: CountClassifier | None = None) -> 
     return CountClassifier(site.scaler, *adapt_discriminant(site.build_model(), rows), unadapted)
 
 
+def pool_classifier(
+    data: SiteData, shared: CountClassifier, local: CountClassifier | None = None
+) -> CountClassifier:
+    """Give `shared` a part of the logits of `local`, the classifier of `data` without blends."""
+    if data.history is None or len(np.unique(data.labels)) < _MIN_POOLED_CLASS_COUNT:
+        return shared
+    local = local or fit_classifier(data._replace(history=None))
+    if not (local.discriminant.weights.any() and shared.discriminant.weights.any()):
+        return shared
+    sample_count = (data.labels > 0).sum()
+    weight = _LOCAL_WEIGHT * sample_count / (sample_count + _LOCAL_HALF_WEIGHT_SAMPLE_COUNT)
+    is_labelled = np.isin(np.arange(len(shared.discriminant.means)), data.labels)
+    return shared._replace(local=(local, weight * is_labelled))
+
+
 def detect_move(data: SiteData) -> bool:
     """Return whether the latest unlabelled rows are not from the room of the samples."""
     if (data.labels > 0).sum() < _MIN_MOVE_SAMPLE_COUNT or len(data.unlabelled) < MOVE_ROW_COUNT:
@@ -143,9 +162,10 @@ def validate_blends(data: SiteData) -> Validation:
         unlabelled=data.rows[-_MAX_VALIDATION_ROW_COUNT:],
     )
     rows, labels = data.rows[-held_out_count:], data.labels[-held_out_count:]
+    local = fit_classifier(training._replace(history=None))
     local_errors, shared_errors = (
-        np.abs(fit_classifier(variant).estimate_counts(rows)[0] - labels)
-        for variant in (training._replace(history=None), training)
+        np.abs(classifier.estimate_counts(rows)[0] - labels)
+        for classifier in (local, pool_classifier(training, fit_classifier(training), local))
     )
     gains = local_errors - shared_errors
     # The errors within a run of one count are not independent.
