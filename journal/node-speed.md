@@ -73,7 +73,7 @@ Now batches are 3 ms apart for each other node, and workers get their records fo
 **A busy node accepted almost no connections.** libuv accepts one for each iteration of the loop.
 Clients timed out in the backlog and retried, and the node then shook hands with the dead ones. The
 standard library does the opposite, and accepts the whole backlog: 4,096 handshakes would stall the
-loop for 19 s. `node/api/listener.py` takes 8 an iteration and skips clients that have hung up. Its
+loop for 19 s. `node/frontend/listener.py` takes 8 an iteration and skips clients that have hung up. Its
 gain was not measured by itself.
 
 ## Handshakes
