@@ -1,4 +1,4 @@
-"""A whole site: the model that counts, joined to the client that shares its prototypes."""
+"""`Site`: combines the counting model, its durable state and the client."""
 
 import logging
 from collections.abc import Mapping, Sequence

@@ -1,1 +1,1 @@
-"""The site agent: CSV rows in, counts out."""
+"""The site agent, which reads CSV rows and prints counts."""

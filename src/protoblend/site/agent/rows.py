@@ -1,4 +1,4 @@
-"""Reads rows of features from CSV, one line at a time, so that a bad line spoils no other."""
+"""Reads rows of features from CSV, one line at a time, so that an invalid line affects no other."""
 
 import collections
 import contextlib
@@ -172,7 +172,7 @@ class RowReader:
             lines.append(line)
             with contextlib.suppress(ValueError):
                 cells = self._split_row(line.text or "")
-                # A line without any number, such as one of units, says nothing about a column.
+                # A line without any number, such as one of units, does not decide a column's type.
                 row_count += any(map(_is_number, cells))
                 text_indices = {index for index in text_indices if not _is_number(cells[index])}
         self._peeked_lines.extendleft(reversed(lines))

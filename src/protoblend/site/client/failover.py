@@ -41,7 +41,7 @@ _HEDGE_DELAY_STEP_COUNT = 10
 
 
 async def _wait_in_steps(delay_seconds: float) -> None:
-    """Sleep so that a stall of this event loop, which is no node's fault, counts as one step."""
+    """Sleep so that a stall of this event loop, which no node causes, counts as one step."""
     for _ in range(_HEDGE_DELAY_STEP_COUNT):
         await asyncio.sleep(delay_seconds / _HEDGE_DELAY_STEP_COUNT)
 
@@ -72,7 +72,7 @@ class RetryPlan:
         retry_after_seconds = get_integer_header(attempt, "Retry-After")
         self._retry_at[attempt.node_url] = time.monotonic() + retry_after_seconds
         self._failure_count += 1
-        # A 429 is about the site, so another node is no remedy.
+        # A 429 applies to the site, so failing over would not help.
         site_delay_seconds = retry_after_seconds if attempt.status == 429 else 0
         node_count = min(MAX_PARALLEL_ATTEMPTS, len(self._ranking.rank_nodes()))
         if self._failure_count < node_count and attempt.status != 429:
@@ -115,7 +115,7 @@ class Dispatcher:
         avoided_urls: Sequence[str] = (),
         wait_for_hedge: HedgeTrigger | None = None,
     ) -> Answer:
-        """Return the first valid answer. Retries until cancelled, or refused for good."""
+        """Return the first valid answer. Retries until cancelled or permanently refused."""
         plan = RetryPlan(self.ranking)
         running: dict[asyncio.Task[Attempt], str] = {}
         timer: asyncio.Task[None] | None = None

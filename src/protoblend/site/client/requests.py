@@ -179,7 +179,7 @@ def _decode_body(attempt: Attempt, answer_type: type[Answer]) -> Answer:
         if attempt.status < 500 and attempt.status not in (408, 429):
             raise _REFUSAL_TYPES.get(problem.code, RequestRefusedError)(problem)
         raise AttemptFailedError(f"{attempt.status} {problem.code}: {problem.detail}")
-    # Anything else comes from a proxy or a captive portal, and says nothing about the request.
+    # Anything else comes from a proxy or a captive portal, and is no answer to the request.
     if attempt.status not in (200, 201):
         raise AttemptFailedError(f"status {attempt.status} without a problem document")
     try:

@@ -34,7 +34,7 @@ class RoundSchedule:
         return self._record_answer(*answer)
 
     async def probe_current_round(self, url: str) -> CurrentRound | None:
-        """Ask one node once. Return None if that fails."""
+        """Request the open round once. Return None if the attempt fails."""
         request = build_round_request(self._state.blend_version)
         answer = await self._dispatcher.send_once(request, url)
         return None if answer is None else self._record_answer(*answer)

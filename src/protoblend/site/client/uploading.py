@@ -1,4 +1,4 @@
-"""Takes an upload from the outbox to a receipt.
+"""Sends the upload in the outbox until it has a receipt.
 
 Invariants: an upload is saved before it is sent, and the site never gives one (round, sequence) to
 two different uploads. See journal/stale-uploads.md.
@@ -82,7 +82,7 @@ class Uploader:
         await self._state.save_outbox(Outbox(round_number, sequence, upload, outbox.last_receipt))
 
     async def _request_receipt(self, *, is_lookup: bool) -> Acknowledged | Discarded | None:
-        """Ask about or send the pending upload. Returns None if that settles nothing."""
+        """Look up or send the pending upload. Return None if its outcome stays unknown."""
         outbox = self._state.outbox
         if outbox.pending is None:
             return None

@@ -1,4 +1,4 @@
-"""The site model: labelled samples and blends in, counts out."""
+"""The site model, which predicts counts from labelled samples and blends."""
 
 from protoblend.site.model.estimator import CountEstimates, SiteModel
 from protoblend.site.model.state import Mode

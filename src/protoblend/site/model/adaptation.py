@@ -60,7 +60,7 @@ _MIN_LIKELIHOOD = 1e-4
 
 
 class LabelledModel(NamedTuple):
-    """What labels and blend say about a site, in the classifier's coordinates."""
+    """Estimates from a site's labels and blend, in the classifier's coordinates."""
 
     # Given a metric: the class means, and their `[class, class]` covariance in units of the noise.
     estimate_means: Callable[[Metric], tuple[Floats, Floats]]
@@ -228,7 +228,7 @@ class _Mixture:
         """Alternate between assignments and the offset, with the shape of the curve fixed."""
         for _ in range(_OFFSET_STEP_COUNT):
             self._assignments = compute_softmax(self._compute_logits(current))
-            target = self._place_means(labelled).means
+            target = self._align_means(labelled).means
             means = current.means + self._assignments.mean(axis=0) @ (target - current.means)
             frequencies = self._estimate_frequencies(_DECISION_PRIOR_WEIGHT)
             current = _Geometry(means, current.metric, frequencies, current.discriminants)
@@ -236,7 +236,7 @@ class _Mixture:
 
     def update_means(self, labelled: _Geometry, uncertainty: Floats) -> _Geometry:
         """Return the posterior means. Gain and drift leave the rows' overall mean unchanged."""
-        means = self._place_means(labelled).means
+        means = self._align_means(labelled).means
         counts, sums = self._assignments.sum(axis=0), self._assignments.T @ self._rows
         centering = np.eye(len(counts)) - counts / counts.sum()
         shape, weights = centering @ means, centering @ labelled.discriminants
@@ -274,7 +274,7 @@ class _Mixture:
         counts += prior_weight * self._prior
         return np.asarray(counts / counts.sum())
 
-    def _place_means(self, labelled: _Geometry) -> _Geometry:
+    def _align_means(self, labelled: _Geometry) -> _Geometry:
         frequencies = self._estimate_frequencies(_OFFSET_PRIOR_WEIGHT)
         concentration = _MIN_CONCENTRATION + self._count_independent_rows()
         return self._shift_means(labelled, frequencies, self._covariance / concentration)

@@ -75,11 +75,11 @@ class Calibration:
         groups = np.flatnonzero(own.counts)
         own_count = len(groups)
         blend_indices = len(own.labels) + np.arange(len(self.blend.labels))
-        precision = self._invert(own, groups, blend_indices)
+        precision = self._compute_precision(own, groups, blend_indices)
         weights = (
             self.covariance[-CLASS_COUNT:, np.concatenate([groups, blend_indices])] @ precision
         )
-        values = np.concatenate([_center(own.means[groups]), _center(self.blend.means)])
+        values = np.concatenate([_center_rows(own.means[groups]), _center_rows(self.blend.means)])
         means = weights @ values + own.means[groups].mean(axis=0)
         if len(blend_indices) < 2:
             return np.asarray(means)
@@ -96,7 +96,7 @@ class Calibration:
     def compute_mean_covariance(self, own: ClassMeans) -> Floats:
         """Return the posterior covariance between the class means in one whitened dimension."""
         indices = np.arange(len(own.labels) + len(self.blend.labels))
-        precision = self._invert(own, *np.split(indices, [len(own.labels)]))
+        precision = self._compute_precision(own, *np.split(indices, [len(own.labels)]))
         cross, prior = np.hsplit(self.covariance[-CLASS_COUNT:], [-CLASS_COUNT])
         # The subtraction cancels large terms, and rounding can leave negative eigenvalues.
         variances, axes = np.linalg.eigh(prior - cross @ precision @ cross.T)
@@ -126,17 +126,21 @@ class Calibration:
         """The expected value of every point, given the blend alone."""
         indices = slice(-CLASS_COUNT - len(self.blend.labels), -CLASS_COUNT)
         columns = self.covariance[:, indices]
-        return np.asarray(columns @ np.linalg.solve(columns[indices], _center(self.blend.means)))
+        return np.asarray(
+            columns @ np.linalg.solve(columns[indices], _center_rows(self.blend.means))
+        )
 
     def _score_observations(self, own: ClassMeans, whiten: Whitener) -> tuple[Floats, Floats]:
         """Return the precision of all observations, and its product with their whitened values."""
         own_count = len(own.labels)
         indices = np.arange(own_count + len(self.blend.labels))
-        precision = self._invert(own, indices[:own_count], indices[own_count:])
-        values = np.concatenate([_center(own.means), _center(self.blend.means)])
+        precision = self._compute_precision(own, indices[:own_count], indices[own_count:])
+        values = np.concatenate([_center_rows(own.means), _center_rows(self.blend.means)])
         return precision, whiten(precision @ values)
 
-    def _invert(self, own: ClassMeans, groups: Integers, blend_indices: Integers) -> Floats:
+    def _compute_precision(
+        self, own: ClassMeans, groups: Integers, blend_indices: Integers
+    ) -> Floats:
         indices = np.concatenate([groups, blend_indices])
         covariance = self.covariance[indices[:, None], indices]
         diagonal = np.arange(len(groups))
@@ -150,7 +154,7 @@ def fit_calibration(
     """Fit the mixture weights. `ages` gives each group of `own` a time from 0 (present) to 1."""
     blend = blend or own.select(slice(0))
     own_count, observed_count = len(own.labels), len(own.labels) + len(blend.labels)
-    values = whiten(np.concatenate([_center(own.means), _center(blend.means)]))
+    values = whiten(np.concatenate([_center_rows(own.means), _center_rows(blend.means)]))
     scatter = values @ values.T / values.shape[1]
     own_scale = 1 + np.trace(scatter[:own_count, :own_count]) / own_count
     blend_scale = 1 + np.trace(scatter[own_count:, own_count:]) / max(len(blend.labels), 1)
@@ -212,5 +216,5 @@ def _update_kernel_weights(
     return np.asarray(weights * ratios**exponent)
 
 
-def _center(rows: Floats) -> Floats:
+def _center_rows(rows: Floats) -> Floats:
     return np.asarray(rows - rows.sum(axis=0) / max(len(rows), 1))

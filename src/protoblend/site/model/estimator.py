@@ -74,7 +74,7 @@ class CountEstimates(NamedTuple):
 
 
 class _Fit(NamedTuple):
-    """What has been computed from the state so far. None stands for a part that is outdated."""
+    """Cached results of fitting the state. None marks a result that is outdated."""
 
     # The number of samples that had been added when the first part was computed.
     sample_count: int

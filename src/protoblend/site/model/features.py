@@ -91,7 +91,7 @@ def fit_scaler(labelled: Rows, unlabelled: Rows, blend_means: Floats) -> Feature
     if len(sequence) < _MIN_SEQUENCE_LENGTH:
         parts.insert(0, blend_means)
     parts = [part for part in parts if len(part)]
-    # A column that is constant in each part can differ between them, and still says nothing.
+    # A column that is constant in each part can differ between them, and is still uninformative.
     is_used = np.any([part.min(axis=0) < part.max(axis=0) for part in parts], axis=0)
     is_used &= ~_find_monotonic_columns(sequence)
     is_logarithmic = all(map(is_magnitude_data, parts)) and any(map(_varies_widely, parts))

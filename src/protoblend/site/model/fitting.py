@@ -82,7 +82,7 @@ class SiteData(NamedTuple):
 
 
 class Validation(NamedTuple):
-    """What held-out samples say about a site's blends."""
+    """The effect of a site's blends on its held-out samples."""
 
     # MAE without the blends minus MAE with them; None if there are too few samples.
     gain: float | None = None
@@ -257,7 +257,7 @@ class _ScaledSite:
             return
         if len(self._candidates) > 1 and len(np.unique(self._own.labels)) > 1:
             scores = [
-                self._calibrate(scaled, self._scale_noise).compute_log_evidence(
+                self._calibrate_blend(scaled, self._scale_noise).compute_log_evidence(
                     self._own, self._scale_noise
                 )
                 for _, scaled in self._candidates
@@ -273,7 +273,7 @@ class _ScaledSite:
     def _scale_noise(self, rows: Floats) -> Floats:
         return np.asarray(rows / self.noise_scales)
 
-    def _calibrate(self, blend: ClassMeans | None, whiten: Whitener) -> Calibration:
+    def _calibrate_blend(self, blend: ClassMeans | None, whiten: Whitener) -> Calibration:
         if blend is None or is_copy(blend, self._own, whiten):
             return fit_calibration(self._own, self._ages, None, whiten)
         blend = screen_blend(blend, self._data.labels, whiten)
@@ -289,12 +289,12 @@ class _ScaledSite:
             calibration = fit_calibration(blend, np.zeros(len(blend.labels)), None, whiten)
             means = calibration.estimate_means(blend, whiten)[classes]
             return means, np.zeros((self.class_count, self.class_count))
-        calibration = self._calibrate(self._blend, whiten)
+        calibration = self._calibrate_blend(self._blend, whiten)
         covariance = calibration.compute_mean_covariance(self._own)[classes, classes]
         return calibration.estimate_means(self._own, whiten)[classes], covariance
 
     def _compute_min_variances(self) -> Floats:
-        """A sparse feature, as after a ReLU, can be silent in the samples and active later."""
+        """A sparse feature, as after a ReLU, can be 0 in all samples and non-zero later."""
         if not self._scatter.row_count:
             return np.full(len(self.scaler.scales), 1e-6)
         samples, unlabelled = self._data.samples, self._data.unlabelled

@@ -1,4 +1,4 @@
-"""What a site keeps of its blends: the latest one, and the best of the earlier ones."""
+"""A site's latest blend, and the best of its earlier ones."""
 
 from collections.abc import Callable
 from typing import NamedTuple

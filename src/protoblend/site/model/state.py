@@ -1,4 +1,4 @@
-"""Everything that a site model knows, and its two stored forms: a file, and records."""
+"""The state of a site model, and its two stored forms: a file, and records."""
 
 import hashlib
 import io

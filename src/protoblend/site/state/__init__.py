@@ -1,1 +1,1 @@
-"""What a site keeps on disk."""
+"""A site's durable state."""

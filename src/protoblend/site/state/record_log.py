@@ -49,7 +49,7 @@ class LogContent(NamedTuple):
     records: dict[str, bytes]
     serial: int = 0
     size_bytes: int = 0
-    # A transaction that a kill cut short is no damage.
+    # False for a last transaction that is only truncated, as after a kill.
     is_damaged: bool = False
 
 
@@ -83,7 +83,7 @@ class RecordLog:
             raise StateError(errors[0])
 
     def require_rewrite(self) -> None:
-        """Let keys take other content in the next save."""
+        """Make the next save rewrite both copies, so that a key may change its value."""
         for copy in self._copies:
             copy.require_rewrite()
 
@@ -128,16 +128,16 @@ class _Copy:
 
     def save(self, records: Mapping[str, bytes], keys: set[str], serial: int) -> None:
         if self._keys is None or not self._is_file_complete():
-            self._rewrite(records, serial)
+            self._rewrite_file(records, serial)
         elif keys != self._keys:
             added = {key: records[key] for key in keys - self._keys}
-            self._append(_Transaction(serial, added, list(self._keys - keys)))
+            self._append_transaction(_Transaction(serial, added, list(self._keys - keys)))
             self._keys = keys
             if self._size_bytes > self._max_size_bytes:
                 # The disk may have room for appends only. Then try again after more of them.
                 self._max_size_bytes = self._size_bytes + _MIN_GARBAGE_BYTES
                 with contextlib.suppress(OSError):
-                    self._rewrite(records, serial)
+                    self._rewrite_file(records, serial)
 
     def _is_file_complete(self) -> bool:
         return self.path.is_file() and self.path.stat().st_size >= self._size_bytes
@@ -145,7 +145,7 @@ class _Copy:
     def _set_max_size(self, live_size_bytes: int) -> None:
         self._max_size_bytes = _COMPACTION_RATIO * live_size_bytes + _MIN_GARBAGE_BYTES
 
-    def _append(self, transaction: _Transaction) -> None:
+    def _append_transaction(self, transaction: _Transaction) -> None:
         with self.path.open("r+b") as file:
             # An earlier append may have been cut short.
             if file.seek(0, os.SEEK_END) != self._size_bytes:
@@ -153,7 +153,7 @@ class _Copy:
             size_bytes = _write_transaction(file, transaction)
         self._size_bytes += size_bytes
 
-    def _rewrite(self, records: Mapping[str, bytes], serial: int) -> None:
+    def _rewrite_file(self, records: Mapping[str, bytes], serial: int) -> None:
         with open_atomically(self.path) as file:
             size_bytes = _write_transaction(file, _Transaction(serial, dict(records), []))
             if self.archive_suffix:

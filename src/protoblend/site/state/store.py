@@ -65,7 +65,7 @@ class SiteStore:
         try:
             with contextlib.suppress(OSError):
                 self._lock_directory()
-            self._load(self._released_files)
+            self._load_state(self._released_files)
         except BaseException:
             self.close()
             raise
@@ -181,7 +181,7 @@ class SiteStore:
             self._encoded_values[name] = value, key, content
         return self._encoded_values[name][1:]
 
-    def _load(self, released_files: ReleasedFiles) -> None:
+    def _load_state(self, released_files: ReleasedFiles) -> None:
         records = self._log.load()
         if not records:
             self._import_files(released_files)
