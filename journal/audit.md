@@ -1,9 +1,10 @@
 # Audit of the node and the SDK
 
 The fault matrix tests the system against failing machines. It does not test what the code assumes
-of its libraries, or input that no client of ours sends. So the node and the SDK were read once more,
-by a reviewer model that had not written them, against the source of etcd and aiohttp, and each
-suspicion was tried on a local cluster. Timings are single runs on a heavily loaded 32-core machine.
+of its libraries, or input that no client of ours sends. So the node and the SDK were read against
+the source of etcd and aiohttp, and each suspicion was tried on a local cluster. Module names are
+those of version 0.1; [input-audit.md](input-audit.md) covers the later code. Timings are single
+runs on a heavily loaded 32-core machine.
 
 ## Faults
 
@@ -49,7 +50,7 @@ It sees only the coverage of our Python, not of msgspec. The first segment run f
 | Canonical upload | 3.0 million | Checkpoint | 8.5 million |
 | Segment | 0.24 million | Blend, as the SDK reads it | 2.8 million |
 
-`tests/support/fuzzing.py` has the targets and the command; `tests/unit/test_decoders.py` is the
+`tests/support/fuzzing/` has the targets and the command; `tests/unit/test_decoders.py` is the
 seeded version. The JSON blend decoder, which only the simulator uses, is checked for its exception
 types alone.
 

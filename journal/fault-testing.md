@@ -4,7 +4,7 @@
 
 The promises are about what sites see while nodes fail, and the code that keeps them runs only
 during faults. The matrix had to run on one machine without root, add no hook to the product, and
-give a true verdict on a machine that is busy with other work. Its author did not write the node.
+give a true verdict on a machine that is busy with other work.
 
 All runs were on one 32-core machine at a load average of 40 to 115, at times with 40% of its CPU
 stolen by the host. So this entry has verdicts and no latencies.
@@ -66,7 +66,7 @@ and aborted the first. Each test now deletes etcd's preallocated WAL files.
 | 259 | `94d133e` with the two fixes of `df955b5` | Passed |
 | 26 | `f0d0ba5` | Passed. They include the two slow-link cases with 10 s rounds, and those that the full disk aborted. |
 | `test_random_faults[5-0]` | `f0d0ba5` | Failed with 6 late receipts and no other violation. Reads took 2 to 5 s from before the first fault, so uploads missed the 2 s rounds for a minute. They took under 0.1 s later in the same run. |
-| `test_random_faults[5-1]` | `f0d0ba5` | No verdict. It was cut short twice by a time limit on the run, with the cluster still serving. |
+| `test_random_faults[5-1]` | `f0d0ba5` | No verdict. Both runs were stopped before their end, with the cluster still serving. |
 
 The passing cases checked 517,429 requests, 120,268 receipts and 145,464 blends. The quick subset
 passed in 274 s on two cores that other work shared. One of its cases, the isolated leader, failed

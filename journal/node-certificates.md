@@ -39,4 +39,5 @@ aggregator has its own, and workers switch after the followers and before the le
 
 **Checked** in `tests/faults/test_credentials.py` under load, with all nodes up and with one down,
 and with certificates that 0.1.0 issued, on etcd 3.4.23. The case of bundles on other machines also
-passed on 3.4.16 and 3.5.30. etcd 3.6 was not run.
+passed on 3.4.16 and 3.5.30. etcd 3.6 was not run; [input-audit.md](input-audit.md) has what was
+checked in its place.

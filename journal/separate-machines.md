@@ -5,7 +5,7 @@
 The fault matrix runs on one machine. There a killed process keeps its page cache, partitions are
 proxies, and wrong clocks and full disks are patches inside the node's process. So it cannot show a
 missing fsync, or how etcd and TLS behave under those faults, and its 40 sites cannot overload a
-node. This check repeats it on virtual machines. Its author wrote neither the node nor the checker.
+node. This check repeats it on virtual machines.
 
 The virtual machines were slow and uneven: a 3 ms round trip through tunnels that use the guests'
 own cores, and 4 ms for a TLS handshake. The times below are upper bounds.
@@ -76,8 +76,8 @@ The fixes were measured only together here.
 
 These were other virtual machines, whose speed can differ by a factor of two, so the comparison
 shows that the collapse did not recur, not how much margin there is. No rejoin hung, but the first
-runs saw that only once, so its regression test is the real evidence. The operator's and the
-firmware engineer's tasks were tried on `37632e6` only.
+runs saw that only once, so its regression test is the real evidence. The documented procedures for
+operators and for firmware were tried on `37632e6` only.
 
 One receipt of the final matrix took 61 s. Its site waited through a 23 s loss of the majority and
 then a power loss of all nodes 15 s after it, both declared as outages, so the checker allows it.
@@ -92,7 +92,7 @@ then a power loss of all nodes 15 s after it, both declared as outages, so the c
   That is not the cluster: a plain client's own timeouts on two paused nodes add up to 9 s, and the
   slowest receipt took 14 s.
 
-## Second review of four changes to the fault tests
+## Whether four changes to the fault tests kept them as strict
 
 | Change | As strict as before? |
 |---|---|

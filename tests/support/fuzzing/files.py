@@ -16,6 +16,7 @@ from protoblend.simulation.evaluation.fleet_csv import load_fleet_csv
 from protoblend.simulation.evaluation.fleet_file import load_fleet_file
 from protoblend.site.agent.rows import Row, RowReader
 from protoblend.site.encoder import create_encoder
+from protoblend.site.errors import StateError
 from protoblend.site.onnx_encoder import load_encoder
 from protoblend.site.state import record_log
 from tests.support.fleet_files import create_fleet_arrays
@@ -117,7 +118,11 @@ def create_site_state_target():
         seed = Path(directory, record_log.FILE_NAMES[0]).read_bytes()
 
     def check_site_state(content):
-        records = record_log.read_log(io.BytesIO(content), "fuzzed").records
+        try:
+            records = record_log.read_log(io.BytesIO(content), "fuzzed").records
+        except StateError:
+            # A fuzzer that traces comparisons can write a valid header of another format version.
+            return False
         assert records in [{}, *states]
         return bool(records)
 

@@ -94,3 +94,12 @@ def test_later_format_is_refused(tmp_path, monkeypatch):
         open_log(tmp_path)[0].save(STATES[0])
     with pytest.raises(StateError, match="format version 2; expected 1"):
         open_log(tmp_path)
+
+
+def test_a_copy_without_its_first_transaction_is_damaged(tmp_path):
+    log, path = RecordLog(tmp_path), tmp_path / FILE_NAMES[0]
+    log.save({"a": b"1"})
+    first_size_bytes = path.stat().st_size
+    log.save({"a": b"1", "b": b"2"})
+    path.write_bytes(path.read_bytes()[first_size_bytes:])
+    assert RecordLog(tmp_path).load() == {"a": b"1", "b": b"2"}
