@@ -22,8 +22,8 @@ _EFFECT_PHRASES = {"helps": "helps", "hurts": "hurts", "unclear": "makes no clea
 def print_report(console: Console, report: Report, strategy: str) -> None:
     """Print every method's scores. The other tables and the verdict are about `strategy`."""
     console.print(
-        f"{report.site_count:,} sites, {report.train_row_count:,} training rows, "
-        f"{report.test_row_count:,} test rows"
+        f"{report.site_count:,} site{'s' * (report.site_count != 1)}, "
+        f"{report.train_row_count:,} training rows, {report.test_row_count:,} test rows"
     )
     if report.unlabelled_site_count:
         console.print(

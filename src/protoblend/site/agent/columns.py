@@ -66,8 +66,9 @@ class Header:
         if options.site:
             site = normalize_name(options.site)
             names = (site, f"{site}_id", f"{site} id", f"{site}id")
-            site = next((name for name in names if name in self._indices), site)
-            (self.site_index,) = self.get_indices([site])
+            self.site_index = next((self._indices[n] for n in names if n in self._indices), None)
+            if self.site_index is None:
+                raise ValueError(f"the header lacks the column {site!r}; pass --site-column")
             names_by_index = {i: re.sub("[ -]", "_", name) for name, i in self._indices.items()}
             self.tag_indices = {
                 name.removeprefix("tag_"): index

@@ -74,7 +74,7 @@ def test_day_boundary_splits_no_visit(hours, start_hour):
 @pytest.mark.parametrize(
     ("lines", "message"),
     [
-        (["time,label,a", "1,1,1"], "lacks the column 'site'"),
+        (["time,label,a", "1,1,1"], "lacks the column 'site'; pass --site-column"),
         (["site,label,a", "x,1,1"], "pass --time-column"),
         (["site,time,label,a", "x,1,,1"], "no row has a label"),
         (["site,time,label,a", "x,1,1,1", "x,2,2,2"], "leaves none for training"),
