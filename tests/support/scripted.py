@@ -161,7 +161,7 @@ class ScriptedCluster:
         if not node.is_reachable:
             raise UnavailableError(f"node {address.name}: timeout")
         if method == "read-records":
-            return list((await node.replica.read_records(request.key, request.digests)).values())
+            return await node.replica.serve_records(request)
         if method == "read-segment":
             return await read_segment_range(node.replica, request)
         return await node.replica.store_records(msgspec.msgpack.decode(request, type=StoreRequest))

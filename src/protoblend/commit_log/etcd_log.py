@@ -10,19 +10,26 @@ import contextlib
 import itertools
 import struct
 import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 
 from protoblend.commit_log.etcd_client import EtcdClient
-from protoblend.commit_log.interface import Checkpoint, CompactedError, LogPage
+from protoblend.commit_log.interface import (
+    LARGE_CLUSTER_WORKER_COUNT,
+    Checkpoint,
+    CompactedError,
+    LogPage,
+)
 from protoblend.protocol.errors import UnavailableError
 
 # etcd allows 128 operations in a transaction.
 _MAX_RANGE_COUNT = 120
 # Above the number of appends that a node has in flight.
 _KEYS_PER_WRITER = 12
-_PAGE_SIZE = 50 * _KEYS_PER_WRITER
+# Every call reads all keys of all writers, and the appends of a large cluster are far apart.
+_LARGE_CLUSTER_KEYS_PER_WRITER = 4
+_WINDOWS_PER_PAGE = 50
 # Big-endian, so that etcd's byte comparison orders checkpoints by index.
 _CHECKPOINT_INDEX = struct.Struct(">Q")
 _CHECKSUM_SIZE_BYTES = 4
@@ -74,12 +81,18 @@ def _create_put(key: bytes, data: bytes) -> dict[str, object]:
 
 
 class EtcdLog:
-    def __init__(self, client: EtcdClient, cluster_id: str, writer_name: str) -> None:
+    def __init__(
+        self,
+        client: EtcdClient,
+        cluster_id: str,
+        writer_name: str,
+        count_workers: Callable[[], int] = lambda: 0,
+    ) -> None:
         self._client = client
         prefix = f"protoblend/1/{cluster_id}/".encode()
-        self._entry_keys = itertools.cycle(
-            prefix + f"entries/{writer_name}/{slot}".encode() for slot in range(_KEYS_PER_WRITER)
-        )
+        self._count_workers = count_workers
+        self._writer_prefix = prefix + f"entries/{writer_name}/".encode()
+        self._append_numbers = itertools.count()
         self._checkpoint_key = prefix + b"checkpoint"
         self._filler_key = prefix + b"filler"
         self._entry_prefix = prefix + b"entries/"
@@ -88,7 +101,8 @@ class EtcdLog:
         self._gap_witnesses: dict[int, set[int]] = {}
 
     async def append(self, entry: bytes, after_index: int) -> LogPage:
-        return await self._read_page(after_index, [_create_put(next(self._entry_keys), entry)])
+        key = self._writer_prefix + b"%d" % (next(self._append_numbers) % self._get_key_count())
+        return await self._read_page(after_index, [_create_put(key, entry)])
 
     async def read(self, after_index: int) -> LogPage:
         return await self._read_page(after_index, [])
@@ -154,8 +168,9 @@ class EtcdLog:
 
         result = await self._client.call("kv/txn", request, _Transaction, validate)
         items, head_index = result.get_items(), result.header.revision
+        page_size = _WINDOWS_PER_PAGE * self._get_key_count()
         # Revision 1 is the empty store.
-        revisions = range(max(after_index, 1) + 1, min(head_index, after_index + _PAGE_SIZE) + 1)
+        revisions = range(max(after_index, 1) + 1, min(head_index, after_index + page_size) + 1)
         if overwritten := [revision for revision in revisions if revision not in items]:
             items |= await self._read_windows(overwritten)
         missing = [revision for revision in overwritten if revision not in items]
@@ -169,13 +184,13 @@ class EtcdLog:
         return LogPage(entries, revisions.stop - 1, head_index)
 
     async def _read_windows(self, revisions: list[int]) -> dict[int, _KeyValue]:
-        """Read `_KEYS_PER_WRITER` revisions with each range, since a writer needs more to overwrite
-        one. A repeated append or a writer with fewer keys can still leave some of them out.
+        """Each range reads as many revisions as a writer has keys, so none of them is overwritten.
+        A repeated append or a writer with fewer keys can still leave some of them out.
         """
         ranges, stop = [], 0
         for start in revisions:
             if start > stop:
-                stop = min(start + _KEYS_PER_WRITER - 1, revisions[-1])
+                stop = min(start + self._get_key_count() - 1, revisions[-1])
                 ranges.append(self._create_range(revision=stop, min_mod_revision=start))
 
         def validate(result: _Transaction) -> None:
@@ -198,6 +213,10 @@ class EtcdLog:
         ranges = [self._create_range(revision=at, min_mod_revision=at) for at in revisions]
         result = await self._client.call("kv/txn", {"success": ranges}, _Transaction, validate)
         return result.get_items()
+
+    def _get_key_count(self) -> int:
+        is_large = self._count_workers() > LARGE_CLUSTER_WORKER_COUNT
+        return _LARGE_CLUSTER_KEYS_PER_WRITER if is_large else _KEYS_PER_WRITER
 
     def _create_range(self, **options: int) -> dict[str, object]:
         return {"request_range": {**self._key_range, **options}}

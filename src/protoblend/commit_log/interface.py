@@ -5,6 +5,9 @@ Indexes rise, with gaps. Every method raises `UnavailableError` when it cannot r
 
 from typing import NamedTuple, Protocol
 
+# Above this many workers, etcd is the limit. Each node then makes fewer and cheaper calls.
+LARGE_CLUSTER_WORKER_COUNT = 7
+
 
 class LogPage(NamedTuple):
     """The entries up to `last_index`, by ascending index. More follow up to `head_index`."""

@@ -85,7 +85,7 @@ class Node:
         self.replicator = Replicator(replica, self.peers, self.heartbeats.list_live_nodes)
         etcd = EtcdClient(session, self._list_etcd_urls)
         self.follower = LogFollower(
-            EtcdLog(etcd, config.cluster_id, self.name)
+            EtcdLog(etcd, config.cluster_id, self.name, self.heartbeats.count_live_workers)
             if config.commit_log == "etcd"
             else SqliteLog(data_directory / "commit-log.sqlite"),
             self.replicator,

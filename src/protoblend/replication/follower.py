@@ -16,7 +16,13 @@ from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
 from protoblend.commit_log.commands import Command, decode_command, encode_command
-from protoblend.commit_log.interface import Checkpoint, CommitLog, CompactedError, LogPage
+from protoblend.commit_log.interface import (
+    LARGE_CLUSTER_WORKER_COUNT,
+    Checkpoint,
+    CommitLog,
+    CompactedError,
+    LogPage,
+)
 from protoblend.commit_log.registry import Refusal
 from protoblend.commit_log.snapshots import decode_state
 from protoblend.commit_log.state import ClusterState, Outcome
@@ -33,7 +39,7 @@ POLL_INTERVAL_SECONDS = 0.1
 _MAX_OVERLAP_COUNT = 8
 _MIN_OVERLAP_SPACING_SECONDS = 0.02
 # Bounds the rate of reads that etcd gets from all nodes together.
-_READ_SPACING_SECONDS_PER_WORKER = 0.002
+_READ_SPACING_SECONDS_PER_WORKER = 0.005
 
 
 class LogFollower:
@@ -136,13 +142,16 @@ class LogFollower:
             spacing_seconds = max(read_seconds / _MAX_OVERLAP_COUNT, _MIN_OVERLAP_SPACING_SECONDS)
             if not self._barriers:
                 await self._read_signal.wait(POLL_INTERVAL_SECONDS)
-            next_time = start_time + _READ_SPACING_SECONDS_PER_WORKER * self._count_workers()
+            pause_seconds = _READ_SPACING_SECONDS_PER_WORKER * self._count_workers()
+            next_time = start_time + min(pause_seconds, POLL_INTERVAL_SECONDS)
             if next_time > time.monotonic():
                 await asyncio.sleep(next_time - time.monotonic())
 
     async def _overlap_reads(self, spacing_seconds: float) -> None:
         """Only the loop's own read decides `failure`, so errors of these are ignored."""
-        spacing_seconds += _READ_SPACING_SECONDS_PER_WORKER * self._count_workers()
+        # Overlapping reads return the same entries again, which a busy etcd cannot afford.
+        if self._count_workers() > LARGE_CLUSTER_WORKER_COUNT:
+            return
         reads: list[asyncio.Task[None]] = []
 
         async def read_page() -> None:

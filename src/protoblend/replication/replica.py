@@ -21,6 +21,7 @@ _Result = TypeVar("_Result")
 _MAX_QUEUED_BYTES = 128 << 20
 _MAX_QUEUED_WRITE_COUNT = 256
 _WRITER_THREAD_COUNT = 4
+_SERVED_READ_COUNT = 2
 _STALL_SECONDS = 1.0
 
 
@@ -57,6 +58,7 @@ class Replica:
         self.node_name = node_name
         self.store = store
         self._buffer = buffer
+        self._read_slots = asyncio.Semaphore(_SERVED_READ_COUNT)
         self._get_disk_id = get_disk_id
         self._min_free_bytes = min_free_bytes
         # Why the last write failed, or None if it succeeded.
@@ -97,6 +99,11 @@ class Replica:
 
     async def read_records(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         return await self.run_read(lambda: self.store.read(key, digests))
+
+    async def serve_records(self, request: ReadRequest) -> list[bytes]:
+        """Answer another node. More reading threads would only take the GIL from the event loop."""
+        async with self._read_slots:
+            return list((await self.read_records(request.key, request.digests)).values())
 
     async def find_checkpoint(self, after_index: int) -> tuple[int, bytes] | None:
         """Return the newest intact checkpoint above `after_index`, if this disk is trusted."""

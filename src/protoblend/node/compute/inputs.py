@@ -26,8 +26,9 @@ from protoblend.replication.worker_feed import MAX_FEED_DELAY_SECONDS
 from protoblend.runtime.tasks import iterate_batches
 from protoblend.storage.segments import SegmentKey
 
-# An upload that has not arrived this long after its receipt is fetched.
-_ARRIVAL_TIMEOUT_SECONDS = MAX_FEED_DELAY_SECONDS + 2.0
+# An upload that has not arrived this long after its receipt is fetched. Sooner, every worker
+# would read from the aggregators whenever those are slow.
+_ARRIVAL_TIMEOUT_SECONDS = MAX_FEED_DELAY_SECONDS + 15.0
 _BUFFER_GENERATION_SECONDS = 10.0
 _UPLOADS_PER_STEP = 512
 _SITES_PER_STEP = 8192

@@ -23,6 +23,7 @@ _BUSY_BATCH_COUNT = 2
 _BUSY_SPACING_SECONDS = 0.04
 # Every aggregator handles every node's batches. Unpaced, they shrink until its loop is saturated.
 _SPACING_SECONDS_PER_NODE = 0.003
+_LINEAR_NODE_COUNT = 7
 _TIMER_RESOLUTION_SECONDS = 0.001
 
 
@@ -85,7 +86,11 @@ class UploadBatcher:
     def _get_spacing_seconds(self) -> float:
         if len(self._queue) >= _MAX_BATCH_UPLOAD_COUNT:
             return 0.0
-        spacing_seconds = _SPACING_SECONDS_PER_NODE * self._count_other_nodes()
+        node_count = self._count_other_nodes()
+        # Every node reads every entry, so the log's work grows with the square of the node count.
+        spacing_seconds = (
+            _SPACING_SECONDS_PER_NODE * node_count * max(1, node_count / _LINEAR_NODE_COUNT)
+        )
         if self._in_flight_count >= _BUSY_BATCH_COUNT:
             return max(spacing_seconds, _BUSY_SPACING_SECONDS)
         return spacing_seconds

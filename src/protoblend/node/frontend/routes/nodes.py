@@ -33,9 +33,6 @@ def create_node_routes(
     is_worker = config.node.role == "worker"
     store_records = replica.buffer_records if is_worker else replica.store_records
 
-    async def read_records(request: ReadRequest) -> list[bytes]:
-        return list((await replica.read_records(request.key, request.digests)).values())
-
     async def read_blends(keys: list[BlendKey]) -> list[Blend | None]:
         return await asyncio.gather(*map(blends.get_stored_blend, keys))
 
@@ -53,7 +50,7 @@ def create_node_routes(
     return [
         create_route("heartbeat", NodeAddress, heartbeats.answer_heartbeat),
         create_route("store-records", StoreRequest, store_records),
-        create_route("read-records", ReadRequest, read_records),
+        create_route("read-records", ReadRequest, replica.serve_records),
         create_route("read-segment", RangeRequest, functools.partial(read_segment_range, replica)),
         create_route("read-blends", list[BlendKey], read_blends),
         create_route("cache-blends", list[Blend], blends.cache_blends),
