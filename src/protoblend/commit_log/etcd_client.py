@@ -36,7 +36,14 @@ class _Versions(msgspec.Struct):
 
 
 class EtcdClient:
-    def __init__(self, session: aiohttp.ClientSession, get_urls: Callable[[], list[str]]) -> None:
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        get_urls: Callable[[], list[str]],
+        get_stall_seconds: Callable[[], float] = lambda: 0.0,
+    ) -> None:
+        """`get_stall_seconds` says for how long this node itself may stall when it is healthy."""
+        self._get_stall_seconds = get_stall_seconds
         self._session = session
         self._get_urls = get_urls
         self._preferred_url = ""
@@ -68,8 +75,9 @@ class EtcdClient:
             self._record_latency(time.monotonic() - start_time)
             return url, response
 
+        timeout_seconds = max(_TIMEOUT_SECONDS, self._get_stall_seconds())
         try:
-            async with asyncio.timeout(_TIMEOUT_SECONDS):
+            async with asyncio.timeout(timeout_seconds):
                 while True:
                     urls = sorted(self._get_urls(), key=self._preferred_url.__ne__)
                     targets = itertools.islice(itertools.cycle(urls), _MAX_ATTEMPTS_IN_FLIGHT)
@@ -81,7 +89,9 @@ class EtcdClient:
                     except UnavailableError:
                         await asyncio.sleep(_RETRY_DELAY_SECONDS)
         except TimeoutError:
-            raise self._create_timeout_error(sorted(set(failures.values()))) from None
+            raise self._create_timeout_error(
+                timeout_seconds, sorted(set(failures.values()))
+            ) from None
 
     async def get_cluster_version(self) -> str:
         """Return the oldest version that may join, such as "3.5.0". Raises `UnavailableError`."""
@@ -123,14 +133,14 @@ class EtcdClient:
             raise CompactedError
         raise UnavailableError(f"etcd at {url}: {body[:200].decode(errors='replace')}")
 
-    def _create_timeout_error(self, causes: list[str]) -> UnavailableError:
+    def _create_timeout_error(self, timeout_seconds: float, causes: list[str]) -> UnavailableError:
         """`protoblend status` shows the message, so transport errors are only logged."""
         if causes and causes != self._logged_causes:
             self._logged_causes = causes
             logger.warning("no etcd member completed a call: %s", "; ".join(causes))
         if any("database space exceeded" in cause for cause in causes):
             return UnavailableError("the commit log is full (etcd's NOSPACE alarm)")
-        summary = f"a majority of aggregators did not answer within {_TIMEOUT_SECONDS:g} s"
+        summary = f"a majority of aggregators did not answer within {timeout_seconds:.3g} s"
         rejections = [cause for cause in causes if not cause.startswith("etcd at ")]
         return UnavailableError("; ".join([summary, *rejections]))
 

@@ -3,7 +3,6 @@
 They give liveness, the other nodes' clocks and the guard's evidence, and need no agreement.
 """
 
-import contextlib
 import math
 import time
 from collections.abc import Callable, Iterable
@@ -53,10 +52,12 @@ class Peer:
     response_time: float = float("-inf")
     heartbeat: Heartbeat | None = None
     is_exchanging: bool = False
+    # For how long it may be silent. That is longer while it could be stalled by a large round.
+    timeout_seconds: float = LIVENESS_TIMEOUT_SECONDS
 
     @property
     def is_live(self) -> bool:
-        return time.monotonic() - self.response_time < LIVENESS_TIMEOUT_SECONDS
+        return time.monotonic() - self.response_time < self.timeout_seconds
 
     def get_live_heartbeat(self) -> Heartbeat | None:
         return self.heartbeat if self.is_live else None
@@ -69,7 +70,9 @@ class FailureDetector:
         client: NodeClient,
         create_heartbeat: Callable[[], Heartbeat],
         list_aggregators: Callable[[], list[NodeAddress]],
+        get_stall_seconds: Callable[[], float] = lambda: 0.0,
     ) -> None:
+        self._get_stall_seconds = get_stall_seconds
         self.peers: dict[str, Peer] = {}
         self._own_address = own_address
         self._client = client
@@ -144,18 +147,21 @@ class FailureDetector:
 
     async def _exchange(self, peer: Peer) -> None:
         request_time = time.monotonic()
+        timeout_seconds = max(LIVENESS_TIMEOUT_SECONDS, self._get_stall_seconds())
         try:
-            with contextlib.suppress(ProblemError):
-                heartbeat = await self._client.call(
-                    peer.address,
-                    "heartbeat",
-                    self._own_address,
-                    Heartbeat,
-                    LIVENESS_TIMEOUT_SECONDS,
-                )
-                if heartbeat.address.name == peer.address.name:
-                    peer.heartbeat = heartbeat
-                    peer.request_time, peer.response_time = request_time, time.monotonic()
-                    self._discover_peers(heartbeat.live_peers)
+            heartbeat = await self._client.call(
+                peer.address,
+                "heartbeat",
+                self._own_address,
+                Heartbeat,
+                timeout_seconds,
+            )
+            if heartbeat.address.name == peer.address.name:
+                peer.heartbeat, peer.timeout_seconds = heartbeat, timeout_seconds
+                peer.request_time, peer.response_time = request_time, time.monotonic()
+                self._discover_peers(heartbeat.live_peers)
+        except ProblemError:
+            # A node that refuses the connection is not merely stalled.
+            peer.timeout_seconds = LIVENESS_TIMEOUT_SECONDS
         finally:
             peer.is_exchanging = False

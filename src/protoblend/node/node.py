@@ -34,7 +34,7 @@ from protoblend.node.gateway.dispatcher import Dispatcher
 from protoblend.node.gateway.lifecycle import SiteLifecycle
 from protoblend.node.gateway.supervisor import FrontEndPool
 from protoblend.node.ingest.batcher import UploadBatcher
-from protoblend.node.ingest.round_clock import RoundClock
+from protoblend.node.ingest.round_clock import RoundClock, estimate_blend_seconds
 from protoblend.node.ingest.uploads import Ingest
 from protoblend.node.monitoring.metrics import Metrics
 from protoblend.node.monitoring.report.recorder import OutcomeRecorder
@@ -58,6 +58,7 @@ logger = logging.getLogger(__name__)
 _LIVE_ROUND_NICENESS = 1
 _OLD_ROUND_NICENESS = 8
 _MAX_KERNEL_RETRY_SECONDS = 300
+_STALL_FRACTION = 0.7
 
 
 class Node:
@@ -71,7 +72,11 @@ class Node:
 
         self.peers = NodeClient(session, config.cluster_id)
         self.heartbeats = FailureDetector(
-            config.node, self.peers, self.create_heartbeat, lambda: self.role.list_aggregators()
+            config.node,
+            self.peers,
+            self.create_heartbeat,
+            lambda: self.role.list_aggregators(),
+            self._get_stall_seconds,
         )
         self.store = SegmentStore(data_directory / SEGMENT_DIRECTORY)
         buffer = UploadBuffer()
@@ -83,7 +88,7 @@ class Node:
             lambda: self.role.get_disk_id(),
         )
         self.replicator = Replicator(replica, self.peers, self.heartbeats.list_live_nodes)
-        etcd = EtcdClient(session, self._list_etcd_urls)
+        etcd = EtcdClient(session, self._list_etcd_urls, self._get_stall_seconds)
         self.follower = LogFollower(
             EtcdLog(etcd, config.cluster_id, self.name, self.heartbeats.count_live_workers)
             if config.commit_log == "etcd"
@@ -164,7 +169,9 @@ class Node:
             ingest,
             self._delivery,
         )
-        self.front_ends = FrontEndPool(bundle, dispatcher.handle_call, self.metrics)
+        self.front_ends = FrontEndPool(
+            bundle, dispatcher.handle_call, self.metrics, self._get_stall_seconds
+        )
         self.sites = SiteLifecycle(
             self.front_ends,
             self.follower,
@@ -267,6 +274,13 @@ class Node:
 
     def _is_following(self) -> bool:
         return self.follower.failure is None and self.role.get_waiting_reason() is None
+
+    def _get_stall_seconds(self) -> float:
+        """While a large round is computed, the event loop shares the GIL and can lag this long.
+
+        Taking that for a failure would move shards and sites just when nodes are busiest.
+        """
+        return estimate_blend_seconds(self.follower.current_state) * _STALL_FRACTION
 
     def _may_maintain(self) -> bool:
         """Work that grows with the fleet would compete with the blends for the GIL."""

@@ -19,7 +19,7 @@ logger = logging.getLogger(__name__)
 # For every call but a long poll, which the state process times.
 _CALL_TIMEOUT_SECONDS = 8.0
 # The other nodes have taken over this node's sites by then.
-_MAX_MISSED_STATUS_COUNT = round(3.0 / messages.STATUS_INTERVAL_SECONDS)
+_MIN_SILENCE_SECONDS = 3.0
 # The status may be out of date, so a few requests reach a state process that is catching up.
 _MAX_PROBES_PER_STATUS = 32
 _SILENT_REASON = "the state process of this node does not answer"
@@ -50,7 +50,8 @@ class StateClient:
 
     @property
     def is_silent(self) -> bool:
-        return self._missed_status_count > _MAX_MISSED_STATUS_COUNT
+        seconds = self._missed_status_count * messages.STATUS_INTERVAL_SECONDS
+        return seconds > max(_MIN_SILENCE_SECONDS, self.status.stall_seconds)
 
     def require_answering(self) -> None:
         if self.is_silent:

@@ -155,6 +155,8 @@ class Status(_Message):
     is_draining: bool
     # The mean over the node's front ends.
     mean_connection_count: float
+    # For how long the state process may lag while it is healthy.
+    stall_seconds: float = 0.0
 
 
 FrontEndMessage = Call | Cancellation | Report

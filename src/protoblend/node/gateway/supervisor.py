@@ -104,7 +104,14 @@ class FrontEnd:
 
 
 class FrontEndPool:
-    def __init__(self, bundle: NodeBundle, handle_call: CallHandler, metrics: Metrics) -> None:
+    def __init__(
+        self,
+        bundle: NodeBundle,
+        handle_call: CallHandler,
+        metrics: Metrics,
+        get_stall_seconds: Callable[[], float],
+    ) -> None:
+        self._get_stall_seconds = get_stall_seconds
         # The abstract Unix socket to which the front ends proxy every other route.
         self.api_socket_name = f"\0protoblend-{secrets.token_hex(16)}"
         self._is_draining = False
@@ -145,6 +152,7 @@ class FrontEndPool:
             unavailable_reason,
             self._is_draining,
             self.count_connections() / max(len(self.list_pids()), 1),
+            self._get_stall_seconds(),
         )
         for front_end in self._front_ends:
             front_end.send_status(status)

@@ -7,6 +7,7 @@ failover stands between a deadline and its close.
 import time
 
 from protoblend.commit_log.commands import CloseRound
+from protoblend.commit_log.state import ClusterState
 from protoblend.membership.heartbeats import FailureDetector
 from protoblend.protocol.admin import AuditEntry
 from protoblend.protocol.messages import CurrentRound
@@ -17,6 +18,11 @@ _MAX_WAIT_SECONDS = 0.5
 # Of a cluster that is sized as docs/performance.md says.
 _BLEND_SECONDS_PER_SITE = 1e-4
 _MAX_EXPECTED_BLEND_SECONDS = 25.0
+
+
+def estimate_blend_seconds(state: ClusterState | None) -> float:
+    site_count = 0 if state is None else len(state.sites)
+    return min(site_count * _BLEND_SECONDS_PER_SITE, _MAX_EXPECTED_BLEND_SECONDS)
 
 
 class RoundClock:
@@ -47,7 +53,7 @@ class RoundClock:
             record.closes_at,
             self.get_seconds_until_close(),
             record.algorithm_version,
-            self._estimate_blend_seconds(),
+            estimate_blend_seconds(self._follower.state),
         )
 
     def is_delivery_expected(self) -> bool:
@@ -56,13 +62,9 @@ class RoundClock:
         if state.newest_closed_round is None:
             return False
         limit_seconds = min(
-            2 * self._estimate_blend_seconds(), state.settings.round_interval_seconds / 3
+            2 * estimate_blend_seconds(state), state.settings.round_interval_seconds / 3
         )
         return 0 <= self.get_seconds_since_close(state.newest_closed_round) < limit_seconds
-
-    def _estimate_blend_seconds(self) -> float:
-        site_count = len(self._follower.state.sites)
-        return min(site_count * _BLEND_SECONDS_PER_SITE, _MAX_EXPECTED_BLEND_SECONDS)
 
     async def close_round_when_due(self) -> None:
         if (remaining_seconds := self.get_seconds_until_close()) > 0:

@@ -49,8 +49,11 @@ async def _wait_in_steps(delay_seconds: float) -> None:
 class RetryPlan:
     """One request's failures, and from them which node to try next and when. No I/O."""
 
-    def __init__(self, ranking: NodeRanking) -> None:
+    def __init__(self, ranking: NodeRanking, reuse_seconds: float = 0.0) -> None:
+        """For `reuse_seconds` after the first failure, retry only on open connections, if any."""
         self._ranking = ranking
+        self._reuse_seconds = reuse_seconds
+        self._first_failure_time = math.inf
         self._retry_at: dict[str, float] = {}
         self._failure_count = 0
         self._backoff_count = 0
@@ -58,7 +61,10 @@ class RetryPlan:
     def choose_node(self, busy_urls: Collection[str]) -> str | None:
         """Return the best node whose Retry-After has passed, preferring idle and untried ones."""
         now = time.monotonic()
-        urls = [url for url in self._ranking.rank_nodes() if self._retry_at.get(url, 0) <= now]
+        urls = self._ranking.rank_nodes()
+        if not busy_urls and 0 <= now - self._first_failure_time < self._reuse_seconds:
+            urls = [url for url in urls if self._ranking.is_connected(url)] or urls
+        urls = [url for url in urls if self._retry_at.get(url, 0) <= now]
         idle_urls = [url for url in urls if url not in busy_urls]
         return min(idle_urls or urls, key=lambda url: self._retry_at.get(url, 0), default=None)
 
@@ -71,6 +77,7 @@ class RetryPlan:
         """Return the delay before the next attempt."""
         retry_after_seconds = get_integer_header(attempt, "Retry-After")
         self._retry_at[attempt.node_url] = time.monotonic() + retry_after_seconds
+        self._first_failure_time = min(self._first_failure_time, time.monotonic())
         self._failure_count += 1
         # A 429 applies to the site, so failing over would not help.
         site_delay_seconds = retry_after_seconds if attempt.status == 429 else 0
@@ -114,9 +121,10 @@ class Dispatcher:
         *,
         avoided_urls: Sequence[str] = (),
         wait_for_hedge: HedgeTrigger | None = None,
+        reuse_seconds: float = 0.0,
     ) -> Answer:
         """Return the first valid answer. Retries until cancelled or permanently refused."""
-        plan = RetryPlan(self.ranking)
+        plan = RetryPlan(self.ranking, reuse_seconds)
         running: dict[asyncio.Task[Attempt], str] = {}
         timer: asyncio.Task[None] | None = None
         try:
@@ -181,7 +189,7 @@ class Dispatcher:
         delay_seconds = max(MIN_HEDGE_DELAY_SECONDS, 2 * (usual_seconds or 0))
         if len(urls) > 1:
             delay_seconds = max(MIN_SECOND_HEDGE_DELAY_SECONDS, len(urls) * delay_seconds)
-        is_connecting = bool(urls) and math.isinf(self.ranking.get_idle_seconds(urls[-1]))
+        is_connecting = bool(urls) and not self.ranking.is_connected(urls[-1])
         return delay_seconds + HANDSHAKE_ALLOWANCE_SECONDS * is_connecting
 
     def _start_attempt(self, request: Request[Any], url: str) -> asyncio.Task[Attempt]:

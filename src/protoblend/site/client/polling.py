@@ -68,6 +68,11 @@ class BlendPoll:
         self._silence_limit_seconds = max(self._silence_limit_seconds, limit_seconds)
         await self._dispatcher.close_spare_connections()
         margin_seconds = max(POLL_MARGIN_SECONDS, math.ceil(3 * expected_seconds))
+        # A node of a large fleet may refuse polls for a moment. Moving them all would overload it.
+        is_large = expected_seconds > LARGE_FLEET_BLEND_SECONDS
+        reuse_seconds = (
+            min(2 * spread_seconds, MAX_LARGE_FLEET_SILENCE_SECONDS) if is_large else 0.0
+        )
         blend = None
         while blend is None:
             wait_seconds = max(0, math.ceil(-self._get_silence_seconds())) + margin_seconds
@@ -77,7 +82,7 @@ class BlendPoll:
                 wait_seconds = min(MAX_POLL_SECONDS, wait_seconds - margin_seconds - lead_seconds)
             request = build_blend_request(site_id, self._round - 1, wait_seconds)
             blend = await self._dispatcher.send_request(
-                request, wait_for_hedge=self._wait_for_hedge
+                request, wait_for_hedge=self._wait_for_hedge, reuse_seconds=reuse_seconds
             )
         # A round that an operator closed early has no known latency.
         if is_before_close and self._get_silence_seconds() > -1:
@@ -95,7 +100,7 @@ class BlendPoll:
         if standby_url is None:
             await asyncio.sleep(max(0, seconds_until_close) + MAX_SILENCE_LIMIT_SECONDS)
             return
-        if seconds_until_close > 1 and math.isinf(ranking.get_idle_seconds(standby_url)):
+        if seconds_until_close > 1 and not ranking.is_connected(standby_url):
             await asyncio.sleep(
                 random.uniform(0, min(STANDBY_WINDOW_SECONDS, seconds_until_close / 4))
             )
@@ -146,5 +151,5 @@ class BlendPoll:
         ranking = self._dispatcher.ranking
         urls = [url for url in ranking.rank_nodes() if url not in polled_urls]
         if self._get_silence_seconds() > 0:
-            urls = [url for url in urls if not math.isinf(ranking.get_idle_seconds(url))]
+            urls = [url for url in urls if ranking.is_connected(url)]
         return await self._schedule.probe_current_round(urls[0]) if urls else None

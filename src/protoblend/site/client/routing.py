@@ -45,6 +45,9 @@ class NodeRanking:
         """Return the time since the node last answered on a connection that is still open."""
         return time.monotonic() - self._answered_at.get(url, -math.inf)
 
+    def is_connected(self, url: str) -> bool:
+        return url in self._answered_at
+
     def record_answer(self, url: str, owners_header: str | None) -> None:
         self._failed_at.pop(url, None)
         self._answered_at[url] = time.monotonic()

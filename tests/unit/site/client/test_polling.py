@@ -71,6 +71,18 @@ async def test_a_site_of_a_large_fleet_opens_no_connection_to_check_its_owner(
     assert [len(node.client_ports) for node in cluster.nodes] == [1, 0, 0]
 
 
+async def test_a_site_of_a_large_fleet_repeats_a_refused_poll_on_its_open_connection(
+    cluster, create_client, uploads
+):
+    async def refuse_once(request, handler):
+        cluster.nodes[0].fault = None
+        return build_problem_response(ErrorCode.UNAVAILABLE)
+
+    cluster.expected_blend_seconds = 20.0
+    await run_round(cluster, create_client(urls=cluster.urls[0]), uploads[0], refuse_once)
+    assert count_polls(cluster) == [2, 0, 0]
+
+
 async def test_connection_to_a_third_node_is_closed(cluster, create_client, uploads):
     client = create_client(urls=cluster.urls[2])
     await run_round(cluster, client, uploads[0])
