@@ -1,6 +1,7 @@
 """Starts the front ends, passes on their calls, and replaces one that exits or hangs."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import secrets
@@ -9,6 +10,7 @@ import subprocess
 import sys
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any, NoReturn
 
 import msgspec
@@ -33,7 +35,8 @@ _MAX_DEFAULT_COUNT_ON_SHARED_HOST = 4
 _RESTART_DELAY_SECONDS = 0.1
 # Counted in statuses and not in seconds, so that a pause of the state process kills no front end.
 _MAX_UNANSWERED_STATUS_COUNT = round(4.0 / messages.STATUS_INTERVAL_SECONDS)
-_MAX_UNANSWERED_STATUS_COUNT_AT_START = round(60.0 / messages.STATUS_INTERVAL_SECONDS)
+# For one that starts, or is short of CPU time. Killing it would add a handshake for each site.
+_MAX_UNANSWERED_STATUS_COUNT_IF_BUSY = round(60.0 / messages.STATUS_INTERVAL_SECONDS)
 
 CallHandler = Callable[[SiteCall, messages.Call], None]
 
@@ -49,6 +52,13 @@ def choose_front_end_count(config: NodeConfig) -> int:
         core_share = (os.cpu_count() or 1) // host_node_count
         count = min(count, core_share, _MAX_DEFAULT_COUNT_ON_SHARED_HOST)
     return max(count, 1)
+
+
+def _is_runnable(pid: int) -> bool:
+    """Return whether the process runs or waits for a core, and is neither blocked nor paused."""
+    with contextlib.suppress(OSError):
+        return "State:\tR" in Path(f"/proc/{pid}/status").read_text()
+    return False
 
 
 class FrontEnd:
@@ -72,10 +82,10 @@ class FrontEnd:
         """Also kills the process if it has left too many statuses unanswered."""
         self._unanswered_status_count += 1
         self.channel.send_message(status)
-        max_count = (
-            _MAX_UNANSWERED_STATUS_COUNT if self.report else _MAX_UNANSWERED_STATUS_COUNT_AT_START
-        )
-        if self._unanswered_status_count > max_count:
+        if self._unanswered_status_count <= _MAX_UNANSWERED_STATUS_COUNT:
+            return
+        is_busy = self.report is None or _is_runnable(self.process.pid)
+        if not is_busy or self._unanswered_status_count > _MAX_UNANSWERED_STATUS_COUNT_IF_BUSY:
             logger.warning("front end %d does not answer", self.process.pid)
             self.channel.close()
 
