@@ -72,6 +72,16 @@ The existing cases keep their workload, so `mixed` runs only in new ones.
 | A lease: trust the applied state for 1 s after a read, and let a revocation wait that long | Depends on clocks, slows every revocation, and adds reads on slow links |
 | Put each upload's token generation in the commit, and let the state machine refuse it | Chosen. It is exact, and costs one integer and one lookup for each upload |
 
+## A watchdog that deepened overload
+
+17,000 `mixed` sites ran against three local nodes on a machine whose load average was 55. Front
+ends run at niceness 8, so they got little CPU time, and the run collapsed into timeouts and
+handshakes: a round held 2,500 to 4,800 sites. P1 to P3 held. The drivers were starved too (loop lag
+up to 10 s), so the run says nothing about capacity. But the nodes killed six front ends for missing
+their statuses for 4 s, and each kill turned thousands of connections into new handshakes. A front
+end that is runnable now gets 60 s. A paused or blocked one still gets 4 s. The gain of this change
+by itself was not measured.
+
 ## Changes to existing tests
 
 Every test file that differs from `7f70cfb` was read for looser limits, timing, workloads, seeds and
@@ -81,6 +91,6 @@ assertions. No fault test is looser.
 |---|---|
 | The reference server keeps its lost upload lost | As strict. A resend used to store the upload, which removed the defect, so the test of the checker could fail by chance. The defect is still one upload |
 | `pause-node` also pauses the front ends | The same fault as before. `pause-state` is new |
-| Test clusters have one front end a node | The same as before, but the matrix does not show several. The run on separate machines has up to eight |
+| Test clusters have one front end a node | One process for sites, as before. The agents' cases have two, and the run on separate machines up to eight |
 | A slow, lossy link is in the quick subset; the log contract test has 650 entries, not 260 | Stricter |
 | The label-free site of `test_site_sdk.py` counts rows with noise of 0.01 | The same expected counts. Its former rows, with every feature equal, now count as those of a dead sensor |
