@@ -179,7 +179,10 @@ def read_log(file: IO[bytes], name: str) -> LogContent:
             break
         if zlib.crc32(payload, content.size_bytes) != checksum:
             return content._replace(is_damaged=True)
-        transaction = msgspec.msgpack.decode(payload, type=_Transaction)
+        try:
+            transaction = msgspec.msgpack.decode(payload, type=_Transaction)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            return content._replace(is_damaged=True)
         content.records.update(transaction.added)
         for key in transaction.removed:
             content.records.pop(key, None)
