@@ -8,6 +8,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
@@ -143,6 +144,8 @@ def load_key(path: Path) -> PrivateKeyTypes:
         return serialization.load_pem_private_key(path.read_bytes(), password=None)
     except (ValueError, TypeError):
         raise AdminError(f"{path} is not an unencrypted PEM private key") from None
+    except UnsupportedAlgorithm as error:
+        raise AdminError(f"cannot use the key {path}: {error}") from None
 
 
 def load_generated_key(path: Path) -> ec.EllipticCurvePrivateKey:

@@ -3,7 +3,7 @@
 from aiohttp import ClientHandlerType, ClientMiddlewareType, ClientRequest, ClientResponse, web
 from aiohttp.typedefs import Handler, Middleware
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from cryptography.x509.oid import NameOID
 
@@ -28,7 +28,7 @@ def validate_keys(bundle: NodeBundle, keys: NodeKeys) -> None:
             certificate = x509.load_pem_x509_certificate(pair.certificate.encode())
             public_key = load_pem_private_key(pair.key.encode(), password=None).public_key()
             certificate.verify_directly_issued_by(authority)
-        except (ValueError, TypeError, InvalidSignature):
+        except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
             raise _create_key_error("are not PEM, or not from the cluster's CA") from None
         names = certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
         if [name.value for name in names] != [bundle.config.node.name]:
