@@ -20,14 +20,14 @@ source of its libraries. Everything ran on one loaded 32-core machine.
 | A `Content-Length` with 5,000 leading zeros got 500, and logged a traceback without needing a token | Raw requests. llhttp accepts it, and `int` stops at 4,300 digits | 400 |
 | A client that read no response kept its forwarding slot for 30 s. 256 of them, with no token, would make `/readyz` answer 503 | Reading, then a test with one slot | The slot ends when the response begins |
 | Each 2-byte chunk of an admin request was forwarded by itself | 400,000 chunks took 0.7 s, against 0.2 s on a site route | The chunks of one read are joined |
-| A blend with a support of 1e-308, or a class of 2^63, made every later `predict` raise, also after a restart | Fuzzing the model behind the SDK's check, and then extreme values of each field | Such a class is ignored. No node is known to send one |
+| A blend with a support of 1e-308 made `predict` raise, also after a restart. A class of 2^63 made `apply_blend` raise | Fuzzing the model behind the SDK's check, and then extreme values of each field | Such a class is ignored. No node is known to send one |
 | A damaged encoder or model file raised `OSError` or `TokenError`, not `ValueError` | Fuzzing. The fleet reader already had a longer list | One list for both |
 | A state file that lacked its first transaction was read as a state that had never been saved | Fuzzing, by splicing valid transactions | The payload's CRC starts from its offset |
 | A transaction with a valid CRC and invalid content raised `DecodeError` | Fuzzing: a fuzzer that traces comparisons forges a CRC | It counts as damage |
 | A private key on an unknown curve got 500 from `PUT /v1/admin/secrets/node` | Mutated admin requests. cryptography's `UnsupportedAlgorithm` is no `ValueError` | 422, and a one-line error in `certificates install` |
 
 Wrong guess: that the two HTTP parsers, the front end's and aiohttp's, could be made to disagree on
-where a request ends. Empty, repeated and unknown `Transfer-Encoding` values, folded lines and bare
+where a request ends. Empty, combined and unknown `Transfer-Encoding` values, folded lines and bare
 line feeds were all refused, and each forwarded request has a connection of its own.
 
 ## Fuzzing
@@ -55,7 +55,7 @@ coverage, so there it only mutates blindly.
 The query parameters and bodies of the admin routes, including the report's, were mutated against a
 running node instead: 41,700 requests, of which only the two with an unknown curve got a 5xx.
 
-That node also got about 90 raw requests, most of them on both a site route and a forwarded one:
+A node also got about 90 raw requests, most of them on both a site route and a forwarded one:
 chunked, byte by byte, 2,000 pipelined, 20 MB, a gzip bomb, 1 MB of chunk extensions or trailers, and
 stalled. A stalled head was closed after 31 s, and a stalled body got 408 after 31 s.
 
@@ -90,11 +90,11 @@ a round trip of the sealed keys and the HTTP connection's tests.
 
 import-linter now checks the layers inside `node`, `admin`, `aggregation` and `site`, and what a front
 end and the site package may load. That showed one cycle to remove, between the admin client and
-provisioning. Two remain at the level of packages, and the contracts name their modules: `gateway` and
-`monitoring` each have a part below the node's components and a part above them.
+provisioning. Some remain between packages, though not between modules: `gateway` and `monitoring` each
+have a part below the node's components and a part above them, so that contract names their modules.
 
-Only `node/main.py` and `node/servers.py` see the whole `Node`. vulture found one unused constant and
-one unused attribute. The only repeated logic among the 40 longest repeated passages is the
+Only `node/main.py` and `node/servers.py` see the whole `Node`. vulture found one unused constant.
+The only repeated logic of the source among the 40 longest repeated passages is the
 construction of an `Attempt`, in the SDK and in the simulator's independent client.
 
 **One upload:** `frontend/http` → `frontend/site_api` → `protocol/uploads` → `gateway/channel` →
