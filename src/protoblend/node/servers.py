@@ -1,6 +1,5 @@
 """Builds the state process's two servers: one for other nodes, and one behind the front ends."""
 
-import asyncio
 import socket
 from collections.abc import Awaitable, Callable, Iterable
 
@@ -72,8 +71,9 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     api_server = await _create_server([*api_routes, *page_routes], [report_problems])
     api_socket = socket.socket(socket.AF_UNIX)
     api_socket.bind(node.front_ends.api_socket_name)
-    loop = asyncio.get_running_loop()
-    await loop.create_unix_server(api_server, sock=api_socket, backlog=_API_BACKLOG)
+    api_socket.listen(_API_BACKLOG)
+    # aiofastnet's own server spins and logs megabytes a second while `accept` fails with EMFILE.
+    Listener(api_socket, api_server)
 
     async def maintain_servers() -> None:
         activity.sample_counters()

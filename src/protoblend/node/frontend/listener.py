@@ -1,4 +1,4 @@
-"""Accepts TLS connections at a pace that neither starves them nor the established ones.
+"""Accepts connections at a pace that neither starves them nor the established ones.
 
 libuv accepts one connection for each iteration of the event loop, so a busy process accepts almost
 none, and accepting all at once stalls the loop for seconds. See journal/node-speed.md.
@@ -56,15 +56,22 @@ async def bind_socket(host: str, port: int) -> socket.socket:
         await asyncio.sleep(_BIND_RETRY_SECONDS)
 
 
+def _is_closed_by_client(connection: socket.socket) -> bool:
+    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _TCP_CLOSE_WAIT
+
+
 class Listener:
-    """Several processes may share `server`. One that is busy, paused or full accepts less."""
+    """Several processes may share `server`. One that is busy, paused or full accepts less.
+
+    With `context`, it must be a TCP socket, and connections use TLS.
+    """
 
     def __init__(
         self,
         server: socket.socket,
         create_protocol: Callable[[], asyncio.Protocol],
-        context: ssl.SSLContext,
-        buffer_size_bytes: int,
+        context: ssl.SSLContext | None = None,
+        buffer_size_bytes: int | None = None,
     ) -> None:
         # If not zero, connections are accepted one at a time, each after this delay.
         self.delay_seconds = 0.0
@@ -109,7 +116,7 @@ class Listener:
                 self._pause_accepting()
                 return
             # Handshakes with clients that gave up in the backlog would keep the backlog full.
-            if connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _TCP_CLOSE_WAIT:
+            if self._context and _is_closed_by_client(connection):
                 connection.close()
                 continue
             max_count -= 1
@@ -130,7 +137,7 @@ class Listener:
                 self._create_protocol,
                 connection,
                 ssl=self._context,
-                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS,
+                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS if self._context else None,
                 ssl_incoming_bio_size=self._buffer_size_bytes,
                 ssl_outgoing_bio_size=self._buffer_size_bytes,
             )
