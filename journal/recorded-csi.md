@@ -25,7 +25,8 @@ sites, aligned, cut to the room's range) and differ in other settings, so compar
 | Fleet deviations in the metric | 0 / 10 / 30 | 1.88 / 1.18 / 1.14 | 1.35 / 1.14 / 1.13 |
 | `arcsinh` of magnitudes, at the site | 0 / 10 / 30 | 1.48 / 1.23 / 1.16 | 1.35 / 1.14 / 1.13 |
 | The empty room as a dense cluster | 0 / 30, mostly empty; `motion`, mostly empty | 0.97 / 0.81; 1.87 | 0.37 / 0.49; 0.66 |
-| The same | 0 / 30 | 1.43 / 1.14 | 1.35 / 1.13 |
+| Its range 1.25, not 1, and a lower bound on its separation | 0, 90% empty; `motion`, mostly empty | 0.76; 0.50 | 0.43; 0.31 |
+| The empty room as a dense cluster | 0 / 30 | 1.43 / 1.14 | 1.35 / 1.13 |
 | Hidden Markov assignments, in the adaptation only | 3 / 10 / 30 | 1.42 / 1.21 / 1.16 | 1.33 / 1.14 / 1.13 |
 | Smooth drift of the means (prior variance 0.0006 against 0.006) | 0 | 1.54 | 1.35 |
 | A gain of the whole curve | 0 | 1.40 | 1.35 |
@@ -45,7 +46,7 @@ sites, aligned, cut to the room's range) and differ in other settings, so compar
 
 Three defaults cost a little on recordings, and stay for the cases that they rescue: the second start
 (above), the limit on the offset when rows show little variety (0: 1.28 to 1.32), and scoring a row
-without the adaptation when that fits it better (30: 1.17 to 1.18). Diagonal loading has a flat
+without the adaptation when that fits it much better (only empty labels: 1.33 to 1.34). Diagonal loading has a flat
 optimum once residuals replace differences: from 0.1 to 0.4, no `links` case moves by more than 2%.
 
 ## Failures and wrong guesses

@@ -49,9 +49,11 @@ _UNCERTAINTY_SHARE = 0.1
 _GAIN_SHRINKAGE = 0.5
 # Inverse temperatures, at a noise level of 1. Errors of the means make likelihoods overconfident.
 _SHARPNESS, _UNADAPTED_SHARPNESS, _ASSIGNMENT_SHARPNESS = 0.29, 0.45, 0.55
+# Without any measured noise, a row gets about the count of the nearest mean.
+_NOISELESS_SHARPNESS = 20.0
 _LEVEL_EXPONENT = 0.4
 # Quiet rows are empty only if the others are this part of the way to the occupied classes.
-_MIN_EMPTY_SEPARATION = 0.15
+_MIN_EMPTY_SEPARATION = 0.03
 # If the rows reach this much farther above their median than below it, they may be mostly empty.
 _MIN_SKEW_RATIO, _MOSTLY_EMPTY_SHARE = 1.8, 0.85
 _PERSISTENCE_GRID = np.array([0, 0.2, 0.4, 0.5, 0.6, 0.7, 0.8, 0.85, 0.9, 0.95, 0.99])
@@ -80,7 +82,8 @@ def fit_discriminant(model: LabelledModel) -> Discriminant:
     """Return the discriminant of a site that has no unlabelled rows."""
     metric = model.estimate_metric(model.scatter)
     labelled = _Geometry(model.estimate_means(metric)[0], metric, model.prior)
-    return labelled.build_discriminant(_UNADAPTED_SHARPNESS)
+    has_noise = model.scatter.row_count > 0
+    return labelled.build_discriminant(_UNADAPTED_SHARPNESS if has_noise else _NOISELESS_SHARPNESS)
 
 
 def adapt_discriminant(model: LabelledModel, rows: Floats) -> tuple[Discriminant, EmptyRoom | None]:

@@ -20,7 +20,7 @@ from protoblend.site.model.features import FeatureScaler, replace_outliers
 # with a margin for a shift of all counts, which the posterior does not include.
 _QUANTILES = np.array([0.5, 0.08, 0.92])
 # A row is scored without the adaptation if that reduces its log misfit by this much.
-_UNADAPTED_MARGIN = 0.4
+_UNADAPTED_MARGIN = 0.9
 # The temporary arrays of a batch fit in the CPU's cache.
 _BATCH_VALUE_COUNT = 1 << 15
 

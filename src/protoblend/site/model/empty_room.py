@@ -10,7 +10,7 @@ from protoblend.site.model.arrays import Booleans, Floats, compute_squared_dista
 _NEIGHBOUR_RANK = 4
 # Quiet rows are within this sparsity of the densest 2%, and this far below the other rows.
 _DENSEST_SHARE = 0.02
-_QUIET_RANGE = 1.0
+_QUIET_RANGE = 1.3
 _MIN_GAP = 1.6
 # The log likelihood ratios of an empty room, given a quiet row and given any other row.
 _QUIET_EVIDENCE, _LOUD_EVIDENCE = 8.0, -3.0

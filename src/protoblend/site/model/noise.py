@@ -14,7 +14,8 @@ from protoblend.site.model.arrays import Booleans, Floats, Rows
 # The diagonal has the weight _LOADING + _LOADING_PER_DIMENSION * dimension / row count.
 _LOADING = 0.15
 _LOADING_PER_DIMENSION = 0.9
-# Without data, noise has this share of a feature's variance, with the weight of this many rows.
+# A feature's noise variance is shrunk toward the mean of all, but at most toward this share of its
+# total variance. That prior has the weight of this many rows.
 _PRIOR_VARIANCE, _PRIOR_ROW_COUNT = 0.1, 1.0
 _MIN_RECURSION_ORDER = 32
 
@@ -76,8 +77,10 @@ def estimate_metric(scatter: Scatter, mean_errors: Floats, min_variances: Floats
     dimension, row_count = len(min_variances), scatter.row_count + _PRIOR_ROW_COUNT
     loading = _LOADING + _LOADING_PER_DIMENSION * dimension / row_count
     diagonal = np.diag(scatter.matrix).astype(np.float64)
+    mean_variance = diagonal.mean() / max(scatter.row_count, 1e-9)
+    prior_variance = min(mean_variance or _PRIOR_VARIANCE, _PRIOR_VARIANCE)
     variances = np.maximum(
-        (diagonal + _PRIOR_VARIANCE * _PRIOR_ROW_COUNT) / row_count, min_variances
+        (diagonal + prior_variance * _PRIOR_ROW_COUNT) / row_count, min_variances
     )
     loaded = row_count * mean_errors.T @ mean_errors
     loaded += scatter.matrix

@@ -142,3 +142,10 @@ def test_blend_that_repeats_the_sites_own_samples_is_no_evidence():
     means[list(upload.classes)] = upload.get_prototypes()
     model.apply_blend(create_blend(ENCODER, means, upload.classes))
     assert site.compute_mae(model) < mae + 0.01
+
+
+@pytest.mark.parametrize("values", [[0, 5], [0.1, 0.2, 0, 5.1, 5, 4.9]])
+def test_row_at_a_labelled_mean_gets_its_label_when_there_is_little_noise(values):
+    model = SiteModel(create_encoder(1))
+    model.add_samples(np.array(values)[:, None], np.rint(values))
+    assert model.predict([[0], [5]]).tolist() == [0, 5]
