@@ -13,6 +13,7 @@ import contextlib
 import csv
 import itertools
 import json
+import os
 import re
 import subprocess
 import sys
@@ -69,6 +70,11 @@ async def build_command(local, admin, python=sys.executable):
 
 def read_process_value(pid, file_name, key):
     return int(re.search(rf"\b{key}:\s*(\d+)", Path(f"/proc/{pid}/{file_name}").read_text())[1])
+
+
+def read_cpu_seconds(pid):
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 @contextlib.asynccontextmanager
@@ -156,6 +162,39 @@ async def measure_flash(local, admin, arguments):
     print_times()
 
 
+async def measure_memory(local, admin, arguments):
+    """A site with a full window, peers and new labels in every round, and after a restart."""
+    for feature_count in arguments.feature_counts:
+        commands = {name: await build_command(local, admin) for name in ("agent", "Site", "peer")}
+        commands["Site"][1:5] = [Path(__file__).with_name("site_process.py")]
+        for phase in "first start", "restart":
+            async with contextlib.AsyncExitStack() as stack:
+                sites = {
+                    name: await stack.enter_async_context(stream_rows(command, feature_count))
+                    for name, command in commands.items()
+                }
+                await admin.update_settings(round_interval_seconds=arguments.round_seconds)
+                await admin.close_round()
+                cpu_seconds = {name: [] for name in sites}
+                for _ in range(arguments.rounds + 2):
+                    current = await admin.get_current_round()
+                    end_time = time.monotonic() + current.seconds_until_close + 1
+                    for name, (process, send_rows) in sites.items():
+                        cpu_seconds[name].append(read_cpu_seconds(process.pid))
+                        await send_rows(3, 600)
+                    await asyncio.sleep(end_time - time.monotonic())
+                manifest = await admin.get_manifest(current.round)
+                require_equal(len(set(manifest.site_ids)), len(sites), "the sites in the round")
+                for name in "agent", "Site":
+                    peak_mb = read_process_value(sites[name][0].pid, "status", "VmHWM") * 1024 / 1e6
+                    rounds = np.diff(cpu_seconds[name][1:]).round(2)
+                    print(
+                        f"{name}, {feature_count} features, {phase}: peak {peak_mb:.0f} MB, "
+                        f"CPU seconds in each round {rounds}",
+                        flush=True,
+                    )
+
+
 async def measure_traffic(local, admin, arguments):
     """Counts the bytes that pass a proxy: TLS included, TCP/IP headers not."""
     totals = collections.Counter()
@@ -213,7 +252,6 @@ async def measure_traffic(local, admin, arguments):
                 "sent_mb_a_day": round(totals[name, "sent"] * scale, 2),
                 "received_mb_a_day": round(totals[name, "received"] * scale, 2),
                 "flash_mb_a_day": round(written_bytes * scale),
-                "peak_resident_mb": round(read_process_value(pid, "status", "VmHWM") * 1024 / 1e6),
             }
             print(name, json.dumps(result), flush=True)
 
@@ -222,6 +260,7 @@ SECTIONS = {
     "speed": measure_speed,
     "sdk": measure_sdk,
     "flash": measure_flash,
+    "memory": measure_memory,
     "traffic": measure_traffic,
 }
 
@@ -239,6 +278,7 @@ def main():
     parser.add_argument("--sections", nargs="+", choices=SECTIONS, default=list(SECTIONS))
     parser.add_argument("--baseline", metavar="PYTHON")
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--feature-counts", type=int, nargs="+", default=[256, 512])
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--round-seconds", type=float, default=20)
     arguments = parser.parse_args()

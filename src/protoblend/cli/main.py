@@ -15,7 +15,8 @@ from protoblend.cli.output import print_notice
 from protoblend.errors import ExpectedError
 
 app = create_group("Similar WiFi sensing sites improve each other's occupancy counters.")
-if importlib.util.find_spec("protoblend.cli.cluster_commands"):
+# A site has a memory budget, so it does not load the other commands.
+if sys.argv[1:2] != ["site"] and importlib.util.find_spec("protoblend.cli.cluster_commands"):
     from protoblend.cli.cluster_commands import add_cluster_commands
 
     add_cluster_commands(app)

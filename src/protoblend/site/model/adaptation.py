@@ -94,6 +94,7 @@ def adapt_discriminant(model: LabelledModel, rows: Floats) -> tuple[Discriminant
         mixture.assign_runs(current)
         noise = scatter.add_rows(mixture.compute_residuals(current), _RESIDUAL_WEIGHT)
         metric = model.estimate_metric(noise)
+        del noise
         if iteration == 0:
             means, uncertainty = model.estimate_means(metric)
         labelled = _Geometry(means, metric, model.prior)

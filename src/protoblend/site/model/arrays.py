@@ -30,6 +30,18 @@ def compute_class_means(rows: Floats, labels: Integers) -> ClassMeans:
     return ClassMeans(classes, counts.astype(np.float64), weights @ rows)
 
 
+def concatenate_selected(
+    first: NDArray[np.void], second: NDArray[np.void], is_selected: Booleans
+) -> NDArray[np.void]:
+    """Return `np.concatenate([first, second])[is_selected]`, with one copy of each record."""
+    first_indices, second_indices = map(np.flatnonzero, np.split(is_selected, [len(first)]))
+    records = np.empty(len(first_indices) + len(second_indices), first.dtype)
+    # With the default mode, `take` fills a temporary buffer.
+    first.take(first_indices, out=records[: len(first_indices)], mode="clip")
+    second.take(second_indices, out=records[len(first_indices) :], mode="clip")
+    return records
+
+
 def sort_columns(rows: Rows) -> Rows:
     """Like `np.sort(rows, axis=0)`, which is slower than sorting contiguous columns."""
     columns = rows.T.copy()

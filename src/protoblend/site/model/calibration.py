@@ -163,7 +163,7 @@ def fit_calibration(
     is_blend = np.zeros(len(labels), bool)
     is_blend[own_count:observed_count] = True
     own_mask, blend_mask = np.outer(~is_blend, ~is_blend), np.outer(is_blend, is_blend)
-    class_kernels = CLASS_KERNELS[:, labels[:, None], labels]
+    class_kernels = CLASS_KERNELS.take(labels, axis=1).take(labels, axis=2)
     # Each kernel is scaled to the data, so that all weights can start equal.
     components = [class_kernels * (own_scale * own_mask)]
     if len(blend.labels):
@@ -182,6 +182,7 @@ def fit_calibration(
         is_same_time = (all_ages[:, None] == all_ages) * (random_walk > 0)
         components += [np.array([random_walk, random_walk * class_kernels[2], is_same_time])]
     kernels = np.concatenate(components)
+    del components, class_kernels
     fixed = _OFFSET_VARIANCE * (own_scale * own_mask + blend_scale * blend_mask)
     fixed += np.diag(_JITTER * np.where(is_blend, blend_scale, own_scale))
 

@@ -55,7 +55,7 @@ from protoblend.site.model.state import (
     import_arrays,
     import_records,
 )
-from protoblend.site.model.unlabelled import UnlabelledRows, find_flat_rows
+from protoblend.site.model.unlabelled import UnlabelledRows, find_flat_rows, remove_repeated_rows
 
 # The model adds PEERS_ONLY_TAG, MODE_TAG and GAIN_TAG.
 MAX_SITE_TAG_COUNT = MAX_TAG_COUNT - 3
@@ -391,10 +391,10 @@ class SiteModel:
             self._samples = SampleSet(self._convert_features(samples["features"]), samples["label"])
         unlabelled = self._state.unlabelled.select_sample()
         # A replayed row would look like a room in which nothing moves.
-        first_indices = {row.tobytes(): index for index, row in reversed([*enumerate(unlabelled)])}
+        unlabelled = remove_repeated_rows(unlabelled)
         return SiteData(
             self._samples,
-            self._convert_features(unlabelled[sorted(first_indices.values())]),
+            self._convert_features(unlabelled),
             self._state.history,
             min(self.capacity or CLASS_COUNT, CLASS_COUNT - 1),
         )

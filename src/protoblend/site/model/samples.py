@@ -17,7 +17,13 @@ from numpy.typing import ArrayLike, NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT, MIN_SAMPLE_COUNT
 from protoblend.site.encoder import convert_features
-from protoblend.site.model.arrays import Booleans, Floats, Integers, sort_columns
+from protoblend.site.model.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    concatenate_selected,
+    sort_columns,
+)
 
 BLOCK_SIZE = MIN_SAMPLE_COUNT
 WINDOW_SIZE = 2048
@@ -127,17 +133,17 @@ class SampleWindow(NamedTuple):
 
     def _append_samples(self, new: NDArray[np.void], new_digests: Integers) -> "SampleWindow":
         new["index"] = len(self.digests) + np.arange(len(new))
-        samples = np.concatenate([self.samples, new])
+        indices = np.concatenate([self.samples["index"], new["index"]])
         digests = np.concatenate([self.digests, new_digests])
+        row_hashes = digests[indices] >> _LABEL_BITS
+        is_retained = np.ones(len(indices), bool)
+        if len(indices) > WINDOW_SIZE:
+            expiries = indices + row_hashes % (_MAX_EXTENSION_RATIO * WINDOW_SIZE)
+            is_retained = _select_retained(self._compute_queues(digests[indices]), expiries)
+        samples = concatenate_selected(self.samples, new, is_retained)
         if (new["status"] == _CORRECTION).any():
-            row_hashes = digests[samples["index"]] >> _LABEL_BITS
             is_latest = _mark_first_occurrences(row_hashes[::-1], row_hashes[:0])[::-1]
-            samples["status"][~is_latest] = _SUPERSEDED
-        if len(samples) > WINDOW_SIZE:
-            hashes = digests[samples["index"]] >> _LABEL_BITS
-            expiries = samples["index"] + hashes % (_MAX_EXTENSION_RATIO * WINDOW_SIZE)
-            queues = self._compute_queues(digests[samples["index"]])
-            samples = samples[_select_retained(queues, expiries)]
+            samples["status"][~is_latest[is_retained]] = _SUPERSEDED
         return SampleWindow(samples, digests, self.retired_digests)
 
     def _find_corrupt(self) -> Booleans:

@@ -7,8 +7,8 @@ import numpy as np
 
 from protoblend.protocol.limits import MIN_UNLABELLED_COUNT
 from protoblend.site.encoder import FeatureEncoder
-from protoblend.site.model.arrays import Floats
-from protoblend.site.model.unlabelled import UnlabelledRows
+from protoblend.site.model.arrays import Floats, compute_quantiles
+from protoblend.site.model.unlabelled import UnlabelledRows, remove_repeated_rows
 
 DAY_SECONDS = 86400.0
 # A row is left out if its squared distance to the median exceeds this multiple of most rows'.
@@ -46,9 +46,9 @@ def update_shared_mean(
     if len(features) < MIN_UNLABELLED_COUNT:
         return mean
     rows = encoder.encode(features)
-    distances = np.square(rows - np.median(rows, axis=0)).sum(axis=1)
+    distances = np.square(rows - compute_quantiles(rows, 0.5)).sum(axis=1)
     rows = rows[distances <= _GLITCH_RATIO * np.quantile(distances, 0.9)]
-    if len(np.unique(rows, axis=0)) < MIN_UNLABELLED_COUNT:
+    if len(remove_repeated_rows(rows)) < MIN_UNLABELLED_COUNT:
         return mean
     # Means may share rows with each other and with prototypes. With secret weights that differ
     # in every mean, no difference of uploads cancels those rows and leaves a single one.

@@ -116,7 +116,7 @@ class StateRecords(Mapping[str, bytes]):
         if isinstance(encoder := state.encoder, Encoder):
             if encoder not in _ENCODER_RECORDS:
                 arrays = add_prefix("encoder", encoder.to_arrays())
-                _ENCODER_RECORDS[encoder] = _encode_part("encoder", arrays)
+                _ENCODER_RECORDS[encoder] = _encode_part("encoder", arrays, zipfile.ZIP_DEFLATED)
             parts.append(_ENCODER_RECORDS[encoder])
         self._parts = dict(parts)
         # Each table with its rows for one record, and the first row of each record.
@@ -181,13 +181,17 @@ def import_records(records: Mapping[str, bytes], encoder: FeatureEncoder | None)
         raise ValueError(f"cannot read the site model's records: {error}") from None
 
 
-def _encode_part(name: str, arrays: Arrays) -> tuple[str, bytes]:
+def _encode_part(
+    name: str, arrays: Arrays, compression: int = zipfile.ZIP_STORED
+) -> tuple[str, bytes]:
     """Return a key with a hash of the content, and the arrays in `.npz` format."""
     buffer = io.BytesIO()
     with zipfile.ZipFile(buffer, "w") as archive:
         for array_name, array in arrays.items():
             # `ZipInfo` has a fixed date, so equal arrays give equal bytes.
-            with archive.open(zipfile.ZipInfo(f"{array_name}.npy"), "w") as file:
+            member = zipfile.ZipInfo(f"{array_name}.npy")
+            member.compress_type = compression
+            with archive.open(member, "w") as file:
                 np.lib.format.write_array(file, array, allow_pickle=False)
     return f"{name}/{hashlib.sha256(buffer.getbuffer()).hexdigest()[:16]}", buffer.getvalue()
 

@@ -3,12 +3,13 @@
 The state depends only on the sequence of rows, not on how calls split it.
 """
 
+import functools
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.site.model.arrays import Booleans, Integers
+from protoblend.site.model.arrays import Booleans, Integers, Rows, concatenate_selected
 
 # The sample consists of runs of consecutive rows, which show how long a count lasts.
 RUN_LENGTH = 16
@@ -78,7 +79,9 @@ class UnlabelledRows(NamedTuple):
         new = np.empty(is_new_kept.sum(), self.rows.dtype)
         new["index"] = indices[len(self.rows) :][is_new_kept]
         new["features"] = features[accepted[is_new_kept]]
-        rows = np.concatenate([self.rows[is_old_kept], new]) if len(new) else self.rows
+        rows = self.rows
+        if len(new):
+            rows = concatenate_selected(rows, new, np.append(is_old_kept, np.ones(len(new), bool)))
         return UnlabelledRows(rows, total_row_count, features[-1].copy(), int(repeat_counts[-1]))
 
     def _count_repeats(self, features: NDArray[np.float32]) -> Integers:
@@ -99,6 +102,12 @@ def find_flat_rows(features: NDArray[np.float32]) -> Booleans:
     return np.asarray(is_flat & (features.shape[1] >= _MIN_CHECKED_FEATURE_COUNT))
 
 
+def remove_repeated_rows(rows: Rows) -> Rows:
+    """Return the first occurrence of each of `rows`."""
+    first_indices = {row.tobytes(): index for index, row in reversed([*enumerate(rows)])}
+    return rows if len(first_indices) == len(rows) else rows[sorted(first_indices.values())]
+
+
 def _find_refresh_indices(row_count: int) -> tuple[int, int]:
     """Return the stream lengths of the last refresh and of the next one."""
     refresh_count = 8 if row_count < 2 * MAX_ROW_COUNT else 2
@@ -110,10 +119,17 @@ def _find_refresh_indices(row_count: int) -> tuple[int, int]:
 
 def _mark_sample(indices: Integers, refresh_index: int) -> Booleans:
     """Mark the row `indices` that are in the sample of a stream of `refresh_index` rows."""
+    selected, runs = _select_runs(refresh_index), indices // RUN_LENGTH
+    is_selected = selected.searchsorted(runs, "right") > selected.searchsorted(runs)
+    is_recent = (indices >= refresh_index - RECENT_ROW_COUNT) & (indices < refresh_index)
+    return np.asarray(is_selected | is_recent)
+
+
+@functools.lru_cache(64)
+def _select_runs(refresh_index: int) -> Integers:
+    """Return the indices of the sample's runs, in ascending order."""
     runs = np.arange(max(refresh_index - MAX_SPAN, 0), refresh_index, RUN_LENGTH) // RUN_LENGTH
     # Multiples of higher powers of two win, then later runs. The sample is therefore spread
     # evenly, and never needs a run that an earlier sample dropped.
     priorities = np.where(runs, runs & -runs, MAX_SPAN)
-    selected = runs[np.argsort(priorities, kind="stable")[-MAX_ROW_COUNT // RUN_LENGTH :]]
-    is_recent = (indices >= refresh_index - RECENT_ROW_COUNT) & (indices < refresh_index)
-    return np.asarray(np.isin(indices // RUN_LENGTH, selected, kind="sort") | is_recent)
+    return np.sort(runs[np.argsort(priorities, kind="stable")[-MAX_ROW_COUNT // RUN_LENGTH :]])

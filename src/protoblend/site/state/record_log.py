@@ -13,7 +13,7 @@ import logging
 import os
 import struct
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import IO, NamedTuple
 
@@ -39,7 +39,7 @@ _logger = logging.getLogger("protoblend.site")
 class _Transaction(msgspec.Struct, array_like=True):
     # Increases with every save, so the newer copy has the higher one.
     serial: int
-    added: dict[str, bytes]
+    added: Mapping[str, bytes]
     removed: list[str]
 
 
@@ -155,7 +155,7 @@ class _Copy:
 
     def _rewrite_file(self, records: Mapping[str, bytes], serial: int) -> None:
         with open_atomically(self.path) as file:
-            size_bytes = _write_transaction(file, _Transaction(serial, dict(records), []))
+            size_bytes = _write_transaction(file, _Transaction(serial, records, []))
             if self.archive_suffix:
                 archive_file(self.path, self.archive_suffix)
             # If the next steps fail, either file may be in place.
@@ -205,9 +205,21 @@ def _add_checksum(content: bytes) -> bytes:
 
 def _write_transaction(file: IO[bytes], transaction: _Transaction) -> int:
     """Write and sync at the file's position. Returns the number of bytes."""
-    payload = msgspec.msgpack.encode(transaction)
-    header = _HEADER.pack(_MAGIC, FORMAT_VERSION, len(payload), zlib.crc32(payload, file.tell()))
-    file.writelines([_add_checksum(header), payload])
+    size_bytes, checksum = 0, file.tell()
+    for part in _encode_transaction(transaction):
+        size_bytes, checksum = size_bytes + len(part), zlib.crc32(part, checksum)
+    header = _HEADER.pack(_MAGIC, FORMAT_VERSION, size_bytes, checksum)
+    file.writelines(itertools.chain([_add_checksum(header)], _encode_transaction(transaction)))
     file.flush()
     os.fsync(file.fileno())
-    return _HEADER_SIZE_BYTES + len(payload)
+    return _HEADER_SIZE_BYTES + size_bytes
+
+
+def _encode_transaction(transaction: _Transaction) -> Iterator[bytes]:
+    """Yield MessagePack one record at a time, so that the state is never in memory twice."""
+    encode = msgspec.msgpack.encode
+    # 0x93 starts an array of 3, and 0xdf a map with a 32-bit length.
+    yield b"\x93" + encode(transaction.serial) + b"\xdf" + len(transaction.added).to_bytes(4)
+    for key, value in transaction.added.items():
+        yield encode(key) + encode(value)
+    yield encode(transaction.removed)
