@@ -79,13 +79,24 @@ class Encoder:
     def encode(self, features: ArrayLike) -> NDArray[np.float64]:
         """Return the `[row_count, dimension]` embeddings of `[row_count, feature_count]` rows."""
         rows = convert_features(features, self.feature_count).astype(np.float64)
-        return np.asarray(rows @ self.weights + self.bias)
+        embeddings = rows if self._is_identity else rows @ self.weights
+        embeddings += self.bias
+        return embeddings
 
     @functools.cached_property
-    def decoding_weights(self) -> NDArray[np.float64] | None:
+    def _is_identity(self) -> bool:
+        one_count = np.count_nonzero(np.diag(self.weights) == 1)
+        return bool(
+            self.feature_count == self.dimension == one_count == np.count_nonzero(self.weights)
+        )
+
+    @functools.cached_property
+    def decoding_weights(self) -> NDArray[np.float32] | NDArray[np.float64] | None:
         """The matrix that maps a blend minus `bias` back to features, if there is one."""
         if self.trains_locally or self.dimension < self.feature_count:
             return None
+        if self._is_identity:
+            return self.weights
         weights = self.weights.astype(np.float64)
         # Features in different units give rows of different norms, which lose nothing.
         norms = np.maximum(np.linalg.norm(weights, axis=1), 1e-300)

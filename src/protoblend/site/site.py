@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.messages import Receipt
 from protoblend.protocol.uploads import MODE_TAG, Upload
+from protoblend.runtime.memory import share_allocator_arenas
 from protoblend.site.client.asynchronous import DEFAULT_TIMEOUT_SECONDS, AsyncSiteClient
 from protoblend.site.client.blocking import BackgroundLoop
 from protoblend.site.client.outcomes import RoundResult
@@ -92,6 +93,7 @@ class Site:
         self._rounds = RoundRunner(self._client, token, self._build_upload)
         self._background_rounds: Future[None] | None = None
         self._active_warnings: set[str] = set()
+        share_allocator_arenas()
         self._loop = BackgroundLoop()
 
     @property

@@ -81,7 +81,7 @@ def _read_batches(reader: RowReader) -> Iterator[list[Row | InvalidRow]]:
         rows = iter(reader)
         yield from iter(lambda: list(itertools.islice(rows, MAX_BATCH_SIZE)), [])
         return
-    items = queue.Queue[Row | InvalidRow | Exception | None](MAX_BATCH_SIZE)
+    items = queue.Queue[Row | InvalidRow | Exception | None](MAX_BATCH_SIZE // 2)
 
     def read_rows() -> None:
         try:

@@ -13,6 +13,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from protoblend.site.model.arrays import Floats, Rows, compute_softmax
 from protoblend.site.model.calibration import CLASS_KERNELS, CLASS_POSITIONS
@@ -92,15 +93,19 @@ def adapt_discriminant(model: LabelledModel, rows: Floats) -> tuple[Discriminant
     scatter = model.occupied_scatter if empty_room else model.scatter
     for iteration in range(_ITERATION_COUNT):
         mixture.assign_runs(current)
-        noise = scatter.add_rows(mixture.compute_residuals(current), _RESIDUAL_WEIGHT)
-        metric = model.estimate_metric(noise)
-        del noise
+        present_means = current.means
+        # A metric is the largest array of a fit, so only one exists at a time.
+        del current
+        metric = model.estimate_metric(
+            scatter.add_rows(mixture.compute_residuals(present_means), _RESIDUAL_WEIGHT)
+        )
         if iteration == 0:
             means, uncertainty = model.estimate_means(metric)
         labelled = _Geometry(means, metric, model.prior)
         current = mixture.update_means(labelled, uncertainty)
         if iteration < _ITERATION_COUNT - 1:
             current = mixture.fit_offset(current, labelled)
+        del metric, labelled
     return current.build_discriminant(_SHARPNESS), empty_room
 
 
@@ -117,6 +122,8 @@ def _start_mixture(
         priors.append(_replace_empty_share(model.prior, _MOSTLY_EMPTY_SHARE))
     mixtures = [_Mixture(rows, prior, empty_room) for prior in priors]
     starts = [(item, item.fit_offset(item.start(labelled), labelled)) for item in mixtures]
+    if len(starts) == 1:
+        return *starts[0], empty_room
     return *max(starts, key=lambda start: start[1].compute_log_likelihood(rows)), empty_room
 
 
@@ -149,7 +156,8 @@ class _Geometry:
 
     def compute_log_likelihood(self, rows: Floats) -> float:
         """Return the mean log density of `rows`, up to a constant of the metric."""
-        logits = (rows - self.center) @ self.discriminants.T - np.diag(self.products) / 2
+        biases = self.discriminants @ self.center + np.diag(self.products) / 2
+        logits = rows @ self.discriminants.T - biases
         offset = (rows.mean(axis=0) - self.center) @ self.metric.whitening
         densities = np.logaddexp.reduce(logits + np.log(self.prior), axis=1)
         return float(densities.mean() - offset @ offset / 2)
@@ -254,13 +262,13 @@ class _Mixture:
         means += posterior @ (sums - counts[:, None] * means)
         return _Geometry(means, labelled.metric, self._estimate_frequencies(_DECISION_PRIOR_WEIGHT))
 
-    def compute_residuals(self, current: _Geometry) -> Rows:
+    def compute_residuals(self, means: Floats) -> Rows:
         """Return the noise of the rows that are not quiet."""
-        expected = self._assignments @ current.means
-        residuals = np.subtract(self._rows, expected, out=expected)
-        is_loud = ~self._is_quiet
-        residuals -= is_loud @ residuals / max(is_loud.sum(), 1)
-        return residuals.astype(np.float32)[is_loud]
+        residuals: NDArray[np.float32] = self._rows.astype(np.float32)
+        residuals -= self._assignments.astype(np.float32) @ means.astype(np.float32)
+        residuals = residuals[~self._is_quiet]
+        residuals -= residuals.sum(axis=0) / max(len(residuals), 1)
+        return residuals
 
     def _compute_logits(self, current: _Geometry) -> Floats:
         discriminant = current.build_discriminant(_ASSIGNMENT_SHARPNESS)
@@ -313,12 +321,12 @@ def _is_skewed(positions: Floats) -> bool:
 def _add_differences(scatter: Scatter, rows: Floats) -> Scatter:
     """Return `scatter` with the smaller differences of consecutive `rows`."""
     row_variances = rows.var(axis=0) + 1e-12
-    differences = np.diff(rows, axis=0)
-    differences *= np.sqrt(0.5)
-    variances = np.einsum("ij,ij->j", differences, differences) / len(differences) + 1e-12
+    differences = np.subtract(rows[1:], rows[:-1], out=np.empty(rows[1:].shape, np.float32))
+    differences *= 0.5**0.5
+    variances = np.square(differences).mean(axis=0) + 1e-12
     autocorrelation = max(1 - np.mean(variances / row_variances), 0.0)
-    sizes = np.einsum("ij,ij,j->i", differences, differences, 1 / variances)
-    small = differences.astype(np.float32)[sizes <= np.quantile(sizes, _DIFFERENCE_SHARE)]
+    sizes = np.square(differences) @ (1 / variances)
+    small = differences[sizes <= np.quantile(sizes, _DIFFERENCE_SHARE)]
     del differences
     return scatter.add_rows(small, float(_DIFFERENCE_WEIGHT * autocorrelation))
 

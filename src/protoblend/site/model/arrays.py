@@ -23,13 +23,6 @@ class ClassMeans(NamedTuple):
         return ClassMeans(self.labels[indices], self.counts[indices], self.means[indices])
 
 
-def compute_class_means(rows: Floats, labels: Integers) -> ClassMeans:
-    """Return the mean of each class that has a row."""
-    classes, counts = np.unique(labels, return_counts=True)
-    weights = (labels == classes[:, None]) / counts[:, None]
-    return ClassMeans(classes, counts.astype(np.float64), weights @ rows)
-
-
 def concatenate_selected(
     first: NDArray[np.void], second: NDArray[np.void], is_selected: Booleans
 ) -> NDArray[np.void]:

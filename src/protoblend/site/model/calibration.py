@@ -164,37 +164,45 @@ def fit_calibration(
     is_blend[own_count:observed_count] = True
     own_mask, blend_mask = np.outer(~is_blend, ~is_blend), np.outer(is_blend, is_blend)
     class_kernels = CLASS_KERNELS.take(labels, axis=1).take(labels, axis=2)
-    # Each kernel is scaled to the data, so that all weights can start equal.
-    components = [class_kernels * (own_scale * own_mask)]
+    # Each kernel is scaled to the data, so that all weights can start equal. A component is a stack
+    # of kernels and a factor of each of them.
+    components = [(class_kernels, own_scale * own_mask)]
+    ones = np.ones(own_mask.shape)
     if len(blend.labels):
         variances = np.zeros(len(labels))
         variances[is_blend] = 1 / blend.counts
         independence = min(own_count / _INFORMATIVE_GROUP_COUNT, 1.0) ** 2
         components = [
-            independence * components[0],
-            class_kernels * (independence * blend_scale * blend_mask),
-            class_kernels * min(100 * own_scale, blend_scale),
-            np.diag(variances * len(CLASS_KERNELS))[None],
+            (class_kernels, independence * own_scale * own_mask),
+            (class_kernels, independence * blend_scale * blend_mask),
+            (class_kernels, min(100 * own_scale, blend_scale) * ones),
+            (np.diag(variances * len(CLASS_KERNELS))[None], ones),
         ]
     if ages.any():
         all_ages = np.concatenate([ages, np.zeros(len(labels) - own_count)])
         random_walk = np.minimum.outer(all_ages, all_ages)
         is_same_time = (all_ages[:, None] == all_ages) * (random_walk > 0)
-        components += [np.array([random_walk, random_walk * class_kernels[2], is_same_time])]
-    kernels = np.concatenate(components)
-    del components, class_kernels
+        components += [
+            (np.array([random_walk, random_walk * class_kernels[2], is_same_time]), ones)
+        ]
     fixed = _OFFSET_VARIANCE * (own_scale * own_mask + blend_scale * blend_mask)
     fixed += np.diag(_JITTER * np.where(is_blend, blend_scale, own_scale))
 
     sampling = np.diag(np.concatenate([1 / own.counts, np.zeros(len(blend.labels))]))
     observed = slice(observed_count)
+    ends = np.cumsum([len(stack) for stack, _ in components])
+    kernels = np.empty((ends[-1] + 1, observed_count, observed_count))
+    for (stack, factor), end in zip(components, ends, strict=True):
+        part = kernels[end - len(stack) : end]
+        np.multiply(stack[:, observed, observed], factor[observed, observed], out=part)
     # The last weight is the variance that correlation in time adds to each sample.
-    weights = _maximize_likelihood(
-        np.concatenate([kernels[:, observed, observed], sampling[None]]),
-        fixed[observed, observed] + sampling,
-        scatter,
+    kernels[-1] = sampling
+    weights = _maximize_likelihood(kernels, fixed[observed, observed] + sampling, scatter)
+    covariance = fixed + sum(
+        factor * np.einsum("i,ijk", weights[end - len(stack) : end], stack)
+        for (stack, factor), end in zip(components, ends, strict=True)
     )
-    return Calibration(fixed + np.tensordot(weights[:-1], kernels, 1), 1 + weights[-1], blend)
+    return Calibration(covariance, 1 + weights[-1], blend)
 
 
 def _maximize_likelihood(kernels: Floats, fixed: Floats, scatter: Floats) -> Floats:

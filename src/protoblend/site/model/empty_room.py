@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from protoblend.site.model.arrays import Booleans, Floats, compute_squared_distances
 
@@ -19,11 +20,13 @@ _QUIET_EVIDENCE, _LOUD_EVIDENCE = 8.0, -3.0
 class EmptyRoom(NamedTuple):
     """The quiet rows of a sample. A new row is quiet if enough of them are within `radius`."""
 
-    rows: Floats
+    rows: NDArray[np.float32]
     squared_radius: float
 
     def find_quiet_rows(self, rows: Floats) -> Booleans:
-        is_near = compute_squared_distances(rows, self.rows) <= self.squared_radius
+        is_near = (
+            compute_squared_distances(rows, self.rows.astype(np.float64)) <= self.squared_radius
+        )
         return np.asarray(is_near.sum(axis=1) > _NEIGHBOUR_RANK)
 
 
@@ -32,6 +35,7 @@ def find_empty_room(rows: Floats, direction: Floats, distance: float) -> EmptyRo
     distances = compute_squared_distances(rows, rows)
     distances.partition(_NEIGHBOUR_RANK, axis=1)
     sparsities = np.log(np.maximum(distances[:, _NEIGHBOUR_RANK], 1e-12))
+    del distances
     rank = max(int(_DENSEST_SHARE * len(rows)), _NEIGHBOUR_RANK)
     limit = np.sort(sparsities)[rank] + _QUIET_RANGE
     is_quiet = sparsities <= limit
@@ -41,7 +45,7 @@ def find_empty_room(rows: Floats, direction: Floats, distance: float) -> EmptyRo
     positions = rows @ direction
     if gap < _MIN_GAP or positions[~is_quiet].mean() - positions[is_quiet].mean() <= distance:
         return None
-    return EmptyRoom(rows[is_quiet], float(np.exp(limit)))
+    return EmptyRoom(rows.astype(np.float32)[is_quiet], float(np.exp(limit)))
 
 
 def compute_empty_evidence(empty_room: EmptyRoom | None, rows: Floats) -> Floats:

@@ -377,9 +377,9 @@ class SiteModel:
             self._set_state(self._state)
 
     def _validate_blends(self) -> Validation:
-        self._drop_outdated_fit()
         validation = self._fit.validation
         if validation is None:
+            self._drop_outdated_fit()
             has_blend = self._state.history is not None
             validation = validate_blends(self._collect_data()) if has_blend else Validation()
             self._fit = self._fit._replace(validation=validation)
@@ -389,9 +389,8 @@ class SiteModel:
         if self._samples is None:
             samples = self._state.window.select_valid()
             self._samples = SampleSet(self._convert_features(samples["features"]), samples["label"])
-        unlabelled = self._state.unlabelled.select_sample()
         # A replayed row would look like a room in which nothing moves.
-        unlabelled = remove_repeated_rows(unlabelled)
+        unlabelled = remove_repeated_rows(self._state.unlabelled.select_sample())
         return SiteData(
             self._samples,
             self._convert_features(unlabelled),

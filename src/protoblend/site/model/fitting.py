@@ -11,7 +11,6 @@ from protoblend.site.model.arrays import (
     Floats,
     Integers,
     Rows,
-    compute_class_means,
     compute_quantiles,
     compute_squared_distances,
 )
@@ -137,8 +136,7 @@ def detect_move(data: SiteData) -> bool:
 def find_class_mean_rows(data: SiteData, rows: Rows) -> Booleans:
     """Mark the `rows` that are less than half a step from a mean of the samples or the blend."""
     is_near = np.zeros(len(rows), bool)
-    own = compute_class_means(data.rows.astype(np.float64), data.labels)
-    for means in (own.means, *([data.history.latest.means] if data.history else [])):
+    for means in (data.samples.class_means, *([data.history.latest.means] if data.history else [])):
         if len(means) > 1:
             squared_step = np.median(np.square(np.diff(means, axis=0)).sum(axis=1))
             distances = compute_squared_distances(rows - means[0], means - means[0])

@@ -41,6 +41,12 @@ class SampleSet:
     def is_sparse(self) -> Booleans:
         return find_sparse_columns(self.rows)
 
+    @functools.cached_property
+    def class_means(self) -> Floats:
+        """The mean row of each class that has a sample."""
+        classes = (self.rows[self.labels == label] for label in np.unique(self.labels))
+        return np.array([rows.mean(axis=0, dtype=np.float64) for rows in classes])
+
     def summarize(self, scaler: FeatureScaler) -> SampleSummary:
         """Return the summary of `scaler.scale_rows(rows)`."""
         if not len(self.rows) or scaler.has_outliers(self._extremes):

@@ -46,14 +46,15 @@ def update_shared_mean(
     if len(features) < MIN_UNLABELLED_COUNT:
         return mean
     rows = encoder.encode(features)
-    distances = np.square(rows - compute_quantiles(rows, 0.5)).sum(axis=1)
+    median = compute_quantiles(rows, 0.5)
+    distances = np.array([np.square(row - median).sum() for row in rows])
     rows = rows[distances <= _GLITCH_RATIO * np.quantile(distances, 0.9)]
     if len(remove_repeated_rows(rows)) < MIN_UNLABELLED_COUNT:
         return mean
     # Means may share rows with each other and with prototypes. With secret weights that differ
     # in every mean, no difference of uploads cancels those rows and leaves a single one.
-    seed = int.from_bytes(hashlib.sha256(features.tobytes()).digest())
-    weights = np.random.default_rng(seed).uniform(0.5, 1.5, len(rows))
+    random_bytes = hashlib.shake_256(features.tobytes()).digest(4 * len(rows))
+    weights = 0.5 + np.frombuffer(random_bytes, "<u4") / 2**32
     first_published_at = now if mean is None else mean.first_published_at
     embedding = weights @ rows / weights.sum()
     return SharedMean(

@@ -43,10 +43,9 @@ class SavedModel:
         """Save when the block ends. A failure is logged, and the next save catches up."""
         with self._disk_lock:
             with self._model_lock:
-                # The block may fit the model, in another thread than the last fit.
+                # The block's arrays may not fit into the free blocks of the last fit.
                 release_free_memory()
                 yield self._store
-                release_free_memory()
             with contextlib.suppress(StateError):
                 self.save()
             release_free_memory()
