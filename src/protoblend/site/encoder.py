@@ -79,7 +79,7 @@ class Encoder:
     def encode(self, features: ArrayLike) -> NDArray[np.float64]:
         """Return the `[row_count, dimension]` embeddings of `[row_count, feature_count]` rows."""
         rows = convert_features(features, self.feature_count).astype(np.float64)
-        embeddings = rows if self._is_identity else rows @ self.weights
+        embeddings: NDArray[np.float64] = rows if self._is_identity else rows @ self.weights
         embeddings += self.bias
         return embeddings
 

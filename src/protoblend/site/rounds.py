@@ -28,16 +28,19 @@ class RoundRunner:
     """`client` hands each blend to its storage, so no method here needs to apply one."""
 
     def __init__(
-        self, client: AsyncSiteClient, token: TokenSource, build_upload: Callable[[], Upload]
+        self, client: AsyncSiteClient, token: TokenSource, build_upload: Callable[[bool], Upload]
     ) -> None:
+        """`build_upload` receives whether the upload is one of `run_rounds`."""
         self._client = client
         self._token = token
         self._build_upload = build_upload
         self._may_have_missed_blend = True
 
-    async def send_upload(self, timeout_seconds: float) -> Receipt:
+    async def send_upload(self, timeout_seconds: float, *, is_periodic: bool = False) -> Receipt:
         self._may_have_missed_blend = True
-        return await self._client.send_upload(self._build_upload, timeout_seconds)
+        return await self._client.send_upload(
+            lambda: self._build_upload(is_periodic), timeout_seconds
+        )
 
     async def run_round(self, timeout_seconds: float) -> RoundResult:
         await self._fetch_missed_blend(timeout_seconds)
@@ -50,7 +53,7 @@ class RoundRunner:
                 token = self._read_token()
                 try:
                     await self._fetch_missed_blend(DEFAULT_TIMEOUT_SECONDS)
-                    receipt = await self.send_upload(DEFAULT_TIMEOUT_SECONDS)
+                    receipt = await self.send_upload(DEFAULT_TIMEOUT_SECONDS, is_periodic=True)
                     poll = polls.create_task(self._receive_blend())
                     await self._wait_for_upload_time(receipt.round, poll)
                 except Exception as error:

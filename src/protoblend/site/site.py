@@ -27,6 +27,7 @@ from protoblend.site.onnx_encoder import OnnxEncoder, load_encoder
 from protoblend.site.rounds import RoundRunner
 from protoblend.site.state.saved_model import SavedModel
 from protoblend.site.state.store import SiteStore
+from protoblend.site.upload_budget import defer_minor_changes
 
 _SENSOR_WARNING = "the sensor is stuck or dead, so its rows get no count"
 _MOVED_WARNING = (
@@ -242,8 +243,10 @@ class Site:
             self._active_warnings.add(message)
             _logger.warning(message)
 
-    def _build_upload(self) -> Upload:
+    def _build_upload(self, is_periodic: bool) -> Upload:
         upload = self._state.build_upload(self._tags)
+        if is_periodic:
+            upload = defer_minor_changes(upload, self._store.upload)
         if self._client.schedule.has_foreign_upload:
             return msgspec.structs.replace(upload, tags=upload.tags | {MODE_TAG: "duplicate"})
         return upload
