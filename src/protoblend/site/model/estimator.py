@@ -308,7 +308,9 @@ class SiteModel:
         uses_blend = self.mode == "sharing" and not self._validate_blends().is_harmful
         data = self._collect_data()
         data = data._replace(history=data.history if uses_blend else None)
-        unadapted = self._fit.unadapted or fit_classifier(data._replace(unlabelled=data.rows[:0]))
+        unadapted = self._fit.unadapted or fit_classifier(
+            data._replace(unlabelled=data.unlabelled[:0])
+        )
         self._fit = self._fit._replace(
             unadapted=unadapted, classifier=pool_classifier(data, fit_classifier(data, unadapted))
         )
@@ -387,8 +389,9 @@ class SiteModel:
 
     def _collect_data(self) -> SiteData:
         if self._samples is None:
-            samples = self._state.window.select_valid()
-            self._samples = SampleSet(self._convert_features(samples["features"]), samples["label"])
+            window = self._state.window
+            rows = self._convert_features(window.samples["features"])
+            self._samples = SampleSet(rows, window.samples["label"], window.find_valid_indices())
         # A replayed row would look like a room in which nothing moves.
         unlabelled = remove_repeated_rows(self._state.unlabelled.select_sample())
         return SiteData(

@@ -72,10 +72,6 @@ class SiteData(NamedTuple):
     max_count: int
 
     @property
-    def rows(self) -> Rows:
-        return self.samples.rows
-
-    @property
     def labels(self) -> Integers:
         return self.samples.labels
 
@@ -156,10 +152,10 @@ def validate_blends(data: SiteData) -> Validation:
         return Validation()
     # As in service, the classifier adapts to the rows that it counts and to those before them.
     training = data._replace(
-        samples=SampleSet(data.rows[:-held_out_count], data.labels[:-held_out_count]),
-        unlabelled=data.rows[-_MAX_VALIDATION_ROW_COUNT:],
+        samples=data.samples.select(slice(-held_out_count)),
+        unlabelled=data.samples.get_rows(slice(-_MAX_VALIDATION_ROW_COUNT, None)),
     )
-    rows, labels = data.rows[-held_out_count:], data.labels[-held_out_count:]
+    rows, labels = training.unlabelled[-held_out_count:], data.labels[-held_out_count:]
     local = fit_classifier(training._replace(history=None))
     local_errors, shared_errors = (
         np.abs(classifier.estimate_counts(rows)[0] - labels)
@@ -176,8 +172,8 @@ class _ScaledSite:
     """A site's samples and blends in the classifier's coordinates."""
 
     def __init__(self, data: SiteData) -> None:
-        latest = data.history.latest.means if data.history else np.empty((0, data.rows.shape[1]))
-        scaler = fit_scaler(data.rows, data.unlabelled, latest)
+        latest = data.history.latest.means if data.history else np.empty(data.unlabelled[:0].shape)
+        scaler = fit_scaler(data.samples.get_rows(), data.unlabelled, latest)
         self._data, self.scaler = data, scaler
         self._own, self._ages, self._scatter, self._occupied_scatter = data.samples.summarize(
             scaler
@@ -222,7 +218,7 @@ class _ScaledSite:
     def detect_move(self) -> bool:
         unlabelled = self._data.unlabelled
         # A gain multiplies magnitudes, and adds to decibels.
-        level = compute_quantiles(self._data.rows[-MOVE_ROW_COUNT:], 0.5)
+        level = compute_quantiles(self._data.samples.get_rows(slice(-MOVE_ROW_COUNT, None)), 0.5)
         gains = self.scaler.scale_differences(np.array([level, np.ones_like(level)]), level)
         rows, origin = self.scaler.scale_rows(unlabelled), self._own.means.mean(axis=0)
         return is_other_room(rows, origin, self.compute_curve(), self.noise_scales, gains)
@@ -296,7 +292,7 @@ class _ScaledSite:
         if not self._scatter.row_count:
             return np.full(len(self.scaler.scales), 1e-6)
         samples, unlabelled = self._data.samples, self._data.unlabelled
-        has_more_samples = len(samples.rows) >= len(unlabelled)
+        has_more_samples = len(samples.labels) >= len(unlabelled)
         is_sparse = samples.is_sparse if has_more_samples else find_sparse_columns(unlabelled)
         is_sparse = is_sparse[self.scaler.is_used]
         variances = np.square(self.noise_scales * self.scaler.scales)

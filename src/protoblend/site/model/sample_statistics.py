@@ -30,26 +30,37 @@ class SampleSummary(NamedTuple):
 
 
 class SampleSet:
-    """Immutable samples in time order. No result depends on the order of calls."""
+    """The samples `indices` of `rows`, in time order. No result depends on the order of calls."""
 
-    def __init__(self, rows: Rows, labels: Integers) -> None:
-        self.rows, self.labels = rows, labels
+    def __init__(self, rows: Rows, labels: Integers, indices: Integers) -> None:
+        self._rows, self._all_labels, self._indices = rows, labels, indices
+        self.labels = labels[indices]
         # By `FeatureScaler.is_logarithmic`: a scaler of the samples' range, and its summary.
         self._summaries: dict[bool, tuple[FeatureScaler, SampleSummary]] = {}
 
+    def select(self, selection: slice) -> "SampleSet":
+        return SampleSet(self._rows, self._all_labels, self._indices[selection])
+
+    def get_rows(self, selection: slice | Booleans = slice(None)) -> Rows:
+        """Return the selected rows: a view if they are consecutive, and else a copy."""
+        indices = self._indices[selection]
+        if len(indices) and (np.diff(indices) == 1).all():
+            return self._rows[indices[0] : indices[-1] + 1]
+        return self._rows[indices]
+
     @functools.cached_property
     def is_sparse(self) -> Booleans:
-        return find_sparse_columns(self.rows)
+        return find_sparse_columns(self.get_rows())
 
     @functools.cached_property
     def class_means(self) -> Floats:
         """The mean row of each class that has a sample."""
-        classes = (self.rows[self.labels == label] for label in np.unique(self.labels))
+        classes = (self.get_rows(self.labels == label) for label in np.unique(self.labels))
         return np.array([rows.mean(axis=0, dtype=np.float64) for rows in classes])
 
     def summarize(self, scaler: FeatureScaler) -> SampleSummary:
-        """Return the summary of `scaler.scale_rows(rows)`."""
-        if not len(self.rows) or scaler.has_outliers(self._extremes):
+        """Return the summary of `scaler.scale_rows(get_rows())`."""
+        if not len(self.labels) or scaler.has_outliers(self._extremes):
             return self._compute_summary(scaler)
         # Without outliers, two scalers differ by an affine map of each feature.
         if scaler.is_logarithmic not in self._summaries:
@@ -67,7 +78,8 @@ class SampleSet:
 
     @functools.cached_property
     def _extremes(self) -> Rows:
-        return np.array([self.rows.min(axis=0), self.rows.max(axis=0)])
+        rows = self.get_rows()
+        return np.array([rows.min(axis=0), rows.max(axis=0)])
 
     def _compute_summary(self, scaler: FeatureScaler) -> SampleSummary:
         groups, ages = _group_samples(self.labels)
@@ -78,7 +90,7 @@ class SampleSet:
         scatters = 2 * [Scatter(np.zeros(2 * means.shape[1:], np.float32), 0)]
         is_empty = keys % CLASS_COUNT == 0
         for key, mean, part in zip(keys, means, is_empty.tolist(), strict=True):
-            rows = scaler.scale_rows(self.rows[groups == key])
+            rows = scaler.scale_rows(self.get_rows(groups == key))
             mean[:] = rows.mean(axis=0)
             rows -= mean
             pending[part].append(rows.astype(np.float32))

@@ -106,14 +106,13 @@ class SampleWindow(NamedTuple):
         retired = [renamed.get(digest, digest) for digest in self.retired_digests.tolist()]
         return SampleWindow(samples, digests, np.array(retired, np.int64))
 
-    def select_valid(self) -> NDArray[np.void]:
-        """Return the samples that are neither superseded nor corrupt, in time order if known."""
+    def find_valid_indices(self) -> Integers:
+        """Index the samples that are neither superseded nor corrupt, in time order if known."""
         is_valid: Booleans = (self.samples["status"] != _SUPERSEDED) & ~self._find_corrupt()
         indices = np.flatnonzero(is_valid)
         if not np.isnan(times := self.samples["time"][indices]).any():
             indices = indices[np.argsort(times, kind="stable")]
-        is_unchanged = np.array_equal(indices, np.arange(len(self.samples)))
-        return self.samples if is_unchanged else self.samples[indices]
+        return indices
 
     def select_published(self) -> NDArray[np.void]:
         """Return the complete blocks of valid original samples. Prototypes depend on no others."""
