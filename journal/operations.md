@@ -119,3 +119,9 @@ alternating runs on a busy machine:
 
 Most of the rest is importing aiohttp and Typer. `http.client` would save the first, but a blocking
 request in a thread cannot be cancelled, and the load driver shares this client.
+
+## What was checked of the deployment files
+
+Both systemd units pass `systemd-analyze verify`, and the Compose file passes `docker compose config`.
+The Dockerfile's `uv` steps, run outside a container, give a working installation. No unit was run
+under systemd, the image was not built, and the Compose file was not started.
