@@ -92,3 +92,8 @@ A rare class with one faulty holder reaches plain clients unchecked. Under the h
 classes; the kernel does not, because a dropped class would be final for a plain client. In a
 fleet of six unlike sites, the fleet scale is itself a distance between unlike sites, so the kernel
 does not abstain and only the fit to the site limits the harm.
+
+## The FedAPA baseline
+
+`fedapa` was written from summaries of the paper (arXiv 2511.21048), not from its text or code. The
+temperature, the inclusion of the site itself and the padding rule are therefore interpretations.
