@@ -68,6 +68,7 @@ class SiteRunner:
         if "oracle" in methods:
             blends = {**blends, "oracle": _create_oracle_blend(site, self.encoder)}
         local_model, _ = self.train_model(site)
+        models: dict[str, SiteModel] = {}
         for method, counts in result.counts.items():
             blend = blends.get(method) or blends.get(method.removesuffix(UNCALIBRATED_SUFFIX))
             if method == "local" or method.endswith(UNCALIBRATED_SUFFIX):
@@ -75,13 +76,16 @@ class SiteRunner:
             elif method == "ridge" and len(site.train_labels):
                 counts[:] = predict_ridge(site)
             elif method not in ("constant", "ridge"):
-                model = copy.copy(local_model)
+                models[method] = copy.copy(local_model)
                 if blend is not None:
-                    model.apply_blend(blend)
-                intervals = result.intervals[method] = np.zeros((row_count, 2), np.int8)
-                for batch in self._feed_test_rows(model, site):
-                    estimates = model.estimate_counts(site.test_features[batch])
-                    counts[batch], intervals[batch, 0], intervals[batch, 1] = estimates
+                    models[method].apply_blend(blend)
+                result.intervals[method] = np.zeros((row_count, 2), np.int8)
+        # Copies that take each batch in turn share their fit without a blend.
+        for batches in zip(*(self._feed_test_rows(m, site) for m in models.values()), strict=True):
+            for (method, model), batch in zip(models.items(), batches, strict=True):
+                counts, intervals = result.counts[method], result.intervals[method]
+                estimates = model.estimate_counts(site.test_features[batch])
+                counts[batch], intervals[batch, 0], intervals[batch, 1] = estimates
         return result
 
     def _feed_test_rows(self, model: SiteModel, site: SiteData) -> Iterator[slice]:

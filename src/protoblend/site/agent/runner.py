@@ -51,7 +51,7 @@ def run_agent(
                 processor.has_unsaved_samples = False
             except StateError:
                 next_save_time = time.monotonic() + SAVE_RETRY_SECONDS
-        output.writelines(lines)
+        output.write("".join(lines))
         output.flush()
     site.stop()
     try:

@@ -9,13 +9,14 @@ means, so errors do not accumulate. Nothing here reaches a prototype.
 """
 
 import functools
+import weakref
 from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.site.model.arrays import Floats, Rows, compute_softmax
+from protoblend.site.model.arrays import Floats, Rows, compute_quantiles, compute_softmax
 from protoblend.site.model.calibration import CLASS_KERNELS, CLASS_POSITIONS
 from protoblend.site.model.classifier import Discriminant
 from protoblend.site.model.empty_room import EmptyRoom, compute_empty_evidence, find_empty_room
@@ -61,6 +62,8 @@ _PERSISTENCE_GRID = np.array([0, 0.2, 0.4, 0.5, 0.6, 0.7, 0.8, 0.85, 0.9, 0.95, 
 _PERSISTENCE_EXPONENT = 1.35
 _MIN_LIKELIHOOD = 1e-4
 
+Adaptation = tuple[Discriminant, EmptyRoom | None]
+
 
 class LabelledModel(NamedTuple):
     """Estimates from a site's labels and blend, in the classifier's coordinates."""
@@ -87,7 +90,7 @@ def fit_discriminant(model: LabelledModel) -> Discriminant:
     return labelled.build_discriminant(_UNADAPTED_SHARPNESS if has_noise else _NOISELESS_SHARPNESS)
 
 
-def adapt_discriminant(model: LabelledModel, rows: Floats) -> tuple[Discriminant, EmptyRoom | None]:
+def adapt_discriminant(model: LabelledModel, rows: Floats) -> Adaptation:
     """Return the discriminant after adaptation to `rows`, which are in time order."""
     mixture, current, empty_room = _start_mixture(model, rows)
     scatter = model.occupied_scatter if empty_room else model.scatter
@@ -136,22 +139,23 @@ class _Geometry:
         """`discriminants` are those of `means` plus any offset, if they are known."""
         self.means, self.metric, self.prior = means, metric, prior
         self.center = prior @ means
+        self._centered = means - self.center
         if discriminants is None:
-            discriminants = metric.compute_discriminants(means - self.center)
+            discriminants = metric.compute_discriminants(self._centered)
         self.discriminants: Floats = discriminants - prior @ discriminants
         # `[class, class]`: the inner products of the centered means.
-        self.products = self.discriminants @ (means - self.center).T
+        self.products = self.discriminants @ self._centered.T
 
     @functools.cached_property
     def noise_level(self) -> float:
         """The variance of the noise along the curve, in whitened units."""
-        squares = np.diag(self.products)
+        squares = self.products.diagonal()
         noise = self.metric.compute_noise_variances(self.discriminants, squares)
         return float((self.prior @ noise + 1e-12) / (self.prior @ squares + 1e-12))
 
     def build_discriminant(self, sharpness: float) -> Discriminant:
         factor = sharpness / self.noise_level**_LEVEL_EXPONENT
-        biases = -factor * (self.discriminants @ self.center + np.diag(self.products) / 2)
+        biases = -factor * (self.discriminants @ self.center + self.products.diagonal() / 2)
         return Discriminant(self.means, factor * self.discriminants, biases + np.log(self.prior))
 
     def compute_log_likelihood(self, rows: Floats) -> float:
@@ -187,7 +191,7 @@ class _Geometry:
         """
         system = covariance @ self.products + (variance + 1e-3) * np.eye(len(covariance))
         frequency_errors = np.linalg.solve(system, covariance @ (self.discriminants @ residual))
-        return np.asarray(residual - frequency_errors @ (self.means - self.center))
+        return np.asarray(residual - frequency_errors @ self._centered)
 
 
 class _Mixture:
@@ -206,7 +210,10 @@ class _Mixture:
                 _replace_empty_share(prior, 0)
             )
         self._prior = prior
-        self._assignments = np.tile(prior, (len(rows), 1))
+        self._set_assignments(np.tile(prior, (len(rows), 1)))
+        self._offset_variances: weakref.WeakKeyDictionary[_Geometry, float] = (
+            weakref.WeakKeyDictionary()
+        )
         # The probability that a row keeps the count of the row before it, beyond chance.
         self._persistence = 0.0
         # From 0 to 1: how far the rows show a variety of counts.
@@ -221,10 +228,10 @@ class _Mixture:
         axis, variance = labelled.compute_count_axis()
         share = np.var(self._rows @ axis) / (variance + 1e-30)
         self._variety = min(share / _FULL_VARIANCE_SHARE, 1.0) ** 2
-        self.assign_runs(self._shift_means(labelled, self._prior, covariance))
+        self.assign_runs(self._shift_geometry(labelled, covariance))
         run_count = len(self._rows) * (1 - self._persistence)
         self._variety *= min(run_count / _FULL_RUN_COUNT, 1.0) ** 2
-        return self._shift_means(labelled, self._prior, covariance)
+        return self._shift_geometry(labelled, covariance)
 
     def assign_runs(self, current: _Geometry) -> None:
         """Assign the rows with a hidden Markov model of each run (Rabiner, 1989)."""
@@ -234,22 +241,21 @@ class _Mixture:
         self._persistence = float(_PERSISTENCE_GRID[evidence.argmax()])
         likelihoods = posteriors / current.prior
         likelihoods = likelihoods / likelihoods.max(axis=1, keepdims=True) + _MIN_LIKELIHOOD
-        self._assignments = _smooth_runs(likelihoods, current.prior, min(self._persistence, 0.9))
+        self._set_assignments(_smooth_runs(likelihoods, current.prior, min(self._persistence, 0.9)))
 
     def fit_offset(self, current: _Geometry, labelled: _Geometry) -> _Geometry:
         """Alternate between assignments and the offset, with the shape of the curve fixed."""
         for _ in range(_OFFSET_STEP_COUNT):
-            self._assignments = compute_softmax(self._compute_logits(current))
-            target = self._align_means(labelled).means
-            means = current.means + self._assignments.mean(axis=0) @ (target - current.means)
+            self._set_assignments(compute_softmax(self._compute_logits(current)))
+            means = current.means + self._shares @ (self._align_means(labelled) - current.means)
             frequencies = self._estimate_frequencies(_DECISION_PRIOR_WEIGHT)
             current = _Geometry(means, current.metric, frequencies, current.discriminants)
         return current
 
     def update_means(self, labelled: _Geometry, uncertainty: Floats) -> _Geometry:
         """Return the posterior means. Gain and drift leave the rows' overall mean unchanged."""
-        means = self._align_means(labelled).means
-        counts, sums = self._assignments.sum(axis=0), self._assignments.T @ self._rows
+        means = self._align_means(labelled)
+        counts, sums = self._shares * len(self._rows), self._assignments.T @ self._rows
         centering = np.eye(len(counts)) - counts / counts.sum()
         shape, weights = centering @ means, centering @ labelled.discriminants
         gain = np.vdot(weights, sums - counts[:, None] * means) / (
@@ -270,11 +276,14 @@ class _Mixture:
         residuals -= residuals.sum(axis=0) / max(len(residuals), 1)
         return residuals
 
+    def _set_assignments(self, assignments: Floats) -> None:
+        self._assignments = assignments
+        self._shares: Floats = assignments.sum(axis=0) / len(assignments)
+
     def _compute_logits(self, current: _Geometry) -> Floats:
-        discriminant = current.build_discriminant(_ASSIGNMENT_SHARPNESS)
-        logits = self._rows @ discriminant.weights.T + discriminant.biases
-        logits[:, 0] += self._evidence
-        return np.asarray(logits)
+        return current.build_discriminant(_ASSIGNMENT_SHARPNESS).compute_logits(
+            self._rows, self._evidence
+        )
 
     def _count_independent_rows(self) -> float:
         # The exponent would be 1 if only the count persisted, but the noise does too.
@@ -282,22 +291,25 @@ class _Mixture:
         return float(len(self._rows) * share**_PERSISTENCE_EXPONENT)
 
     def _estimate_frequencies(self, prior_weight: float) -> Floats:
-        counts = self._count_independent_rows() * self._assignments.mean(axis=0)
+        counts = self._count_independent_rows() * self._shares
         counts += prior_weight * self._prior
         return np.asarray(counts / counts.sum())
 
-    def _align_means(self, labelled: _Geometry) -> _Geometry:
+    def _align_means(self, labelled: _Geometry) -> Floats:
         frequencies = self._estimate_frequencies(_OFFSET_PRIOR_WEIGHT)
         concentration = _MIN_CONCENTRATION + self._count_independent_rows()
         return self._shift_means(labelled, frequencies, self._covariance / concentration)
 
-    def _shift_means(self, labelled: _Geometry, frequencies: Floats, spread: Floats) -> _Geometry:
-        variance = self._variety * labelled.estimate_offset_variance(self._mean_row)
+    def _shift_geometry(self, labelled: _Geometry, spread: Floats) -> _Geometry:
+        means = self._shift_means(labelled, self._prior, spread)
+        return _Geometry(means, labelled.metric, self._prior, labelled.discriminants)
+
+    def _shift_means(self, labelled: _Geometry, frequencies: Floats, spread: Floats) -> Floats:
+        if labelled not in self._offset_variances:
+            self._offset_variances[labelled] = labelled.estimate_offset_variance(self._mean_row)
+        variance = self._variety * self._offset_variances[labelled]
         residual = self._mean_row - frequencies @ labelled.means
-        offset = labelled.shrink_offset(residual, spread, variance)
-        return _Geometry(
-            labelled.means + offset, labelled.metric, self._prior, labelled.discriminants
-        )
+        return labelled.means + labelled.shrink_offset(residual, spread, variance)
 
 
 def _compute_covariance(probabilities: Floats) -> Floats:
@@ -314,7 +326,7 @@ def _compute_occupancy_contrast(prior: Floats) -> Floats:
 
 
 def _is_skewed(positions: Floats) -> bool:
-    low, median, high = np.quantile(positions, [0.03, 0.5, 0.97])
+    low, median, high = compute_quantiles(positions[:, None], [0.03, 0.5, 0.97])[:, 0]
     return bool(high - median > _MIN_SKEW_RATIO * (median - low))
 
 

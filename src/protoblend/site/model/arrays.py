@@ -11,6 +11,8 @@ Booleans = NDArray[np.bool_]
 # Rows in either precision, so that a large window needs no copy.
 Rows = NDArray[np.float32] | Floats
 
+_MIN_LOGIT = -50.0
+
 
 class ClassMeans(NamedTuple):
     """Mean rows, each with its class and its sample count (for a blend, its support)."""
@@ -52,8 +54,11 @@ def compute_quantiles(rows: Rows, shares: float | list[float]) -> Floats:
 
 
 def compute_softmax(logits: Floats) -> Floats:
-    weights = np.exp(logits - logits.max(axis=-1, keepdims=True))
-    return np.asarray(weights / weights.sum(axis=-1, keepdims=True))
+    weights: Floats = logits - logits.max(axis=-1, keepdims=True)
+    # Subnormal numbers are slow in `exp`, and in every product with its results.
+    np.exp(np.maximum(weights, _MIN_LOGIT, out=weights), out=weights)
+    weights /= weights.sum(axis=-1, keepdims=True)
+    return weights
 
 
 def compute_squared_distances(rows: Floats, others: Floats) -> Floats:

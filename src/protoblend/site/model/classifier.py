@@ -32,6 +32,13 @@ class Discriminant(NamedTuple):
     weights: Floats
     biases: Floats
 
+    def compute_logits(self, rows: Floats, empty_evidence: Floats) -> Floats:
+        """Return `[row, class]` logits in column-major order, which speeds up sums over classes."""
+        logits = self.weights @ rows.T
+        logits += self.biases[:, None]
+        logits[0] += empty_evidence
+        return logits.T
+
 
 class CountClassifier(NamedTuple):
     """Predicts the counts from 0 to `len(discriminant.means) - 1`."""
@@ -76,6 +83,4 @@ class CountClassifier(NamedTuple):
 
     def _compute_logits(self, values: Floats) -> Floats:
         rows = replace_outliers(values)
-        logits = rows @ self.discriminant.weights.T + self.discriminant.biases
-        logits[:, 0] += compute_empty_evidence(self.empty_room, rows)
-        return np.asarray(logits)
+        return self.discriminant.compute_logits(rows, compute_empty_evidence(self.empty_room, rows))

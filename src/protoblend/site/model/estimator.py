@@ -389,9 +389,12 @@ class SiteModel:
 
     def _collect_data(self) -> SiteData:
         if self._samples is None:
-            window = self._state.window
-            rows = self._convert_features(window.samples["features"])
-            self._samples = SampleSet(rows, window.samples["label"], window.find_valid_indices())
+            samples, indices = self._state.window.samples, self._state.window.find_valid_indices()
+            if not _is_invertible(self.encoder):
+                # An encoder may refuse a corrupt sample.
+                samples, indices = samples[indices], np.arange(len(indices))
+            rows = self._convert_features(samples["features"])
+            self._samples = SampleSet(rows, samples["label"].copy(), indices)
         # A replayed row would look like a room in which nothing moves.
         unlabelled = remove_repeated_rows(self._state.unlabelled.select_sample())
         return SiteData(

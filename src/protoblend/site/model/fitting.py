@@ -1,10 +1,16 @@
 """Fits a site's classifier to its samples, its blends and its unlabelled rows."""
 
+import hashlib
 from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.site.model.adaptation import LabelledModel, adapt_discriminant, fit_discriminant
+from protoblend.site.model.adaptation import (
+    Adaptation,
+    LabelledModel,
+    adapt_discriminant,
+    fit_discriminant,
+)
 from protoblend.site.model.arrays import (
     Booleans,
     ClassMeans,
@@ -104,7 +110,15 @@ def fit_classifier(data: SiteData, unadapted: CountClassifier | None = None) -> 
     if start := find_last_change(rows, site.compute_curve(), site.noise_scales):
         del site, rows
         return fit_classifier(data._replace(unlabelled=unlabelled[start:]), unadapted)
-    return CountClassifier(site.scaler, *adapt_discriminant(site.build_model(), rows), unadapted)
+
+    def adapt() -> Adaptation:
+        return adapt_discriminant(site.build_model(), rows)
+
+    if data.history is not None:
+        return CountClassifier(site.scaler, *adapt(), unadapted)
+    # A new blend does not change the classifier without blends.
+    key = hashlib.sha256(np.ascontiguousarray(unlabelled).data).digest(), data.max_count
+    return CountClassifier(site.scaler, *data.samples.adapt_once(key, adapt), unadapted)
 
 
 def pool_classifier(

@@ -66,5 +66,5 @@ def _estimate_range_weights(frequencies: Floats, run_counts: Integers) -> Floats
     log_posterior[-1] = np.log(_FULL_RANGE_PROBABILITY)
     totals = np.cumsum(frequencies)
     log_posterior -= run_counts.sum() * np.log(totals)
-    posterior = compute_softmax(np.where(is_possible, log_posterior, -np.inf))
+    posterior = compute_softmax(np.where(is_possible, log_posterior, -np.inf)) * is_possible
     return np.asarray(np.cumsum((posterior / totals)[::-1])[::-1])

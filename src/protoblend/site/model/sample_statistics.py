@@ -1,12 +1,14 @@
 """The statistics of a site's valid samples, which every fit to the same samples shares."""
 
 import functools
+from collections.abc import Callable, Hashable
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.site.model.adaptation import Adaptation
 from protoblend.site.model.arrays import Booleans, ClassMeans, Floats, Integers, Rows
 from protoblend.site.model.features import FeatureScaler, find_sparse_columns
 from protoblend.site.model.noise import Scatter
@@ -37,6 +39,15 @@ class SampleSet:
         self.labels = labels[indices]
         # By `FeatureScaler.is_logarithmic`: a scaler of the samples' range, and its summary.
         self._summaries: dict[bool, tuple[FeatureScaler, SampleSummary]] = {}
+        self._adaptations: dict[Hashable, Adaptation] = {}
+
+    def adapt_once(self, key: Hashable, adapt: Callable[[], Adaptation]) -> Adaptation:
+        """Return `adapt()`, or the result of the previous call if that had the same `key`."""
+        adaptation = self._adaptations.get(key)
+        if adaptation is None:
+            self._adaptations.clear()
+            adaptation = self._adaptations[key] = adapt()
+        return adaptation
 
     def select(self, selection: slice) -> "SampleSet":
         return SampleSet(self._rows, self._all_labels, self._indices[selection])
