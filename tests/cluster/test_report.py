@@ -127,7 +127,11 @@ async def test_summaries_survive_a_lost_disk_and_a_restore(local, api, tmp_path)
         await run_round(new_api)
         assert get_report(new_api)["round_count"] == ROUND_COUNT + 2
 
-        # In an empty round, silent sites keep their cohorts, and the visits stay listed.
+        # In an empty round after a restart, silent sites keep their cohorts, and the visits stay
+        # listed.
+        restored.stop()
+        restored.start()
+        restored.wait_until_ready()
         empty_round = new_api.close_round()
         await wait_until(lambda: get_report(new_api)["newest_round"] == empty_round)
         first_visit, *other_visits = report["labelling_visits"]

@@ -5,15 +5,18 @@ once this node has computed its blends, and takes the event loop for about a mil
 """
 
 import asyncio
+import contextlib
 import math
 import time
-from collections.abc import AsyncIterator, Callable
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable, Container, Iterable
 
 from protoblend.commit_log.commands import RecordOutcomes
 from protoblend.node.compute.scheduler import Scheduler
 from protoblend.node.monitoring.report.tallies import RoundTallies
 from protoblend.node.monitoring.report.visits import VisitPlanner
 from protoblend.node.monitoring.site_tags import get_cohort
+from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.uploads import Upload, decode_canonical
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
@@ -50,6 +53,8 @@ class OutcomeRecorder:
         self._plan_time = -math.inf
         # The cohort of each site's last summarized upload, unless its enrollment has the same one.
         self._reported_cohorts: dict[str, tuple[str, str]] = {}
+        # The newest round that `_reported_cohorts` includes.
+        self._summarized_round = 0
 
     async def record_outcomes(self) -> None:
         state = self._follower.state
@@ -82,6 +87,8 @@ class OutcomeRecorder:
                     is_shared = not site.revoked and site_id not in state.excluded_sites
                     tallies.add_site(cohort, upload.tags, has_labels=bool(upload.classes))
                     planner.add_site(site_id, cohort, upload, is_shared=is_shared)
+        if self._summarized_round != round_number - 1:
+            await self._load_reported_cohorts(sites)
         async for silent_sites in iterate_batches(sites.items(), _SILENT_SITES_PER_BATCH):
             for site_id, site in silent_sites:
                 if site_id in self._reported_cohorts:
@@ -90,7 +97,7 @@ class OutcomeRecorder:
                     cohort = get_cohort({}, state.cohorts[site.cohort_index])
                 if not site.revoked:
                     tallies.add_silent_site(cohort)
-        self._reported_cohorts = reported_cohorts
+        self._reported_cohorts, self._summarized_round = reported_cohorts, round_number
         period = await asyncio.to_thread(tallies.build_period, round_number, closed_at)
         if period.compute_total().participating_count > _MAX_SITE_COUNT_PLANNED_EVERY_ROUND:
             if time.monotonic() - self._plan_time < _PLAN_INTERVAL_SECONDS:
@@ -98,15 +105,38 @@ class OutcomeRecorder:
             self._plan_time = time.monotonic()
         return RecordOutcomes(period=period, visits=await asyncio.to_thread(planner.plan_visits))
 
-    async def _read_uploads(self, round_number: int) -> AsyncIterator[list[tuple[str, Upload]]]:
-        """Yield the round's effective uploads in batches, from memory if it is the live round."""
+    async def _load_reported_cohorts(self, site_ids: Iterable[str]) -> None:
+        """Read the sites' cohorts from latest uploads that this node did not summarize."""
+        state = self._follower.state
+        sites_by_round: dict[int, set[str]] = defaultdict(set)
+        async for batch in iterate_batches(site_ids, _SILENT_SITES_PER_BATCH):
+            for site_id in batch:
+                sites_by_round[state.latest_rounds.get(site_id, 0)].add(site_id)
+        for round_number, round_sites in sites_by_round.items():
+            if round_number <= self._summarized_round or round_number < state.oldest_upload_round:
+                continue
+            # A site whose upload cannot be read counts in its enrolled cohort.
+            with contextlib.suppress(ProblemError):
+                async for uploads in self._read_stored_uploads(round_number, round_sites):
+                    for site_id, upload in uploads:
+                        if (site := state.sites.get(site_id)) is not None:
+                            enrolled = state.cohorts[site.cohort_index]
+                            self._reported_cohorts[site_id] = get_cohort(upload.tags, enrolled)
+
+    def _read_uploads(self, round_number: int) -> AsyncIterator[list[tuple[str, Upload]]]:
+        """Return the round's effective uploads in batches, from memory if it is the live round."""
         job = self._scheduler.get_live_job()
         if job is not None and job.round == round_number and (data := job.data) is not None:
-            async for uploads in iterate_batches(data.uploads.items(), _UPLOADS_PER_BATCH):
-                yield uploads
-            return
+            return iterate_batches(data.uploads.items(), _UPLOADS_PER_BATCH)
+        return self._read_stored_uploads(round_number)
+
+    async def _read_stored_uploads(
+        self, round_number: int, site_ids: Container[str] | None = None
+    ) -> AsyncIterator[list[tuple[str, Upload]]]:
+        """Yield the effective uploads of `site_ids`, or of every site, in batches."""
         key = SegmentKey("uploads", round_number)
         digests = (await self._archive.get_manifest(round_number)).iterate_effective_digests()
         async for batch in iterate_batches(digests, _UPLOADS_PER_BATCH):
-            records = await self._replicator.read(key, {digest for _, digest in batch})
-            yield [(site_id, decode_canonical(records[digest])) for site_id, digest in batch]
+            if selected := [item for item in batch if site_ids is None or item[0] in site_ids]:
+                records = await self._replicator.read(key, {digest for _, digest in selected})
+                yield [(site, decode_canonical(records[digest])) for site, digest in selected]
