@@ -50,7 +50,7 @@ async def compare_layouts(directory):
     bundle = load_node_bundle(cluster.get_bundle_directory(node.name))
     peer_urls = {node.name: node.format_url(node.etcd_peer_port)}
     process = EtcdProcess(bundle, bundle.data_directory, peer_urls, is_new=True)
-    connector = aiohttp.TCPConnector(ssl=NodeTls(bundle).peer_client)
+    connector = aiohttp.TCPConnector(ssl=NodeTls(bundle).node_client)
     try:
         async with aiohttp.ClientSession(connector=connector) as session:
             client = EtcdClient(session, lambda: [node.format_url(node.etcd_client_port)])

@@ -23,7 +23,7 @@ async def etcd_client(start_cluster):
     bundle = load_node_bundle(cluster.get_bundle_directory(node.name))
     peer_urls = {node.name: node.format_url(node.etcd_peer_port)}
     process = EtcdProcess(bundle, bundle.data_directory, peer_urls, is_new=True)
-    connector = aiohttp.TCPConnector(ssl=NodeTls(bundle).peer_client)
+    connector = aiohttp.TCPConnector(ssl=NodeTls(bundle).node_client)
     async with aiohttp.ClientSession(connector=connector) as session:
         # Nothing listens on the node's own port, so every test also covers failover.
         urls = [node.url, node.format_url(node.etcd_client_port)]

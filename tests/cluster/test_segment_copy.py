@@ -1,4 +1,4 @@
-"""The peer route for segment ranges. A rejoin would hide its failure by fetching single records."""
+"""The node route for segment ranges. A rejoin would hide its failure by fetching single records."""
 
 import aiohttp
 
@@ -18,7 +18,7 @@ async def test_a_round_is_copied_from_a_running_node(embedded_cluster, tmp_path)
     answers = [api.put_upload(site, key.number, n, create_upload_body(n + 1.0)) for n in range(3)]
     digests = {bytes.fromhex(answer.message["digest"]) for answer in answers}
     store = SegmentStore(tmp_path)
-    context = NodeTls(load_node_bundle(cluster.get_bundle_directory("node1"))).peer_client
+    context = NodeTls(load_node_bundle(cluster.get_bundle_directory("node1"))).node_client
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context)) as session:
         peers = NodeClient(session, cluster.config.cluster_id)
         copier = SegmentCopier(create_replica("copy", store), peers, lambda: cluster.nodes)

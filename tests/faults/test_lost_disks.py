@@ -147,7 +147,7 @@ async def test_nodes_are_killed_during_a_rejoin(create_cluster, node_count, step
 
 @pytest.mark.fault_matrix
 async def test_a_stale_member_answers_a_rejoining_member(create_cluster):
-    """A new etcd member reads its identifier from the peer with the lowest URL. That peer has
+    """A new etcd member reads its identifier from the member with the lowest URL. That member has
     missed the replacement, so it gives out the identifier of the removed member.
     """
     cluster = await create_cluster(5, has_proxies=True)

@@ -41,7 +41,7 @@ async def open_etcd_client(cluster):
     tls = NodeTls(load_node_bundle(cluster.local.cluster.get_bundle_directory(nodes[0].name)))
     urls = [node.format_url(node.etcd_client_port) for node in nodes]
     async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=tls.peer_client)
+        connector=aiohttp.TCPConnector(ssl=tls.node_client)
     ) as session:
         yield EtcdClient(session, lambda: urls)
 

@@ -22,7 +22,7 @@ def list_segment_numbers(cluster, name, kind):
 async def test_node_is_down_across_compaction(create_cluster, node_count, fault, is_wiped):
     cluster = await create_cluster(node_count, upload_retention_rounds=UPLOAD_RETENTION_ROUNDS)
     async with run_load(cluster) as load:
-        victim, witness = await cluster.choose_nodes("leader", 2)
+        victim, observer = await cluster.choose_nodes("leader", 2)
         await load.wait_for_full_round()
         async with PROCESS_FAULTS[fault](cluster, victim):
             missed_round = await load.get_open_round()
@@ -30,9 +30,9 @@ async def test_node_is_down_across_compaction(create_cluster, node_count, fault,
             if is_wiped:
                 await cluster.damage_disk(victim, "empty")
             await wait_until(
-                lambda: min(list_segment_numbers(cluster, witness, "uploads")) > missed_round
+                lambda: min(list_segment_numbers(cluster, observer, "uploads")) > missed_round
             )
-            assert min(list_segment_numbers(cluster, witness, "checkpoint")) > known_checkpoint
+            assert min(list_segment_numbers(cluster, observer, "checkpoint")) > known_checkpoint
         await verify_recovery(cluster, load, victim)
         await wait_until(
             lambda: min(list_segment_numbers(cluster, victim, "uploads")) > missed_round

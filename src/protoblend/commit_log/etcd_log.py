@@ -98,7 +98,7 @@ class EtcdLog:
         self._entry_prefix = prefix + b"entries/"
         self._key_range = {"key": prefix, "range_end": prefix + b"\xff"}
         # The members that have reported a revision that wrote none of these keys.
-        self._gap_witnesses: dict[int, set[int]] = {}
+        self._gap_reporters: dict[int, set[int]] = {}
 
     async def append(self, entry: bytes, after_index: int) -> LogPage:
         key = self._writer_prefix + b"%d" % (next(self._append_numbers) % self._get_key_count())
@@ -206,8 +206,8 @@ class EtcdLog:
             _verify_items(result.get_items().values())
             gaps = set(revisions).difference(result.get_items())
             for revision in gaps:
-                self._gap_witnesses.setdefault(revision, set()).add(result.header.member_id)
-            if unconfirmed := [gap for gap in gaps if len(self._gap_witnesses[gap]) < 2]:
+                self._gap_reporters.setdefault(revision, set()).add(result.header.member_id)
+            if unconfirmed := [gap for gap in gaps if len(self._gap_reporters[gap]) < 2]:
                 raise UnavailableError(f"an etcd member lacks revision {unconfirmed[0]}")
 
         ranges = [self._create_range(revision=at, min_mod_revision=at) for at in revisions]

@@ -10,15 +10,15 @@ from protoblend.config.node import NodeBundle
 class NodeTls:
     def __init__(self, bundle: NodeBundle) -> None:
         files = bundle.config.files
-        self.peer_server = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        self.peer_server.verify_mode = ssl.CERT_REQUIRED
-        self.peer_client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self.node_server = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        self.node_server.verify_mode = ssl.CERT_REQUIRED
+        self.node_client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         names = files.node_certificate, files.node_key, files.ca_certificate
         self._key_pairs = [
             # The front ends use this one. Loading it here reports an unusable file once.
             load_public_key_pair(bundle),
-            KeyPairContext(self.peer_server, *map(bundle.resolve_path, names)),
-            KeyPairContext(self.peer_client, *map(bundle.resolve_path, names)),
+            KeyPairContext(self.node_server, *map(bundle.resolve_path, names)),
+            KeyPairContext(self.node_client, *map(bundle.resolve_path, names)),
         ]
         self._bundle = bundle
         # The certificate generation that other nodes must present, or None for any.

@@ -38,13 +38,13 @@ class Heartbeat(msgspec.Struct, kw_only=True):
     disk: DiskReport | None = None
     # Why the node cannot store uploads.
     disk_failure: str | None = None
-    live_peers: list[NodeAddress] = []
+    live_nodes: list[NodeAddress] = msgspec.field(default_factory=list, name="live_peers")
     # The newest that the node supports. A node of level 1 omits the field.
     versions: Versions = Versions()
 
 
 @dataclass
-class Peer:
+class RemoteNode:
     address: NodeAddress
     # Monotonic times: of the discovery, and of sending and receiving the last answered heartbeat.
     discovered_time: float
@@ -73,7 +73,7 @@ class FailureDetector:
         get_stall_seconds: Callable[[], float] = lambda: 0.0,
     ) -> None:
         self._get_stall_seconds = get_stall_seconds
-        self.peers: dict[str, Peer] = {}
+        self.nodes: dict[str, RemoteNode] = {}
         self._own_address = own_address
         self._client = client
         self._create_heartbeat = create_heartbeat
@@ -82,43 +82,43 @@ class FailureDetector:
     async def send_heartbeats(self) -> None:
         aggregators = self._list_aggregators()
         aggregator_names = {address.name for address in aggregators}
-        self._discover_peers(aggregators)
-        for name, peer in list(self.peers.items()):
-            silence_seconds = time.monotonic() - max(peer.discovered_time, peer.response_time)
+        self._discover_nodes(aggregators)
+        for name, node in list(self.nodes.items()):
+            silence_seconds = time.monotonic() - max(node.discovered_time, node.response_time)
             if silence_seconds > _FORGET_TIMEOUT_SECONDS and name not in aggregator_names:
-                del self.peers[name]
-            elif not peer.is_exchanging:
-                peer.is_exchanging = True
-                spawn_task(self._exchange(peer))
+                del self.nodes[name]
+            elif not node.is_exchanging:
+                node.is_exchanging = True
+                spawn_task(self._exchange_heartbeat(node))
 
     async def answer_heartbeat(self, sender: NodeAddress) -> Heartbeat:
-        self._discover_peers([sender])
-        if sender.name in self.peers:
-            self.peers[sender.name].address = sender
+        self._discover_nodes([sender])
+        if sender.name in self.nodes:
+            self.nodes[sender.name].address = sender
         heartbeat = self._create_heartbeat()
-        heartbeat.live_peers = self.list_live_nodes()
+        heartbeat.live_nodes = self.list_live_nodes()
         return heartbeat
 
     def list_live_nodes(self) -> list[NodeAddress]:
         """Return aggregators first, and among them the most recently heard."""
-        live_peers = [peer for peer in self.peers.values() if peer.is_live]
-        live_peers.sort(key=lambda peer: (peer.address.role != "aggregator", -peer.response_time))
-        return [peer.address for peer in live_peers]
+        live_nodes = [node for node in self.nodes.values() if node.is_live]
+        live_nodes.sort(key=lambda node: (node.address.role != "aggregator", -node.response_time))
+        return [node.address for node in live_nodes]
 
     def count_live_workers(self) -> int:
         """This node is not counted."""
-        return sum(peer.address.role == "worker" and peer.is_live for peer in self.peers.values())
+        return sum(node.address.role == "worker" and node.is_live for node in self.nodes.values())
 
     def get_live_heartbeats(self) -> dict[str, Heartbeat]:
-        beats = {name: peer.get_live_heartbeat() for name, peer in self.peers.items()}
-        return {name: heartbeat for name, heartbeat in beats.items() if heartbeat is not None}
+        heartbeats = {name: node.get_live_heartbeat() for name, node in self.nodes.items()}
+        return {name: heartbeat for name, heartbeat in heartbeats.items() if heartbeat is not None}
 
     def get_disk_reports(self, since_time: float) -> dict[str, DiskReport]:
         """Return the reports of live aggregators that were asked after monotonic `since_time`."""
         return {
             name: heartbeat.disk
             for name, heartbeat in self.get_live_heartbeats().items()
-            if heartbeat.disk is not None and self.peers[name].request_time > since_time
+            if heartbeat.disk is not None and self.nodes[name].request_time > since_time
         }
 
     def get_cluster_time(self, *, is_upper_bound: bool = False) -> float:
@@ -130,38 +130,38 @@ class FailureDetector:
         aggregators = self._list_aggregators()
         clocks = []
         for address in aggregators:
-            peer = self.peers.get(address.name)
+            node = self.nodes.get(address.name)
             if address.name == self._own_address.name:
                 clocks.append(time.time())
-            elif peer is not None and peer.heartbeat is not None:
-                clocks.append(peer.heartbeat.unix_time + time.monotonic() - peer.response_time)
+            elif node is not None and node.heartbeat is not None:
+                clocks.append(node.heartbeat.unix_time + time.monotonic() - node.response_time)
             elif is_upper_bound:
                 clocks.append(math.inf)
         latest_clocks = sorted(clocks, reverse=True)[: get_majority_size(len(aggregators))]
         return min(latest_clocks, default=time.time())
 
-    def _discover_peers(self, addresses: Iterable[NodeAddress]) -> None:
+    def _discover_nodes(self, addresses: Iterable[NodeAddress]) -> None:
         for address in addresses:
-            if address.name != self._own_address.name and address.name not in self.peers:
-                self.peers[address.name] = Peer(address, time.monotonic())
+            if address.name != self._own_address.name and address.name not in self.nodes:
+                self.nodes[address.name] = RemoteNode(address, time.monotonic())
 
-    async def _exchange(self, peer: Peer) -> None:
+    async def _exchange_heartbeat(self, node: RemoteNode) -> None:
         request_time = time.monotonic()
         timeout_seconds = max(LIVENESS_TIMEOUT_SECONDS, self._get_stall_seconds())
         try:
             heartbeat = await self._client.call(
-                peer.address,
+                node.address,
                 "heartbeat",
                 self._own_address,
                 Heartbeat,
                 timeout_seconds,
             )
-            if heartbeat.address.name == peer.address.name:
-                peer.heartbeat, peer.timeout_seconds = heartbeat, timeout_seconds
-                peer.request_time, peer.response_time = request_time, time.monotonic()
-                self._discover_peers(heartbeat.live_peers)
+            if heartbeat.address.name == node.address.name:
+                node.heartbeat, node.timeout_seconds = heartbeat, timeout_seconds
+                node.request_time, node.response_time = request_time, time.monotonic()
+                self._discover_nodes(heartbeat.live_nodes)
         except ProblemError:
             # A node that refuses the connection is not merely stalled.
-            peer.timeout_seconds = LIVENESS_TIMEOUT_SECONDS
+            node.timeout_seconds = LIVENESS_TIMEOUT_SECONDS
         finally:
-            peer.is_exchanging = False
+            node.is_exchanging = False

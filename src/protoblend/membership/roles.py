@@ -199,20 +199,20 @@ class AggregatorRole(Role):
         members = EtcdMembers(etcd, address)
         self._name = address.name
         self._heartbeats = heartbeats
-        self._keeper = DiskStateRecorder(disk, address.name, heartbeats, follower)
+        self._recorder = DiskStateRecorder(disk, address.name, heartbeats, follower)
         self._admission = Admission(address, follower, heartbeats, repairer, members)
         log = EtcdLog(etcd, bundle.config.cluster_id, address.name)
         self._supervisor = Supervisor(
-            bundle, self._keeper, heartbeats, log, members, self._admission
+            bundle, self._recorder, heartbeats, log, members, self._admission
         )
         self._monitor = MemberMonitor(members, log, checkpointer)
         self._probe = DiskProbe(bundle.data_directory, bundle.config.min_free_disk_bytes)
 
     async def start(self) -> list[Loop]:
         find_etcd_program(self._bundle)
-        await self._keeper.load_disk()
+        await self._recorder.load_disk()
         return [
-            run_periodically(self._keeper.save_progress, _PROGRESS_INTERVAL_SECONDS),
+            run_periodically(self._recorder.save_progress, _PROGRESS_INTERVAL_SECONDS),
             run_periodically(self._supervisor.supervise_member, _SUPERVISION_INTERVAL_SECONDS),
             run_periodically(self._reconcile_membership, _RECONCILE_INTERVAL_SECONDS),
             run_periodically(self._monitor.check_member, MONITOR_INTERVAL_SECONDS),
@@ -226,7 +226,7 @@ class AggregatorRole(Role):
         return self._probe.get_failure()
 
     def get_disk_id(self) -> str | None:
-        return self._keeper.get_disk_id()
+        return self._recorder.get_disk_id()
 
     def get_waiting_reason(self) -> str | None:
         state = self._follower.current_state
@@ -238,19 +238,19 @@ class AggregatorRole(Role):
         return None
 
     def get_disk_report(self) -> DiskReport | None:
-        return self._keeper.get_report()
+        return self._recorder.get_report()
 
     def is_etcd_leader(self) -> bool:
-        return self._keeper.is_disk_trusted and self._monitor.is_leader
+        return self._recorder.is_disk_trusted and self._monitor.is_leader
 
     def _list_known_aggregators(self) -> list[NodeAddress]:
         return self._supervisor.list_known_aggregators()
 
     async def _reconcile_membership(self) -> None:
-        if not self._keeper.is_disk_trusted:
+        if not self._recorder.is_disk_trusted:
             return
-        record = self._keeper.disk.record
-        known = record.peer_progress | {self._name: record.progress}
+        record = self._recorder.disk.record
+        known = record.progress_by_node | {self._name: record.progress}
         if all(node.name in known for node in self._bundle.config.aggregators):
             disk_ids = {name: progress.disk_id for name, progress in known.items()}
             await self._initialize_cluster(disk_ids, self._heartbeats.get_cluster_time())

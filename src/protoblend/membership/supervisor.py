@@ -35,7 +35,7 @@ class Supervisor:
     def __init__(
         self,
         bundle: NodeBundle,
-        keeper: DiskStateRecorder,
+        recorder: DiskStateRecorder,
         heartbeats: FailureDetector,
         log: EtcdLog,
         members: EtcdMembers,
@@ -44,7 +44,7 @@ class Supervisor:
         # What the node waits for, or None while its member runs on a trusted disk.
         self.waiting_reason: str | None = "reading the disk"
         self._bundle = bundle
-        self._keeper = keeper
+        self._recorder = recorder
         self._heartbeats = heartbeats
         self._log = log
         self._members = members
@@ -53,24 +53,24 @@ class Supervisor:
         self._admission_time = time.monotonic() - _ADMISSION_INTERVAL_SECONDS
 
     def list_known_aggregators(self) -> list[NodeAddress]:
-        return self._keeper.disk.record.voters or self._bundle.config.aggregators
+        return self._recorder.disk.record.voters or self._bundle.config.aggregators
 
     async def supervise_member(self) -> None:
         """Make one attempt to start the member, and return when it has stopped."""
-        if self._keeper.status is None:
-            await self._keeper.load_disk()
+        if self._recorder.status is None:
+            await self._recorder.load_disk()
         # Let every reachable aggregator answer, not only the quickest majority.
-        answer_time = self._keeper.loaded_time + 2 * HEARTBEAT_INTERVAL_SECONDS
+        answer_time = self._recorder.loaded_time + 2 * HEARTBEAT_INTERVAL_SECONDS
         await asyncio.sleep(answer_time - time.monotonic())
         if self._admission.is_removed():
             self._set_waiting_reason("this node was removed from the cluster; stop it")
             return
-        action, reason = self._decide()
+        action, reason = self._decide_start()
         if action is Action.WAIT:
             self._set_waiting_reason(reason)
         elif action is Action.INVALIDATE:
             logger.warning("the disk is behind: %s", reason)
-            await self._keeper.invalidate_disk()
+            await self._recorder.invalidate_disk()
         elif action is Action.REJOIN:
             await self._rejoin(reason)
         else:
@@ -90,8 +90,8 @@ class Supervisor:
                 f"but the cluster runs etcd {_format_version(version)}; install that version"
             )
 
-    def _decide(self) -> Decision:
-        own = self._keeper.get_report()
+    def _decide_start(self) -> Decision:
+        own = self._recorder.get_report()
         if own is None:
             return Decision(Action.WAIT, "reading the disk")
         name = self._bundle.config.node.name
@@ -99,7 +99,7 @@ class Supervisor:
         if own.status == "intact":
             # The node may have stopped before its admission finished.
             names.add(name)
-        reports = self._heartbeats.get_disk_reports(self._keeper.loaded_time)
+        reports = self._heartbeats.get_disk_reports(self._recorder.loaded_time)
         decision = decide_start(name, own, sorted(names), reports)
         is_crashing = self._crash_count >= _MAX_CRASH_COUNT
         if decision.action is Action.START and is_crashing and self._admission.has_quorum():
@@ -112,18 +112,18 @@ class Supervisor:
         # Each admission makes the commits in flight start again, so a failing node must pause.
         await asyncio.sleep(self._admission_time + _ADMISSION_INTERVAL_SECONDS - time.monotonic())
         try:
-            await self._keeper.verify_writable()
+            await self._recorder.verify_writable()
             await self._verify_program()
             disk_epoch = await self._admission.begin_admission(disk_id)
         except (ProblemError, OSError, ConfigError) as error:
             self._set_waiting_reason(f"{reason}; waiting to rejoin: {error}")
             return
         self._admission_time = time.monotonic()
-        await self._keeper.invalidate_disk(Progress(disk_id, disk_epoch))
+        await self._recorder.invalidate_disk(Progress(disk_id, disk_epoch))
         self._crash_count = 0
         self._set_waiting_reason(f"{reason}; rejoining: fetching the retained data")
         await self._admission.backfill()
-        await asyncio.to_thread(self._keeper.disk.delete_etcd_state)
+        await asyncio.to_thread(self._recorder.disk.delete_etcd_state)
         learner_id, peer_urls = await self._members.replace_own_member()
         await self._run_member(peer_urls, is_new=False, learner_id=learner_id)
 
@@ -132,29 +132,29 @@ class Supervisor:
     ) -> None:
         """A new learner's disk stays `lost` until the member answers as `learner_id`.
 
-        etcd reads its identifier from any peer. A stale one gives out that of the removed member,
+        etcd reads its identifier from any member. A stale one gives out that of the removed member,
         and a WAL with it can never join.
         """
-        keeper = self._keeper
+        recorder = self._recorder
         start_time = time.monotonic()
-        process = EtcdProcess(self._bundle, keeper.disk.etcd_directory, peer_urls, is_new=is_new)
+        process = EtcdProcess(self._bundle, recorder.disk.etcd_directory, peer_urls, is_new=is_new)
         watchdog = asyncio.create_task(self._wait_until_member_hangs())
         filler = asyncio.create_task(self._write_while_learner(learner_id))
         try:
             while (exit_status := process.get_exit_status()) is None:
-                if keeper.status is None or watchdog.done() or process.is_outdated():
+                if recorder.status is None or watchdog.done() or process.is_outdated():
                     break
                 if learner_id is not None and learner_id == await self._get_member_id():
                     learner_id = None
-                if learner_id is None and not keeper.is_disk_trusted and keeper.disk.has_wal():
-                    await keeper.trust_disk()
-                    self.waiting_reason = None if keeper.is_disk_trusted else self.waiting_reason
+                if learner_id is None and not recorder.is_disk_trusted and recorder.disk.has_wal():
+                    await recorder.trust_disk()
+                    self.waiting_reason = None if recorder.is_disk_trusted else self.waiting_reason
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
             self.waiting_reason = self.waiting_reason or "the etcd member is restarting"
         finally:
             watchdog.cancel()
             filler.cancel()
-            keeper.distrust_disk()
+            recorder.distrust_disk()
             await process.stop()
         # A negative status is a signal from outside, which says nothing about the files.
         if exit_status is None or exit_status < 0:

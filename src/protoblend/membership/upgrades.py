@@ -40,7 +40,7 @@ class Upgrader:
         own_heartbeat = self._create_heartbeat()
         heartbeats = self._heartbeats.get_live_heartbeats()
         heartbeats[own_heartbeat.address.name] = own_heartbeat
-        names |= heartbeats.keys() | self._heartbeats.peers.keys()
+        names |= heartbeats.keys() | self._heartbeats.nodes.keys()
         names -= {*self._removed_names, *state.membership.removed_names}
         names |= state.membership.all_voters.keys()
         return ClusterVersions(

@@ -62,7 +62,7 @@ async def _serve(bundle: NodeBundle) -> None:
         gc.freeze()
 
     async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=tls.peer_client, limit=0, keepalive_timeout=60),
+        connector=aiohttp.TCPConnector(ssl=tls.node_client, limit=0, keepalive_timeout=60),
         timeout=aiohttp.ClientTimeout(),
         cookie_jar=aiohttp.DummyCookieJar(),
         skip_auto_headers=("Accept-Encoding", "User-Agent"),

@@ -67,13 +67,12 @@ class Node:
         self.bundle = bundle
         self.config = config
         self.name = config.node.name
-        self.started_at = time.time()
         self.metrics = Metrics()
 
-        self.peers = NodeClient(session, config.cluster_id)
+        self.client = NodeClient(session, config.cluster_id)
         self.heartbeats = FailureDetector(
             config.node,
-            self.peers,
+            self.client,
             self.create_heartbeat,
             lambda: self.role.list_aggregators(),
             self._get_stall_seconds,
@@ -87,7 +86,7 @@ class Node:
             buffer,
             lambda: self.role.get_disk_id(),
         )
-        self.replicator = Replicator(replica, self.peers, self.heartbeats.list_live_nodes)
+        self.replicator = Replicator(replica, self.client, self.heartbeats.list_live_nodes)
         etcd = EtcdClient(session, self._list_etcd_urls, self._get_stall_seconds)
         self.follower = LogFollower(
             EtcdLog(etcd, config.cluster_id, self.name, self.heartbeats.count_live_workers)
@@ -98,7 +97,7 @@ class Node:
         )
         self.reader = RecordReader(self.follower, self.replicator)
         self.archive = ReceiptArchive(self.follower, self.reader)
-        copier = SegmentCopier(replica, self.peers, self.heartbeats.list_live_nodes)
+        copier = SegmentCopier(replica, self.client, self.heartbeats.list_live_nodes)
         self.repairer = Repairer(self.follower, self.replicator, self.reader, self.archive, copier)
         self.checkpointer = Checkpointer(
             self.follower, self.replicator, self.archive, self._is_first_aggregator
@@ -148,9 +147,9 @@ class Node:
         self.scheduler = Scheduler(
             self.name, self.follower, self.inputs, self.owners, live_pool, self.metrics
         )
-        old_rounds = BlendRecomputer(self.follower, self.inputs, old_pool, cache)
+        recomputer = BlendRecomputer(self.follower, self.inputs, old_pool, cache)
         self.blends = BlendSource(
-            self.name, self.follower, self.scheduler, old_rounds, self.owners, cache, self.peers
+            self.name, self.follower, self.scheduler, recomputer, self.owners, cache, self.client
         )
         self._delivery = Delivery(
             self.follower,
@@ -292,7 +291,7 @@ class Node:
         return self.name <= min(names, default=self.name)
 
     def _list_etcd_urls(self) -> list[str]:
-        """This node's own member comes first. Live peers cover a changed membership."""
+        """This node's own member comes first. Live nodes cover a changed membership."""
         nodes = [
             self.config.node,
             *self.heartbeats.list_live_nodes(),

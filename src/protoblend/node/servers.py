@@ -47,7 +47,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     )
     registry.register(RoundCollector(follower, heartbeats, node.clock, node.scheduler))
     registry.register(OutcomeCollector(follower))
-    live_nodes = LiveNodes(node.peers, heartbeats.list_live_nodes)
+    live_nodes = LiveNodes(node.client, heartbeats.list_live_nodes)
     activity = Activity(
         status, live_nodes, follower, node.clock, node.scheduler, node.store, node.metrics
     )
@@ -56,9 +56,9 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     report_problems = create_problem_reporter(node.metrics.refusals)
 
     node_routes = create_node_routes(config, replica, heartbeats, node.blends, activity, fleet)
-    node_server = await _create_server(node_routes, [create_caller_check(tls), report_problems])
+    server = await _create_server(node_routes, [create_caller_check(tls), report_problems])
     node_socket = await bind_socket(config.listen_host, config.node.peer_port)
-    Listener(node_socket, node_server, tls.peer_server, _NODE_BUFFER_SIZE_BYTES)
+    Listener(node_socket, server, tls.node_server, _NODE_BUFFER_SIZE_BYTES)
 
     api_routes = Router(node.authenticator, follower).create_routes(
         HealthRoutes(node.get_unready_reason, registry, encode_openapi_document),

@@ -12,7 +12,7 @@ from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 _Response = TypeVar("_Response")
 
 
-def format_peer_path(cluster_id: str, method: str) -> str:
+def format_node_path(cluster_id: str, method: str) -> str:
     """The path names the cluster, so a node of another cluster answers 404."""
     return f"/peer/1/{cluster_id}/{method}"
 
@@ -31,7 +31,7 @@ class NodeClient:
         timeout_seconds: float,
     ) -> _Response:
         """Send `request`, which is a message or its encoding. Raises `ProblemError`."""
-        url = address.format_url(address.peer_port) + format_peer_path(self._cluster_id, method)
+        url = address.format_url(address.peer_port) + format_node_path(self._cluster_id, method)
         body = request if isinstance(request, bytes) else msgspec.msgpack.encode(request)
         try:
             async with (

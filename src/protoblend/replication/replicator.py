@@ -43,10 +43,10 @@ class MissingRecordsError(UnavailableError):
 
 class Replicator:
     def __init__(
-        self, replica: Replica, peers: NodeClient, list_live_nodes: Callable[[], list[NodeAddress]]
+        self, replica: Replica, client: NodeClient, list_live_nodes: Callable[[], list[NodeAddress]]
     ) -> None:
         self.replica = replica
-        self._peers = peers
+        self._client = client
         self._list_live_nodes = list_live_nodes
         self._write_counts: collections.Counter[str] = collections.Counter()
 
@@ -145,7 +145,7 @@ class Replicator:
 
         async def fetch_from(address: NodeAddress) -> None:
             request = ReadRequest(key, list(missing))
-            for payload in await self._peers.call(
+            for payload in await self._client.call(
                 address, "read-records", request, list[bytes], _READ_TIMEOUT_SECONDS
             ):
                 if (digest := compute_digest(payload)) in missing:
@@ -177,7 +177,7 @@ class Replicator:
             raise UnavailableError(f"node {address.name} is behind on writes")
         self._write_counts[address.name] += 1
         try:
-            return await self._peers.call(
+            return await self._client.call(
                 address, "store-records", request, StoreResponse, _WRITE_TIMEOUT_SECONDS
             )
         finally:

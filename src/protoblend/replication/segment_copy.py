@@ -35,10 +35,10 @@ async def read_segment_range(replica: Replica, request: RangeRequest) -> bytes:
 
 class SegmentCopier:
     def __init__(
-        self, replica: Replica, peers: NodeClient, list_live_nodes: Callable[[], list[NodeAddress]]
+        self, replica: Replica, client: NodeClient, list_live_nodes: Callable[[], list[NodeAddress]]
     ) -> None:
         self._replica = replica
-        self._peers = peers
+        self._client = client
         self._list_live_nodes = list_live_nodes
         self._copy_counts: collections.Counter[str] = collections.Counter()
 
@@ -47,10 +47,10 @@ class SegmentCopier:
 
         Stored digests are removed from `missing`. Raises `ProblemError` if the local disk fails.
         """
-        sources = [peer for peer in self._list_live_nodes() if peer.role == "aggregator"]
+        sources = [node for node in self._list_live_nodes() if node.role == "aggregator"]
         while sources and 2 * len(missing) > expected_count:
             # A slow node finishes fewer copies, so it is given fewer.
-            source = min(sources, key=lambda peer: self._copy_counts[peer.name])
+            source = min(sources, key=lambda node: self._copy_counts[node.name])
             sources.remove(source)
             self._copy_counts[source.name] += 1
             try:
@@ -65,7 +65,7 @@ class SegmentCopier:
         offset = 0
         while missing:
             try:
-                content = await self._peers.call(
+                content = await self._client.call(
                     source, "read-segment", RangeRequest(key, offset), bytes, _TIMEOUT_SECONDS
                 )
             except ProblemError:

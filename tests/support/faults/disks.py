@@ -59,7 +59,7 @@ def roll_back_device(directory, copy, generator):
     _create_restore("")(directory, copy, generator)
     disk = Disk(directory, load_node_bundle(directory.parent).config.cluster_id)
     disk.load()
-    disk.advance(disk.record, renew_marks=True)
+    disk.advance(disk.record, renew_sentinels=True)
     assert disk.load()[0] == "intact"
 
 

@@ -113,7 +113,7 @@ class Network:
     async def _open_port(self, node, port):
         context = None
         if port == node.etcd_peer_port:
-            context = self._tls[node.name].peer_server
+            context = self._tls[node.name].node_server
             context.sni_callback = lambda *arguments: self._reject_if_member_is_down(port)
         on_accept = functools.partial(self._connect_to_server, node, port)
         self._servers[port] = await self._loop.create_server(
@@ -134,7 +134,7 @@ class Network:
         client_name, options = self._names_by_host.get(host, node.name), {}
         if certificate := client.transport.get_extra_info("peercert"):
             client_name = dict(itertools.chain(*certificate["subject"]))["commonName"]
-            options = {"ssl": self._tls[client_name].peer_client, "server_hostname": node.host}
+            options = {"ssl": self._tls[client_name].node_client, "server_hostname": node.host}
         connection, direction = (client_name, port), (client_name, node.name)
         await self.wait_for_link(connection, direction)
         if client.transport.is_closing():

@@ -78,7 +78,7 @@ async def test_the_level_rises_only_if_every_node_supports_it(
         state=state, log=SimpleNamespace(list_writers=list_writers), submit_or_raise=submit
     )
     heartbeats = SimpleNamespace(
-        peers=dict.fromkeys(silent_names),
+        nodes=dict.fromkeys(silent_names),
         get_live_heartbeats=lambda: {
             name: SimpleNamespace(versions=versions) for name, versions in live_versions.items()
         },

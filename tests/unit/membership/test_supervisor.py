@@ -37,7 +37,7 @@ class Aggregator:
         self.processes = []
         report = DiskReport("intact", Progress("other"), {})
         heartbeats = Mock(get_disk_reports=lambda since_time: {"node2": report, "node3": report})
-        self.keeper = DiskStateRecorder(self.disk, "node1", heartbeats, Mock(current_state=None))
+        self.recorder = DiskStateRecorder(self.disk, "node1", heartbeats, Mock(current_state=None))
         self.members = AsyncMock()
         self.members.get_cluster_version.return_value = (3, 5)
         self.members.replace_own_member.return_value = (7, {})
@@ -46,7 +46,7 @@ class Aggregator:
         self.admission.begin_admission.return_value = 1
         self.log = AsyncMock()
         self.supervisor = supervisor.Supervisor(
-            bundle, self.keeper, heartbeats, self.log, self.members, self.admission
+            bundle, self.recorder, heartbeats, self.log, self.members, self.admission
         )
         monkeypatch.setattr(supervisor, "EtcdProcess", self._start_process)
         monkeypatch.setattr(
@@ -130,55 +130,55 @@ async def test_crashes_of_an_older_program_do_not_count_once_it_is_replaced(
     node.exit, node.program_version = None, (3, 5)
     node.admission.has_quorum.return_value = True
     start_attempt()
-    await wait_briefly(lambda: node.keeper.get_disk_id() == node.disk_id)
+    await wait_briefly(lambda: node.recorder.get_disk_id() == node.disk_id)
 
 
 async def test_a_rejoin_changes_nothing_until_its_admission_is_committed(node):
-    await node.keeper.load_disk()
-    await node.keeper.invalidate_disk()
+    await node.recorder.load_disk()
+    await node.recorder.invalidate_disk()
     node.admission.begin_admission.side_effect = UnavailableError("no quorum")
     await node.make_attempts(2)
     assert node.disk.has_wal()
-    assert (node.keeper.get_disk_id(), node.disk.record.progress.disk_id) == (None, node.disk_id)
+    assert (node.recorder.get_disk_id(), node.disk.record.progress.disk_id) == (None, node.disk_id)
 
 
 async def test_a_rejoining_disk_takes_writes_during_the_backfill_and_keeps_its_wal(node):
-    await node.keeper.load_disk()
-    await node.keeper.invalidate_disk()
+    await node.recorder.load_disk()
+    await node.recorder.invalidate_disk()
     node.exit = (1, "")
     async with Gate(node.admission, "backfill").hold(node.make_attempts(1)):
-        assert node.keeper.get_disk_id() not in (None, node.disk_id)
+        assert node.recorder.get_disk_id() not in (None, node.disk_id)
         assert node.disk.has_wal()
-        assert not node.keeper.is_disk_trusted
+        assert not node.recorder.is_disk_trusted
 
 
 async def test_a_learner_with_the_identifier_of_the_removed_member_is_not_trusted(
     node, start_attempt
 ):
-    await node.keeper.load_disk()
-    await node.keeper.invalidate_disk()
+    await node.recorder.load_disk()
+    await node.recorder.invalidate_disk()
     node.set_member_id(6)
     start_attempt()
     await wait_briefly(lambda: node.log.write_filler.await_count > 5)
-    assert not node.keeper.is_disk_trusted
+    assert not node.recorder.is_disk_trusted
     node.set_member_id(7)
-    await wait_briefly(lambda: node.keeper.is_disk_trusted)
+    await wait_briefly(lambda: node.recorder.is_disk_trusted)
 
 
 async def test_a_directory_that_is_deleted_in_use_stops_counting_at_once(node, start_attempt):
     attempt = start_attempt()
-    await wait_briefly(lambda: node.keeper.get_disk_id() == node.disk_id)
+    await wait_briefly(lambda: node.recorder.get_disk_id() == node.disk_id)
     shutil.rmtree(node.disk.directory)
-    await node.keeper.save_progress()
-    assert node.keeper.get_disk_id() is None
+    await node.recorder.save_progress()
+    assert node.recorder.get_disk_id() is None
     await attempt
     node.processes[0].stop.assert_awaited_once()
 
 
 async def test_a_directory_that_is_replaced_just_after_its_approval_is_not_trusted(node):
-    async with Gate(node.keeper, "trust_disk").hold(node.make_attempts(1)):
+    async with Gate(node.recorder, "trust_disk").hold(node.make_attempts(1)):
         (node.disk.directory / "progress").unlink()
-        await node.keeper.save_progress()
+        await node.recorder.save_progress()
     assert not (node.disk.directory / "progress").exists()
 
 

@@ -18,7 +18,7 @@ class DiskReport(msgspec.Struct, frozen=True):
 
     status: DiskStatus
     progress: Progress
-    peer_progress: dict[str, Progress]
+    progress_by_node: dict[str, Progress] = msgspec.field(name="peer_progress")
 
 
 class Action(enum.Enum):
@@ -42,8 +42,8 @@ def decide_start(
     """`reports` holds the answers that other aggregators gave after `own` was read from disk."""
     if own.status == "lost":
         return Decision(Action.REJOIN, "the disk is empty, old or damaged")
-    if witness := _find_newer_record(name, own, reports):
-        return Decision(Action.INVALIDATE, f"{witness} knows a newer disk state of this node")
+    if observer := _find_newer_record(name, own, reports):
+        return Decision(Action.INVALIDATE, f"{observer} knows a newer disk state of this node")
     if name not in aggregator_names:
         return Decision(Action.REJOIN, "this node is not an aggregator yet")
     other_names = [other for other in aggregator_names if other != name]
@@ -54,7 +54,7 @@ def decide_start(
         unconfirmed = [
             other
             for other in other_names
-            if other not in reports or name not in reports[other].peer_progress
+            if other not in reports or name not in reports[other].progress_by_node
         ]
         if unconfirmed:
             return Decision(
@@ -88,8 +88,8 @@ def _find_newer_record(
     name: str, report: DiskReport, reports: Mapping[str, DiskReport]
 ) -> str | None:
     """Return an aggregator whose record of `name` is ahead of `report`."""
-    for witness, witness_report in reports.items():
-        recorded = witness_report.peer_progress.get(name)
+    for observer, observer_report in reports.items():
+        recorded = observer_report.progress_by_node.get(name)
         if recorded is not None and report.progress.is_behind(recorded):
-            return witness
+            return observer
     return None

@@ -1,8 +1,8 @@
-"""What a data directory says about its own history, format version 1. Blocking.
+"""A data directory's identity and progress counter, format version 1. Blocking.
 
-A counter rises every second. It is stored beside the segments and beside etcd's WAL, and peers
-keep the highest value that they have heard. Each copy names a mark: a file whose inode and ctime
-no file copy preserves.
+A counter rises every second. It is stored beside the segments and beside etcd's WAL, and other
+nodes keep the highest value that they have received. Each copy names a sentinel: a file whose inode
+and ctime no file copy preserves.
 """
 
 import secrets
@@ -22,11 +22,11 @@ from protoblend.storage.segments import SEGMENT_DIRECTORY
 
 _FORMAT_VERSION = 1
 _PROGRESS_FILE = "progress"
-# A restore that skips unchanged files must find the mark changed too.
-_COUNTS_PER_MARK = 10
+# A restore that skips unchanged files must find the sentinel changed too.
+_COUNTS_PER_SENTINEL = 10
 
 # `new`: has never held etcd state. `lost`: may have forgotten a vote or a write, so must rejoin.
-# `copied`: complete as far as it can tell, but a mark has changed. `intact`: passes every check.
+# `copied`: passes every check, except that a sentinel has changed. `intact`: passes all.
 DiskStatus = Literal["new", "lost", "copied", "intact"]
 
 
@@ -50,7 +50,7 @@ class _SentinelFile(msgspec.Struct, frozen=True):
 class _ProgressFile(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = _FORMAT_VERSION
     progress: Progress
-    mark: _SentinelFile | None = None
+    sentinel: _SentinelFile | None = msgspec.field(default=None, name="mark")
 
 
 class _MemberFile(_ProgressFile, frozen=True):
@@ -60,8 +60,10 @@ class _MemberFile(_ProgressFile, frozen=True):
 class DiskRecord(_ProgressFile, frozen=True):
     cluster_id: str
     phase: Literal["new", "lost", "active"]
-    peer_progress: dict[str, Progress] = {}
-    # The last known aggregators, whom the guard asks before etcd runs.
+    progress_by_node: dict[str, Progress] = msgspec.field(
+        default_factory=dict, name="peer_progress"
+    )
+    # The last known aggregators, which the guard queries before etcd runs.
     voters: list[NodeAddress] = []
 
 
@@ -111,10 +113,10 @@ class Disk:
         if member is None or not verify_wal_position(self._wal_directory, member.wal_position):
             return "lost", "etcd's files are missing or damaged"
         # The member's copy is written first, so a crash can leave it one ahead.
-        lead = member.progress.counter - record.progress.counter
-        if member.progress.disk_id != record.progress.disk_id or lead not in (0, 1):
+        counter_difference = member.progress.counter - record.progress.counter
+        if member.progress.disk_id != record.progress.disk_id or counter_difference not in (0, 1):
             return "lost", "etcd's directory and the segments are from different times"
-        if not self._has_valid_marks():
+        if not self._has_valid_sentinels():
             return "copied", "the files were copied, restored or had their owner changed"
         return "intact", "the disk is intact"
 
@@ -125,18 +127,22 @@ class Disk:
     def is_member_unchanged(self) -> bool:
         """Return whether etcd's directory is the one that was last counted, and not a copy.
 
-        Only the mark's inode is compared, so a `chown` of a running node does not stop it.
+        Only the sentinel's inode is compared, so a `chown` of a running node does not stop it.
         """
         member = self._member_file
         if member is None or _read_file(self._member_directory, _MemberFile) != member:
             return False
-        mark = member.mark and _read_mark(self._member_directory / member.mark.name)
-        return mark is not None and member.mark is not None and mark.inode == member.mark.inode
+        sentinel = member.sentinel and _read_sentinel(self._member_directory / member.sentinel.name)
+        return (
+            sentinel is not None
+            and member.sentinel is not None
+            and sentinel.inode == member.sentinel.inode
+        )
 
-    def _has_valid_marks(self) -> bool:
-        member_mark = self._member_file.mark if self._member_file else None
-        return _verify_mark(self.directory, self.record.mark) and _verify_mark(
-            self._member_directory, member_mark
+    def _has_valid_sentinels(self) -> bool:
+        member_sentinel = self._member_file.sentinel if self._member_file else None
+        return _verify_sentinel(self.directory, self.record.sentinel) and _verify_sentinel(
+            self._member_directory, member_sentinel
         )
 
     def has_wal(self) -> bool:
@@ -146,24 +152,28 @@ class Disk:
         _write_file(self.directory, record)
         self.record = record
 
-    def advance(self, record: DiskRecord, *, renew_marks: bool = False) -> None:
+    def advance(self, record: DiskRecord, *, renew_sentinels: bool = False) -> None:
         """Save `record` as active, with the next counter, in both directories."""
         progress = msgspec.structs.replace(record.progress, counter=record.progress.counter + 1)
         previous = self._member_file
-        renew_marks |= progress.counter % _COUNTS_PER_MARK == 0 or not self._has_valid_marks()
+        renew_sentinels |= (
+            progress.counter % _COUNTS_PER_SENTINEL == 0 or not self._has_valid_sentinels()
+        )
         member = _MemberFile(
             progress=progress,
-            mark=_create_mark(self._member_directory)
-            if renew_marks or previous is None
-            else previous.mark,
+            sentinel=_create_sentinel(self._member_directory)
+            if renew_sentinels or previous is None
+            else previous.sentinel,
             wal_position=find_wal_position(
                 self._wal_directory, previous.wal_position if previous else None
             ),
         )
         _write_file(self._member_directory, member)
         self._member_file = member
-        mark = _create_mark(self.directory) if renew_marks else record.mark
-        self.save(msgspec.structs.replace(record, phase="active", progress=progress, mark=mark))
+        sentinel = _create_sentinel(self.directory) if renew_sentinels else record.sentinel
+        self.save(
+            msgspec.structs.replace(record, phase="active", progress=progress, sentinel=sentinel)
+        )
 
     def delete_etcd_state(self) -> None:
         self._member_file = None
@@ -196,11 +206,11 @@ def _write_file(directory: Path, content: _ProgressFile) -> None:
     body = msgspec.json.encode(content)
     write_file(directory / _PROGRESS_FILE, b"%08x %s" % (zlib.crc32(body), body))
     for path in directory.glob("mark-*"):
-        if content.mark is None or path.name != content.mark.name:
+        if content.sentinel is None or path.name != content.sentinel.name:
             path.unlink(missing_ok=True)
 
 
-def _read_mark(path: Path) -> _SentinelFile | None:
+def _read_sentinel(path: Path) -> _SentinelFile | None:
     try:
         status = path.stat()
     except FileNotFoundError:
@@ -208,12 +218,12 @@ def _read_mark(path: Path) -> _SentinelFile | None:
     return _SentinelFile(path.name, status.st_ino, status.st_ctime_ns)
 
 
-def _create_mark(directory: Path) -> _SentinelFile | None:
+def _create_sentinel(directory: Path) -> _SentinelFile | None:
     path = directory / f"mark-{secrets.token_hex(8)}"
     path.write_bytes(b"")
     sync_path(path)
-    return _read_mark(path)
+    return _read_sentinel(path)
 
 
-def _verify_mark(directory: Path, mark: _SentinelFile | None) -> bool:
-    return mark is not None and _read_mark(directory / mark.name) == mark
+def _verify_sentinel(directory: Path, sentinel: _SentinelFile | None) -> bool:
+    return sentinel is not None and _read_sentinel(directory / sentinel.name) == sentinel

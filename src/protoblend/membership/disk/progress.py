@@ -34,7 +34,7 @@ class DiskStateRecorder:
 
     def get_report(self) -> DiskReport | None:
         record = self.disk.record
-        return self.status and DiskReport(self.status, record.progress, record.peer_progress)
+        return self.status and DiskReport(self.status, record.progress, record.progress_by_node)
 
     def get_disk_id(self) -> str | None:
         """Return the identifier under which writes count toward a quorum, if they do."""
@@ -74,7 +74,7 @@ class DiskStateRecorder:
             if self.status is None:
                 return
             await asyncio.to_thread(
-                self.disk.advance, self._merge_peer_progress(), renew_marks=True
+                self.disk.advance, self._merge_heartbeats(), renew_sentinels=True
             )
             self.status, self.is_disk_trusted = "intact", True
 
@@ -86,8 +86,8 @@ class DiskStateRecorder:
                 logger.error("the data directory was deleted or replaced while in use")
                 self.distrust_disk()
             elif self.is_disk_trusted:
-                await asyncio.to_thread(self.disk.advance, self._merge_peer_progress())
-            elif (record := self._merge_peer_progress()) != self.disk.record:
+                await asyncio.to_thread(self.disk.advance, self._merge_heartbeats())
+            elif (record := self._merge_heartbeats()) != self.disk.record:
                 await asyncio.to_thread(self.disk.save, record)
 
     def _verify_disk(self) -> bool:
@@ -95,20 +95,20 @@ class DiskStateRecorder:
             not self.is_disk_trusted or self.disk.is_member_unchanged()
         )
 
-    def _merge_peer_progress(self) -> DiskRecord:
+    def _merge_heartbeats(self) -> DiskRecord:
         record = self.disk.record
-        known = dict(record.peer_progress)
+        known = dict(record.progress_by_node)
         for name, report in self._heartbeats.get_disk_reports(since_time=0.0).items():
             previous = known.get(name)
             if report.status != "lost" and not (previous and report.progress.is_behind(previous)):
                 known[name] = report.progress
-        record = msgspec.structs.replace(record, peer_progress=known)
+        record = msgspec.structs.replace(record, progress_by_node=known)
         state = self._follower.current_state
         return record if state is None else self._merge_membership(record, state.membership)
 
     def _merge_membership(self, record: DiskRecord, membership: Membership) -> DiskRecord:
         """The commit log overrides heartbeats on which disk a node has."""
-        known, own = dict(record.peer_progress), record.progress
+        known, own = dict(record.progress_by_node), record.progress
         for name, voter in membership.voters.items():
             admitted = Progress(voter.disk_id, voter.disk_epoch)
             if name == self._name:
@@ -117,7 +117,7 @@ class DiskStateRecorder:
             elif name not in known or _is_superseded(known[name], admitted):
                 known[name] = admitted
         voters = [voter.address for voter in membership.voters.values()]
-        return msgspec.structs.replace(record, progress=own, peer_progress=known, voters=voters)
+        return msgspec.structs.replace(record, progress=own, progress_by_node=known, voters=voters)
 
 
 def _is_superseded(known: Progress, admitted: Progress) -> bool:

@@ -29,8 +29,8 @@ class _Request(NamedTuple):
 
 
 class BlendFetcher:
-    def __init__(self, peers: NodeClient) -> None:
-        self._peers = peers
+    def __init__(self, client: NodeClient) -> None:
+        self._client = client
         # A node has a queue for as long as a task drains it.
         self._queues: dict[NodeAddress, list[_Request]] = {}
 
@@ -49,7 +49,7 @@ class BlendFetcher:
         try:
             while keys := [request.key for request in queue[:_MAX_BLENDS_PER_CALL]]:
                 try:
-                    blends = await self._peers.call(
+                    blends = await self._client.call(
                         address, "read-blends", keys, list[Blend | None], _TIMEOUT_SECONDS
                     )
                 except ProblemError:

@@ -38,19 +38,19 @@ class BlendSource:
         node_name: str,
         follower: LogFollower,
         scheduler: Scheduler,
-        old_rounds: BlendRecomputer,
+        recomputer: BlendRecomputer,
         owners: Owners,
         cache: BlendCache,
-        peers: NodeClient,
+        client: NodeClient,
     ) -> None:
         self._node_name = node_name
         self._follower = follower
         self._scheduler = scheduler
-        self._old_rounds = old_rounds
+        self._recomputer = recomputer
         self._owners = owners
         self._cache = cache
-        self._peers = peers
-        self._fetcher = BlendFetcher(peers)
+        self._client = client
+        self._fetcher = BlendFetcher(client)
         self._retired_use_time = -_RETIRED_IDLE_SECONDS
 
     def request_blend(self, round_number: int, site_id: str) -> asyncio.Future[Blend]:
@@ -84,7 +84,7 @@ class BlendSource:
         job = self._scheduler.start_newest_job()
         if job is not None and job.round == key.round:
             return await job.request_blend(key.site_id)
-        return await self._old_rounds.get_blend(key.round, key.site_id)
+        return await self._recomputer.get_blend(key.round, key.site_id)
 
     async def get_stored_blend(self, key: BlendKey) -> Blend | None:
         """Return the blend if this node need not compute it."""
@@ -107,7 +107,7 @@ class BlendSource:
         # Preparing the live round a second time would double the node's memory.
         if job and job.round == round_number and (prepared := await job.wait_until_prepared()):
             return await asyncio.to_thread(function, prepared)
-        return await self._old_rounds.run_on_round(round_number, function)
+        return await self._recomputer.run_on_round(round_number, function)
 
     async def cache_blends(self, blends: list[Blend]) -> None:
         await asyncio.to_thread(self._cache.put_blends, blends)
@@ -134,6 +134,6 @@ class BlendSource:
         with contextlib.suppress(ProblemError):
             for start in range(0, len(blends), _BLENDS_PER_MESSAGE):
                 batch = blends[start : start + _BLENDS_PER_MESSAGE]
-                await self._peers.call(
+                await self._client.call(
                     address, "cache-blends", batch, type(None), _CACHE_TIMEOUT_SECONDS
                 )

@@ -67,7 +67,7 @@ class StatusReader:
 
     def list_addresses(self) -> list[NodeAddress]:
         """Return every known node, including this one."""
-        return [*(other.address for other in self._heartbeats.peers.values()), self._config.node]
+        return [*(other.address for other in self._heartbeats.nodes.values()), self._config.node]
 
 
 def list_round_summaries(state: ClusterState) -> list[RoundSummary]:

@@ -20,7 +20,7 @@ def disk(tmp_path):
     wal_path.parent.mkdir(parents=True)
     frame = (13 | 0x83 << 56).to_bytes(8, "little") + b"thirteen byte" + bytes(3)
     wal_path.write_bytes(frame * 100 + bytes(4096))
-    disk.advance(disk.record, renew_marks=True)
+    disk.advance(disk.record, renew_sentinels=True)
     return disk
 
 

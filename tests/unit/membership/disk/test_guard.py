@@ -7,8 +7,8 @@ CURRENT = {name: Progress(f"disk-{name}", counter=10) for name in "abc"}
 
 
 def create_report(name, status="intact", progress=None, records=CURRENT):
-    peer_progress = {other: records[other] for other in records if other != name}
-    return DiskReport(status, progress or CURRENT[name], peer_progress)
+    progress_by_node = {other: records[other] for other in records if other != name}
+    return DiskReport(status, progress or CURRENT[name], progress_by_node)
 
 
 def decide(own, **reports):
@@ -38,9 +38,9 @@ def test_a_normal_restart_needs_only_a_majority():
 @pytest.mark.parametrize(
     "recorded", [Progress("disk-a", counter=11), Progress("other"), Progress("later", disk_epoch=1)]
 )
-def test_one_witness_invalidates_an_old_disk(recorded):
-    witness = create_report("c", records={"a": recorded})
-    assert decide(create_report("a"), b=create_report("b"), c=witness) is Action.INVALIDATE
+def test_one_newer_record_invalidates_an_old_disk(recorded):
+    observer = create_report("c", records={"a": recorded})
+    assert decide(create_report("a"), b=create_report("b"), c=observer) is Action.INVALIDATE
 
 
 def test_a_peer_that_missed_a_rejoin_does_not_invalidate_the_new_disk():

@@ -17,7 +17,7 @@ from protoblend.node.monitoring.dashboard.activity import Activity
 from protoblend.node.monitoring.dashboard.fleet import Fleet
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend
-from protoblend.replication.node_client import format_peer_path
+from protoblend.replication.node_client import format_node_path
 from protoblend.replication.replica import ReadRequest, Replica, StoreRequest
 from protoblend.replication.segment_copy import RangeRequest, read_segment_range
 
@@ -45,7 +45,7 @@ def create_node_routes(
             body = await request.content.read()
             return create_msgpack_response(await answer(decoder.decode(body)))
 
-        return web.post(format_peer_path(config.cluster_id, method), handle_call)
+        return web.post(format_node_path(config.cluster_id, method), handle_call)
 
     return [
         create_route("heartbeat", NodeAddress, heartbeats.answer_heartbeat),
