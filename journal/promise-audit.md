@@ -39,7 +39,7 @@ the promise with its test.
 | Each token opens only its routes; a deleted or excluded site is nobody's peer | api, sites | `test_roles.py`, `test_site_isolation.py`, `test_credentials.py` |
 | Limits of size, rate and time | api | `test_http_limits.py` |
 | Any node serves any site behind a load balancer | load-balancers | `test_load_balancer.py` |
-| No blend returns one site's prototypes, and no upload isolates a sample | security | `tests/unit/aggregation/test_privacy.py`, `tests/unit/site/model/` |
+| No blend returns one site's prototypes, and no upload isolates a sample | security | `tests/unit/aggregation/peer/test_privacy.py`, `tests/unit/site/model/` |
 
 ## Gaps in the checker's evidence
 

@@ -58,7 +58,9 @@ def measure_scenarios(
         if name == "six_sites":
             fleet_seeds = range(seeds[0], seeds[0] + _SIX_SITE_FLEET_COUNT)
         pool = evaluate_fleets(generator, name, fleet_seeds, process_count)
-        results = [*_report_small_fleets(pool)] if name == "six_sites" else [*_report(pool, name)]
+        results = (
+            [*_report_small_fleets(pool)] if name == "six_sites" else [*_report_results(pool, name)]
+        )
         if name == "standard":
             standard = pool
         if name == "faulty" and standard:
@@ -81,7 +83,7 @@ def measure_without_adaptation(
         yield Result(f"{name}, unadapted: MAE of none, peer", f"{maes}; {harm:.1%} of sites worse")
 
 
-def _report(pool: PooledSites, name: str) -> Iterator[Result]:
+def _report_results(pool: PooledSites, name: str) -> Iterator[Result]:
     maes = [pool.get_maes(method)[pool.is_healthy].mean() for method in _MAIN_METHODS]
     yield Result(f"MAE of {', '.join(_MAIN_METHODS)}", ", ".join(f"{mae:.3f}" for mae in maes))
     has_target = SCENARIOS[name].train_sample_range[1] <= 200

@@ -50,7 +50,7 @@ def test_readme_commands_run_the_minimal_site(tmp_path):
     assert "\n[0 1 2 3]\n" in run_page_commands("README.md", tmp_path)
 
 
-def test_node_client_completes_a_round(local, tmp_path):
+def test_nodejs_example_completes_a_round(local, tmp_path):
     (tmp_path / "upload.json").write_text(json.dumps(VECTOR["upload"]))
     command = ["node", ROOT / "examples/node_client.mjs", "upload.json"]
     result = json.loads(run_example(local, "javascript", command, tmp_path))

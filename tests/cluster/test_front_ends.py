@@ -137,15 +137,15 @@ def test_a_revocation_reaches_every_front_end_and_waiting_poll(api, site, connec
 async def test_a_lost_front_end_costs_only_its_own_connections_and_is_replaced(
     local, api, connections, signal_number
 ):
-    (victim_pid, victim), (_, survivor) = connections.items()
+    (faulty_node_pid, faulty_node), (_, survivor) = connections.items()
     restart_count = read_metric(api, "protoblend_front_end_restarts_total")
-    os.kill(victim_pid, signal_number)
+    os.kill(faulty_node_pid, signal_number)
     assert survivor.get_status() == 200
     assert api.send_request("GET", "/readyz").status == 200
     with pytest.raises(OSError):  # noqa: PT011
-        victim.get_status()
-    await wait_until(lambda: len(set(list_front_ends(local)) - {victim_pid}) == 2)
-    assert not is_process_alive(victim_pid)
+        faulty_node.get_status()
+    await wait_until(lambda: len(set(list_front_ends(local)) - {faulty_node_pid}) == 2)
+    assert not is_process_alive(faulty_node_pid)
     assert read_metric(api, "protoblend_front_end_restarts_total") == restart_count + 1
 
 

@@ -1,7 +1,7 @@
 """Fault tests run real node processes under load, and check what the sites saw.
 
 A quick subset runs by default. `pytest tests/faults -m ""` runs the whole matrix. The variable
-FAULT_SEED selects other victims, damage and traffic.
+FAULT_SEED selects other faulty_nodes, damage and traffic.
 """
 
 import contextlib

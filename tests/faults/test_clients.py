@@ -132,9 +132,9 @@ async def test_buses_reconnect_at_once(create_cluster, client, fault):
             run_load(cluster, scenario="storm", plain_fraction=float(client == "plain"), **options)
         )
         if fault != "no-fault":
-            victims = await cluster.choose_nodes("leader")
+            faulty_nodes = await cluster.choose_nodes("leader")
             await load.wait_for_first_close()
-            await stack.enter_async_context(PROCESS_FAULTS[fault](cluster, *victims))
+            await stack.enter_async_context(PROCESS_FAULTS[fault](cluster, *faulty_nodes))
         await load.wait_for_full_round()
     assert load.report.reconnect_to_blend.count == load.report.reconnect_to_receipt.count > 50
     assert client == "sdk" or load.report.refusal_counts["round_closed"] > 500

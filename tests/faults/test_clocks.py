@@ -28,13 +28,13 @@ async def test_clocks_are_stepped_and_corrected(create_cluster, node_count, dire
     cluster = await create_cluster(node_count)
     count = {"minority": node_count // 2, "majority": node_count // 2 + 1, "all": node_count}[scope]
     async with run_load(cluster) as load:
-        victims = await cluster.choose_nodes("leader", count)
+        faulty_nodes = await cluster.choose_nodes("leader", count)
         await load.wait_for_moment("before-close")
-        for name in victims:
+        for name in faulty_nodes:
             offset_seconds = OFFSETS_SECONDS[direction]
             await cluster.injectors[name].inject_faults(clock_offset_seconds=offset_seconds)
         await require_regular_rounds(load, 2)
-        for name in victims:
+        for name in faulty_nodes:
             cluster.injectors[name].set_faults()
         await require_regular_rounds(load, 2)
 
@@ -42,27 +42,31 @@ async def test_clocks_are_stepped_and_corrected(create_cluster, node_count, dire
 @pytest.mark.fault_matrix
 async def test_cluster_starts_with_three_different_clocks(create_cluster):
     cluster = await create_cluster(start=False)
-    victims = cluster.random.sample(cluster.names, 2)
-    for name, offset_seconds in zip(victims, OFFSETS_SECONDS.values(), strict=True):
+    faulty_nodes = cluster.random.sample(cluster.names, 2)
+    for name, offset_seconds in zip(faulty_nodes, OFFSETS_SECONDS.values(), strict=True):
         cluster.injectors[name].set_faults(clock_offset_seconds=offset_seconds)
     cluster.start_nodes(*cluster.names)
     await cluster.wait_until_ready()
     async with run_load(cluster) as load:
         await require_regular_rounds(load, 1)
-        await cluster.kill_nodes(*cluster.list_others(*victims))
+        await cluster.kill_nodes(*cluster.list_others(*faulty_nodes))
         await require_regular_rounds(load, 3)
-    assert all(cluster.injectors[name].was_triggered("clock_offset_seconds") for name in victims)
+    assert all(
+        cluster.injectors[name].was_triggered("clock_offset_seconds") for name in faulty_nodes
+    )
 
 
 @pytest.mark.parametrize("direction", create_matrix(OFFSETS_SECONDS))
 async def test_node_restarts_with_a_wrong_clock_while_another_is_down(create_cluster, direction):
     cluster = await create_cluster()
     async with run_load(cluster) as load:
-        victim, absent = cluster.random.sample(cluster.names, 2)
+        faulty_node, absent = cluster.random.sample(cluster.names, 2)
         with load.declare_outage():
-            await cluster.kill_nodes(victim, absent)
-            cluster.injectors[victim].set_faults(clock_offset_seconds=OFFSETS_SECONDS[direction])
-            cluster.start_nodes(victim)
+            await cluster.kill_nodes(faulty_node, absent)
+            cluster.injectors[faulty_node].set_faults(
+                clock_offset_seconds=OFFSETS_SECONDS[direction]
+            )
+            cluster.start_nodes(faulty_node)
         await cluster.wait_until_ready()
         await require_regular_rounds(load, 5)
-    assert cluster.injectors[victim].was_triggered("clock_offset_seconds")
+    assert cluster.injectors[faulty_node].was_triggered("clock_offset_seconds")

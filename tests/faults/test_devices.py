@@ -191,8 +191,10 @@ async def test_two_devices_share_an_id(admin, device, tmp_path, caplog):
         await wait_for_upload(admin, device.site_id, lambda u: u.tags[MODE_TAG] != "duplicate")
 
 
-@pytest.mark.parametrize(("fault", "victims"), create_matrix(("kill", "pause"), ("leader", "all")))
-async def test_nodes_fail_under_sites_and_agents(create_cluster, tmp_path, fault, victims):
+@pytest.mark.parametrize(
+    ("fault", "faulty_nodes"), create_matrix(("kill", "pause"), ("leader", "all"))
+)
+async def test_nodes_fail_under_sites_and_agents(create_cluster, tmp_path, fault, faulty_nodes):
     cluster = await create_cluster(round_interval_seconds=ROUND_INTERVAL_SECONDS)
     devices = [
         await enroll_device(cluster.local.cluster, cluster.admin, name, tmp_path / name)
@@ -215,7 +217,7 @@ async def test_nodes_fail_under_sites_and_agents(create_cluster, tmp_path, fault
             site.start()
         await teach_devices()
         await wait_until(lambda: all(site.last_blend for site in sites))
-        names = cluster.names if victims == "all" else await cluster.choose_nodes("leader")
+        names = cluster.names if faulty_nodes == "all" else await cluster.choose_nodes("leader")
         async with PROCESS_FAULTS[fault](cluster, *names):
             await teach_devices()
             await asyncio.sleep(2 * ROUND_INTERVAL_SECONDS)

@@ -41,24 +41,24 @@ def end_faults(cluster):
 async def test_disks_of_a_minority_fail(create_cluster, node_count, fault, role):
     cluster = await create_cluster(node_count)
     async with run_load(cluster, site_count=100) as load:
-        victims = await cluster.choose_nodes(role, node_count // 2)
-        await inject_faults(cluster, victims, **DISK_FAULTS[fault])
+        faulty_nodes = await cluster.choose_nodes(role, node_count // 2)
+        await inject_faults(cluster, faulty_nodes, **DISK_FAULTS[fault])
         for _ in range(2):
             await load.wait_for_full_round()
         end_faults(cluster)
-        for name in victims:
+        for name in faulty_nodes:
             await cluster.wait_for_replica(name)
-        await verify_recovery(cluster, load, *victims)
+        await verify_recovery(cluster, load, *faulty_nodes)
 
 
 @pytest.mark.parametrize(("node_count", "fault"), create_matrix((3, 5), REFUSAL_CODES))
 async def test_disks_of_a_majority_fail(create_cluster, node_count, fault):
     cluster = await create_cluster(node_count)
     async with run_load(cluster, round_interval_seconds=10) as load:
-        victims = cluster.random.sample(cluster.names, node_count // 2 + 1)
-        healthy = cluster.list_others(*victims)
+        faulty_nodes = cluster.random.sample(cluster.names, node_count // 2 + 1)
+        healthy = cluster.list_others(*faulty_nodes)
         with load.declare_outage():
-            await inject_faults(cluster, victims, **DISK_FAULTS[fault])
+            await inject_faults(cluster, faulty_nodes, **DISK_FAULTS[fault])
             round_number = await load.get_open_round()
             await cluster.require_refusal(healthy[0], round_number, REFUSAL_CODES[fault])
             end_faults(cluster)
@@ -81,17 +81,17 @@ async def test_no_file_can_be_written(create_cluster, role):
     """A file size limit of zero makes the kernel fail the writes of the node and of etcd."""
     cluster = await create_cluster()
     async with run_load(cluster) as load:
-        (victim,) = await cluster.choose_nodes(role)
-        node_pid, etcd_pid = cluster.local.get_pid(victim), cluster.get_etcd_pid(victim)
+        (faulty_node,) = await cluster.choose_nodes(role)
+        node_pid, etcd_pid = cluster.local.get_pid(faulty_node), cluster.get_etcd_pid(faulty_node)
         limits = resource.prlimit(node_pid, resource.RLIMIT_FSIZE)
         for pid in (node_pid, etcd_pid):
             resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
-        await wait_until(lambda: cluster.get_etcd_pid(victim) != etcd_pid)
+        await wait_until(lambda: cluster.get_etcd_pid(faulty_node) != etcd_pid)
         for _ in range(3):
             await load.wait_for_full_round()
         resource.prlimit(node_pid, resource.RLIMIT_FSIZE, limits)
-        await cluster.wait_for_replica(victim)
-        await verify_recovery(cluster, load, victim)
+        await cluster.wait_for_replica(faulty_node)
+        await verify_recovery(cluster, load, faulty_node)
 
 
 @pytest.mark.fault_matrix
@@ -99,14 +99,14 @@ async def test_node_that_must_rejoin_cannot_write(create_cluster):
     """Its attempts to rejoin must not starve the commits of the others, whose disks are slow."""
     cluster = await create_cluster()
     async with run_load(cluster) as load:
-        (victim,) = await cluster.choose_nodes("follower")
-        await cluster.kill_nodes(victim)
-        await cluster.damage_disk(victim, "etcd-deleted")
-        await inject_faults(cluster, cluster.list_others(victim), fsync_delay_seconds=0.3)
-        cluster.injectors[victim].set_faults(fsync_error="ENOSPC")
-        cluster.start_nodes(victim)
-        await wait_until(lambda: cluster.injectors[victim].was_triggered("fsync_error"))
+        (faulty_node,) = await cluster.choose_nodes("follower")
+        await cluster.kill_nodes(faulty_node)
+        await cluster.damage_disk(faulty_node, "etcd-deleted")
+        await inject_faults(cluster, cluster.list_others(faulty_node), fsync_delay_seconds=0.3)
+        cluster.injectors[faulty_node].set_faults(fsync_error="ENOSPC")
+        cluster.start_nodes(faulty_node)
+        await wait_until(lambda: cluster.injectors[faulty_node].was_triggered("fsync_error"))
         for _ in range(3):
             await load.wait_for_full_round()
         end_faults(cluster)
-        await verify_recovery(cluster, load, victim)
+        await verify_recovery(cluster, load, faulty_node)

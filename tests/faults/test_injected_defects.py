@@ -27,11 +27,11 @@ def run_failing_load(cluster, **options):
 
 async def test_acknowledgement_before_replication_is_caught(create_cluster):
     cluster = await start_defective_cluster(create_cluster, "early-acknowledgement")
-    victim = cluster.random.choice(cluster.names)
+    faulty_node = cluster.random.choice(cluster.names)
     async with run_failing_load(cluster) as load:
-        await cluster.injectors[victim].inject_faults(defect=True)
+        await cluster.injectors[faulty_node].inject_faults(defect=True)
         await load.wait_for_moment("before-close")
-        await cluster.kill_nodes(victim)
+        await cluster.kill_nodes(faulty_node)
     assert Rule.LOST_UPLOAD in load.report.violation_counts
 
 
@@ -69,10 +69,10 @@ async def test_vote_from_an_empty_disk_is_caught(create_cluster):
     cluster = await start_defective_cluster(create_cluster, "empty-disk-vote")
     async with run_failing_load(cluster) as load:
         with load.declare_outage():
-            victim, _, _, laggards = await isolate_recent_uploads(cluster, load)
-            await cluster.damage_disk(victim, "empty")
-            cluster.injectors[victim].set_faults(defect=True)
-            cluster.start_nodes(victim, *laggards)
-            await wait_until(lambda: cluster.injectors[victim].was_triggered("defect"))
+            faulty_node, _, _, laggards = await isolate_recent_uploads(cluster, load)
+            await cluster.damage_disk(faulty_node, "empty")
+            cluster.injectors[faulty_node].set_faults(defect=True)
+            cluster.start_nodes(faulty_node, *laggards)
+            await wait_until(lambda: cluster.injectors[faulty_node].was_triggered("defect"))
             await cluster.wait_until_ready()
     assert Rule.LOST_UPLOAD in load.report.violation_counts

@@ -25,18 +25,18 @@ REJOIN_STEPS = {"guard": "disk status is new", "backfill": "fetching the retaine
 async def test_minority_restarts_with_damaged_disks(create_cluster, node_count, damage, role):
     cluster = await create_cluster(node_count)
     async with run_load(cluster) as load:
-        victims = await cluster.choose_nodes(role, node_count // 2)
-        copies = [await cluster.copy_data_directory(name) for name in victims]
+        faulty_nodes = await cluster.choose_nodes(role, node_count // 2)
+        copies = [await cluster.copy_data_directory(name) for name in faulty_nodes]
         await load.wait_for_full_round()
         await load.wait_for_moment("before-close")
-        await cluster.kill_nodes(*victims)
-        for name, copy in zip(victims, copies, strict=True):
+        await cluster.kill_nodes(*faulty_nodes)
+        for name, copy in zip(faulty_nodes, copies, strict=True):
             await cluster.damage_disk(name, damage, copy)
-        cluster.start_nodes(*victims)
+        cluster.start_nodes(*faulty_nodes)
         await cluster.wait_until_ready()
-        for name in victims:
+        for name in faulty_nodes:
             await cluster.wait_for_replica(name)
-        await verify_recovery(cluster, load, *victims)
+        await verify_recovery(cluster, load, *faulty_nodes)
 
 
 @pytest.mark.parametrize(
@@ -47,21 +47,21 @@ async def test_minority_restarts_with_damaged_disks(create_cluster, node_count, 
 async def test_disk_is_damaged_while_the_other_holders_are_down(create_cluster, node_count, damage):
     cluster = await create_cluster(node_count)
     async with run_load(cluster) as load:
-        victim, copy, holders, laggards = await isolate_recent_uploads(cluster, load)
+        faulty_node, copy, holders, laggards = await isolate_recent_uploads(cluster, load)
         with load.declare_outage():
-            await cluster.damage_disk(victim, damage, copy)
-            cluster.start_nodes(victim, *laggards)
+            await cluster.damage_disk(faulty_node, damage, copy)
+            cluster.start_nodes(faulty_node, *laggards)
             await wait_until(lambda: all(map(cluster.get_etcd_pid, laggards)))
             deadline = time.monotonic() + OBSERVATION_SECONDS
             while time.monotonic() < deadline:
                 if damage in disks.DAMAGES_TO_VOTES:
                     status = await cluster.admin.get_status(laggards[0], timeout_seconds=30)
-                    assert not status.has_commit_log, f"{victim} voted with a damaged disk"
+                    assert not status.has_commit_log, f"{faulty_node} voted with a damaged disk"
                 await asyncio.sleep(0.2)
             cluster.start_nodes(*holders)
         await cluster.wait_until_ready()
-        await cluster.wait_for_replica(victim)
-        await verify_recovery(cluster, load, victim)
+        await cluster.wait_for_replica(faulty_node)
+        await verify_recovery(cluster, load, faulty_node)
 
 
 @pytest.mark.parametrize(
@@ -76,40 +76,40 @@ async def test_disk_is_damaged_while_the_other_holders_are_down(create_cluster, 
 async def test_disk_of_a_running_node_is_damaged(create_cluster, damage, role, moment):
     cluster = await create_cluster()
     async with run_load(cluster, scenario="burst") as load:
-        (victim,) = await cluster.choose_nodes(role)
-        copy = await cluster.copy_data_directory(victim)
+        (faulty_node,) = await cluster.choose_nodes(role)
+        copy = await cluster.copy_data_directory(faulty_node)
         await load.wait_for_full_round()
-        etcd_pid = cluster.get_etcd_pid(victim)
+        etcd_pid = cluster.get_etcd_pid(faulty_node)
         await load.wait_for_moment(moment)
-        await cluster.damage_disk(victim, damage, copy)
+        await cluster.damage_disk(faulty_node, damage, copy)
         if damage in disks.DAMAGES_TO_VOTES:
-            await wait_until(lambda: cluster.get_etcd_pid(victim) not in (None, etcd_pid))
+            await wait_until(lambda: cluster.get_etcd_pid(faulty_node) not in (None, etcd_pid))
         await load.wait_for_full_round()
-        await verify_recovery(cluster, load, victim)
+        await verify_recovery(cluster, load, faulty_node)
 
 
 @pytest.mark.parametrize(("node_count", "is_killed"), create_matrix((3, 5), (False, True)))
 async def test_disk_is_wiped_during_a_commit(create_cluster, node_count, is_killed):
-    """The victim has stored uploads whose commits still wait for the other nodes' fsync."""
+    """The faulty node has stored uploads whose commits still wait for the other nodes' fsync."""
     cluster = await create_cluster(node_count)
     async with run_load(cluster) as load:
-        victim, *others = cluster.random.sample(cluster.names, node_count)
+        faulty_node, *others = cluster.random.sample(cluster.names, node_count)
         await load.wait_for_full_round()
         for name in others:
             cluster.injectors[name].set_faults(fsync_stall=True)
         await asyncio.sleep(1)
         if is_killed:
-            await cluster.kill_nodes(victim)
-        await cluster.damage_disk(victim, "empty")
+            await cluster.kill_nodes(faulty_node)
+        await cluster.damage_disk(faulty_node, "empty")
         if is_killed:
-            cluster.start_nodes(victim)
+            cluster.start_nodes(faulty_node)
         for name in others:
             assert cluster.injectors[name].was_triggered("fsync_stall")
             cluster.injectors[name].set_faults()
-        await wait_until((cluster.get_data_directory(victim) / "etcd").exists)
+        await wait_until((cluster.get_data_directory(faulty_node) / "etcd").exists)
         await cluster.wait_until_ready()
-        await cluster.wait_for_replica(victim)
-        await verify_recovery(cluster, load, victim)
+        await cluster.wait_for_replica(faulty_node)
+        await verify_recovery(cluster, load, faulty_node)
 
 
 @pytest.mark.parametrize(
@@ -120,29 +120,29 @@ async def test_disk_is_wiped_during_a_commit(create_cluster, node_count, is_kill
 async def test_nodes_are_killed_during_a_rejoin(create_cluster, node_count, step, scope):
     cluster = await create_cluster(node_count)
     async with run_load(cluster) as load:
-        (victim,) = await cluster.choose_nodes("leader")
+        (faulty_node,) = await cluster.choose_nodes("leader")
         await load.wait_for_full_round()
-        await cluster.kill_nodes(victim)
-        await cluster.damage_disk(victim, "empty")
-        line_count = cluster.count_log_lines(victim, REJOIN_STEPS[step])
-        cluster.start_nodes(victim)
+        await cluster.kill_nodes(faulty_node)
+        await cluster.damage_disk(faulty_node, "empty")
+        line_count = cluster.count_log_lines(faulty_node, REJOIN_STEPS[step])
+        cluster.start_nodes(faulty_node)
 
         def has_reached_step():
             if step == "learner":
-                return (cluster.get_data_directory(victim) / "etcd/member/wal").exists()
-            return cluster.count_log_lines(victim, REJOIN_STEPS[step]) > line_count
+                return (cluster.get_data_directory(faulty_node) / "etcd/member/wal").exists()
+            return cluster.count_log_lines(faulty_node, REJOIN_STEPS[step]) > line_count
 
         await wait_until(has_reached_step, interval_seconds=0.005)
         if scope == "joiner":
-            await cluster.kill_nodes(victim)
+            await cluster.kill_nodes(faulty_node)
             await load.wait_for_full_round()
-            cluster.start_nodes(victim)
+            cluster.start_nodes(faulty_node)
         else:
-            names = cluster.names if scope == "all" else cluster.list_others(victim)[:1]
+            names = cluster.names if scope == "all" else cluster.list_others(faulty_node)[:1]
             with load.declare_outage():
                 await cluster.kill_nodes(*names)
                 cluster.start_nodes(*names)
-        await verify_recovery(cluster, load, victim)
+        await verify_recovery(cluster, load, faulty_node)
 
 
 @pytest.mark.fault_matrix
@@ -152,16 +152,16 @@ async def test_a_stale_member_answers_a_rejoining_member(create_cluster):
     """
     cluster = await create_cluster(5, has_proxies=True)
     nodes = sorted(cluster.local.cluster.nodes, key=lambda node: str(node.etcd_peer_port))
-    stale, *others, victim = (node.name for node in nodes)
+    stale, *others, faulty_node = (node.name for node in nodes)
     async with run_load(cluster) as load:
-        await cluster.kill_nodes(victim)
-        await cluster.damage_disk(victim, "empty")
+        await cluster.kill_nodes(faulty_node)
+        await cluster.damage_disk(faulty_node, "empty")
         cluster.network.partition_nodes([stale], others)
-        cluster.start_nodes(victim)
+        cluster.start_nodes(faulty_node)
         # A member exits with status 0 when it learns that its identifier was removed.
-        await wait_until(lambda: cluster.count_log_lines(victim, "stopped (exit status 0)"))
+        await wait_until(lambda: cluster.count_log_lines(faulty_node, "stopped (exit status 0)"))
         cluster.network.heal_links()
-        await verify_recovery(cluster, load, victim)
+        await verify_recovery(cluster, load, faulty_node)
 
 
 @pytest.mark.fault_matrix

@@ -28,15 +28,15 @@ CUTS = {
 async def test_minority_is_cut_off(create_cluster, node_count, cut, role, moment):
     cluster = await create_cluster(node_count, has_proxies=True)
     async with run_load(cluster) as load:
-        victims = await cluster.choose_nodes(role, node_count // 2)
+        faulty_nodes = await cluster.choose_nodes(role, node_count // 2)
         await load.wait_for_moment(moment)
-        CUTS[cut](cluster.network, victims, cluster.list_others(*victims))
+        CUTS[cut](cluster.network, faulty_nodes, cluster.list_others(*faulty_nodes))
         await load.wait_for_full_round()
         if cut == "isolated":
-            await cluster.require_refusal(victims[0], await load.get_open_round())
+            await cluster.require_refusal(faulty_nodes[0], await load.get_open_round())
         assert cluster.network.affected_chunk_count
         cluster.network.heal_links()
-        await verify_recovery(cluster, load, *victims)
+        await verify_recovery(cluster, load, *faulty_nodes)
 
 
 @pytest.mark.parametrize(("node_count", "moment"), create_matrix((3, 5), MOMENTS))

@@ -25,11 +25,11 @@ from tests.support.faults.scenarios import create_matrix, verify_recovery
 async def test_minority_fails(create_cluster, node_count, fault, role, moment):
     cluster = await create_cluster(node_count)
     async with run_load(cluster) as load:
-        victims = await cluster.choose_nodes(role, node_count // 2)
+        faulty_nodes = await cluster.choose_nodes(role, node_count // 2)
         await load.wait_for_moment(moment)
-        async with PROCESS_FAULTS[fault](cluster, *victims):
+        async with PROCESS_FAULTS[fault](cluster, *faulty_nodes):
             await load.wait_for_full_round()
-        await verify_recovery(cluster, load, *victims)
+        await verify_recovery(cluster, load, *faulty_nodes)
 
 
 @pytest.mark.parametrize(
@@ -39,11 +39,11 @@ async def test_minority_fails(create_cluster, node_count, fault, role, moment):
 async def test_majority_fails(create_cluster, node_count, fault, moment):
     cluster = await create_cluster(node_count)
     async with run_load(cluster) as load:
-        victims = cluster.random.sample(cluster.names, node_count // 2 + 1)
+        faulty_nodes = cluster.random.sample(cluster.names, node_count // 2 + 1)
         round_number = await load.wait_for_moment(moment)
         with load.declare_outage():
-            async with PROCESS_FAULTS[fault](cluster, *victims):
-                for name in cluster.list_others(*victims):
+            async with PROCESS_FAULTS[fault](cluster, *faulty_nodes):
+                for name in cluster.list_others(*faulty_nodes):
                     await cluster.require_refusal(name, round_number + 1)
         await cluster.wait_until_ready()
         await load.wait_for_full_round()
@@ -69,13 +69,13 @@ async def test_every_node_fails(create_cluster, node_count, fault, moment):
 async def test_node_restarts_while_a_minority_stays_down(create_cluster, node_count, fault):
     cluster = await create_cluster(node_count)
     async with run_load(cluster) as load:
-        victim, *absent = cluster.random.sample(cluster.names, node_count // 2 + 1)
+        faulty_node, *absent = cluster.random.sample(cluster.names, node_count // 2 + 1)
         await cluster.kill_nodes(*absent)
         await load.wait_for_moment("before-close")
         with load.declare_outage():
-            async with PROCESS_FAULTS[fault](cluster, victim):
+            async with PROCESS_FAULTS[fault](cluster, faulty_node):
                 pass
-        await cluster.wait_until_ready(victim)
+        await cluster.wait_until_ready(faulty_node)
         await load.wait_for_full_round()
 
 
@@ -83,8 +83,8 @@ async def test_node_restarts_while_a_minority_stays_down(create_cluster, node_co
 async def test_hung_etcd_member_is_replaced(create_cluster):
     cluster = await create_cluster()
     async with run_load(cluster) as load:
-        (victim,) = await cluster.choose_nodes("follower")
-        pid = cluster.get_etcd_pid(victim)
-        async with cluster.pause_nodes(victim, node=False):
-            await wait_until(lambda: cluster.get_etcd_pid(victim) not in (None, pid))
-        await verify_recovery(cluster, load, victim)
+        (faulty_node,) = await cluster.choose_nodes("follower")
+        pid = cluster.get_etcd_pid(faulty_node)
+        async with cluster.pause_nodes(faulty_node, node=False):
+            await wait_until(lambda: cluster.get_etcd_pid(faulty_node) not in (None, pid))
+        await verify_recovery(cluster, load, faulty_node)

@@ -61,17 +61,19 @@ def get_wal_inode(cluster, name):
 
 async def test_a_member_without_a_leader_is_unready_and_stops_a_rolling_restart(create_cluster):
     cluster = await create_cluster(has_proxies=True)
-    (victim,) = await cluster.choose_nodes("follower")
+    (faulty_node,) = await cluster.choose_nodes("follower")
     pids = list(map(cluster.local.get_pid, cluster.names))
-    cluster.network.block_connections(cluster.list_others(victim), [victim], ["etcd_peer_port"])
-    # The restart begins while the victim still reports that it is ready.
+    cluster.network.block_connections(
+        cluster.list_others(faulty_node), [faulty_node], ["etcd_peer_port"]
+    )
+    # The restart begins while the faulty node still reports that it is ready.
     result = await asyncio.to_thread(
         run_cli, "cluster", "restart", cluster.local.directory, expected_status=1
     )
     assert "cannot reach a leader" in result.stderr
     assert list(map(cluster.local.get_pid, cluster.names)) == pids
-    await wait_until_unready(cluster, victim, "cannot reach a leader")
-    assert all(map(cluster.local.is_ready, cluster.list_others(victim)))
+    await wait_until_unready(cluster, faulty_node, "cannot reach a leader")
+    assert all(map(cluster.local.is_ready, cluster.list_others(faulty_node)))
     cluster.network.heal_links()
     await cluster.wait_until_ready()
 

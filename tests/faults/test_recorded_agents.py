@@ -22,9 +22,9 @@ async def test_agents_and_tokens_while_a_node_fails(create_cluster, tmp_path, fa
     fleet = AgentFleet(cluster.admin, cluster.local.cluster, tmp_path / "agents", 3, cluster.seed)
     async with run_load(cluster, uploads="mixed") as load, fleet.run_agents():
         await load.wait_for_full_round()
-        victims = await cluster.choose_nodes(role)
+        faulty_nodes = await cluster.choose_nodes(role)
         await load.wait_for_moment("before-close")
-        async with PROCESS_FAULTS[fault](cluster, *victims):
+        async with PROCESS_FAULTS[fault](cluster, *faulty_nodes):
             await fleet.restart_agent(fleet.agents[0])
             await load.wait_for_full_round()
             await fleet.replace_token(fleet.agents[1])
@@ -45,8 +45,8 @@ async def test_a_node_that_missed_a_revocation_commits_no_upload(create_cluster)
     cluster = await create_cluster()
     token = (await cluster.admin.change_sites(["stolen"]))["stolen"]
     round_number = (await cluster.admin.get_current_round()).round
-    victim = cluster.names[-1]
-    async with cluster.open_session(victim) as session:
+    faulty_node = cluster.names[-1]
+    async with cluster.open_session(faulty_node) as session:
 
         async def put_upload(sequence):
             path = format_upload_path("stolen", round_number, sequence)
@@ -54,7 +54,7 @@ async def test_a_node_that_missed_a_revocation_commits_no_upload(create_cluster)
             return (await session.send_request("stolen", token, path, body, 60)).status
 
         assert await put_upload(1) == 201
-        async with cluster.pause_nodes(victim, front_ends=False, etcd=False):
+        async with cluster.pause_nodes(faulty_node, front_ends=False, etcd=False):
             change = {"site_ids": ["stolen"], "action": "revoke"}
             client, url = ApiClient(cluster.local.cluster), cluster.local.cluster.urls[0]
             client.call_admin("POST", "/v1/admin/sites", change, url=url)

@@ -22,18 +22,18 @@ def list_segment_numbers(cluster, name, kind):
 async def test_node_is_down_across_compaction(create_cluster, node_count, fault, is_wiped):
     cluster = await create_cluster(node_count, upload_retention_rounds=UPLOAD_RETENTION_ROUNDS)
     async with run_load(cluster) as load:
-        victim, observer = await cluster.choose_nodes("leader", 2)
+        faulty_node, observer = await cluster.choose_nodes("leader", 2)
         await load.wait_for_full_round()
-        async with PROCESS_FAULTS[fault](cluster, victim):
+        async with PROCESS_FAULTS[fault](cluster, faulty_node):
             missed_round = await load.get_open_round()
-            known_checkpoint = max(list_segment_numbers(cluster, victim, "checkpoint"))
+            known_checkpoint = max(list_segment_numbers(cluster, faulty_node, "checkpoint"))
             if is_wiped:
-                await cluster.damage_disk(victim, "empty")
+                await cluster.damage_disk(faulty_node, "empty")
             await wait_until(
                 lambda: min(list_segment_numbers(cluster, observer, "uploads")) > missed_round
             )
             assert min(list_segment_numbers(cluster, observer, "checkpoint")) > known_checkpoint
-        await verify_recovery(cluster, load, victim)
+        await verify_recovery(cluster, load, faulty_node)
         await wait_until(
-            lambda: min(list_segment_numbers(cluster, victim, "uploads")) > missed_round
+            lambda: min(list_segment_numbers(cluster, faulty_node, "uploads")) > missed_round
         )

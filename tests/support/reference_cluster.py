@@ -131,13 +131,15 @@ class ReferenceCluster:
             self._lost_key = self._lost_key or (round_number, key)
         if self._lost_key != (round_number, key):
             self.uploads[round_number][key] = (digest, upload)
-        return _respond(request, Receipt(key[0], round_number, key[1], digest), 200 + (not stored))
+        return _create_response(
+            request, Receipt(key[0], round_number, key[1], digest), 200 + (not stored)
+        )
 
     async def _get_receipt(self, request):
         round_number, key = _parse_key(request)
         if key not in self.uploads[round_number]:
             raise ProblemError(ErrorCode.RECEIPT_NOT_FOUND, "no receipt")
-        return _respond(
+        return _create_response(
             request, Receipt(key[0], round_number, key[1], self.uploads[round_number][key][0])
         )
 
@@ -159,19 +161,19 @@ class ReferenceCluster:
 
     async def _get_current_round(self, request):
         closes_at = self.records[self.round].closes_at
-        return _respond(
+        return _create_response(
             request, CurrentRound(self.round, closes_at, max(closes_at - time.time(), 0))
         )
 
     async def _change_settings(self, request):
         if request.method == "PATCH":
             self.settings = msgspec.structs.replace(self.settings, **await request.json())
-        return _respond(request, self.settings)
+        return _create_response(request, self.settings)
 
     async def _enroll_sites(self, request):
         if request.method == "GET":
-            return _respond(request, [])
-        return _respond(request, dict.fromkeys((await request.json())["site_ids"], "token"))
+            return _create_response(request, [])
+        return _create_response(request, dict.fromkeys((await request.json())["site_ids"], "token"))
 
     async def _close_round(self, request):
         if int(request.match_info["round"]) == self.round:
@@ -203,7 +205,7 @@ def _choose_media_type(request):
     return MSGPACK_MEDIA_TYPE if is_msgpack else JSON_MEDIA_TYPE
 
 
-def _respond(request, message, status=200):
+def _create_response(request, message, status=200):
     media_type = _choose_media_type(request)
     codec = msgspec.msgpack if media_type == MSGPACK_MEDIA_TYPE else msgspec.json
     return web.Response(body=codec.encode(message), status=status, content_type=media_type)

@@ -33,7 +33,9 @@ class Verification(msgspec.Struct, kw_only=True):
 def verify_export(export: RoundExport, sample_size: int | None = None) -> Verification:
     """Compare recomputed blends with the digests recorded in an export."""
     site_ids = _sample_sites(export.manifest, sample_size)
-    return _compare(export.manifest, export.uploads, site_ids, {"export": export.blend_digests})
+    return _compare_digests(
+        export.manifest, export.uploads, site_ids, {"export": export.blend_digests}
+    )
 
 
 async def verify_round(
@@ -57,7 +59,9 @@ async def verify_round(
     served_digests = await asyncio.gather(
         *(client.get_blend_digests(round_number, site_ids, name) for name in names)
     )
-    result = _compare(manifest, uploads, site_ids, dict(zip(names, served_digests, strict=True)))
+    result = _compare_digests(
+        manifest, uploads, site_ids, dict(zip(names, served_digests, strict=True))
+    )
     result.unchecked_nodes = [node.name for node in nodes if node.name not in names]
     return result
 
@@ -67,7 +71,7 @@ def _sample_sites(manifest: Manifest, sample_size: int | None) -> list[str]:
     return sorted(random.sample(site_ids, min(sample_size or len(site_ids), len(site_ids))))
 
 
-def _compare(
+def _compare_digests(
     manifest: Manifest,
     uploads: Mapping[str, Upload],
     site_ids: list[str],

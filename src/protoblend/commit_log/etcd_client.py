@@ -98,7 +98,7 @@ class EtcdClient:
 
         async def get_version(url: str) -> str:
             return (
-                await self._send(f"{url}/version", None, _Versions, _TIMEOUT_SECONDS)
+                await self._send_request(f"{url}/version", None, _Versions, _TIMEOUT_SECONDS)
             ).etcdcluster
 
         return await call_hedged(get_version, self._get_urls(), self._get_hedge_delay())
@@ -113,9 +113,9 @@ class EtcdClient:
     ) -> _Response:
         """Send one request to one member."""
         body = msgspec.json.encode(request)
-        return await self._send(f"{url}/v3/{path}", body, response_type, timeout_seconds)
+        return await self._send_request(f"{url}/v3/{path}", body, response_type, timeout_seconds)
 
-    async def _send(
+    async def _send_request(
         self, url: str, data: bytes | None, response_type: type[_Response], timeout_seconds: float
     ) -> _Response:
         try:

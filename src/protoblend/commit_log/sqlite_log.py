@@ -45,27 +45,27 @@ class SqliteLog:
             self._connection.execute("INSERT INTO entries (entry) VALUES (?)", (entry,))
             return self._read_page(after_index)
 
-        return await self._run(insert_and_read)
+        return await self._run_operation(insert_and_read)
 
     async def read(self, after_index: int) -> LogPage:
-        return await self._run(lambda: self._read_page(after_index))
+        return await self._run_operation(lambda: self._read_page(after_index))
 
     async def list_writers(self) -> set[str]:
         return set()
 
     async def get_checkpoint(self) -> Checkpoint | None:
-        rows = await self._execute("SELECT log_index, digest FROM checkpoint")
+        rows = await self._execute_statement("SELECT log_index, digest FROM checkpoint")
         return Checkpoint(*rows[0]) if rows else None
 
     async def set_checkpoint(self, checkpoint: Checkpoint) -> None:
-        await self._execute(
+        await self._execute_statement(
             "INSERT INTO checkpoint VALUES (1, ?1, ?2) ON CONFLICT (id) "
             "DO UPDATE SET log_index = ?1, digest = ?2 WHERE log_index < ?1",
             *checkpoint,
         )
 
     async def compact(self, index: int) -> None:
-        await self._execute("DELETE FROM entries WHERE log_index < ?", index)
+        await self._execute_statement("DELETE FROM entries WHERE log_index < ?", index)
 
     def _read_page(self, after_index: int) -> LogPage:
         rows = self._connection.execute(
@@ -80,10 +80,12 @@ class SqliteLog:
             raise CompactedError
         return LogPage({row[0]: row[1] for row in rows}, rows[-1][0], rows[-1][2])
 
-    async def _execute(self, statement: str, *values: object) -> list[tuple[int, bytes]]:
-        return await self._run(lambda: self._connection.execute(statement, values).fetchall())
+    async def _execute_statement(self, statement: str, *values: object) -> list[tuple[int, bytes]]:
+        return await self._run_operation(
+            lambda: self._connection.execute(statement, values).fetchall()
+        )
 
-    async def _run(self, operation: Callable[[], _Result]) -> _Result:
+    async def _run_operation(self, operation: Callable[[], _Result]) -> _Result:
         try:
             return await asyncio.get_running_loop().run_in_executor(self._executor, operation)
         except sqlite3.Error as error:

@@ -35,12 +35,12 @@ def run_node(directory: Path) -> NoReturn:
     bundle = load_node_bundle(directory)
     configure_logging(bundle.config.node.name, bundle.config.log_level)
     configure_process()
-    aiofastnet.patch_loop(uvloop.new_event_loop()).run_until_complete(_serve(bundle))
+    aiofastnet.patch_loop(uvloop.new_event_loop()).run_until_complete(_serve_node(bundle))
     # Whatever was acknowledged is on disk, so nothing is gained by waiting for compute threads.
     os._exit(0)
 
 
-async def _serve(bundle: NodeBundle) -> None:
+async def _serve_node(bundle: NodeBundle) -> None:
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)

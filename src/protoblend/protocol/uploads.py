@@ -102,7 +102,7 @@ def create_upload(
     try:
         validate_identifier("space", space)
     except ProblemError as error:
-        _reject(error.detail)
+        _reject_upload(error.detail)
     _validate_classes(classes, sample_counts)
     _validate_tags(tags or {})
     rows = _convert_prototypes(prototypes, len(classes))
@@ -133,7 +133,7 @@ def downgrade_upload(upload: Upload, algorithm_version: int) -> Upload:
 def validate_algorithm_version(upload: Upload, algorithm_version: int) -> None:
     """Raise `ProblemError` if a round of `algorithm_version` refuses a field of `upload`."""
     if upload.unlabelled_count and algorithm_version < _UNLABELLED_MEAN_VERSION:
-        _reject(
+        _reject_upload(
             f"unlabelled_mean needs a round with algorithm_version {_UNLABELLED_MEAN_VERSION} or "
             f"later; this round has {algorithm_version}"
         )
@@ -154,7 +154,7 @@ def decode_upload(body: bytes, media_type: str) -> Upload:
                 f"{MSGPACK_MEDIA_TYPE}",
             )
     except msgspec.ValidationError as error:
-        _reject(str(error)[:300])
+        _reject_upload(str(error)[:300])
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ProblemError(ErrorCode.MALFORMED_BODY, f"request body: {error}") from None
     rows = _parse_rows(message.prototypes, len(message.classes))
@@ -248,13 +248,13 @@ def compute_upload_digest(upload: Upload) -> str:
     return compute_digest(encode_canonical(upload)).hex()
 
 
-def _reject(detail: str) -> NoReturn:
+def _reject_upload(detail: str) -> NoReturn:
     raise ProblemError(ErrorCode.INVALID_UPLOAD, detail) from None
 
 
 def _decode_json(body: bytes) -> JsonUpload:
     if (comma_count := body.count(b",")) > _MAX_JSON_COMMA_COUNT:
-        _reject(
+        _reject_upload(
             f"the body has about {comma_count} values; prototypes may have {limits.CLASS_COUNT} "
             f"rows of dimension {limits.MAX_DIMENSION}"
         )
@@ -276,15 +276,19 @@ def _parse_rows(rows: bytes | list[bytes] | list[list[float]], class_count: int)
         return []
     if isinstance(rows, bytes):
         if class_count == 0 or len(rows) % (4 * class_count):
-            _reject(f"prototypes has {len(rows)} bytes, which is not {class_count} float32 rows")
+            _reject_upload(
+                f"prototypes has {len(rows)} bytes, which is not {class_count} float32 rows"
+            )
         return np.frombuffer(rows, "<f4").reshape(class_count, -1)
     if len(rows) != class_count:
-        _reject(f"prototypes has {len(rows)} rows, but classes has {class_count} entries")
+        _reject_upload(f"prototypes has {len(rows)} rows, but classes has {class_count} entries")
     if class_count > limits.CLASS_COUNT:
-        _reject(f"classes has {class_count} entries; the limit is {limits.CLASS_COUNT}")
+        _reject_upload(f"classes has {class_count} entries; the limit is {limits.CLASS_COUNT}")
     for index, row in enumerate(rows):
         if len(row) != len(rows[0]):
-            _reject(f"prototypes[{index}] has length {len(row)}, prototypes[0] has {len(rows[0])}")
+            _reject_upload(
+                f"prototypes[{index}] has length {len(row)}, prototypes[0] has {len(rows[0])}"
+            )
     binary_rows = [row for row in rows if isinstance(row, bytes)]
     if binary_rows:
         return _parse_rows(b"".join(binary_rows), class_count)
@@ -295,22 +299,24 @@ def _parse_unlabelled_mean(values: bytes | list[float] | None) -> ArrayLike | No
     if not isinstance(values, bytes):
         return values
     if len(values) % 4:
-        _reject(f"unlabelled_mean has {len(values)} bytes, which is not a float32 row")
+        _reject_upload(f"unlabelled_mean has {len(values)} bytes, which is not a float32 row")
     return np.frombuffer(values, "<f4")
 
 
 def _validate_classes(classes: Sequence[int], sample_counts: Sequence[int]) -> None:
     if len(sample_counts) != len(classes):
-        _reject(f"sample_counts has {len(sample_counts)} entries, but classes has {len(classes)}")
+        _reject_upload(
+            f"sample_counts has {len(sample_counts)} entries, but classes has {len(classes)}"
+        )
     seen_classes = set()
     for index, (label, sample_count) in enumerate(zip(classes, sample_counts, strict=True)):
         if not 0 <= label < limits.CLASS_COUNT or label % 1:
-            _reject(f"classes[{index}] is {label}; expected 0 to {limits.CLASS_COUNT - 1}")
+            _reject_upload(f"classes[{index}] is {label}; expected 0 to {limits.CLASS_COUNT - 1}")
         if label in seen_classes:
-            _reject(f"classes[{index}] repeats class {label}")
+            _reject_upload(f"classes[{index}] repeats class {label}")
         seen_classes.add(label)
         if not limits.MIN_SAMPLE_COUNT <= sample_count <= limits.MAX_SAMPLE_COUNT:
-            _reject(
+            _reject_upload(
                 f"sample_counts[{index}] is {sample_count}; expected "
                 f"{limits.MIN_SAMPLE_COUNT} to {limits.MAX_SAMPLE_COUNT}"
             )
@@ -318,10 +324,10 @@ def _validate_classes(classes: Sequence[int], sample_counts: Sequence[int]) -> N
 
 def _validate_tags(tags: Mapping[str, str]) -> None:
     if len(tags) > limits.MAX_TAG_COUNT:
-        _reject(f"tags has {len(tags)} entries; the limit is {limits.MAX_TAG_COUNT}")
+        _reject_upload(f"tags has {len(tags)} entries; the limit is {limits.MAX_TAG_COUNT}")
     for key, value in tags.items():
         if max(len(key), len(value)) > limits.MAX_TAG_LENGTH:
-            _reject(
+            _reject_upload(
                 f"tags[{key[:40]!r}] has a key of {len(key)} and a value of {len(value)} "
                 f"characters; the limit is {limits.MAX_TAG_LENGTH}"
             )
@@ -332,9 +338,11 @@ def _convert_prototypes(prototypes: ArrayLike, class_count: int) -> NDArray[np.f
     if class_count == 0 and values.shape[:1] == (0,):
         return np.empty((0, 0), "<f4")
     if values.ndim != 2 or len(values) != class_count:
-        _reject(f"prototypes has shape {values.shape}; expected {class_count} rows")
+        _reject_upload(f"prototypes has shape {values.shape}; expected {class_count} rows")
     if not 1 <= values.shape[1] <= limits.MAX_DIMENSION:
-        _reject(f"prototypes has dimension {values.shape[1]}; expected 1 to {limits.MAX_DIMENSION}")
+        _reject_upload(
+            f"prototypes has dimension {values.shape[1]}; expected 1 to {limits.MAX_DIMENSION}"
+        )
     return _convert_floats("prototypes", values)
 
 
@@ -345,16 +353,18 @@ def _convert_unlabelled_mean(
     if mean is None and row_count is None:
         return np.empty(0, "<f4")
     if mean is None or row_count is None:
-        _reject("unlabelled_mean and unlabelled_count must both be present or both be absent")
+        _reject_upload(
+            "unlabelled_mean and unlabelled_count must both be present or both be absent"
+        )
     if not limits.MIN_UNLABELLED_COUNT <= row_count <= limits.MAX_SAMPLE_COUNT:
-        _reject(
+        _reject_upload(
             f"unlabelled_count is {row_count}; expected {limits.MIN_UNLABELLED_COUNT} to "
             f"{limits.MAX_SAMPLE_COUNT}"
         )
     values = np.asarray(mean)
     lengths = (dimension,) if dimension else range(1, limits.MAX_DIMENSION + 1)
     if values.ndim != 1 or len(values) not in lengths:
-        _reject(
+        _reject_upload(
             f"unlabelled_mean has shape {values.shape}; expected one row of dimension "
             f"{dimension or f'1 to {limits.MAX_DIMENSION}'}"
         )
@@ -368,5 +378,5 @@ def _convert_floats(name: str, values: NDArray[np.generic]) -> NDArray[np.float3
     if not np.isfinite(rows).all():
         position = tuple(np.argwhere(~np.isfinite(rows))[0])
         subscripts = "".join(f"[{index}]" for index in position)
-        _reject(f"{name}{subscripts} is {values[position]}; expected a finite float32")
+        _reject_upload(f"{name}{subscripts} is {values[position]}; expected a finite float32")
     return rows

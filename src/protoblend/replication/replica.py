@@ -139,7 +139,7 @@ class Replica:
         self._write_start_times[key] = time.monotonic()
         try:
             loop = asyncio.get_running_loop()
-            await loop.run_in_executor(self._executor, self._append, key, records)
+            await loop.run_in_executor(self._executor, self._append_records, key, records)
         except OSError as error:
             self.failure = self._describe_error(error)
             return error
@@ -149,7 +149,7 @@ class Replica:
             self.failure = None
         return None
 
-    def _append(self, key: SegmentKey, records: Records) -> None:
+    def _append_records(self, key: SegmentKey, records: Records) -> None:
         # Manifests and checkpoints may use the reserve, so that retention can still free space.
         if key.kind == "uploads" and self.store.get_free_bytes() < self._min_free_bytes:
             raise OSError(errno.ENOSPC, f"fewer than {self._min_free_bytes} bytes are free")

@@ -59,7 +59,9 @@ class Replicator:
         addresses.pop(self.replica.node_name, None)
         encoded = msgspec.msgpack.encode(request)
         pending = {spawn_task(self.replica.store_records(request))}
-        pending |= {spawn_task(self._send(address, encoded)) for address in addresses.values()}
+        pending |= {
+            spawn_task(self._send_records(address, encoded)) for address in addresses.values()
+        }
         disk_ids: set[str] = set()
         failures: list[ProblemError] = []
         with contextlib.suppress(TimeoutError):
@@ -101,7 +103,7 @@ class Replicator:
         encoded = msgspec.msgpack.encode(StoreRequest(key, records))
         for address in self._list_live_nodes():
             if address.role == "worker":
-                spawn_task(self._send(address, encoded))
+                spawn_task(self._send_records(address, encoded))
 
     async def read(self, key: SegmentKey, digests: Collection[bytes]) -> dict[bytes, bytes]:
         """Return all of `digests`, or raise `UnavailableError`.
@@ -168,7 +170,7 @@ class Replicator:
             return None
         return 0 if self.replica.is_stalled() else _LOCAL_READ_TIMEOUT_SECONDS
 
-    async def _send(self, address: NodeAddress, request: bytes) -> StoreResponse:
+    async def _send_records(self, address: NodeAddress, request: bytes) -> StoreResponse:
         write_count = self._write_counts[address.name]
         if write_count >= _MAX_WRITES_IN_FLIGHT_PER_NODE or (
             write_count >= _MAX_WRITES_IN_FLIGHT_PER_SILENT_NODE

@@ -46,10 +46,10 @@ async def call_hedged(
     finally:
         for task in pending:
             _pending_attempts.add(task)
-            task.add_done_callback(_discard_loser)
+            task.add_done_callback(_discard_result)
 
 
-def _discard_loser(task: asyncio.Task[Any]) -> None:
+def _discard_result(task: asyncio.Task[Any]) -> None:
     _pending_attempts.discard(task)
     if not task.cancelled():
         task.exception()

@@ -29,7 +29,7 @@ class BlendCache:
 
     def get_blend(self, site_id: str, round_number: int) -> Blend | None:
         query = "SELECT digest, body FROM blends_1 WHERE site_id = ?"
-        for digest, body in self._execute(query, [(site_id,)]):
+        for digest, body in self._execute_statement(query, [(site_id,)]):
             if isinstance(body, bytes) and compute_digest(body) == digest:
                 blend = decode_blend(body)
                 if (blend.site_id, blend.round) == (site_id, round_number):
@@ -38,16 +38,16 @@ class BlendCache:
 
     def put_blends(self, blends: Iterable[Blend]) -> None:
         encoded = ((blend, encode_blend(blend)) for blend in blends)
-        self._execute(
+        self._execute_statement(
             "INSERT INTO blends_1 VALUES (?1, ?2, ?3, ?4) ON CONFLICT (site_id) "
             "DO UPDATE SET round = ?2, digest = ?3, body = ?4 WHERE round <= ?2",
             ((blend.site_id, blend.round, compute_digest(body), body) for blend, body in encoded),
         )
 
     def delete_below(self, oldest_round: int) -> None:
-        self._execute("DELETE FROM blends_1 WHERE round < ?", [(oldest_round,)])
+        self._execute_statement("DELETE FROM blends_1 WHERE round < ?", [(oldest_round,)])
 
-    def _execute(
+    def _execute_statement(
         self, statement: str, parameter_rows: Iterable[tuple[object, ...]]
     ) -> list[tuple[object, ...]]:
         """Run `statement` for each row of parameters. Discard the file if it is unusable."""

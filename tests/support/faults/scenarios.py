@@ -32,10 +32,10 @@ async def isolate_recent_uploads(cluster, load):
     """
     names = cluster.random.sample(cluster.names, len(cluster.names))
     minority_size = len(names) // 2
-    laggards, (victim, *holders) = names[:minority_size], names[minority_size:]
+    laggards, (faulty_node, *holders) = names[:minority_size], names[minority_size:]
     await cluster.kill_nodes(*laggards)
-    copy = await cluster.copy_data_directory(victim)
+    copy = await cluster.copy_data_directory(faulty_node)
     await load.wait_for_full_round()
     await load.wait_for_moment("before-close")
-    await cluster.kill_nodes(victim, *holders)
-    return victim, copy, holders, laggards
+    await cluster.kill_nodes(faulty_node, *holders)
+    return faulty_node, copy, holders, laggards

@@ -7,7 +7,7 @@ from protoblend.aggregation import golden, verify_golden_digest
 from protoblend.aggregation.peer import blender as peer
 from protoblend.aggregation.peer import cold_start, rule
 from protoblend.aggregation.peer.cold_start import list_required_tags
-from protoblend.aggregation.peer.search import cells, room_types, survey
+from protoblend.aggregation.peer.search import cells, room_types, space_statistics
 from protoblend.protocol.rounds import RoundRecord
 
 
@@ -37,8 +37,8 @@ def test_digest_depends_on_parameter(monkeypatch, name):
         (rule, "_WIDE_CUTOFF_SHARE", 0.3),
         (rule, "_MAX_WIDENING", 3.0),
         (rule, "compute_distance_limits", lambda scale, noise, _: np.full(len(noise), 4 * scale)),
-        (survey, "_MIN_COARSE_PEER_COUNT", 10_000),
-        (survey, "_COARSE_SITE_SHARE", 0.0),
+        (space_statistics, "_MIN_COARSE_PEER_COUNT", 10_000),
+        (space_statistics, "_COARSE_SITE_SHARE", 0.0),
         (peer, "PEERS_ONLY_TAG", "unused"),
         (cold_start, "list_required_tags", lambda tags, f=list_required_tags: f(tags)[:1]),
         (rule, "_BANDWIDTH_GROWTH", 1.0),

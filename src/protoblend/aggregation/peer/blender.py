@@ -18,7 +18,10 @@ from protoblend.aggregation.peer.search.cells import CentroidSearch, partition_s
 from protoblend.aggregation.peer.search.distances import SITE_MASK, compute_keys, decode_distances
 from protoblend.aggregation.peer.search.room_types import infer_room_types
 from protoblend.aggregation.peer.search.signatures import Signatures
-from protoblend.aggregation.peer.search.survey import Survey, estimate_space_statistics
+from protoblend.aggregation.peer.search.space_statistics import (
+    SpaceStatistics,
+    estimate_space_statistics,
+)
 from protoblend.aggregation.sites import (
     BATCH_SIZE,
     NO_HOLDER_REASON,
@@ -49,29 +52,33 @@ class PeerBlender:
             and len(table.addresses) > parameters.all_pairs_limit
             and len(signatures.peers) > parameters.candidate_count
         )
-        survey = estimate_space_statistics(
+        statistics = estimate_space_statistics(
             signatures, parameters, not self.uses_cells, thread_count
         )
-        self._quantizer, self._all_panels = survey.quantizer, survey.panels
-        self._fleet, noise = _describe_fleet(table, signatures, survey, parameters, thread_count)
+        self._quantizer, self._all_panels = statistics.quantizer, statistics.panels
+        self._fleet, noise = _describe_fleet(
+            table, signatures, statistics, parameters, thread_count
+        )
         self._has_classes = noise > 0
-        noise /= compute_lower_median(noise[survey.sample], default=1.0)
-        self._distance_limits = rule.compute_distance_limits(survey.fleet_scale, noise, parameters)
+        noise /= compute_lower_median(noise[statistics.sample], default=1.0)
+        self._distance_limits = rule.compute_distance_limits(
+            statistics.fleet_scale, noise, parameters
+        )
         # Without a mean, a site has no signal against which its tags could be checked.
         self._has_mean = table.mean_addresses != 0
         self._room_types = infer_room_types(table, thread_count) if self._has_mean.any() else None
         if self.uses_cells:
-            self._cells = partition_space(signatures, survey, noise, parameters, thread_count)
+            self._cells = partition_space(signatures, statistics, noise, parameters, thread_count)
             keys = self._cells.site_cells
         else:
             # Sites that are nearest to the same sampled site have peers in common.
-            sample = signatures.select_rows(survey.sample)
-            search = CentroidSearch(signatures, sample, survey, parameters, thread_count)
+            sample = signatures.select_rows(statistics.sample)
+            search = CentroidSearch(signatures, sample, statistics, parameters, thread_count)
             keys = search.find_nearest(np.arange(len(noise))) & SITE_MASK
         has_rows = self._has_classes | self._has_mean
         self.sort_keys = np.where(has_rows, keys, _TAGS_ONLY_CELL)
         self._site_cells = self.sort_keys if self.uses_cells else np.minimum(self.sort_keys, 0)
-        self._tag_blender = TagBlender(table, signatures, survey.quantizer, self._fleet)
+        self._tag_blender = TagBlender(table, signatures, statistics.quantizer, self._fleet)
 
     def compute_tile(self, sites: Integers) -> TileBlends:
         blends = allocate_tile(len(sites), self._table.dimension)
@@ -183,7 +190,7 @@ class PeerBlender:
 def _describe_fleet(
     table: SiteTable,
     signatures: Signatures,
-    survey: Survey,
+    statistics: SpaceStatistics,
     parameters: rule.PeerParameters,
     thread_count: int,
 ) -> tuple[Fleet, Floats]:
@@ -193,18 +200,20 @@ def _describe_fleet(
 
     def describe_range(start: int, stop: int) -> None:
         inverse_counts = invert_counts(table.sample_counts[start:stop])
-        arrays = table.addresses, reliabilities, survey.squared_norms
+        arrays = table.addresses, reliabilities, statistics.squared_norms
         _describe_sites(*arrays, start, inverse_counts, holders, noise)
 
     map_ranges(describe_range, site_count, BATCH_SIZE, thread_count)
     fleet = Fleet(
         table.algorithm_version,
-        rule.widen_cutoff(parameters, survey.fleet_scale, survey.typical_distance),
-        survey.fleet_scale,
-        np.minimum(survey.quantizer.feature_weights, MAX_FLOAT32).astype(np.float32),
+        rule.widen_cutoff(parameters, statistics.fleet_scale, statistics.typical_distance),
+        statistics.fleet_scale,
+        np.minimum(statistics.quantizer.feature_weights, MAX_FLOAT32).astype(np.float32),
         table.class_masks.astype(np.int32),
         holders,
-        summarize_sites(table, reliabilities, survey.quantizer, parameters.alignment, thread_count),
+        summarize_sites(
+            table, reliabilities, statistics.quantizer, parameters.alignment, thread_count
+        ),
         np.fromiter((PEERS_ONLY_TAG in tags for tags in table.tags), np.bool_, site_count),
     )
     return fleet, noise

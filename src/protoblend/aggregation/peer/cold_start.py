@@ -11,7 +11,7 @@ from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.tiles import Fleet, Reach, Tile, blend_tile
 from protoblend.aggregation.peer.search.distances import SITE_MASK, compute_keys
 from protoblend.aggregation.peer.search.signatures import Centroids, Signatures
-from protoblend.aggregation.peer.search.survey import compute_bandwidths
+from protoblend.aggregation.peer.search.space_statistics import compute_bandwidths
 from protoblend.aggregation.quantization import Quantizer
 from protoblend.aggregation.sites import SiteTable, TileBlends, allocate_tile, sample_evenly
 from protoblend.protocol.blends import PEERS_ONLY_TAG

@@ -2,7 +2,7 @@
 
 A site that counts with its peers' curve adds them to its noise, and so relies on what all sites
 have in common. They come from a sample of fixed size. NumPy's element-wise operations and sorts are
-exact, and `_multiply` fixes the order of every sum.
+exact, and `_multiply_matrices` fixes the order of every sum.
 """
 
 import numpy as np
@@ -70,7 +70,9 @@ def _compute_residuals(uploads: list[Upload], curves: list[Floats]) -> Floats:
     weights = (counts / (counts + _HALF_WEIGHT_SAMPLE_COUNT))[is_common]
     for groups in (sites[is_common], labels[is_common]) * _ALIGNMENT_ITERATION_COUNT:
         members = (groups == np.unique(groups)[:, None]) * weights
-        means = _multiply(members, residuals) / _multiply(members, np.ones((len(weights), 1)))
+        means = _multiply_matrices(members, residuals) / _multiply_matrices(
+            members, np.ones((len(weights), 1))
+        )
         residuals -= means[np.unique(groups, return_inverse=True)[1]]
     return np.asarray(residuals * np.sqrt(weights)[:, None])
 
@@ -82,17 +84,17 @@ def _compute_principal_factors(rows: Floats) -> Floats:
     mixing = (np.arange(len(rows)) % rank == np.arange(rank)[:, None]).astype(np.float64)
     columns = np.ascontiguousarray(rows.T)
     for _ in range(_POWER_ITERATION_COUNT):
-        mixing = _orthonormalize_rows(_multiply(_multiply(mixing, rows), columns))
-    return np.asarray(_multiply(mixing, rows) / np.sqrt(len(rows)))
+        mixing = _orthonormalize_rows(_multiply_matrices(_multiply_matrices(mixing, rows), columns))
+    return np.asarray(_multiply_matrices(mixing, rows) / np.sqrt(len(rows)))
 
 
 def _orthonormalize_rows(rows: Floats) -> Floats:
     """Apply modified Gram-Schmidt. A row that depends on earlier ones becomes 0."""
     min_norm = 1e-9 * np.abs(rows).max()
     for index, row in enumerate(rows):
-        norm = np.sqrt(_multiply(row[None], row[:, None]).item())
+        norm = np.sqrt(_multiply_matrices(row[None], row[:, None]).item())
         row /= norm if norm > min_norm else np.inf
-        rows[index + 1 :] -= _multiply(rows[index + 1 :], row[:, None]) * row
+        rows[index + 1 :] -= _multiply_matrices(rows[index + 1 :], row[:, None]) * row
     return rows
 
 
@@ -107,7 +109,7 @@ def _compute_arcsinh(values: Floats) -> Floats:
     return np.asarray(np.copysign(2 * ratios * series + exponents * 0.6931471805599453, values))
 
 
-def _multiply(left: Floats, right: Floats) -> Floats:
+def _multiply_matrices(left: Floats, right: Floats) -> Floats:
     product = np.zeros((len(left), right.shape[1]))
     _add_product(np.ascontiguousarray(left), np.ascontiguousarray(right), product)
     return product

@@ -55,7 +55,7 @@ class Issuer:
                 key_index=len(keys) - 1, tokens=records, cohorts=change.cohorts, audit=audit
             )
 
-        await self._commit(caller, prepare_command)
+        await self._commit_change(caller, prepare_command)
         state, keys = self._follower.state, self._get_site_keys(caller)
         sites = {site_id: state.sites[site_id] for site_id in filter(state.has_token, site_ids)}
         return {
@@ -143,9 +143,9 @@ class Issuer:
             change(operators, keys)
             return _create_operator_change(state, operators, keys, audit)
 
-        await self._commit(caller, prepare_command)
+        await self._commit_change(caller, prepare_command)
 
-    async def _commit(
+    async def _commit_change(
         self,
         caller: OperatorCredential,
         prepare_command: Callable[[ClusterState], commands.Command],

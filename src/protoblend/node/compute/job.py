@@ -53,7 +53,7 @@ class RoundJob:
         self._work_signal, self._plan_signal = Signal(), Signal()
         self._is_attempted = asyncio.Event()
         self._is_retired = False
-        self.task = spawn_task(self._run())
+        self.task = spawn_task(self._run_job())
 
     @property
     def is_idle(self) -> bool:
@@ -108,11 +108,11 @@ class RoundJob:
         self._work_signal.notify()
         self._plan_signal.notify()
 
-    async def _run(self) -> None:
-        await self._retry(self._prepare, self._waiters)
+    async def _run_job(self) -> None:
+        await self._retry_step(self._prepare_round, self._waiters)
         if self.data is None:
             return
-        await self._retry(self._plan_tiles, self._waiters)
+        await self._retry_step(self._plan_tiles, self._waiters)
         # Each thread has a second tile queued, so that it does not wait for a busy event loop.
         await asyncio.gather(
             self._follow_assignment(),
@@ -126,7 +126,9 @@ class RoundJob:
         self.prepared = self.data = None
         await release_gradually(uploads)
 
-    async def _retry(self, step: Callable[[], Awaitable[None]], site_ids: Collection[str]) -> None:
+    async def _retry_step(
+        self, step: Callable[[], Awaitable[None]], site_ids: Collection[str]
+    ) -> None:
         """Call `step` until it succeeds or the job is retired.
 
         Each failure is passed to the waiters among `site_ids`, which can then ask another node.
@@ -156,7 +158,7 @@ class RoundJob:
             await asyncio.sleep(_LOST_RETRY_SECONDS if self.is_lost else delay_seconds)
             delay_seconds = min(2 * delay_seconds, _MAX_RETRY_SECONDS)
 
-    async def _prepare(self) -> None:
+    async def _prepare_round(self) -> None:
         self._loss_detail = None
         try:
             start_time = time.monotonic()
@@ -178,7 +180,7 @@ class RoundJob:
             if self._planned_shards is self._assigned_shards:
                 await self._plan_signal.wait(_IDLE_TIMEOUT_SECONDS)
             else:
-                await self._retry(self._plan_tiles, ())
+                await self._retry_step(self._plan_tiles, ())
 
     async def _plan_tiles(self) -> None:
         assert self.data is not None
@@ -200,7 +202,7 @@ class RoundJob:
     async def _compute_tiles(self, *, only_if_awaited: bool) -> None:
         while True:
             if tile := self._queue.take_tile(only_if_awaited=only_if_awaited or self._is_retired):
-                await self._retry(functools.partial(self._compute_tile, tile), tile)
+                await self._retry_step(functools.partial(self._compute_tile, tile), tile)
             elif self._is_retired:
                 return
             else:

@@ -43,7 +43,7 @@ class Forwarder:
         with contextlib.ExitStack() as stack:
             try:
                 async with slots:
-                    reader, writer = await self._connect()
+                    reader, writer = await self._open_connection()
                     stack.callback(writer.close)
                     _send_request(request, writer)
                     head = await reader.readuntil(b"\r\n\r\n")
@@ -55,7 +55,7 @@ class Forwarder:
             request.discard_body()
             await _relay_response(request, head, reader)
 
-    async def _connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    async def _open_connection(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         connection = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
         try:
             # Connecting to a Unix socket succeeds or fails at once.

@@ -116,16 +116,16 @@ class Request:
 
     def finish(self) -> None:
         """End the response. The rest of the body is discarded."""
-        self._release()
+        self._release_callbacks()
         self.connection.advance_queue()
 
     def abort(self) -> None:
         on_abort = self.on_abort
-        self._release()
+        self._release_callbacks()
         if on_abort is not None:
             on_abort()
 
-    def _release(self) -> None:
+    def _release_callbacks(self) -> None:
         self.is_finished = True
         self.on_abort = None
         self.discard_body()

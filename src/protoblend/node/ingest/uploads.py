@@ -191,7 +191,9 @@ class Ingest:
 
         def send_answer(receipts: _Receipts) -> None:
             if query.sequence in receipts:
-                self._acknowledge(call, query, receipts, is_new=outcome is UploadOutcome.CREATED)
+                self._acknowledge_upload(
+                    call, query, receipts, is_new=outcome is UploadOutcome.CREATED
+                )
             elif query.round < self._follower.state.round:
                 raise self._create_round_closed_error(query.round, receipts)
             else:
@@ -203,7 +205,7 @@ class Ingest:
 
         self._read_receipts(call, query.round, send_answer)
 
-    def _acknowledge(
+    def _acknowledge_upload(
         self, call: SiteCall, query: messages.PutUpload, receipts: _Receipts, *, is_new: bool
     ) -> None:
         digest, highest_sequence = receipts[query.sequence], max(receipts)

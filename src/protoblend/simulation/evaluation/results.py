@@ -1,7 +1,7 @@
 """The compared methods, and their predictions for every test row of a fleet."""
 
 from dataclasses import dataclass
-from typing import Literal, get_args
+from typing import Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,7 +29,6 @@ METHODS = (
 
 # A test row is `seen` if its site has a training sample of its true class.
 Subset = Literal["overall", "seen", "unseen"]
-SUBSETS: tuple[Subset, ...] = get_args(Subset)
 
 
 @dataclass(frozen=True)

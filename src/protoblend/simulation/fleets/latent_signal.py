@@ -90,7 +90,7 @@ class SiteSignal:
         """The weights sum to 1, and are one-hot unless sites vary continuously."""
         components = _draw_components(rng) if is_unique else _get_fleet_components(seed)
         curve, noise_axes, mixing, offset, log_gains, log_noise = (
-            _interpolate(
+            _interpolate_parameters(
                 room_weights if field.name.startswith("room") else hardware_weights,
                 getattr(components, field.name),
             )
@@ -141,7 +141,7 @@ class SiteSignal:
         return np.column_stack([np.ones_like(response), counts > 0, response, harmonics])
 
 
-def _interpolate(weights: FloatArray, parameters: FloatArray) -> FloatArray:
+def _interpolate_parameters(weights: FloatArray, parameters: FloatArray) -> FloatArray:
     return np.tensordot(weights, parameters, 1)
 
 

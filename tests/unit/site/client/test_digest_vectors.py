@@ -18,7 +18,7 @@ def test_protocol_matches_vector(vector):
     assert compute_upload_digest(upload) == vector["digest"]
 
 
-def test_node_client_matches_every_vector():
+def test_nodejs_example_matches_every_vector():
     script = f"""
         import {{ computeDigest }} from "{(ROOT / "examples/node_client.mjs").as_uri()}";
         for (const vector of {json.dumps(VECTORS)}) console.log(computeDigest(vector.upload));

@@ -33,7 +33,7 @@ from protoblend.aggregation.peer.search.distances import (
     encode_key,
 )
 from protoblend.aggregation.peer.search.signatures import Centroids, Signatures
-from protoblend.aggregation.peer.search.survey import Survey
+from protoblend.aggregation.peer.search.space_statistics import SpaceStatistics
 from protoblend.aggregation.sites import ROW_COUNT, sample_evenly, sample_irregularly
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -81,13 +81,13 @@ class CentroidSearch:
         self,
         signatures: Signatures,
         centroids: SiteRows,
-        survey: Survey,
+        statistics: SpaceStatistics,
         parameters: PeerParameters,
         thread_count: int,
     ) -> None:
         self.count = len(centroids.masks)
         self.weights = centroids.weights
-        self._panels: Panels = build_panels(centroids, np.arange(self.count), survey.quantizer)
+        self._panels: Panels = build_panels(centroids, np.arange(self.count), statistics.quantizer)
         # The centroid of each column of keys, or -1 for padding.
         self.columns = self._panels.group_sites.ravel()
         self._signatures = signatures
@@ -114,17 +114,17 @@ class CentroidSearch:
 
 def partition_space(
     signatures: Signatures,
-    survey: Survey,
+    statistics: SpaceStatistics,
     relative_noise: Floats,
     parameters: PeerParameters,
     thread_count: int,
 ) -> Cells:
     """Return the cells of a space. `relative_noise` is as in `compute_distance_limits`."""
     peers, candidate_count = signatures.peers, int(parameters.candidate_count)
-    units = survey.fleet_scale * np.maximum(1.0, (1 + relative_noise) / 2)
+    units = statistics.fleet_scale * np.maximum(1.0, (1 + relative_noise) / 2)
 
     def create_search(centroids: SiteRows) -> CentroidSearch:
-        return CentroidSearch(signatures, centroids, survey, parameters, thread_count)
+        return CentroidSearch(signatures, centroids, statistics, parameters, thread_count)
 
     count = min(math.ceil(len(peers) / (candidate_count * _CELL_SHARE)), _MAX_CENTROID_COUNT)
     sample = sample_irregularly(peers, count * _TRAINING_SITES_PER_CENTROID)
@@ -133,16 +133,16 @@ def partition_space(
         keys = search.find_nearest(sample)
         distances = decode_distances(keys)
         # The median of remote sites is near every site, and would take over the other cells.
-        is_member = distances <= _compute_remote_radii(units[sample], distances, survey)
+        is_member = distances <= _compute_remote_radii(units[sample], distances, statistics)
         groups = _group_sites((keys & SITE_MASK)[is_member], sample[is_member], search.count)
         if groups := [group for group in groups if len(group)]:
             centroids = Centroids(signatures, groups, thread_count)
             search = create_search(centroids.rows)
     keys, near_peers = _list_near_peers(
-        signatures, search, sample, survey.fleet_scale, parameters, thread_count
+        signatures, search, sample, statistics.fleet_scale, parameters, thread_count
     )
     distances = decode_distances(keys)
-    remote_radii = _compute_remote_radii(units, distances[sample], survey)
+    remote_radii = _compute_remote_radii(units, distances[sample], statistics)
     site_cells = 2 * (keys & SITE_MASK) + (distances > _OUTLIER_RATIO * units)
     is_listed = distances > _LISTED_OUTLIER_RATIO * units
     is_listed &= distances <= remote_radii * _REMOTE_OVERLAP
@@ -173,14 +173,16 @@ def partition_space(
     return Cells(site_cells, lists)
 
 
-def _compute_remote_radii(units: Floats, sample_distances: Floats, survey: Survey) -> Floats:
+def _compute_remote_radii(
+    units: Floats, sample_distances: Floats, statistics: SpaceStatistics
+) -> Floats:
     """Return the distance to the nearest centroid beyond which each site is remote.
 
     If sites vary in few dimensions, a typical site is much farther from its centroid than from its
     peers, and still has peers among the centroid's candidates.
     """
     cell_radius = _REMOTE_RATIO * compute_finite_median(sample_distances)
-    max_radius = _MAX_REMOTE_RADIUS_SHARE * survey.typical_distance
+    max_radius = _MAX_REMOTE_RADIUS_SHARE * statistics.typical_distance
     return np.maximum(_REMOTE_RATIO * units, min(cell_radius, max_radius))
 
 

@@ -132,11 +132,11 @@ class _Classifier:
         self._is_magnitude = (
             np.count_nonzero(means <= 0, axis=0) <= _MAX_NEGATIVE_SHARE * site_count
         )
-        values = self._compress(means)
+        values = self._compress_magnitudes(means)
         self._center = compute_lower_median(values, default=0.0)
         deviations = compute_lower_median(np.abs(values - self._center), default=0.0)
         self._deviations = np.where(deviations > 0, deviations, np.inf)
-        features = self._standardize(means)
+        features = self._standardize_means(means)
         gram = multiply_exactly(features, features.T)
         variance = math.fsum(gram.diagonal()) / features.size
         ridge = variance * (_RIDGE_PER_SITE * site_count + _RIDGE_PER_FEATURE * dimension)
@@ -152,33 +152,33 @@ class _Classifier:
             self._variance = math.fsum(squares.ravel()) / (squares.size - site_count)
             if iteration == 0:
                 # Before any relabelling, which would confirm itself.
-                predictions = self._decide(scores, np.zeros_like(is_tagged))
+                predictions = self._choose_types(scores, np.zeros_like(is_tagged))
                 self.is_significant = _exceeds_chance(predictions == tags, sizes.max())
                 labels = predictions if self.is_significant else labels
             else:
-                labels = self._decide(scores, is_tagged)
+                labels = self._choose_types(scores, is_tagged)
         self.held_out_labels = labels
         self._weights = multiply_exactly(features.T, coefficients)
 
     def predict(self, means: Floats, is_tagged: Flags) -> Integers:
         """Return each site's type, or -1 if its mean is unlike those of the sample."""
-        features = self._standardize(means)
-        labels = self._decide(multiply_exactly(features, self._weights), is_tagged)
+        features = self._standardize_means(means)
+        labels = self._choose_types(multiply_exactly(features, self._weights), is_tagged)
         clipped_counts = np.count_nonzero(np.abs(features[:, :-1]) == _MAX_DEVIATION, axis=1)
         return np.where(2 * clipped_counts > means.shape[1], _NO_TYPE, labels)
 
-    def _compress(self, means: Floats) -> Floats:
+    def _compress_magnitudes(self, means: Floats) -> Floats:
         """Take the 8th root of magnitudes. Like a logarithm, it turns a gain into an offset."""
         return np.where(self._is_magnitude, np.sqrt(np.sqrt(np.sqrt(np.abs(means)))), means)
 
-    def _standardize(self, means: Floats) -> Floats:
+    def _standardize_means(self, means: Floats) -> Floats:
         """The last column is constant, so it is both the intercept and the largest magnitude."""
         features = np.full((len(means), means.shape[1] + 1), _MAX_DEVIATION)
-        deviations = (self._compress(means) - self._center) / self._deviations
+        deviations = (self._compress_magnitudes(means) - self._center) / self._deviations
         np.clip(deviations, -_MAX_DEVIATION, _MAX_DEVIATION, out=features[:, :-1])
         return features
 
-    def _decide(self, scores: Floats, is_tagged: Flags) -> Integers:
+    def _choose_types(self, scores: Floats, is_tagged: Flags) -> Integers:
         """Return the most probable types, if scores are normal around those of their type."""
         costs = -2 * self._variance * _TAG_LOG_ODDS * is_tagged
         for column, type_scores in zip(scores.T, self._type_scores.T, strict=True):

@@ -68,9 +68,9 @@ def find_suspects(sites: Iterable[SiteMeasures], uploads: Mapping[str, Upload]) 
         residual = _compute_median(site.residual for site in sample)
         for site in group:
             if finding := _judge_ratios(
-                _divide(site.magnitude, magnitude),
-                _divide(site.spread, spread),
-                _divide(site.residual, residual),
+                _compute_ratio(site.magnitude, magnitude),
+                _compute_ratio(site.spread, spread),
+                _compute_ratio(site.residual, residual),
             ):
                 findings.append((*finding, site.site_id))
     findings.sort(key=lambda finding: -finding[0])
@@ -100,6 +100,6 @@ def _compute_median(values: Iterable[float | None]) -> float | None:
     return statistics.median(known) if len(known) >= _MIN_SITE_COUNT else None
 
 
-def _divide(value: float | None, median: float | None) -> float:
+def _compute_ratio(value: float | None, median: float | None) -> float:
     """An unknown ratio counts as typical."""
     return value / median if value is not None and median else 1.0

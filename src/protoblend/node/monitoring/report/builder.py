@@ -79,24 +79,27 @@ def compute_outcome(tally: Tally) -> Outcome:
     participating_count, measured_count = tally.participating_count, tally.measured_count
     unchanged_count = measured_count - tally.helped_count - tally.hurt_count
     return Outcome(
-        enrolled_site_count=_divide(tally.enrolled_count, tally.round_count) or 0.0,
-        participating_site_count=_divide(participating_count, tally.round_count) or 0.0,
-        measured_site_count=_divide(measured_count, tally.round_count) or 0.0,
-        participation=_divide(participating_count, tally.enrolled_count),
-        gain=_divide(tally.gain_sum, measured_count),
+        enrolled_site_count=_compute_rounded_ratio(tally.enrolled_count, tally.round_count) or 0.0,
+        participating_site_count=_compute_rounded_ratio(participating_count, tally.round_count)
+        or 0.0,
+        measured_site_count=_compute_rounded_ratio(measured_count, tally.round_count) or 0.0,
+        participation=_compute_rounded_ratio(participating_count, tally.enrolled_count),
+        gain=_compute_rounded_ratio(tally.gain_sum, measured_count),
         gain_margin=_compute_margin(tally),
-        helped_share=_divide(tally.helped_count, participating_count),
-        hurt_share=_divide(tally.hurt_count, participating_count),
-        unchanged_share=_divide(unchanged_count, participating_count),
-        unmeasured_share=_divide(participating_count - measured_count, participating_count),
-        unlabelled_share=_divide(tally.unlabelled_count, participating_count),
-        shadow_share=_divide(tally.shadow_count, participating_count),
-        fallback_share=_divide(tally.fallback_count, participating_count),
-        device_fault_share=_divide(tally.device_fault_count, participating_count),
+        helped_share=_compute_rounded_ratio(tally.helped_count, participating_count),
+        hurt_share=_compute_rounded_ratio(tally.hurt_count, participating_count),
+        unchanged_share=_compute_rounded_ratio(unchanged_count, participating_count),
+        unmeasured_share=_compute_rounded_ratio(
+            participating_count - measured_count, participating_count
+        ),
+        unlabelled_share=_compute_rounded_ratio(tally.unlabelled_count, participating_count),
+        shadow_share=_compute_rounded_ratio(tally.shadow_count, participating_count),
+        fallback_share=_compute_rounded_ratio(tally.fallback_count, participating_count),
+        device_fault_share=_compute_rounded_ratio(tally.device_fault_count, participating_count),
     )
 
 
-def _divide(numerator: float, denominator: int) -> float | None:
+def _compute_rounded_ratio(numerator: float, denominator: int) -> float | None:
     return round(numerator / denominator, _DECIMAL_COUNT) + 0.0 if denominator else None
 
 

@@ -16,7 +16,7 @@ from tests.support.mock_cluster import SITE_ID, TOKEN, answer_with
 EXAMPLE_PATH = Path(__file__).parents[4] / "examples/node_client.mjs"
 
 
-async def test_node_client_survives_failures_and_a_lost_outbox(cluster, uploads, tmp_path):
+async def test_nodejs_example_survives_failures_and_a_lost_outbox(cluster, uploads, tmp_path):
     async def close_round_before_upload(request, handler):
         if request.method == "PUT" and cluster.round == 1:
             cluster.close_round()

@@ -30,7 +30,7 @@ _COARSE_SITE_SHARE = 0.95
 _BLOCK_SIZE = 2048
 
 
-class Survey(NamedTuple):
+class SpaceStatistics(NamedTuple):
     # Evenly spaced peers, in an order that keeps similar ones together.
     sample: Integers
     quantizer: Quantizer
@@ -45,15 +45,15 @@ class Survey(NamedTuple):
 
 def estimate_space_statistics(
     signatures: Signatures, parameters: rule.PeerParameters, keeps_panels: bool, thread_count: int
-) -> Survey:
+) -> SpaceStatistics:
     """Quantize the space with as few bits as resolve its distances, and measure its scale."""
     sample = sample_evenly(signatures.peers, _SAMPLE_SIZE)
     centers = signatures.compute_medians(signatures.peers).astype(np.float64)
     feature_weights, ranks = _compare_sample(signatures, sample, centers, parameters)
     sample = sample[np.argsort(ranks)]
 
-    def build_survey(is_coarse: bool) -> tuple[Survey, bool]:
-        """Return the survey, and whether its levels resolve the sample's distances."""
+    def build_statistics(is_coarse: bool) -> tuple[SpaceStatistics, bool]:
+        """Return the statistics, and whether its levels resolve the sample's distances."""
         quantizer = create_quantizer(centers, feature_weights, is_coarse)
         panels, squared_norms, bandwidths = _scan_peers(
             signatures, sample, quantizer, parameters, keeps_panels, thread_count
@@ -67,15 +67,17 @@ def estimate_space_statistics(
         # Rounding to a step of `scale` has variance scale^2 / 12 in each coordinate.
         errors = np.square(scales.max(axis=1)) * (signatures.dimension / 12)
         resolved_count = np.count_nonzero(errors <= _MAX_COARSE_ERROR * bandwidths)
-        survey = Survey(sample, quantizer, panels, squared_norms, fleet_scale, typical_distance)
-        return survey, bool(resolved_count >= _COARSE_SITE_SHARE * len(sample))
+        statistics = SpaceStatistics(
+            sample, quantizer, panels, squared_norms, fleet_scale, typical_distance
+        )
+        return statistics, bool(resolved_count >= _COARSE_SITE_SHARE * len(sample))
 
     if len(signatures.peers) >= _MIN_COARSE_PEER_COUNT:
-        survey, is_resolved = build_survey(is_coarse=True)
+        statistics, is_resolved = build_statistics(is_coarse=True)
         if is_resolved:
-            return survey
-        del survey
-    return build_survey(is_coarse=False)[0]
+            return statistics
+        del statistics
+    return build_statistics(is_coarse=False)[0]
 
 
 def compute_bandwidths(keys: Integers) -> Floats:
