@@ -1,4 +1,4 @@
-"""Operators, the audit log, the inventory, and what a stolen bundle is worth."""
+"""Operators, the audit log, the inventory, and the access that a stolen bundle gives."""
 
 import os
 import time

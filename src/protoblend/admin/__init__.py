@@ -1,1 +1,1 @@
-"""Certificates, node bundles, the local launcher and the admin client."""
+"""Operator tools: the admin client, provisioning, backups and exports."""

@@ -1,4 +1,4 @@
-"""Uploads in, blends out, with the same bytes on every machine. No I/O, clock or randomness."""
+"""Computes blends from uploads, bit-identically on every machine. No I/O, clock or randomness."""
 
 from protoblend.aggregation.arrays import Aggregate, aggregate
 from protoblend.aggregation.golden import verify_golden_digest

@@ -77,7 +77,7 @@ def _build_uploads(
     noise = np.frombuffer(stream, "<i2").reshape(shape).astype(np.int64)
     uploads = {}
     for site in range(site_count):
-        # Site 2 is one of a kind.
+        # Site 2 has no similar site.
         cohort = _COHORT_COUNT - 1 if site == 2 else site % 5 % (_COHORT_COUNT - 1)
         counts = noise[site, :, 0] % 97 - 30
         rows = noise[site, :, 1:] + separation * noise[site_count + cohort, :, 1:]

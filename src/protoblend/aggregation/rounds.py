@@ -1,4 +1,4 @@
-"""A closed round's uploads in, blends out."""
+"""Computes the blends of one closed round from its uploads."""
 
 import hashlib
 import itertools

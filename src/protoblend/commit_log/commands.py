@@ -79,7 +79,8 @@ class CommitUploads(_Command, frozen=True, tag="uploads/1"):
     round: int
     epoch: int
     uploads: list[UploadReference]
-    # Level 2: that of each upload's token. The sender may not have applied its withdrawal yet.
+    # Level 2: the generation of each upload's token. The sender may not have applied its withdrawal
+    # yet.
     token_generations: list[int] = []
 
 
@@ -154,7 +155,7 @@ class RecordOutcomes(_Command, frozen=True, tag="outcomes/1"):
 
     feature_level: ClassVar[int] = 2
     period: Period
-    # If empty, the earlier ones stay.
+    # If empty, the state keeps its previous visits.
     visits: list[LabellingVisit]
 
 

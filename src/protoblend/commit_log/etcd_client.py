@@ -27,7 +27,7 @@ _LATENCY_SMOOTHING = 0.125
 _MAX_ATTEMPTS_IN_FLIGHT = 10
 _RETRY_DELAY_SECONDS = 0.2
 _TIMEOUT_SECONDS = 3.0
-# The member that last won is asked first for this long. Then the nearest gets another chance.
+# The member that answered last is tried first for this long. Then the nearest member is.
 _PREFERENCE_SECONDS = 10.0
 
 

@@ -108,7 +108,7 @@ class EtcdLog:
         return await self._read_page(after_index, [])
 
     async def list_writers(self) -> set[str]:
-        """Compaction keeps the newest value of each key, so a writer's keys stay for good."""
+        """Compaction keeps the newest value of each key, so a writer's keys are permanent."""
         result = await self._client.call(
             "kv/txn", {"success": [self._create_range()]}, _Transaction
         )
@@ -135,7 +135,7 @@ class EtcdLog:
         key = self._checkpoint_key
         put = _create_put(key, index + checkpoint.digest)
         # Each member compares on its own database. Both branches write, so that a damaged member
-        # cannot fall out of step with the others' revisions.
+        # keeps the same revisions as the others.
         filler = _create_put(self._filler_key, b"")
         # A comparison of values fails if the key does not exist.
         is_older = {"key": key, "target": "VALUE", "result": "LESS", "value": index}

@@ -37,7 +37,7 @@ def classify_resend(committed_digest: bytes, digest: bytes) -> UploadOutcome:
 
 
 class RoundReceipts:
-    """Reads like a `Manifest`. It does not change after its round has closed."""
+    """Has the read methods of `Manifest`. Immutable once its round has closed."""
 
     def __init__(self, record: RoundRecord, uploads: Iterable[UploadReference] = ()) -> None:
         """`uploads` are stored receipts, to which no limit applies."""
@@ -87,7 +87,7 @@ class RoundReceipts:
             )
 
     def iterate_digests(self) -> Iterator[bytes]:
-        """Yield those of the receipts that exist now."""
+        """Yield the digests of the receipts that exist at the time of the call."""
         return map(self._get_digest, range(self.upload_count))
 
     def classify_upload(self, upload: UploadReference) -> UploadOutcome:

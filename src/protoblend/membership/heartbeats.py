@@ -19,7 +19,7 @@ from protoblend.runtime.tasks import spawn_task
 
 HEARTBEAT_INTERVAL_SECONDS = 0.4
 LIVENESS_TIMEOUT_SECONDS = 2.0
-# A silent node that is not an aggregator has left.
+# A node that is not an aggregator is removed after this long without a response.
 _FORGET_TIMEOUT_SECONDS = 600.0
 
 

@@ -65,7 +65,7 @@ class Role(abc.ABC):
 
     @abc.abstractmethod
     def get_commit_failure(self) -> str | None:
-        """Return why this node cannot do its part in a commit, or None if it can."""
+        """Return why this node cannot take part in a commit, or None if it can."""
 
     def get_disk_id(self) -> str | None:
         """Return the identifier under which local writes count toward a quorum, if they do."""
@@ -110,7 +110,7 @@ class Role(abc.ABC):
 
 
 class WorkerRole(Role):
-    """Has no vote, so nothing to guard."""
+    """A non-voting node, which needs no disk guard."""
 
     def __init__(
         self, bundle: NodeBundle, follower: LogFollower, replicator: Replicator, etcd: EtcdClient

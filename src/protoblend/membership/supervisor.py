@@ -22,7 +22,7 @@ from protoblend.protocol.errors import ProblemError
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 0.05
-# A member that blames its files this often, and this soon after each start, is replaced.
+# A member that exits with a storage error this often, and this soon after each start, is replaced.
 _MAX_CRASH_COUNT = 3
 _CRASH_WINDOW_SECONDS = 30.0
 _ADMISSION_INTERVAL_SECONDS = 5.0
@@ -156,7 +156,7 @@ class Supervisor:
             filler.cancel()
             recorder.distrust_disk()
             await process.stop()
-        # A negative status is a signal from outside, which says nothing about the files.
+        # A negative status means an external signal, which does not indicate damaged files.
         if exit_status is None or exit_status < 0:
             self._crash_count = 0
             self._set_waiting_reason(f"the etcd member stopped (exit status {exit_status})")

@@ -1,1 +1,1 @@
-"""Ingest, round closing, shard scheduling and the HTTP API."""
+"""A node: its front ends, and the state process that ingests, computes and delivers."""

@@ -85,5 +85,5 @@ async def _serve_node(bundle: NodeBundle) -> None:
             await node.sites.drain_sites()
             for task in tasks:
                 task.cancel()
-        # Requests in flight now fail on the closed session, which is no news.
+        # Requests in flight now fail on the closed session, which need not be logged.
         logging.disable()

@@ -109,6 +109,6 @@ class Checkpointer:
 
 
 def _summarize_state(state: ClusterState) -> object:
-    """Changes with each seal and each admin command, so recovery from a checkpoint sees them."""
+    """Return a key that changes with each seal and admin command, which need a checkpoint."""
     sealed = (n for n in reversed(state.closed_rounds) if n not in state.unsealed_rounds)
     return next(sealed, None), state.admin_request_ids[-1:], state.membership.epoch

@@ -16,7 +16,7 @@ _Result = TypeVar("_Result")
 
 
 class LostRecordsError(ProblemError):
-    """Final for one round. It has the code of expiry, after which every client continues."""
+    """Permanent for one round. It has the error code of an expired round, which clients skip."""
 
     def __init__(self, key: SegmentKey, digests: Collection[bytes]) -> None:
         super().__init__(

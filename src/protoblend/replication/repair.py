@@ -47,7 +47,7 @@ class Repairer:
         copier: SegmentCopier,
     ) -> None:
         self.repaired_record_count = 0
-        # Segments with a record that every aggregator has denied holding.
+        # Segments with a record that every aggregator has reported as absent.
         self.lost_segments: set[SegmentKey] = set()
         self._follower = follower
         self._replicator = replicator

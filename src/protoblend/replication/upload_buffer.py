@@ -3,7 +3,7 @@
 from protoblend.storage.records import Records
 from protoblend.storage.segments import SegmentKey
 
-# Of each of the two generations.
+# The size limit of each of the two generations.
 _MAX_SIZE_BYTES = 128 << 20
 
 

@@ -20,7 +20,7 @@ async def call_hedged(
 ) -> _Result:
     """Try each target in turn, when the previous one fails or after `hedge_delay_seconds`.
 
-    Earlier calls keep running, so a slow target can still win. Losers run to their own timeout,
+    Earlier calls keep running, so a slow target can still win. The others run to their timeout,
     because cancelling one would close its TLS connection. Only `UnavailableError` counts as a
     failure of one target; it is raised when all have failed.
     """

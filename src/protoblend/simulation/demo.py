@@ -1,4 +1,4 @@
-"""The whole product in one call: a temporary cluster, a fleet, a crash and the check."""
+"""Runs a fleet on a temporary cluster, crashes a node, and checks the history."""
 
 import math
 import os

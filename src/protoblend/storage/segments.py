@@ -26,7 +26,7 @@ from protoblend.storage.records import (
 # In a node's data directory.
 SEGMENT_DIRECTORY = "segments"
 _CACHED_INDEX_COUNT = 8
-# Of older segments together: about 128 MiB.
+# The limit for the indexes of all older segments together: about 128 MiB.
 _CACHED_RECORD_COUNT = 500_000
 _LOCK_COUNT = 64
 _MAX_WRITE_PART_COUNT = os.sysconf("SC_IOV_MAX")

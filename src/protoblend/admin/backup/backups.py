@@ -91,7 +91,7 @@ async def create_backup(client: AdminClient, path: Path) -> Backup:
             ):
                 pairs = zip(manifest.site_ids, manifest.get_all_digests(), strict=True)
                 lost_uploads[summary.round] = sorted({site for site, key in pairs if key in lost})
-        # What has expired meanwhile is not lost.
+        # A round that expired during the backup is not reported as lost.
         states = {summary.round: summary.state for summary in await client.list_rounds()}
     return Backup(
         round_count,
@@ -141,7 +141,8 @@ def _find_credentials(
     ):
         later = follow_successors(cluster, backup)
     else:
-        # Only a running cluster can answer for the copy of the directory in the backup.
+        # The backup's copy of the directory has no later registry, so only a running cluster can
+        # supply one.
         later = find_later_registry(backup_cluster, backup)
     if options.trusts_backup_tokens:
         return later

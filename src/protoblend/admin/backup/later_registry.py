@@ -44,7 +44,7 @@ class _Successor(msgspec.Struct):
 
 
 def find_later_registry(cluster: Cluster, backup: Registry) -> LaterRegistry | None:
-    """Return the current registry of `cluster`, or None if nothing vouches for one."""
+    """Return the current registry of `cluster`, or None if no source is known to be current."""
     if (snapshot := asyncio.run(_request_snapshot(cluster))) is not None:
         # A restore at the old addresses is repeated after the cluster has been stopped.
         with contextlib.suppress(OSError):

@@ -45,7 +45,7 @@ class Restoration(NamedTuple):
     saved_at: float
     # The round that was open then. Its uploads and those of later rounds are not restored.
     first_lost_round: int
-    # The newest of the oldest rounds, of which no upload was left. They count as expired.
+    # The last of the leading rounds that have no stored upload. They are treated as expired.
     last_expired_round: int | None
     # Later rounds that lack a record.
     incomplete_rounds: list[int]
@@ -116,7 +116,7 @@ def _expire_absent_rounds(state: ClusterState, store: SegmentStore) -> int | Non
 
 
 def _find_incomplete_rounds(state: ClusterState, store: SegmentStore) -> list[int]:
-    """They stay in `state`: nodes answer that they are lost, and serve their intact records."""
+    """Return the rounds that lack a record. They stay in `state`, for their intact records."""
     incomplete_rounds = []
     for number, closed_round in state.closed_rounds.items():
         receipts: RoundReceipts | Manifest | None = state.unsealed_rounds.get(number)

@@ -105,7 +105,7 @@ class AdminClient:
         return msgspec.json.decode(body, type=RoundSettings)
 
     async def _find_upgraded_nodes(self) -> list[NodeAddress]:
-        """A node of feature level 1 would set the algorithm version without pinning it."""
+        """Select the nodes above feature level 1, which alone can pin an algorithm version."""
         nodes = self.cluster.nodes
         results = await asyncio.gather(
             *(self._transport.request_once(node, "GET", "/v1/admin/versions") for node in nodes),

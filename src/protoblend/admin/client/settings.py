@@ -1,4 +1,4 @@
-"""Cluster settings as an operator types them."""
+"""Parses cluster settings from command-line values."""
 
 import math
 from collections.abc import Mapping, Sequence
@@ -25,7 +25,7 @@ async def update_settings(
 ) -> RoundSettings:
     """Apply `changes` and the NAME=VALUE `assignments` of strategy parameters."""
     current = await client.get_settings()
-    # One strategy's parameters mean nothing to another.
+    # Parameters are valid for one strategy only.
     is_same_strategy = changes.get("strategy", current.strategy) == current.strategy
     parameters = dict(current.parameters) if is_same_strategy else {}
     for assignment in assignments:

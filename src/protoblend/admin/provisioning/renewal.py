@@ -94,7 +94,7 @@ def _load_bundles(cluster: Cluster, names: Sequence[str]) -> list[NodeBundle]:
 
 
 def _verify_handshake(host: str, chain_path: Path, key_path: Path, ca_path: Path) -> None:
-    """Run a TLS handshake in memory, so that the verdict is that of a real client."""
+    """Run a TLS handshake in memory, to verify as a real client does."""
     to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
     try:
         server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)

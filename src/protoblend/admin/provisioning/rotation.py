@@ -13,7 +13,7 @@ _NEXT_TOKEN_FILE = f"{DEFAULT_FILES.admin_token}.next"
 
 
 async def rotate_admin_token(client: AdminClient) -> None:
-    """Replace `admin.token`. The new token is on disk first, so a second run finishes the first."""
+    """Replace `admin.token`. The new token is saved first, so a retry resumes the rotation."""
     cluster = client.cluster
     next_path = cluster.directory / _NEXT_TOKEN_FILE
     if not next_path.exists():

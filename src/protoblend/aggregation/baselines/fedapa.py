@@ -1,4 +1,4 @@
-"""The `fedapa` strategy (Guo, Mao and Ho, arXiv 2511.21048), as we read its summaries.
+"""The `fedapa` strategy (Guo, Mao and Ho, arXiv 2511.21048), implemented from summaries of it.
 
 A class that the site holds is a softmax over the cosine similarity of all holders' prototypes,
 its own included. Any other class is the fleet mean.

@@ -19,12 +19,12 @@ from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, STATUS_TAG_
 
 Tag = tuple[str, str]
 
-# A site is behind a cold start if it has this share of the largest weight in some class.
+# A site contributes to a cold start if it has this share of the largest weight in some class.
 _MIN_CONTRIBUTION = 0.1
 
 
 def count_contributors(tile: Tile, queries: Integers) -> Integers:
-    """Return the number of sites that are behind the blend of each of `queries`."""
+    """Return the number of sites that contribute to the blend of each of `queries`."""
     is_selected = np.arange(tile.weights.shape[2]) < tile.selection.counts[:, queries, None]
     weights = np.where(is_selected, tile.weights[:, queries], 0.0)
     contributes = weights > _MIN_CONTRIBUTION * weights.max(axis=2, keepdims=True)

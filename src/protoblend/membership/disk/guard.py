@@ -25,7 +25,7 @@ class Action(enum.Enum):
     WAIT = enum.auto()
     BOOTSTRAP = enum.auto()
     START = enum.auto()
-    # Try to rejoin through a quorum of the others. The disk may still be cleared later.
+    # Try to rejoin through a quorum of the others. The guard may still approve the disk later.
     REJOIN = enum.auto()
     # Record durably that the disk is behind, then rejoin.
     INVALIDATE = enum.auto()

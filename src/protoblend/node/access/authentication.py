@@ -40,7 +40,7 @@ Credential = SiteCredential | OperatorCredential
 
 
 class _KnownOperators(msgspec.Struct):
-    """Saved on disk, so that a node that starts without a quorum can show its status."""
+    """Saved on disk, so that a node that starts without a quorum can authenticate operators."""
 
     revision: int
     by_verifier: dict[bytes, tuple[str, OperatorRole]]

@@ -1,4 +1,4 @@
-"""What a bundle knows of tokens: the admin's verifier and, if made for level 1, two secrets."""
+"""A bundle's token data: the admin's verifier and, at feature level 1, two secrets."""
 
 import logging
 from pathlib import Path

@@ -44,7 +44,7 @@ class RoundData(NamedTuple):
     input_digest: str
 
     def prepare(self, thread_count: int) -> PreparedRound:
-        """Blocking."""
+        """Return the round, prepared for the kernel. Blocking."""
         if self.record.algorithm_version not in SUPPORTED_ALGORITHM_VERSIONS:
             raise UnavailableError(
                 f"this node lacks algorithm version {self.record.algorithm_version}"
@@ -79,7 +79,7 @@ class _Collection:
             self.missing_times.pop(site_id, None)
 
     async def collect_uploads(self, buffer: UploadBuffer) -> None:
-        """Take what has arrived for old and new receipts. Calls must not overlap."""
+        """Collect the buffered uploads of all receipts. Calls must not overlap."""
         assert self.receipts is not None
         async for site_ids in iterate_batches(list(self.missing_times), _SITES_PER_STEP):
             for site_id in site_ids:
@@ -108,7 +108,7 @@ class RoundInputs:
         self._reader = reader
         self._archive = archive
         self._buffer = buffer
-        # Of the open round, and of the newest closed round until it is loaded.
+        # The collections of the open round, and of the newest closed round until it is loaded.
         self._collections: dict[int, _Collection] = {}
         self._collect_lock = asyncio.Lock()
         self._generation_time = time.monotonic()

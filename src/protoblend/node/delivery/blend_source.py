@@ -1,4 +1,4 @@
-"""Finds a blend wherever it is cheapest: in memory, in a cache, on its owner, or by computing."""
+"""Gets a blend from the cheapest source: memory, the cache, its owner or a computation."""
 
 import asyncio
 import collections

@@ -1,1 +1,1 @@
-"""The HTTPS servers of a node: listener, authentication, routes and the OpenAPI document."""
+"""The front-end process and, under `routes/`, the routes that the state process serves."""

@@ -1,4 +1,4 @@
-"""Decides which uploads a front end takes, before it pays for them.
+"""Decides which uploads a front end takes, before it decodes them.
 
 A burst, or a stall such as a leader election, is queued. A queue that stays long while uploads
 complete is overload: it is then cut to a short delay, because clients that wait open more

@@ -25,7 +25,7 @@ class Forwarder:
         self._socket_name = socket_name
         self._admin_slots = asyncio.Semaphore(_MAX_ACTIVE_ADMIN_COUNT)
         self._public_slots = asyncio.Semaphore(_MAX_ACTIVE_PUBLIC_COUNT)
-        # Those that await the head of their response. A slow reader must not hold a slot.
+        # The requests that await the head of their response. A slow reader must not hold a slot.
         self._pending_requests: set[Request] = set()
 
     def forward_request(self, request: Request) -> None:

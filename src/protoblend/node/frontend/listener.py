@@ -1,4 +1,4 @@
-"""Accepts connections at a pace that neither starves them nor the established ones.
+"""Accepts connections at a rate that starves neither new nor established ones.
 
 libuv accepts one connection for each iteration of the event loop, so a busy process accepts almost
 none, and accepting all at once stalls the loop for seconds. See journal/node-speed.md.

@@ -30,7 +30,8 @@ from protoblend.node.gateway import messages
 from protoblend.node.monitoring.logs import configure_logging, log_loop_error
 from protoblend.node.process import configure_process, end_with_parent
 
-# Below the kernel's threads: one that is preempted while it holds the GIL stalls the state process.
+# A lower priority than the compute threads, because one that is preempted while it holds the GIL
+# stalls the state process.
 _NICENESS = 8
 # Enough for a full upload or blend. Thousands of these connections are idle.
 _BUFFER_SIZE_BYTES = 24 << 10

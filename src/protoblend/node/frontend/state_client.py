@@ -18,7 +18,7 @@ logger = logging.getLogger(__name__)
 
 # For every call but a long poll, which the state process times.
 _CALL_TIMEOUT_SECONDS = 8.0
-# The other nodes have taken over this node's sites by then.
+# After this long, the other nodes have taken over this node's shards.
 _MIN_SILENCE_SECONDS = 3.0
 # The status may be out of date, so a few requests reach a state process that is catching up.
 _MAX_PROBES_PER_STATUS = 32
@@ -42,7 +42,7 @@ class StateClient:
         self._on_status = on_status
         self._call_ids = itertools.count()
         self._calls: dict[int, _PendingCall] = {}
-        # Ascending.
+        # Monotonic deadlines by call ID, in ascending order.
         self._deadlines: dict[int, float] = {}
         self._missed_status_count = 0
         self._probe_count = 0

@@ -11,7 +11,7 @@ from protoblend.node.ingest.uploads import Ingest
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.replication.follower import LogFollower
 
-# Released nodes would take a delta for a malformed body.
+# Nodes of feature level 1 refuse a delta as a malformed body.
 _DELTA_FEATURE_LEVEL = 2
 
 

@@ -50,7 +50,7 @@ class GetRound(_Message):
 
 
 class ProbeUpload(_Message):
-    """Asks whether the body of an upload is worth decoding. Answered by `ContentRequest`."""
+    """Asks whether the body of an upload must be decoded. Answered by `ContentRequest`."""
 
     round: int
     sequence: int
@@ -120,7 +120,7 @@ class RoundReply(_Message):
 
 
 class ContentRequest(_Message):
-    # That of the upload's round, or None if the round is closed.
+    # The algorithm version of the upload's round, or None if the round is closed.
     algorithm_version: int | None
     # The canonical form of the base upload, if the body is a delta.
     base_payload: bytes | None

@@ -35,7 +35,8 @@ _MAX_DEFAULT_COUNT_ON_SHARED_HOST = 4
 _RESTART_DELAY_SECONDS = 0.1
 # Counted in statuses and not in seconds, so that a pause of the state process kills no front end.
 _MAX_UNANSWERED_STATUS_COUNT = round(4.0 / messages.STATUS_INTERVAL_SECONDS)
-# For one that starts, or is short of CPU time. Killing it would add a handshake for each site.
+# The limit for a front end that is starting, or is short of CPU time. Killing it would add a
+# handshake for each site.
 _MAX_UNANSWERED_STATUS_COUNT_IF_BUSY = round(60.0 / messages.STATUS_INTERVAL_SECONDS)
 
 CallHandler = Callable[[SiteCall, messages.Call], None]
@@ -129,7 +130,7 @@ class FrontEndPool:
         self._handle_call = handle_call
         self._metrics = metrics
         self._front_ends: list[FrontEnd] = []
-        # The kernel kills a front end when the thread that started it ends. This one never does.
+        # The kernel kills a front end when the thread that started it ends. This thread never ends.
         self._executor = ThreadPoolExecutor(1, "front-end-parent")
         metrics.registry.register(NodeProcessCollector(self.list_pids))
 

@@ -1,1 +1,1 @@
-"""Takes uploads to receipts, and closes rounds."""
+"""Commits uploads and closes rounds."""

@@ -39,7 +39,7 @@ class PendingUpload(NamedTuple):
 
 
 class UploadBatcher:
-    """The front ends bound the queue."""
+    """Commits uploads in batches. Admission control in the front ends bounds its queue."""
 
     def __init__(
         self,
@@ -126,7 +126,7 @@ class UploadBatcher:
         round_number = batch[0].round
         records = {upload.reference.digest: upload.payload for upload in batch}
         references = [upload.reference for upload in batch]
-        # Released nodes would ignore the generations, and so decide differently.
+        # Nodes of feature level 1 would ignore the generations, and so decide differently.
         checks_tokens = self._follower.state.feature_level >= 2
         generations = [upload.token_generation for upload in batch if checks_tokens]
         while round_number == self._follower.state.round:

@@ -15,7 +15,7 @@ from protoblend.replication.follower import LogFollower
 
 # The estimate of the other nodes' clocks can change during a wait.
 _MAX_WAIT_SECONDS = 0.5
-# Of a cluster that is sized as docs/performance.md says.
+# The delivery time in a cluster that is sized according to docs/performance.md.
 _BLEND_SECONDS_PER_SITE = 1e-4
 _MAX_EXPECTED_BLEND_SECONDS = 25.0
 
@@ -77,7 +77,7 @@ class RoundClock:
     ) -> None:
         now = self._heartbeats.get_cluster_time()
         if is_scheduled:
-            # Later deadlines move back only if a majority of clocks says that they must.
+            # Later deadlines move back only if a majority of clocks requires it.
             closes_at = self._follower.state.open_round.record.closes_at
             now = max(now, min(closes_at, self._heartbeats.get_cluster_time(is_upper_bound=True)))
         await self._follower.submit(

@@ -37,7 +37,7 @@ class SitePredictions(NamedTuple):
 
 @dataclass(frozen=True)
 class SiteRunner:
-    """Takes a site through its life: samples and unlabelled rows, upload, blend, test rows."""
+    """Runs one site in order: samples and unlabelled rows, upload, blend, test rows."""
 
     encoder: FeatureEncoder
     use_tags: bool

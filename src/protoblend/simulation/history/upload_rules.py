@@ -1,6 +1,6 @@
 """Rules for one site's uploads and receipt lookups.
 
-An answer binds a request only if it arrived before that request started. Requests that overlap
+An answer constrains a request only if it arrived before that request started. Requests that overlap
 in time may take effect in either order.
 """
 

@@ -1,4 +1,4 @@
-"""Enrolls a driver's sites, starts their processes, and steers them through the rounds."""
+"""Enrolls a driver's sites, starts their processes, and coordinates their rounds."""
 
 import asyncio
 import contextlib
@@ -27,7 +27,7 @@ ProgressReporter = Callable[[str], None]
 _DEFAULT_PREFIX = "sim"
 # The sites join the open round if this much of it, or three quarters of it, remains.
 _SUFFICIENT_SECONDS = 60.0
-# A fault "at the close" strikes just after it, when the node owes every blend of its shards.
+# A fault "at the close" starts just after it, before the node has delivered any blend.
 _FAULT_DELAY_SECONDS = 0.02
 
 

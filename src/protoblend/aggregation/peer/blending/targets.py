@@ -17,7 +17,7 @@ from protoblend.aggregation.native.simd import allocate_aligned, prefetch_row, v
 from protoblend.aggregation.peer.rule import Holders
 from protoblend.aggregation.peer.search.distances import SITE_MASK, decode_distance
 
-# What the rule reads about one holder of one class, together so that it costs one cache miss.
+# The rule's inputs for one holder of one class, adjacent so that they cost one cache miss.
 HOLDER_DTYPE = np.dtype(
     [("address", "i8"), ("reliability", "f8"), ("inverse_count", "f8"), ("squared_norm", "f8")]
 )

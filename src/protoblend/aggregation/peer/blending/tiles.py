@@ -53,7 +53,7 @@ from protoblend.protocol.limits import CLASS_COUNT
 
 
 class Fleet(NamedTuple):
-    """What the kernel reads about the sites of a space."""
+    """The kernel's input arrays for the sites of a space."""
 
     algorithm_version: int
     parameters: PeerParameters
@@ -68,7 +68,7 @@ class Fleet(NamedTuple):
 
 
 class Reach(NamedTuple):
-    """`[query]`: how far each site looks for peers."""
+    """`[query]`: the limits of each site's search for peers."""
 
     # Sites past this distance are no peers.
     limits: Floats

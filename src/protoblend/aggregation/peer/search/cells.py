@@ -57,7 +57,7 @@ _OUTLIER_RATIO = 1.3
 _LISTED_OUTLIER_RATIO = 1.0
 _REMOTE_RATIO = 4.0
 _REMOTE_OVERLAP = 2.0
-# A centroid this share of the distance between two arbitrary sites away says nothing about a site.
+# The largest remote radius, as a share of the median distance between two sites.
 _MAX_REMOTE_RADIUS_SHARE = 1 / 3
 _RANK_BIT_COUNT = 16
 # The sites that one thread compares with the centroids at a time.

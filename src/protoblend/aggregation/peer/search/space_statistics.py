@@ -1,4 +1,4 @@
-"""What `peer` learns about a whole space from a sample of its sites, before any blend."""
+"""Statistics of a whole space, estimated from a sample of its sites before any blend."""
 
 from typing import NamedTuple
 

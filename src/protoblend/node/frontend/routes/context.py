@@ -1,4 +1,4 @@
-"""What every route needs: the caller's identity, parameters, bodies and responses."""
+"""Helpers for route handlers: audit entries, request bodies and responses."""
 
 import asyncio
 import contextlib

@@ -73,7 +73,7 @@ class Activity:
         )
 
     async def create_overview(self) -> Overview:
-        """Needs no quorum, because an operator looks at it most during an outage."""
+        """Needs no quorum, so that it is available during an outage."""
         activities = await self._live_nodes.call_all(
             "read-activity", None, NodeActivity, _NODE_TIMEOUT_SECONDS
         )

@@ -1,4 +1,4 @@
-"""Who learns from whom, estimated from the explanations of a fixed number of sites."""
+"""Blend weights between cohorts, estimated from the explanations of a sample of sites."""
 
 import heapq
 import math

@@ -57,12 +57,12 @@ class Cohort(msgspec.Struct):
     site_count: int
     sampled_site_count: int
     # The share of the sampled sites' blend weight that comes from each cohort of the heat map.
-    # The rest comes from smaller cohorts, or from peers too light for an explanation to list.
+    # The rest comes from smaller cohorts, or from peers whose weight is too low to be listed.
     shares: list[float]
 
 
 class HeatMap(msgspec.Struct):
-    """Who learns from whom, among the largest cohorts."""
+    """Blend weights between the largest cohorts."""
 
     cohorts: list[Cohort]
     omitted_cohort_count: int

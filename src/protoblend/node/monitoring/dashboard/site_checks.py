@@ -20,7 +20,7 @@ _MIN_SPREAD_RATIO = 0.02
 _MAX_RESIDUAL_RATIO = 2.5
 # Above this many samples, a prototype's error is no longer mostly sampling noise.
 _MAX_SAMPLE_WEIGHT = 10
-# The median of fewer sites is not typical of anything.
+# The median of fewer sites is too noisy to serve as a reference.
 _MIN_SITE_COUNT = 5
 _MEDIAN_SAMPLE_SIZE = 2000
 
@@ -101,5 +101,5 @@ def _compute_median(values: Iterable[float | None]) -> float | None:
 
 
 def _compute_ratio(value: float | None, median: float | None) -> float:
-    """An unknown ratio counts as typical."""
+    """Return `value / median`, or 1 if that is undefined."""
     return value / median if value is not None and median else 1.0

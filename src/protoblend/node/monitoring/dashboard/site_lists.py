@@ -22,7 +22,7 @@ _SITES_PER_BATCH = 4096
 
 
 class RoundFindings(NamedTuple):
-    """What the lists need of one closed round. It keeps no prototypes in memory."""
+    """The lists' data for one closed round. It keeps no prototypes in memory."""
 
     round: int | None
     # For each category, the reason by site, in the order of the list.
