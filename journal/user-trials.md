@@ -29,6 +29,7 @@ nothing about speed. Site data was Gaussian, with 64 features and 200 labels, un
 | `Classroom` in the spreadsheet and `classroom` on devices made two cohorts | Filters ignored letter case, but the report did not | A tag that differs only in case keeps the enrolled spelling |
 | A node without free descriptors wrote 68 MB of log in 13 s | aiofastnet 1.2.0 raises in its handler for EMFILE, and accepts again at once | The node's `Listener` serves that socket too |
 | After 180 s, `cluster up` blamed "the disk is intact" for an etcd downgrade | It quoted the last log line | It gives the reason from `/readyz` |
+| Four sites with the same samples, one with a constant feature, went from MAE 0.15 to 0.35 after a blend | The model took a copy of its own means for independent evidence | After later changes of the model, 0.14 before and after |
 | `from protoblend import *` failed on a device | `aggregate` was exported without its module | Exported only where it is installed |
 | An etcd program that could not start "reports ''"; a missing site column named no option | | Both messages name the cause |
 | `import numpy` crashed on musl 1.2.3 | The libraries in NumPy's wheel use `DT_RELR` relocations. 2.4.6 and the newest 2.2 crash, and 2.0.2 works | The package's README says so |
@@ -39,7 +40,8 @@ was not traced, because `Listener` already pauses on EMFILE.
 
 No registry had a musl Python, so CPython 3.11.2 was built from Debian's sources with `musl-gcc`. At
 `-O0` its interpreter loop overflowed musl's 128 kB thread stacks, which looked like a fault of the
-agent. With that one file optimized, the agent ran on the default stacks.
+agent. With that one file optimized, the agent ran on the default stacks, with up to 1,100 features,
+and the checks of columns, garbage, refused tokens and zeroed files passed there too.
 
 ## Known faults, checked from outside
 
@@ -62,7 +64,7 @@ agent. With that one file optimized, the agent ran on the default stacks.
 | `timestamp`, `device_id` | Counters that wrap or repeat, with sorted labels; a 0.1.0 state that had learned them | MAE 0.13 to 0.16 |
 | `1,2,9,17,` | A decimal comma | Reported and skipped |
 | A feature of 14000, then 15000 | A constant that turns into noise | MAE 0.13 and 0.21 |
-| `classroom`, then `bus` | Two quiet rounds | Corrected in one round, and kept |
+| `classroom`, then `bus` | Two quiet rounds | Corrected in one round, and kept. For exclusions, see below |
 | One batch against single rows; an early close | | 0 of 300 differ; the new round's receipt |
 | Index column, milliseconds, slashes, text, preamble; pandas text in `.npz` | A BOM and CRLF | Same MAE; the suggested conversion works |
 | Flash for one streamed label; interleaved labels | | 36 kB; 2.3 times the CPU time (one run) |
@@ -82,7 +84,8 @@ aarch64, and the units under a running systemd.
 - `cluster up` stops the nodes that it started if one of them cannot start, even if the others
   would be a majority.
 - A state with an ONNX encoder needs onnxruntime even for `site reset`.
-- Four sites that learned the same samples, one of them with a constant feature, went from MAE 0.15
-  to 0.35: the model took a copy of its own means for independent evidence. With independent samples
-  it went from 0.17 to 0.16.
-- `evaluate --scenario six_sites` gave a 13% higher error with sharing than without (one seed).
+- `sites exclude` does not correct a site without labels if no similar peer remains. Its blend is
+  then empty, as on a quiet weekend, so it keeps what it learned: MAE stayed at 10.3 after its two
+  mislabelled peers were excluded. With two healthy peers it fell from 10.2 to 0.26. Telling the two
+  cases apart needs a signal in the blend.
+- On `evaluate --scenario six_sites`, sharing changes the error by +2% ± 22 (one seed).
