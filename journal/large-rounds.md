@@ -67,3 +67,33 @@ the third node, to which it had no connection. That was 66,000 handshakes on two
 after the close. In a large fleet a site now checks only on a connection that is already open.
 
 We had expected the kernel to be the limit. It took about 25 core-seconds of each node.
+
+## A stall must not look like a failure
+
+At 200,000 full sites on three nodes, computing stalled the state process for about 3 s. Its front
+ends then refused every poll, its peers took over its shards, and its sites opened connections to
+the other nodes. Each reaction added load, and with one node killed the round took over 100 s.
+
+The timeouts for liveness, etcd and the front ends now grow with `expected_blend_seconds`. The SDK
+retries on open connections, a waiting poll has no task, and repair, checkpoints and reports wait
+while blends are due. The same case then took 41.6 s. The stalls remain, up to 4.4 s.
+
+The two final runs at 100,000 sites (p99 23.5 s, target 20 s) preceded the last change to the front ends.
+
+## A million sites
+
+The first attempt overloaded etcd within 10 s: overlapping calls returned each entry many times.
+Batches are now spaced by the square of the number of nodes, and above 7 workers reads do not overlap.
+
+The second attempt, on 5 aggregators and 20 workers, took the uploads (0.6% of the sites missed the
+round), but nodes finished computing only 35 to 104 s after the close. Every node loads the whole
+round (4 to 13 s) and prepares it (18 to 58 s; the machines differed by a factor of 3). On the
+development machine about 9 s of the preparation is serial. It preceded the timeouts above, and its
+history was not checked. 500,000 sites held on the same number of nodes.
+
+Open:
+
+- Divide the preparation among the nodes, and let a worker hold only the rows it needs.
+- 500 to 1,300 requests a run timed out, nearly all of them blend polls that ended 10 to 20 s after
+  the kill, many on the killed node. We did not explain each one.
+- Backup, rejoin, `explain` and `rounds verify` were run at 200,000 sites, not at a million.

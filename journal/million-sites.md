@@ -1,6 +1,7 @@
 # A paper plan for a million sites
 
-Nothing here is built. It extrapolates from 100,000 sites with full uploads
+This plan preceded the runs in [large-rounds.md](large-rounds.md), in which 500,000 sites held and a
+million did not. It extrapolates from 100,000 sites with full uploads
 ([docs/performance.md](../docs/performance.md)), for 10-minute rounds and the same 60 s promise.
 
 ## What grows
