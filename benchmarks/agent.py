@@ -1,4 +1,4 @@
-"""Time the site agent and `Site`, and measure an agent's memory, flash writes and traffic.
+"""Time the site agent and `Site`, and measure their memory, flash writes and traffic.
 
     python benchmarks/agent.py --sections speed flash
     python benchmarks/agent.py --sections traffic --round-seconds 600 --rounds 3
@@ -113,7 +113,7 @@ async def measure_speed(local, admin, arguments):
         )
         for python in arguments.pythons * arguments.repeats:
             command = await build_command(local, admin, python)
-            with record_time(f"{name}, {python}"):
+            with record_time(f"{name}, {python}, CPU", lambda: sum(os.times()[2:4])):
                 result = subprocess.run(
                     [*command, path], capture_output=True, text=True, check=True
                 )

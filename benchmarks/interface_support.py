@@ -19,10 +19,10 @@ seconds_by_label = defaultdict(list)
 
 
 @contextlib.contextmanager
-def record_time(label):
-    start_time = time.perf_counter()
+def record_time(label, read_clock=time.perf_counter):
+    start_time = read_clock()
     yield
-    seconds_by_label[label].append(time.perf_counter() - start_time)
+    seconds_by_label[label].append(read_clock() - start_time)
 
 
 def print_times():
