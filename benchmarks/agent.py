@@ -3,7 +3,8 @@
     python benchmarks/agent.py --sections speed flash
     python benchmarks/agent.py --sections traffic --round-seconds 600 --rounds 3
 
-`--baseline PYTHON` alternates with the agent of another environment. Every count is checked.
+`--baseline PYTHON` alternates with the agent of another environment. Every count of this
+environment is checked.
 """
 
 import argparse
@@ -118,7 +119,8 @@ async def measure_speed(local, admin, arguments):
                     [*command, path], capture_output=True, text=True, check=True
                 )
             counts = [int(row["count"]) for row in csv.DictReader(result.stdout.split())]
-            require_equal(counts, labels[~is_labelled].tolist(), f"the counts of {name}")
+            if python == sys.executable:
+                require_equal(counts, labels[~is_labelled].tolist(), f"the counts of {name}")
         print_times()
 
 

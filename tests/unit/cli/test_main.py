@@ -13,6 +13,13 @@ def test_start_up_imports_no_heavy_module():
     assert not {"aiohttp", "cryptography", "numba", "numpy"} & set(modules)
 
 
+def test_site_command_imports_no_cluster_command():
+    code = "import sys, protoblend.cli.main; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", code, "site"], text=True).split()
+    assert "protoblend.cli.site_run" in modules
+    assert "protoblend.cli.cluster_commands" not in modules
+
+
 def test_output_holds_no_terminal_escape(capsys):
     text = "[bold]é\x1b[2J\x9b\n\u202e"
     print_table(["TAG", "SET"], [[text, True]])

@@ -15,6 +15,8 @@ _QUIET_RANGE = 1.3
 _MIN_GAP = 1.6
 # The log likelihood ratios of an empty room, given a quiet row and given any other row.
 _QUIET_EVIDENCE, _LOUD_EVIDENCE = 8.0, -3.0
+# Bounds temporary memory, in rows.
+_BATCH_SIZE = 128
 
 
 class EmptyRoom(NamedTuple):
@@ -32,10 +34,12 @@ class EmptyRoom(NamedTuple):
 
 def find_empty_room(rows: Floats, direction: Floats, distance: float) -> EmptyRoom | None:
     """Return the dense cluster of `rows`, if the others are over `distance` along `direction`."""
-    distances = compute_squared_distances(rows, rows)
-    distances.partition(_NEIGHBOUR_RANK, axis=1)
-    sparsities = np.log(np.maximum(distances[:, _NEIGHBOUR_RANK], 1e-12))
-    del distances
+    sparsities = np.empty(len(rows))
+    for start in range(0, len(rows), _BATCH_SIZE):
+        batch = slice(start, start + _BATCH_SIZE)
+        distances = compute_squared_distances(rows[batch], rows)
+        distances.partition(_NEIGHBOUR_RANK, axis=1)
+        sparsities[batch] = np.log(np.maximum(distances[:, _NEIGHBOUR_RANK], 1e-12))
     rank = max(int(_DENSEST_SHARE * len(rows)), _NEIGHBOUR_RANK)
     limit = np.sort(sparsities)[rank] + _QUIET_RANGE
     is_quiet = sparsities <= limit
