@@ -36,3 +36,20 @@ in every round, and a site that changes nearly every class in every round exceed
 
 zlib looks back 32 kB. An upload of 21 classes of dimension 512 is 43 kB, so every match is out of
 reach, and it sent 5.5 MB a day. A format with one reference for each row would lift that limit.
+
+## Many labels in every round
+
+With 60 labels a round nearly every prototype changes, each by about a sixth of its standard error.
+
+| Option | Why not |
+|---|---|
+| XOR with the previous upload | By estimate it removes a third of the bytes, which is not enough. Not built |
+| Round prototypes to fewer bits | A prototype would no longer be the exact mean. Not built |
+| Compress blends | It costs a node CPU for every site and round. Not built |
+| **Send only the 2 kB of minor changes that are largest** | Chosen |
+
+A change is minor if the class had 30 samples and their number changes by at most a quarter. The
+other classes repeat the previous upload's prototype, which reveals nothing new. Their changes
+accumulate until they are the largest. Only background rounds defer: `send_upload`, `run_round` and the
+agent's last upload are exact. Sent bytes with 60 labels a round fell from 1.5 to 0.45 MB a day (four
+15 s rounds, scaled). The effect on the peers' accuracy was not measured.
