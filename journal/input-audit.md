@@ -33,7 +33,7 @@ line feeds were all refused, and each forwarded request has a connection of its 
 ## Fuzzing
 
 atheris ran each target of `tests/support/fuzzing/` for 45 s, with a limit of 1 GiB and of 10 s for
-one input. Three targets ran for 120 s and `site-state` for 90 s, after their fixes. The table has the
+one input. Four targets ran again for 90 to 150 s after the fixes. The table has the
 last runs, none of which failed. Code in C (msgspec, llhttp, zlib, onnxruntime) gives the fuzzer no
 coverage, so there it only mutates blindly.
 
@@ -44,11 +44,11 @@ coverage, so there it only mutates blindly.
 | `gateway-frame` | 4.6 million | `manifest` | 5.8 million |
 | `upload-json` | 3.2 million | `segment` | 225,000 |
 | `upload-msgpack` | 4.9 million | `segment-range` | 3.3 million |
-| `canonical-upload` | 4.2 million | `site-state` | 12.6 million |
+| `canonical-upload` | 4.2 million | `site-state` | 11.6 million |
 | `delta` | 3.1 million | `agent-input` | 75,000 |
 | `blend-json` | 4.5 million | `site-list` | 34,000 |
 | `blend-msgpack` | 2.4 million | `fleet-csv` | 44,000 |
-| `applied-blend` | 241,000 | `fleet-file`, `fleet-array` | 93,000 and 41,000 |
+| `applied-blend` | 359,000 | `fleet-file`, `fleet-array` | 93,000 and 41,000 |
 | `site-token` | 8.6 million | `encoder-file`, `encoder-array` | 158,000 and 25,000 |
 | `problem` | 7.7 million | `encoder-onnx` | 43,000 |
 
