@@ -283,8 +283,8 @@ class SiteModel:
         is_corrected = is_new_round and history is not None and history.context not in ("", context)
         latest = _convert_blend(blend, encoder)
         if latest is None:
-            # Without samples, an outdated blend still counts better than none.
-            if is_corrected and len(state.window.samples):
+            # The correction may have removed the very peers behind the site's earlier blends.
+            if is_corrected:
                 self._set_state(state._replace(history=None))
             return
         retained = None

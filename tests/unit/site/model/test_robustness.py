@@ -70,6 +70,24 @@ def test_corrected_tags_or_settings_void_a_better_supported_blend(room_type, dig
     assert site.compute_mae(model) < 0.5
 
 
+@pytest.mark.parametrize(
+    ("room_type", "digest", "is_kept"),
+    [("classroom", "a", True), ("bus", "a", False), ("classroom", "b", False)],
+)
+def test_empty_blend_voids_an_earlier_one_only_after_a_correction(room_type, digest, is_kept):
+    model = SiteModel(ENCODER)
+    blend = msgspec.structs.replace(create_blend(ENCODER, UNLIKE_MEANS), settings_digest="a")
+    model.build_upload({"room_type": "classroom"})
+    model.apply_blend(blend)
+    model.build_upload({"room_type": room_type})
+    model.apply_blend(
+        msgspec.structs.replace(
+            blend, round=2, classes=(), prototypes=b"", support=(), settings_digest=digest
+        )
+    )
+    assert model.can_predict == is_kept
+
+
 def test_counts_stay_within_the_capacity_and_the_known_range():
     site = ToySite()
     rows, model = site.draw(300)[0], site.train(100, ALL_CLASSES[:9])
