@@ -63,9 +63,34 @@ With the first complete version of the present site model, seeds 601 to 603:
 
 The list wins all six `latent` runs, by 18% on average, and loses on `motion` by 2% and 4%. The win on
 `motion` under Options did not hold: it was one seed, with a model whose error there was far higher.
-The cause is not known. The first thing to test is the counts: 21 counts labelled equally give 4
-samples each and hide how often each occurs, whereas a random visit labels the common ones. Passing
-`dict.fromkeys(listed)` as a policy separates the choice of sites from that of counts.
+
+## Separating the sites from the counts
+
+On `motion` deployment, seed 501, the sum of the changes in MAE:
+
+| Visits | At the 20 visited sites | At the other 220 |
+|---|---|---|
+| Random sites, the counts that occur | -8.7 | -19.3 |
+| Listed sites, the counts that occur | -7.9 | -27.5 |
+| Listed sites, the listed counts equally often | +2.0 | -27.3 |
+
+So a staged visit made the visited site worse: the model took the labels' frequencies for its class
+prior. That was a fault of the model, and was fixed there. Weighting a site's need by the spread of
+its counts, on the guess that large rooms have more error to remove, sent most visits to one room
+type and was worse in three of four fleets (for example 2.29 against 2.09).
+
+| Mean MAE | Seeds | No visits | Random sites | Random unlabelled | The list |
+|---|---|---|---|---|---|
+| `motion` deployment, after that fix | 501 to 503 | 2.11 | 2.00 | 2.05 | 2.02 |
+| `motion` sparse | 501 to 503 | 2.20 | 2.01 | 1.96 | 1.85 |
+| `motion` deployment, the final model | 701 to 704 | 1.88 | 1.83 | 1.85 | 1.85 |
+| `motion` sparse | 701 to 704 | 2.12 | 1.95 | 1.91 | 2.01 |
+| `latent` deployment | 701 to 704 | 0.95 | 0.82 | 0.78 | 0.70 |
+| `latent` sparse | 701 to 704 | 1.76 | 1.19 | 1.05 | 0.91 |
+
+The list wins 7 of 8 `latent` runs on the fresh seeds, and 2 of 8 on `motion`. There, 20 visits of any
+kind gain only 1% to 10%, because most of the error comes from each site's own offset and curve, and
+the sign of the difference changes with the seeds. The constants were not tuned further on that noise.
 
 ## Cost
 

@@ -114,3 +114,23 @@ took the gain's direction from the new rows, which removed the very offset that 
 Blocks of rows are not enough. If 256 rows are both labelled and counted, and 255 are published, the
 exact mean minus the prototypes is the last row. Weights that are seeded by the rows themselves leave
 noise of about 4.6 standard deviations in that difference, and move the mean by 0.02 of one.
+
+## One check on another recording
+
+The constants were chosen on all of Wi-CaL, with no room or day left out, so its figures are
+development figures. WiCount (the public repository `RS2002/CSI-BERT2`) played no part in that, and
+the final model was run on it once. It has one meeting room, one ESP32-S3 link, one evening and 0 to 3
+people. Four bands of 13 subcarriers stand in for sites, a row is 7 amplitude statistics of 25
+packets, and the labels follow the `links` split. Training rows are the first 45% of a recording and
+test rows the last 45%, of another recording for the counts 1 and 2.
+
+| MAE by the target's labels | 0 | 30 empty | 3 | 10 | 30 | 100 all |
+|---|---|---|---|---|---|---|
+| A constant | 0.94 | 0.94 | 0.97 | 0.92 | 0.92 | 0.94 |
+| Local ridge | 0.94 | 1.51 | 0.92 | 0.74 | 0.77 | 0.48 |
+| `none` | 1.51 | 1.51 | 0.72 | 0.59 | 0.58 | 0.45 |
+| `peer` | 0.56 | 0.55 | 0.53 | 0.51 | 0.49 | 0.44 |
+| Coverage of the 80% interval | 0.86 | 0.86 | 0.90 | 0.91 | 0.93 | 0.95 |
+
+The order of the methods is that of Wi-CaL. It is a weak check: its sites are more alike than real
+ones, and it has no second day.

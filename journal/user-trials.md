@@ -86,6 +86,7 @@ aarch64, and the units under a running systemd.
 - A state with an ONNX encoder needs onnxruntime even for `site reset`.
 - `sites exclude` does not correct a site without labels if no similar peer remains. Its blend is
   then empty, as on a quiet weekend, so it keeps what it learned: MAE stayed at 10.3 after its two
-  mislabelled peers were excluded. With two healthy peers it fell from 10.2 to 0.26. Telling the two
-  cases apart needs a signal in the blend.
+  mislabelled peers were excluded. With two healthy peers it fell from 10.2 to 0.26. The empty blend's
+  `settings_digest` tells the two cases apart, and the site now drops what it learned. The price: a
+  correction during a round without any peer leaves it without a count until its peers return.
 - On `evaluate --scenario six_sites`, sharing changes the error by +2% ± 22 (one seed).
