@@ -204,7 +204,7 @@ def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.set_defaults(cluster=None, nodes=3, workers=0)
+    parser.set_defaults(cluster=None, nodes=3, workers=0, node_python=sys.executable)
     parser.add_argument("--cores-per-node", type=int, help="pin each node to this many cores")
     names = [*LOCAL_SECTIONS, *CLUSTER_SECTIONS]
     parser.add_argument("--sections", nargs="+", choices=names, default=names)

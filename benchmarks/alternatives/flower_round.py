@@ -215,7 +215,7 @@ def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.set_defaults(cluster=None, nodes=3, workers=0)
+    parser.set_defaults(cluster=None, nodes=3, workers=0, node_python=sys.executable)
     parser.add_argument("--cores-per-node", type=int, default=4)
     parser.add_argument("--sites", type=int, default=1000)
     parser.add_argument("--processes", type=int, help="client processes; default: one a core")
