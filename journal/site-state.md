@@ -67,6 +67,7 @@ reading falls at an arbitrary moment of a 3 s round.
 
 The peak is still 106 MB at 256 features and 138 MB at 512: imports take 54 MB, and one fit at 512
 features allocates 32 MB. Neither malloc setting lowered it by more than about 4 MB.
+[Later work](site-footprint.md) lowered the peak, and did limit the arenas.
 
 ## Checks
 
