@@ -18,7 +18,6 @@ from tests.support.api_client import MSGPACK, ApiClient, create_upload_body
 
 API_PAGE = Path(__file__).parents[2] / "docs/api.md"
 EXAMPLE_COUNT = 15
-# The front ends serve these operations.
 SITE_ID = "site-0"
 DISRUPTIVE_OPERATIONS = {"remove_node", "set_node_keys"}
 CHECKS = [
