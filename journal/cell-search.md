@@ -66,3 +66,15 @@ in Python on one thread. Filling the table as uploads arrive is the next step.
 Numba's cache unpickles whatever it finds, raises on an empty file, and raises at import if no
 directory is writable. Catching those errors would still execute a flipped bit. `native/cache.py`
 replaces it with one checksummed file for each kernel, signature and CPU.
+
+## Cohorts of five at full size
+
+The unit test has 4,000 sites and smaller lists. The same construction ran with 100,000 sites of
+dimension 64, default parameters and 20 cohorts of five. Cells kept every pair of a class and a cohort
+member that all pairs found.
+
+| Unrelated sites | Distance from a large cohort | Pairs kept | Classes filled, against all pairs |
+|---|---|---|---|
+| None | 1.0 | 4,216 of 4,216 | 1,694 and 1,694 |
+| 10% | 1.0 | 4,248 of 4,248 | 1,716 and 1,716 |
+| 10% | 0.4 | 4,248 of 4,248 | 2,045 and 2,048 |
