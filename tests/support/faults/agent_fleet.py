@@ -243,13 +243,15 @@ class AgentFleet:
                 yield Operation(
                     "offline", agent.site_id, *(at + self._clock_offset for at in period)
                 )
+            # Requests overlap, so their answers may arrive in any order. Only the model's counts.
+            for line in (agent.directory / "requests.blends").read_text().splitlines():
+                time_text, round_text = line.split()
+                applied_at = float(time_text) + self._clock_offset
+                yield Operation("blend", agent.site_id, applied_at, applied_at, int(round_text))
         start_times = {}
-        for exchange in sorted(exchanges, key=lambda exchange: exchange.finished_at):
-            site_id, kind = exchange.site_id, exchange.kind
-            if kind == "upload":
-                start_times.setdefault(site_id, exchange.started_at)
-            if exchange.is_success and kind in ("upload", "blend"):
-                started_at = start_times.pop(site_id) if kind == "upload" else exchange.started_at
-                yield Operation(
-                    kind, site_id, started_at, exchange.finished_at, exchange.answer_round
-                )
+        uploads = (exchange for exchange in exchanges if exchange.kind == "upload")
+        for upload in sorted(uploads, key=lambda upload: upload.finished_at):
+            start_times.setdefault(upload.site_id, upload.started_at)
+            if upload.is_success:
+                period = start_times.pop(upload.site_id), upload.finished_at
+                yield Operation("upload", upload.site_id, *period, upload.answer_round)

@@ -1,6 +1,7 @@
 """Runs `protoblend` and logs each HTTP request: `python -m MODULE LOG ARGUMENT...`.
 
-A request is logged before it is sent and again when it ends, so a kill hides none.
+A request is logged before it is sent and again when it ends, so a kill hides none. LOG.blends
+gets the time and round of each blend that reaches the model.
 """
 
 import pickle
@@ -10,9 +11,10 @@ import uuid
 
 from protoblend.cli.main import main
 from protoblend.site.client.transport import Transport
+from protoblend.site.model import SiteModel
 
 log_path = sys.argv.pop(1)
-send_request = Transport.send_request
+send_request, apply_blend = Transport.send_request, SiteModel.apply_blend
 
 
 def append_entry(request_id, fields):
@@ -31,5 +33,11 @@ async def send_logged_request(self, node_url, method, path, body, timeout, heade
     return attempt
 
 
-Transport.send_request = send_logged_request
+def apply_logged_blend(self, blend):
+    apply_blend(self, blend)
+    with open(f"{log_path}.blends", "a") as file:
+        file.write(f"{time.monotonic()} {blend.round}\n")
+
+
+Transport.send_request, SiteModel.apply_blend = send_logged_request, apply_logged_blend
 main()
