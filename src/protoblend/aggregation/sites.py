@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import compile_kernel
+from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.uploads import Upload
 
@@ -28,6 +29,8 @@ ROW_BITS = 1 << np.arange(ROW_COUNT)
 _CELL_TILE_FACTOR = 4
 # Bounds the time for which one call into C holds the GIL.
 BATCH_SIZE = 8192
+# The objects of this many uploads stay in the CPU cache and TLB while each field is read in turn.
+_READ_BLOCK_SIZE = 256
 
 
 @dataclass(frozen=True)
@@ -45,7 +48,7 @@ class SiteTable:
     mean_addresses: Integers
     # These sites receive blends, and affect no other site's.
     excluded_sites: list[int]
-    tags: Sequence[dict[str, str]]
+    tags: list[dict[str, str]]
     # Keeps the memory behind `addresses` alive.
     owner: object
     # Selects the variant of the rule that every step applies to these sites.
@@ -54,6 +57,10 @@ class SiteTable:
     def list_holders(self, label: int) -> Integers:
         """Return the sites whose class `label` other sites may use, ascending."""
         return np.flatnonzero(self.class_masks & 1 << label)
+
+    def find_offset_only(self, sites: Integers) -> NDArray[np.bool_]:
+        """Mark the `sites` whose blends are calibrated by an offset alone."""
+        return np.array([PEERS_ONLY_TAG in self.tags[site] for site in sites.tolist()], np.bool_)
 
 
 class TileBlends(NamedTuple):
@@ -112,7 +119,7 @@ def build_site_table(
         np.empty(len(uploads), np.int64),
         np.zeros(len(uploads), np.int64),
         excluded_sites,
-        [upload.tags for upload in uploads],
+        [],
         uploads,
         algorithm_version,
     )
@@ -128,36 +135,48 @@ def build_site_table(
 
 def _add_uploads(table: SiteTable, uploads: Sequence[Upload], sites: slice) -> bool:
     """Fill the `sites` of `table`. Return False if an upload's fields disagree in size."""
-    payloads = [upload.prototypes for upload in uploads]
-    means = [upload.unlabelled_mean for upload in uploads]
-    classes = [bytes(upload.classes) for upload in uploads]
-    row_counts, mean_sizes = list(map(len, classes)), list(map(len, means))
-    counts = list(itertools.chain.from_iterable([upload.sample_counts for upload in uploads]))
     row_size_bytes = 4 * table.dimension
-    if table.algorithm_version >= 2 and any(mean_sizes):
-        table.mean_addresses[sites] = _get_addresses(means) * np.greater(mean_sizes, 0)
-    # Kernels do not check bounds, so these checks are what keeps their reads inside the payloads.
-    return (
-        list(map(len, payloads)) == [row_size_bytes * row_count for row_count in row_counts]
-        and set(mean_sizes) <= {0, row_size_bytes}
-        and len(counts) == sum(row_counts)
-        and _fill_table(
-            np.frombuffer(b"".join(classes), np.uint8),
-            np.frombuffer(struct.pack(f"{len(counts)}q", *counts), np.int64),
-            np.array(row_counts, np.int64),
-            _get_addresses(payloads),
-            row_size_bytes,
-            table.addresses[sites],
-            table.sample_counts[sites],
-            table.class_masks[sites],
-        )
+    labels, counts, row_counts, pointers, mean_pointers = (bytearray() for _ in range(5))
+    for start in range(0, len(uploads), _READ_BLOCK_SIZE):
+        block = uploads[start : start + _READ_BLOCK_SIZE]
+        payloads = [upload.prototypes for upload in block]
+        means = [upload.unlabelled_mean for upload in block]
+        classes = [upload.classes for upload in block]
+        values = list(itertools.chain.from_iterable([upload.sample_counts for upload in block]))
+        lengths = list(map(len, classes))
+        # Kernels do not check bounds, so these checks keep their reads inside the payloads.
+        if (
+            list(map(len, payloads)) != [row_size_bytes * length for length in lengths]
+            or not set(map(len, means)) <= {0, row_size_bytes}
+            or len(values) != sum(lengths)
+        ):
+            return False
+        table.tags.extend([upload.tags for upload in block])
+        labels += b"".join(map(bytes, classes))
+        counts += struct.pack(f"{len(values)}q", *values)
+        row_counts += struct.pack(f"{len(lengths)}q", *lengths)
+        pointers += _pack_addresses(payloads)
+        mean_pointers += _pack_addresses(means)
+    if table.algorithm_version >= 2:
+        table.mean_addresses[sites] = np.frombuffer(mean_pointers, np.int64)
+    return _fill_table(
+        np.frombuffer(labels, np.uint8),
+        np.frombuffer(counts, np.int64),
+        np.frombuffer(row_counts, np.int64),
+        np.frombuffer(pointers, np.int64),
+        row_size_bytes,
+        table.addresses[sites],
+        table.sample_counts[sites],
+        table.class_masks[sites],
     )
 
 
-def _get_addresses(payloads: list[bytes]) -> Integers:
+def _pack_addresses(payloads: list[bytes]) -> bytes:
+    """Return the address of each of `payloads` as an int64, or 0 if it is empty."""
     pointers = (ctypes.c_char_p * len(payloads))()
-    pointers[:] = [*payloads]
-    return np.frombuffer(bytes(pointers), np.int64)
+    if any(payloads):
+        pointers[:] = [payload or None for payload in payloads]
+    return bytes(pointers)
 
 
 @compile_kernel

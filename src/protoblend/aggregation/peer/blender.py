@@ -32,7 +32,6 @@ from protoblend.aggregation.sites import (
     allocate_tile,
     invert_counts,
 )
-from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT
 
 # The cell of a site that has no row to search with.
@@ -145,9 +144,10 @@ class PeerBlender:
         parameters = self._fleet.parameters
         keys = compute_keys(panels, queries, sites, parameters)
         limits, types = self._distance_limits[sites], self._room_types
+        is_offset_only = self._table.find_offset_only(sites)
         if types is None:
             reach = Reach(limits, np.ones(len(sites)))
-            return blend_tile(self._fleet, sites, peers, keys, reach, output)
+            return blend_tile(self._fleet, sites, peers, keys, reach, is_offset_only, output)
         preferences = rule.compute_preferences(
             queries.weights[:, :CLASS_COUNT],
             self._has_mean[sites],
@@ -157,7 +157,7 @@ class PeerBlender:
         )
         reach = Reach(limits * preferences.limit_factors, preferences.bandwidth_factors)
         types.penalize_keys(keys, sites, peers, reach.limits, preferences)
-        tile = blend_tile(self._fleet, sites, peers, keys, reach, output)
+        tile = blend_tile(self._fleet, sites, peers, keys, reach, is_offset_only, output)
         if parameters.room_type_penalty > 0:
             types.limit_classes(sites, queries.addresses, tile.selection, output.support)
         return tile
@@ -214,7 +214,6 @@ def _describe_fleet(
         summarize_sites(
             table, reliabilities, statistics.quantizer, parameters.alignment, thread_count
         ),
-        np.fromiter((PEERS_ONLY_TAG in tags for tags in table.tags), np.bool_, site_count),
     )
     return fleet, noise
 

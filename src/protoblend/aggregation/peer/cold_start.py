@@ -123,6 +123,6 @@ class TagBlender:
     def _blend_keys(self, site: int, peers: Integers, keys: Integers, scale: float) -> Tile:
         limits = rule.compute_distance_limits(scale, np.zeros(1), self._fleet.parameters)
         output = allocate_tile(1, self._table.dimension)
-        return blend_tile(
-            self._fleet, np.array([site]), peers, keys, Reach(limits, np.ones(1)), output
-        )
+        sites, reach = np.array([site]), Reach(limits, np.ones(1))
+        is_offset_only = self._table.find_offset_only(sites)
+        return blend_tile(self._fleet, sites, peers, keys, reach, is_offset_only, output)

@@ -64,7 +64,6 @@ class Fleet(NamedTuple):
     holders: NDArray[np.void]
     # `[site, ...]`
     summaries: Rows
-    is_offset_only: NDArray[np.bool_]
 
 
 class Reach(NamedTuple):
@@ -88,6 +87,8 @@ class Tile(NamedTuple):
 
 
 class _Workspace(NamedTuple):
+    # `[query]`
+    is_offset_only: NDArray[np.bool_]
     masks: ClassMasks
     holders: Holders
     buffer: HolderBuffer
@@ -108,6 +109,7 @@ def blend_tile(
     peers: Integers,
     keys: Integers,
     reach: Reach,
+    is_offset_only: NDArray[np.bool_],
     blends: TileBlends,
 ) -> Tile:
     """Write the `blends` of `sites`, given their `keys` to `peers`."""
@@ -119,6 +121,7 @@ def blend_tile(
         np.empty((len(sites), len(Neighborhood._fields))),
     )
     workspace = _Workspace(
+        is_offset_only,
         ClassMasks(fleet.class_masks, fleet.class_masks[peers]),
         Holders(*np.empty((len(Holders._fields), list_size))),
         allocate_holder_buffer(len(fleet.summaries), dimension, list_size),
@@ -225,7 +228,7 @@ def _finish_blend(fleet: Fleet, site: int, query: int, tile: Tile, work: _Worksp
         work.own.addresses[label] = record["address"]
         work.own.reliabilities[label] = record["reliability"]
         work.own.inverse_counts[label] = record["inverse_count"]
-    is_offset_only = fleet.is_offset_only[site]
+    is_offset_only = work.is_offset_only[query]
     calibrate_blend(
         work.blend, support, work.own, fleet.feature_weights, is_offset_only, work.calibration
     )
