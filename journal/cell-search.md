@@ -61,6 +61,40 @@ at four times the squared error; I did not build them.
 At a million sites, preparation is 16 of a node's 19 s, and about half of it reads `Upload` objects
 in Python on one thread. Filling the table as uploads arrive is the next step.
 
+## Reading the uploads
+
+The serial part of preparation mostly waits for memory, it seems: a pass that reads one field of
+200,000 uploads takes 0.05 to 0.1 s, and the same passes cost about half as much over blocks of 256
+uploads as over blocks of 8,192. The table gives CPU seconds, median (range), for 200,000 typical
+sites on a busy machine, with old and new code in turn. The uploads were 20,000 distinct ones, each
+decoded ten times, in random order as on a node. Both golden digests are unchanged.
+
+| Change | Step | Before | After | Kept |
+|---|---|---|---|---|
+| Read all fields of 256 uploads at a time (7 runs) | Site table, `clustered` | 0.50 (0.45 to 0.61) | 0.37 (0.35 to 0.47) | Yes |
+| | `unlabelled` | 0.45 (0.40 to 0.65) | 0.32 (0.28 to 0.40) | |
+| | `clustered`, allocated in site order | 0.43 (0.29 to 0.62) | 0.39 (0.31 to 0.62) | |
+| Read the offset-only tag for each tile, so only for the node's own sites (3 runs) | `_describe_fleet`, calling thread | 0.27 (0.20 to 0.29) | 0.01 | Yes |
+| Both (3 runs) | Calling thread, `clustered` | 2.50 (1.98 to 2.57) | 2.22 (1.76 to 2.23) | |
+| | `unlabelled` | 1.99 (1.48 to 2.01) | 1.49 (1.44 to 1.57) | |
+| Group by space in blocks (6 runs) | Grouping | 0.14 | 0.11 to 0.17 | No: no gain |
+| Look up uploads with `itemgetter` (6 runs) | Lookup | 0.06 to 0.10 | 0.04 | No: small |
+| Addresses from `id`, not `ctypes` (7 runs) | Site table, `clustered` | 0.55 (0.36 to 0.59) | 0.54 (0.36 to 0.57) | No: depends on the layout of `bytes` |
+| | `unlabelled` | 0.45 (0.42 to 0.53) | 0.38 (0.33 to 0.47) | |
+
+The kernel that fills the table still runs once for 8,192 uploads, since each call releases the GIL.
+
+**The gain is too small to show in the total.** `benchmarks/kernel.py --sites 200000 --nodes 24
+--threads 4 --no-numpy --clock cpu` prepared typical clustered sites in 9.0 s (8.9 to 10.3) before
+and 9.2 s (7.2 to 9.6) after, with stalls of at most 60 and 66 ms. Most of the serial part remains.
+To remove it, a node must keep its uploads' fields in arrays as they arrive.
+
+At 4,000 sites, two thirds of the time is in `_compute_keys` and `_blend_tile`, and no Python function
+has over 5%. Nothing there was changed.
+
+`peer/deviations.py` keeps its own matrix product. `multiply_exactly` rounds its factors: on 64
+sites it changed 253 of the 1,024 bytes of the steps and one of the 4,096 values.
+
 ## The kernel cache
 
 Numba's cache unpickles whatever it finds, raises on an empty file, and raises at import if no
