@@ -94,3 +94,44 @@ assertions. No fault test is looser.
 | Test clusters have one front end a node | One process for sites, as before. The agents' cases have two, and the run on separate machines up to eight |
 | A slow, lossy link is in the quick subset; the log contract test has 650 entries, not 260 | Stricter |
 | The label-free site of `test_site_sdk.py` counts rows with noise of 0.01 | The same expected counts. Its former rows, with every feature equal, now count as those of a dead sensor |
+| Site model: the tolerance for a sensor of pure noise rose from 0.04 to 0.15, and that for feature units from 0.005 to 0.02; the test of an exact fallback became one of a bounded error | Looser. They are accuracy tests of the redesigned model, and were not restored in this audit |
+
+## On separate machines
+
+Four clusters ran at once on 15 virtual machines, and got the same faults at the same instants.
+docs/guarantees.md has the method and the second run. The first run, on `bd45a50`:
+
+| Cluster | Requests | Blends checked | P1 to P3 | P4 | Last blend after the restart |
+|---|---|---|---|---|---|
+| 12,000 plain sites, 3 nodes of 4 cores | 849,000 | 77,000 | Held | Held | 33.7 s (median 20.3) |
+| 24,000 `mixed` sites, 3 nodes of 8 cores and a worker | 2,427,000 | 351,000 | Held | Held | 58.2 s (median 27) |
+| 1,000 `mixed` sites, 5 nodes of 2 cores | 522,000 | 118,000 | Held | Held | 22.8 s |
+| 8,000 full sites in bursts, 3 nodes of 1 core | 761,000 | 38,000 | Held | **1,332 late blends, 9,838 late receipts** | 138 s |
+
+- **The target of 20 s after a power loss is missed.** One node of the 12,000 listened 4.5 s after
+  the restart, had read the log at 7 s, and had computed its blends at 16 s, of which 6.6 s went to
+  loading the uploads. The other 15 s were mostly timeouts and new connections. The clients prefer
+  P-384, whose handshake costs a node several times that of X25519. Nothing was changed for this.
+- **24,000 sites kept P4 by less than 2 s,** and the round after the outage held only 17 of them.
+- **Overload by handshakes does not end by itself.** The one-core nodes collapsed in the first round,
+  before any fault: a timeout closes its connection, and the retry needs a handshake. Only 11 requests
+  got `overloaded`, against 313,000 timeouts, because a node can refuse a request only after its
+  handshake. No node crashed, and no front end was killed but the paused ones. The second run used
+  2,500 sites on these nodes, to see an overload that they can leave. That is another case, and
+  does not replace this result.
+- **A wrong guess in the new check.** It reported 20 version regressions of agents. Each was a pair of
+  overlapping requests, one for each of two rounds, whose answers arrived in reverse order. The record
+  had taken every answer for one that the agent used. It now logs the blends that reach the model.
+
+## The matrix
+
+| Commit | Where | Result |
+|---|---|---|
+| `9677651` | One machine, load average up to 126 | 316 of 319. One node got a SIGTERM from another program. Two cases need the git history, which that copy lacked; they passed later |
+| `bd45a50` | Virtual machines | Abandoned. Their ephemeral ports start at 16,384, inside the range that local clusters use, and nodes could not bind |
+| `677f31e` | The same, with Linux's default port range | MATRIX |
+
+In that failure of `test_stale_read_is_caught`, the machine had a load average of 40 on 8 cores, and
+the first two rounds held one site. The checker did fail the defective node, with 15 false refusals,
+but almost no site had a blend that could be stale, and the test requires that rule. The test is
+unchanged.
