@@ -129,9 +129,10 @@ docs/guarantees.md has the method and the second run. The first run, on `bd45a50
 |---|---|---|
 | `9677651` | One machine, load average up to 126 | 316 of 319. One node got a SIGTERM from another program. Two cases need the git history, which that copy lacked; they passed later |
 | `bd45a50` | Virtual machines | Abandoned. Their ephemeral ports start at 16,384, inside the range that local clusters use, and nodes could not bind |
-| `677f31e` | The same, with Linux's default port range | MATRIX |
+| `677f31e` | The same, with Linux's default port range | All 357 cases ran, 222 of them twice: 576 of 579 runs passed. The load average was 25 to 55 on 8 cores |
 
-In that failure of `test_stale_read_is_caught`, the machine had a load average of 40 on 8 cores, and
-the first two rounds held one site. The checker did fail the defective node, with 15 false refusals,
-but almost no site had a blend that could be stale, and the test requires that rule. The test is
-unchanged.
+| Failure | Cause |
+|---|---|
+| `test_stale_read_is_caught` | The first two rounds held one site. The checker did fail the defective node, with 15 false refusals, but almost no site had a blend that could be stale, and the test requires that rule. Unchanged |
+| `test_links_are_slow_and_lossy[5-0.1-0.05]`, one of two runs | It did not finish. Requests took up to 1.8 s at the median, so most uploads missed their 2 s round. The case has little margin. Unchanged |
+| `test_an_upgrade_loses_nothing_and_fails_no_round[stop_nodes]`, one of two runs | The history had no violation. The test required a checked blend in every round, also in the one after the last, which five late uploads had entered and nobody waits for. It now requires one in every round of the run |

@@ -6,6 +6,7 @@ from protoblend.admin.client.api import AdminClient
 from protoblend.admin.provisioning.bundles import plan_cluster
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION
+from protoblend.simulation.history.files import History
 from tests.support.cluster import MANUAL_ROUND_SECONDS, print_node_logs, run_cli, wait_until
 from tests.support.faults.cluster import FaultCluster
 from tests.support.faults.load import run_load
@@ -44,4 +45,6 @@ async def test_an_upgrade_loses_nothing_and_fails_no_round(tmp_path, seed, stop)
     finally:
         local.stop()
         print_node_logs(local)
-    assert all(row.checked_blend_count for row in load.report.rounds)
+    # An upload that misses the last round enters the next one, whose blends nobody waits for.
+    last_round = History(directory / "history").read_header().last_round
+    assert all(row.checked_blend_count for row in load.report.rounds if row.round <= last_round)
