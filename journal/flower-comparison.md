@@ -60,3 +60,15 @@ and 0.24 s on the close, the kernel and delivery. Neither part was profiled in t
   in turn before the first round. The likely cause was found later: a busy node accepted one
   connection for each iteration of its loop ([node-speed.md](node-speed.md)). With that fixed, the
   first round takes 0.6 s too.
+
+## The figures of version 0.1.0
+
+These are the medians and ranges of three runs, each the median of 5 alternating rounds, with the
+single-process node.
+
+| Uploads | protoblend | Flower | Ratio | Ratio after the last upload |
+|---|---|---|---|---|
+| Typical | 0.57 s (0.50 to 0.60) | 2.05 s (1.74 to 2.19) | 3.6 (3.5 to 3.6) | 5.1 (4.6 to 5.2) |
+| Full | 0.57 s (0.56 to 0.59) | 1.95 s (1.93 to 1.98) | 3.5 (3.3 to 3.5) | 4.6 (4.4 to 4.7) |
+
+Over half of protoblend's round is spent making the uploads durable.
