@@ -4,6 +4,8 @@
 at 1,000 real clients on the same cores. **It is missed: 3.4x with typical uploads and 3.2x with
 full ones.** protoblend fsyncs every upload on a majority of three nodes; Flower saves nothing.
 
+These figures are of the node with one event loop. [front-ends.md](front-ends.md) has later ones.
+
 ## Method
 
 `benchmarks/alternatives/flower_round.py`, Flower 1.47.0, one otherwise idle 32-core AMD EPYC

@@ -87,6 +87,50 @@ still worse. The likely cause is that sites that already had their blend opened 
 connections ahead of those that had none. It is in commit `de9e612`. The last row's two other
 changes were not run on separate machines.
 
+## The storm, the burst and memory
+
+**The storm is long, and does not hang.** On nodes of 2 cores on a busy machine it took 490 s: 50 to
+start, 130 for the 49 early rounds, 120 for the two measured ones, 36 for receipt lookups and 153 for
+the check. The idle runs skipped the recomputation of blends, kept every other check, and took 207 to
+237 s. The figures of `7f70cfb` are earlier ones, not alternated with these.
+
+| Plain clients, p99 | Live acknowledgement | Reconnect to a current receipt |
+|---|---|---|
+| Target | 50 ms | 2 s |
+| `7f70cfb` | 0.4 s | 17 s; 51 s with a kill |
+| Idle machine, three runs | 31, 33, 36 ms | 0.87, 0.65, 0.87 s |
+| 2 cores a node, busy machine, one run | 471 ms | 7.2 s |
+| The same, less busy, the leader killed | 172 ms | 4.4 s |
+
+The run with the kill is the faster of the last two, so the machine's load decided them, and they
+show only that every check passes. The kill was not timed on the idle machine.
+
+**The burst.** The sites send 5,979 uploads a round, so that many receipts mean that none missed. A
+round's site count does not show it: a site that misses one round is counted in the next. With 80% of
+the sites between 2 s and 250 ms before the close, the third to fifth rounds of three idle runs all
+had 5,979, and the measured rounds had no refusal. The first round had 1,918, 3,040 and 2,645 of the
+4,000 sites. The likely cause is the handshakes, which were not profiled. With 90% in one second
+(`--interval 5`), the first round had 586 to 743 sites, and the third still had only 5,912 to 5,966
+receipts. Those runs were too short to tell a miss from the first round's carry-over.
+
+**Memory does not return after an overload.** PSS in MiB after each phase of 30 s, on nodes of 2
+cores, as the range over the nodes. One run of each row, with the overload in bold.
+
+| Offered a second | Phase 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| 500 throughout | 543 to 561 | 627 to 637 | 695 to 710 | 749 to 770 | |
+| 20,000 in phase 2 | 546 to 574 | **832 to 920** | 845 to 947 | 815 to 915 | |
+| 20,000 in phase 1 | **809 to 882** | 826 to 895 | 836 to 901 | 851 to 905 | 910 to 943 |
+
+A new cluster grows by about 70 MiB a phase without any overload, so "normal" is not the first
+phase's figure. The excess shrinks from about 250 MiB to about 110 because the control catches up,
+which suggests that freed memory is reused and not returned. Neither the level at which the control
+stops nor the process that holds the excess was measured.
+
+**Against Flower,** three idle runs gave 4.6 to 4.8 times with typical uploads and 4.4 to 4.5 with
+full ones, up from 3.5. The target of 8 is missed. It needs a round of 0.23 s, and the part after the
+last upload alone takes 0.20 to 0.25 s. That part was not profiled.
+
 ## What still earns its place
 
 Three nodes of 2 cores on a busy machine, 4,500 uploads a second, four alternating runs. Medians.
