@@ -123,6 +123,12 @@ docs/guarantees.md has the method and the second run. The first run, on `bd45a50
   overlapping requests, one for each of two rounds, whose answers arrived in reverse order. The record
   had taken every answer for one that the agent used. It now logs the blends that reach the model.
 
+The second run, on `d73a0cd`, had the same server code and faults. Half of the 12,000 sites had their
+blend 19 s after the restart, and all after 28.5 s. The 24,000 again needed 58 s. One agent got a
+blend 59.5 s after its close, around the second partition and the emptied disk; the cause was not
+found. The one-core nodes were overloaded by 2,500 sites too: no round held them all, five receipts
+were late, and no request got `overloaded`. The agents' corrected record had no violation.
+
 ## The matrix
 
 | Commit | Where | Result |
