@@ -39,6 +39,7 @@ class Signatures:
         self._is_mean_derived = has_means & is_peer & (table.mean_addresses == 0)
         mean_addresses = table.mean_addresses.copy()
         derived_sites = np.flatnonzero(self._is_mean_derived)
+        # `self.rows` holds raw addresses into this array, so the attribute keeps it allocated.
         self._derived_means = means = np.empty((len(derived_sites), self.dimension), np.float32)
         mean_addresses[derived_sites] = _list_row_addresses(means)
         shape = len(is_peer), ROW_COUNT
