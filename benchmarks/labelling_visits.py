@@ -9,11 +9,11 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from protoblend.node.monitoring.report.visits import VISIT_COUNT, VisitPlanner
-from protoblend.node.monitoring.site_tags import get_cohort
-from protoblend.simulation.evaluation.methods import SiteRunner
-from protoblend.simulation.evaluation.runner import get_core_count, run_evaluation
-from protoblend.simulation.evaluation.sources import SyntheticFleet
+from protoblend.evaluation.methods import SiteRunner
+from protoblend.evaluation.runner import get_core_count, run_evaluation
+from protoblend.evaluation.sources import SyntheticFleet
+from protoblend.node.state.views.report.visits import VISIT_COUNT, VisitPlanner
+from protoblend.node.state.views.site_tags import get_cohort
 from protoblend.simulation.fleets.fleet import Samples, Scenario, SiteGenerator, SyntheticSite
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 from protoblend.site.encoder import create_encoder

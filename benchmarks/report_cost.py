@@ -14,9 +14,9 @@ from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.outcomes import MAX_COHORT_COUNT, OutcomeHistory, Period, Tally
 from protoblend.commit_log.registry import SiteRecord
 from protoblend.commit_log.voters import Membership
-from protoblend.node.monitoring.report.builder import build_report
-from protoblend.node.monitoring.report.gauges import build_metrics
-from protoblend.node.monitoring.report.recorder import OutcomeRecorder
+from protoblend.node.state.views.report.builder import build_report
+from protoblend.node.state.views.report.gauges import build_metrics
+from protoblend.node.state.views.report.recorder import OutcomeRecorder
 from protoblend.protocol.rounds import RoundSettings
 from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG, Upload, create_upload
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload

@@ -18,7 +18,7 @@ from benchmarks.accuracy import (
     targets,
 )
 from benchmarks.accuracy.results import Result
-from protoblend.simulation.evaluation.runner import get_core_count
+from protoblend.evaluation.runner import get_core_count
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 
 RECORDED_PARTS = ("recordings", "agents")

@@ -19,8 +19,8 @@ from benchmarks.accuracy.results import Result
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.config.cluster import Cluster
+from protoblend.evaluation.sources import SiteData
 from protoblend.protocol.rounds import RoundSettings
-from protoblend.simulation.evaluation.sources import SiteData
 
 # Midnight UTC of the training day.
 _START_SECONDS = 1_800_057_600

@@ -14,13 +14,13 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from protoblend.aggregation import PreparedRound
+from protoblend.evaluation import SyntheticFleet
+from protoblend.evaluation.methods import SiteRunner
+from protoblend.evaluation.parallel import map_batches
+from protoblend.evaluation.runner import get_core_count
 from protoblend.protocol.limits import MIN_SAMPLE_COUNT
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.protocol.uploads import create_upload
-from protoblend.simulation.evaluation import SyntheticFleet
-from protoblend.simulation.evaluation.methods import SiteRunner
-from protoblend.simulation.evaluation.parallel import map_batches
-from protoblend.simulation.evaluation.runner import get_core_count
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 from protoblend.site.encoder import create_encoder
 

@@ -11,9 +11,9 @@ from threadpoolctl import threadpool_limits
 from benchmarks.accuracy import recordings, signal_statistics, wical
 from benchmarks.accuracy.references import measure_central_trees
 from benchmarks.accuracy.results import format_table
-from protoblend.simulation.evaluation import SyntheticFleet, run_evaluation
-from protoblend.simulation.evaluation.plots import draw_label_curve
-from protoblend.simulation.evaluation.runner import get_core_count
+from protoblend.evaluation import SyntheticFleet, run_evaluation
+from protoblend.evaluation.plots import draw_label_curve
+from protoblend.evaluation.runner import get_core_count
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 
 PAGE_PATH = Path(__file__).parents[2] / "docs" / "accuracy.md"

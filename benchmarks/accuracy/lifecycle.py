@@ -8,8 +8,8 @@ import numpy as np
 
 from benchmarks.accuracy.results import Result, compare_sites, format_ratio
 from protoblend.aggregation import PreparedRound
+from protoblend.evaluation.parallel import map_batches
 from protoblend.protocol.rounds import RoundRecord
-from protoblend.simulation.evaluation.parallel import map_batches
 from protoblend.simulation.fleets.fleet import Scenario, SiteGenerator, SyntheticSite
 from protoblend.site.encoder import Encoder, create_encoder
 from protoblend.site.model.estimator import SiteModel

@@ -14,9 +14,9 @@ from benchmarks.accuracy import wical
 from benchmarks.accuracy.references import measure_references
 from benchmarks.accuracy.results import format_table
 from protoblend.aggregation import verify_golden_digest
-from protoblend.simulation.evaluation import run_evaluation
-from protoblend.simulation.evaluation.parallel import map_batches
-from protoblend.simulation.evaluation.runner import get_core_count
+from protoblend.evaluation import run_evaluation
+from protoblend.evaluation.parallel import map_batches
+from protoblend.evaluation.runner import get_core_count
 
 DEFAULT_SEEDS = (0, 1)
 DEFAULT_CACHE_DIRECTORY = Path("build/accuracy")

@@ -12,9 +12,9 @@ from pathlib import Path
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from protoblend.evaluation.sources import FleetSource, SiteData
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.runtime.files import write_file
-from protoblend.simulation.evaluation.sources import FleetSource, SiteData
 
 # Increment this when a model changes.
 _CACHE_VERSION = 1

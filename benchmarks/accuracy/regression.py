@@ -13,8 +13,8 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.accuracy.results import Result, compare_sites
-from protoblend.simulation.evaluation import FleetSource, SyntheticFleet, run_evaluation
-from protoblend.simulation.evaluation.runner import get_core_count
+from protoblend.evaluation import FleetSource, SyntheticFleet, run_evaluation
+from protoblend.evaluation.runner import get_core_count
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 
 REFERENCE_PATH = Path(__file__).with_name("reference.json")

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.simulation.evaluation.metrics import Comparison, compare_errors
+from protoblend.evaluation.metrics import Comparison, compare_errors
 
 
 class Result(NamedTuple):

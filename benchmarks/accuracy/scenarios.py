@@ -8,9 +8,9 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from benchmarks.accuracy.results import Result, compare_sites, format_ratio
-from protoblend.simulation.evaluation import SyntheticFleet, run_evaluation
-from protoblend.simulation.evaluation.metrics import compare_errors
-from protoblend.simulation.evaluation.results import Evaluation
+from protoblend.evaluation import SyntheticFleet, run_evaluation
+from protoblend.evaluation.metrics import compare_errors
+from protoblend.evaluation.results import Evaluation
 from protoblend.simulation.fleets.fleet import SiteGenerator
 from protoblend.simulation.fleets.scenarios import SCENARIOS
 

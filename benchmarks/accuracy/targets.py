@@ -11,7 +11,7 @@ from benchmarks.accuracy.recordings import Figures
 from benchmarks.accuracy.references import measure_central_trees
 from benchmarks.accuracy.results import Result
 from benchmarks.accuracy.wical import CASES, LABELLINGS, STRESS_SPLITS, Case
-from protoblend.simulation.evaluation import SyntheticFleet, run_evaluation
+from protoblend.evaluation import SyntheticFleet, run_evaluation
 from protoblend.simulation.fleets.fleet import Scenario
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.simulation.evaluation.sources import MemoryFleet, SiteData, SiteInfo
+from protoblend.evaluation.sources import MemoryFleet, SiteData, SiteInfo
 
 ROOM_CAPACITIES = {"small": 5, "medium": 10}
 DAY_COUNT = 3

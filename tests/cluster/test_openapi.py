@@ -10,7 +10,7 @@ import schemathesis
 from schemathesis.checks import not_a_server_error
 from schemathesis.specs.openapi import checks
 
-from protoblend.node.frontend.routes.openapi import OPERATIONS
+from protoblend.node.state.routes.openapi import OPERATIONS
 from protoblend.protocol import limits
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.identifiers import IDENTIFIER_PATTERN

@@ -1,6 +1,6 @@
 """Runs a front end's HTTP connection without a socket."""
 
-from protoblend.node.frontend.http import HttpConnection
+from protoblend.node.frontend.connection import HttpConnection
 
 
 class RecordingTransport:

@@ -100,7 +100,7 @@ def evaluate_fleet(
     ] = None,
 ) -> None:
     """Measure counting error with and without sharing. Needs no cluster."""
-    from protoblend.simulation.evaluation.command import EvaluateOptions, run_evaluate_command
+    from protoblend.evaluation.command import EvaluateOptions, run_evaluate_command
 
     options = EvaluateOptions(
         fleet_path=fleet_path,

@@ -19,6 +19,6 @@ def run_bundle(directory: BundleArgument) -> None:
 
     # Report an invalid node.toml before the slow imports.
     load_node_bundle(directory)
-    from protoblend.node.main import run_node
+    from protoblend.node.state.main import run_node
 
     run_node(directory)

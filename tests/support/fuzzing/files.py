@@ -11,9 +11,9 @@ import numpy as np
 
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.site_list import read_sites
+from protoblend.evaluation.fleet_csv import load_fleet_csv
+from protoblend.evaluation.fleet_file import load_fleet_file
 from protoblend.protocol import limits
-from protoblend.simulation.evaluation.fleet_csv import load_fleet_csv
-from protoblend.simulation.evaluation.fleet_file import load_fleet_file
 from protoblend.site.agent.rows import Row, RowReader
 from protoblend.site.encoder import create_encoder
 from protoblend.site.errors import StateError

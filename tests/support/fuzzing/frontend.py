@@ -7,7 +7,7 @@ import msgspec
 
 from protoblend.node.frontend.admission import UploadAdmission
 from protoblend.node.frontend.site_api import SiteApi
-from protoblend.node.gateway import messages
+from protoblend.node.ipc import messages
 from protoblend.protocol import uploads
 from protoblend.protocol.blends import encode_blend
 from protoblend.protocol.deltas import encode_delta

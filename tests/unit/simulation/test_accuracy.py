@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.targets import MAX_WRONG_TAG_RATIO
-from protoblend.simulation.evaluation import SyntheticFleet
-from protoblend.simulation.evaluation.label_curve import limit_labels
-from protoblend.simulation.evaluation.runner import FleetEvaluator
+from protoblend.evaluation import SyntheticFleet
+from protoblend.evaluation.label_curve import limit_labels
+from protoblend.evaluation.runner import FleetEvaluator
 from protoblend.simulation.fleets.fleet import HARDWARE_KINDS, ROOM_TYPES, Scenario
 from protoblend.simulation.fleets.scenarios import GENERATORS
 

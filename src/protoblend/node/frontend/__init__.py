@@ -1,1 +1,1 @@
-"""The front-end process and, under `routes/`, the routes that the state process serves."""
+"""The front-end process, which holds the connections of the sites."""

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import socket
 
-from protoblend.node.frontend.http import Request
+from protoblend.node.frontend.connection import Request
 from protoblend.node.frontend.state_client import StateClient
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.runtime.tasks import spawn_task

@@ -21,14 +21,14 @@ import uvloop
 from protoblend.config.key_pairs import load_public_key_pair
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.node.frontend.admission import UploadAdmission
+from protoblend.node.frontend.connection import HttpConnection, Request
 from protoblend.node.frontend.forwarding import Forwarder
-from protoblend.node.frontend.http import HttpConnection, Request
-from protoblend.node.frontend.listener import Listener, get_max_connection_count
 from protoblend.node.frontend.site_api import SiteApi
 from protoblend.node.frontend.state_client import StateClient
-from protoblend.node.gateway import messages
-from protoblend.node.monitoring.logs import configure_logging, log_loop_error
-from protoblend.node.process import configure_process, end_with_parent
+from protoblend.node.http.listener import Listener, get_max_connection_count
+from protoblend.node.ipc import messages
+from protoblend.node.ipc.process import configure_process, end_with_parent
+from protoblend.node.logs import configure_logging, log_loop_error
 
 # A lower priority than the compute threads, because one that is preempted while it holds the GIL
 # stalls the state process.

@@ -11,12 +11,12 @@ from collections.abc import Callable
 from typing import NamedTuple
 from urllib.parse import parse_qsl, unquote
 
-from protoblend.node.frontend import inputs
 from protoblend.node.frontend.admission import UploadAdmission
-from protoblend.node.frontend.http import Request
-from protoblend.node.frontend.responses import choose_media_type, encode_message, send_failure
+from protoblend.node.frontend.connection import Request
 from protoblend.node.frontend.state_client import StateClient
-from protoblend.node.gateway import messages
+from protoblend.node.http import inputs
+from protoblend.node.http.responses import choose_media_type, encode_message, send_failure
+from protoblend.node.ipc import messages
 from protoblend.protocol.blends import decode_blend, encode_blend
 from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, DELTA_UPLOADS_HEADER, decode_delta
 from protoblend.protocol.errors import ErrorCode, ProblemError

@@ -8,10 +8,10 @@ import time
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from protoblend.node.frontend.http import Request
-from protoblend.node.frontend.responses import send_failure
-from protoblend.node.gateway import messages
-from protoblend.node.gateway.channel import Channel
+from protoblend.node.frontend.connection import Request
+from protoblend.node.http.responses import send_failure
+from protoblend.node.ipc import messages
+from protoblend.node.ipc.channel import Channel
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 
 logger = logging.getLogger(__name__)

@@ -13,9 +13,9 @@ from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.interface import LogPage
 from protoblend.membership import supervisor
 from protoblend.membership.disk import guard
-from protoblend.node.gateway.calls import SiteCall
-from protoblend.node.gateway.messages import ContentRequest, ReceiptReply
-from protoblend.node.ingest.uploads import Ingest
+from protoblend.node.ipc.messages import ContentRequest, ReceiptReply
+from protoblend.node.state.calls import SiteCall
+from protoblend.node.state.ingest.uploads import Ingest
 from protoblend.protocol.rounds import compute_input_digest
 from protoblend.protocol.uploads import compute_upload_digest, downgrade_upload
 from protoblend.runtime.tasks import spawn_task

@@ -1,0 +1,124 @@
+"""One site's predictions with each method. No function here reads a test label."""
+
+import copy
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.evaluation.baselines import predict_nearest_mean, predict_ridge
+from protoblend.evaluation.results import UNCALIBRATED_SUFFIX
+from protoblend.evaluation.sources import SiteData
+from protoblend.protocol.blends import Blend
+from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.uploads import Upload
+from protoblend.site.encoder import FeatureEncoder
+from protoblend.site.model.estimator import SiteModel
+
+EVALUATION_ROUND = 1
+_ORACLE_SUPPORT = 1e6
+# The rows of one `Site.predict` call, for sites whose test rows are not a stream.
+_TEST_BATCH_SIZE = 8192
+
+
+class SitePredictions(NamedTuple):
+    """By method. Only the site model has intervals, as `[test_row_count, 2]` inclusive bounds."""
+
+    counts: dict[str, NDArray[np.int8]]
+    intervals: dict[str, NDArray[np.int8]]
+
+    def select_rows(self, is_selected: NDArray[np.bool_]) -> "SitePredictions":
+        return SitePredictions(
+            *({m: rows[is_selected] for m, rows in part.items()} for part in self)
+        )
+
+
+@dataclass(frozen=True)
+class SiteRunner:
+    """Runs one site in order: samples and unlabelled rows, upload, blend, test rows."""
+
+    encoder: FeatureEncoder
+    use_tags: bool
+    # Whether the site model receives unlabelled rows.
+    adapts: bool
+
+    def train_model(self, site: SiteData) -> tuple[SiteModel, Upload]:
+        """Return the site's model before any blend, and its upload."""
+        model = SiteModel(self.encoder)
+        model.add_samples(site.train_features, site.train_labels, site.train_times)
+        history = (
+            site.test_features[:0] if site.unlabelled_features is None else site.unlabelled_features
+        )
+        if self.adapts and site.is_stream:
+            list(_stream_rows(model, history))
+        elif self.adapts:
+            model.add_unlabelled_rows(np.vstack([history, site.test_features[:_TEST_BATCH_SIZE]]))
+        return model, model.build_upload(site.tags if self.use_tags else None)
+
+    def predict_site(
+        self, site: SiteData, methods: Sequence[str], blends: Mapping[str, Blend], constant: int
+    ) -> SitePredictions:
+        """Predict the site's test rows. `blends` is keyed by method."""
+        row_count = len(site.test_features)
+        result = SitePredictions({m: np.full(row_count, constant, np.int8) for m in methods}, {})
+        if not row_count:
+            return result
+        if "oracle" in methods:
+            blends = {**blends, "oracle": _create_oracle_blend(site, self.encoder)}
+        local_model, _ = self.train_model(site)
+        models: dict[str, SiteModel] = {}
+        for method, counts in result.counts.items():
+            blend = blends.get(method) or blends.get(method.removesuffix(UNCALIBRATED_SUFFIX))
+            if method == "local" or method.endswith(UNCALIBRATED_SUFFIX):
+                counts[:] = predict_nearest_mean(site, self.encoder, blend)
+            elif method == "ridge" and len(site.train_labels):
+                counts[:] = predict_ridge(site)
+            elif method not in ("constant", "ridge"):
+                models[method] = copy.copy(local_model)
+                if blend is not None:
+                    models[method].apply_blend(blend)
+                result.intervals[method] = np.zeros((row_count, 2), np.int8)
+        # Copies that take each batch in turn share their fit without a blend.
+        for batches in zip(*(self._feed_test_rows(m, site) for m in models.values()), strict=True):
+            for (method, model), batch in zip(models.items(), batches, strict=True):
+                counts, intervals = result.counts[method], result.intervals[method]
+                estimates = model.estimate_counts(site.test_features[batch])
+                counts[batch], intervals[batch, 0], intervals[batch, 1] = estimates
+        return result
+
+    def _feed_test_rows(self, model: SiteModel, site: SiteData) -> Iterator[slice]:
+        """Yield consecutive batches of the test rows, each after `model` has received it."""
+        if self.adapts and site.is_stream:
+            yield from _stream_rows(model, site.test_features)
+            return
+        for start in range(0, len(site.test_features), _TEST_BATCH_SIZE):
+            batch = slice(start, start + _TEST_BATCH_SIZE)
+            # `train_model` has added the first batch.
+            if self.adapts and start:
+                model.add_unlabelled_rows(site.test_features[batch])
+            yield batch
+
+
+def _stream_rows(model: SiteModel, rows: NDArray[np.float32]) -> Iterator[slice]:
+    """Add and yield batches of `rows` with the same effect as one row at a time."""
+    start = 0
+    while start < len(rows):
+        batch = slice(start, start + max(model.count_rows_until_adaptation() - 1, 1))
+        model.add_unlabelled_rows(rows[batch])
+        yield batch
+        start = batch.stop
+
+
+def _create_oracle_blend(site: SiteData, encoder: FeatureEncoder) -> Blend:
+    assert site.compute_true_means is not None
+    return Blend(
+        site_id=site.info.site_id,
+        round=EVALUATION_ROUND,
+        space=encoder.space,
+        input_digest="",
+        classes=tuple(range(CLASS_COUNT)),
+        prototypes=encoder.encode(site.compute_true_means()).astype("<f4").tobytes(),
+        support=(_ORACLE_SUPPORT,) * CLASS_COUNT,
+    )

@@ -1,1 +1,0 @@
-"""Computes the blends of closed rounds."""

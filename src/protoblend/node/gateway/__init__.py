@@ -1,1 +1,0 @@
-"""The state process's side of its front ends: their processes, channels and calls."""

@@ -1,0 +1,1 @@
+"""HTTP code of both process types: listener, inputs, responses and route declarations."""

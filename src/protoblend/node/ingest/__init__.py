@@ -1,1 +1,0 @@
-"""Commits uploads and closes rounds."""

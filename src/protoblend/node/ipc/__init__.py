@@ -1,0 +1,1 @@
+"""What the processes of a node share: their channel, messages and process settings."""

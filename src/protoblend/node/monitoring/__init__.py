@@ -1,1 +1,0 @@
-"""Metrics, status, logs and the dashboard."""

@@ -1,0 +1,1 @@
+"""The state process, which holds all cluster state and no site connection."""

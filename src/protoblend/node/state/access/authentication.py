@@ -1,0 +1,179 @@
+"""Checks bearer tokens against the registry's verifiers, and limits each site's request rate."""
+
+import asyncio
+import hmac
+import math
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+
+from protoblend.config.node import NodeBundle
+from protoblend.node.state.access.bundle_secrets import BundleSecrets
+from protoblend.protocol import tokens
+from protoblend.protocol.admin import OperatorRole
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.protocol.limits import SITE_REQUEST_BURST, SITE_REQUESTS_PER_SECOND
+from protoblend.replication.follower import LogFollower
+from protoblend.runtime.files import write_file
+
+_OPERATORS_FILE = "operators.msgpack"
+_REFILL_SECONDS = SITE_REQUEST_BURST / SITE_REQUESTS_PER_SECOND
+
+
+class SiteCredential(NamedTuple):
+    site_id: str
+    generation: int
+
+
+class OperatorCredential(NamedTuple):
+    name: str
+    role: OperatorRole
+    token: bytes
+
+    def __repr__(self) -> str:
+        return f"OperatorCredential({self.name!r}, {self.role!r})"
+
+
+Credential = SiteCredential | OperatorCredential
+
+
+class _KnownOperators(msgspec.Struct):
+    """Saved on disk, so that a node that starts without a quorum can authenticate operators."""
+
+    revision: int
+    by_verifier: dict[bytes, tuple[str, OperatorRole]]
+    format_version: int = 1
+
+
+class Authenticator:
+    def __init__(
+        self,
+        bundle: NodeBundle,
+        bundle_secrets: BundleSecrets,
+        follower: LogFollower,
+        get_waiting_reason: Callable[[], str | None],
+    ) -> None:
+        self._secrets = bundle_secrets
+        self._follower = follower
+        self._get_waiting_reason = get_waiting_reason
+        self._rate_limiter = RateLimiter()
+        self._path = bundle.data_directory / _OPERATORS_FILE
+        try:
+            self._operators = msgspec.msgpack.decode(self._path.read_bytes(), type=_KnownOperators)
+        except (OSError, ValueError):
+            admin: tuple[str, OperatorRole] = (tokens.ADMIN_NAME, "admin")
+            self._operators = _KnownOperators(0, {bundle_secrets.admin_verifier: admin})
+        self._saved_operators = self._operators.by_verifier
+
+    def try_authenticate(self, authorization: str, *, is_counted: bool = True) -> Credential | None:
+        """Decide from the applied state, or return None if the token may be newer than it.
+
+        Raises `ProblemError`. With `is_counted`, a site's request counts toward its rate limit.
+        """
+        scheme, _, text = authorization.partition(" ")
+        token = text.strip().encode(errors="replace")
+        if not token or scheme.lower() != "bearer":
+            raise create_token_error()
+        if token.startswith(tokens.SITE_TOKEN_PREFIX):
+            credential = self._authenticate_site(token)
+            if credential is not None and is_counted:
+                self._rate_limiter.admit_request(credential.site_id)
+            return credential
+        return self._authenticate_operator(token)
+
+    async def authenticate(self, authorization: str) -> Credential:
+        """Raises `ProblemError`: `UnavailableError` if only the unreachable log could decide."""
+        credential = self.try_authenticate(authorization)
+        if credential is None:
+            await self._follower.synchronize()
+            credential = self.try_authenticate(authorization)
+        if credential is None:
+            raise create_token_error()
+        return credential
+
+    def require_current(self, credential: Credential) -> None:
+        """Raise `ProblemError` if the applied state has withdrawn `credential` meanwhile."""
+        if isinstance(credential, OperatorCredential):
+            is_current = self._authenticate_operator(credential.token) == credential
+        else:
+            is_current = self._follower.state.is_token_current(*credential)
+        if not is_current:
+            raise create_token_error()
+
+    async def save_operators(self) -> None:
+        operators = self._get_operators()
+        if operators.by_verifier != self._saved_operators:
+            await asyncio.to_thread(write_file, self._path, msgspec.msgpack.encode(operators))
+            self._saved_operators = operators.by_verifier
+
+    def _authenticate_site(self, token: bytes) -> SiteCredential | None:
+        try:
+            site_id, generation = tokens.parse_site_token(token)
+        except ValueError:
+            raise create_token_error() from None
+        if reason := self._get_waiting_reason():
+            raise UnavailableError(reason)
+        site = self._follower.state.sites.get(site_id)
+        if site is None or generation > site.token_generation:
+            return None
+        verifier = site.verifier
+        if not verifier and not site.revoked:
+            if (key := self._secrets.site_key) is None:
+                return None
+            expected_token = tokens.create_site_token(key, site_id, site.token_generation)
+            verifier = tokens.compute_verifier(expected_token)
+        if not hmac.compare_digest(tokens.compute_verifier(token), verifier):
+            raise create_token_error()
+        return SiteCredential(site_id, generation)
+
+    def _authenticate_operator(self, token: bytes) -> OperatorCredential | None:
+        operator = self._get_operators().by_verifier.get(tokens.compute_verifier(token))
+        return None if operator is None else OperatorCredential(*operator, token)
+
+    def _get_operators(self) -> _KnownOperators:
+        """While the node replays the log, the saved operators are newer than the state's."""
+        state = self._follower.current_state
+        if state is not None and state.operators_revision > self._operators.revision:
+            by_verifier = {
+                item.verifier: (name, item.role) for name, item in state.operators.items()
+            }
+            self._operators = _KnownOperators(state.operators_revision, by_verifier)
+        return self._operators
+
+
+def create_token_error() -> ProblemError:
+    return ProblemError(
+        ErrorCode.UNAUTHORIZED,
+        "the token in `Authorization: Bearer TOKEN` is missing, invalid, revoked or replaced",
+    )
+
+
+class RateLimiter:
+    """A token bucket for each site, stored as the time at which it is full.
+
+    Only a current token gets this far, so nobody else can use up a site's requests. A bucket that
+    is unused for one period is full, so only the last two periods are kept.
+    """
+
+    def __init__(self) -> None:
+        self._full_times: dict[str, float] = {}
+        self._previous_full_times: dict[str, float] = {}
+        self._period_end_time = 0.0
+
+    def admit_request(self, site_id: str) -> None:
+        now = time.monotonic()
+        if now > self._period_end_time:
+            self._previous_full_times, self._full_times = self._full_times, {}
+            self._period_end_time = now + _REFILL_SECONDS
+        full_time = self._full_times.get(site_id) or self._previous_full_times.get(site_id, now)
+        full_time = max(full_time, now) + 1 / SITE_REQUESTS_PER_SECOND
+        excess_seconds = full_time - now - _REFILL_SECONDS
+        if excess_seconds > 0:
+            raise ProblemError(
+                ErrorCode.RATE_LIMITED,
+                f"site {site_id} exceeds {SITE_REQUESTS_PER_SECOND:g} requests a second",
+                retry_after_seconds=math.ceil(excess_seconds),
+            )
+        self._full_times[site_id] = full_time

@@ -1,0 +1,205 @@
+"""Issues site and operator tokens, and imports the tokens of feature level 1 into the registry."""
+
+import asyncio
+import itertools
+import secrets
+import time
+from collections.abc import Callable
+
+from protoblend.commit_log import commands
+from protoblend.commit_log.commands import Operator, TokenRecord
+from protoblend.commit_log.registry import CONCURRENT_CHANGE, Refusal
+from protoblend.commit_log.state import ClusterState
+from protoblend.node.state.access import sealing
+from protoblend.node.state.access.authentication import Authenticator, OperatorCredential
+from protoblend.node.state.access.bundle_secrets import BundleSecrets
+from protoblend.protocol import tokens
+from protoblend.protocol.admin import AuditEntry, OperatorRole, SiteChange
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST
+from protoblend.replication.follower import LogFollower
+
+_SITE_KEY_SIZE_BYTES = 32
+_MAX_ATTEMPT_COUNT = 10
+
+
+class Issuer:
+    """Every method raises `ProblemError`."""
+
+    def __init__(
+        self, bundle_secrets: BundleSecrets, follower: LogFollower, authenticator: Authenticator
+    ) -> None:
+        self._secrets = bundle_secrets
+        self._follower = follower
+        self._authenticator = authenticator
+        self._has_secrets = bool(bundle_secrets.site_key or bundle_secrets.list_secret_paths())
+
+    async def issue_site_tokens(
+        self, caller: OperatorCredential, change: SiteChange, audit: AuditEntry
+    ) -> dict[str, str]:
+        """Enroll or rotate sites, and return the current token of each that has one."""
+        site_ids = list(dict.fromkeys(change.site_ids))
+
+        def prepare_command(state: ClusterState) -> commands.Command:
+            if state.feature_level == 1:
+                return commands.ChangeSites(action=change.action, site_ids=site_ids)
+            if change.action == "rotate" and (refusal := state.refuse_unknown_sites(site_ids)):
+                raise ProblemError(ErrorCode.CHANGE_REFUSED, refusal.reason)
+            keys = self._get_site_keys(caller)
+            records = [
+                _create_token_record(keys[-1], site_id, state.get_next_generation(site_id))
+                for site_id in site_ids
+                if change.action == "rotate" or not state.has_token(site_id)
+            ]
+            return commands.IssueTokens(
+                key_index=len(keys) - 1, tokens=records, cohorts=change.cohorts, audit=audit
+            )
+
+        await self._commit_change(caller, prepare_command)
+        state, keys = self._follower.state, self._get_site_keys(caller)
+        sites = {site_id: state.sites[site_id] for site_id in filter(state.has_token, site_ids)}
+        return {
+            site_id: tokens.create_site_token(
+                keys[site.key_index], site_id, site.token_generation
+            ).decode()
+            for site_id, site in sites.items()
+        }
+
+    async def set_operator(
+        self,
+        caller: OperatorCredential,
+        name: str,
+        role: OperatorRole,
+        token: str,
+        audit: AuditEntry,
+        *,
+        is_new: bool,
+    ) -> None:
+        """Add the operator `name`, or replace its token. A repeated request changes nothing."""
+        operator = sealing.create_operator(token.encode(), role, audit.time)
+
+        def change_operators(operators: dict[str, Operator], _: list[bytes]) -> None:
+            for other_name, other in operators.items():
+                if other.verifier == operator.verifier and (other_name, other.role) != (name, role):
+                    raise ProblemError(ErrorCode.CHANGE_REFUSED, "the token is already in use")
+            if is_new and operators.get(name, operator).verifier != operator.verifier:
+                raise ProblemError(ErrorCode.CHANGE_REFUSED, f"operator {name!r} already exists")
+            operators[name] = operator
+
+        await self._change_operators(caller, change_operators, audit)
+
+    async def remove_operator(
+        self, caller: OperatorCredential, name: str, audit: AuditEntry
+    ) -> None:
+        def change_operators(operators: dict[str, Operator], _: list[bytes]) -> None:
+            if operators.pop(name, None) is None:
+                raise ProblemError(ErrorCode.NOT_FOUND, f"there is no operator {name[:80]!r}")
+
+        await self._change_operators(caller, change_operators, audit)
+
+    async def rotate_site_key(self, caller: OperatorCredential, audit: AuditEntry) -> None:
+        """Derive later tokens from a new key. Earlier tokens stay valid."""
+        await self._change_operators(caller, lambda _, keys: keys.append(_create_site_key()), audit)
+
+    async def import_secrets(self) -> None:
+        """Commit the verifiers of level 1's tokens, and then delete the bundle's secrets."""
+        if not self._has_secrets or self._follower.state.feature_level == 1:
+            return
+        key, admin_token = self._secrets.site_key, self._secrets.admin_token
+        if key is not None and admin_token is not None:
+            await self._initialize_operators(admin_token)
+            await self._import_site_tokens(key)
+        if self._follower.state.operators:
+            await asyncio.to_thread(self._secrets.delete_secrets)
+            self._has_secrets = False
+
+    async def _import_site_tokens(self, key: bytes) -> None:
+        site_ids = iter(list(self._follower.state.sites))
+        while batch := list(itertools.islice(site_ids, MAX_SITES_PER_ADMIN_REQUEST)):
+            sites = self._follower.state.sites
+            records = [
+                _create_token_record(key, site_id, site.token_generation)
+                for site_id in batch
+                if (site := sites.get(site_id)) is not None and site.needs_import
+            ]
+            if records:
+                await self._follower.submit_or_raise(commands.ImportTokens(tokens=records))
+            await asyncio.sleep(0)
+
+    async def _change_operators(
+        self,
+        caller: OperatorCredential,
+        change: Callable[[dict[str, Operator], list[bytes]], None],
+        audit: AuditEntry,
+    ) -> None:
+        """`change` edits copies of the operators and of the site keys."""
+        self._follower.require_feature_level(commands.ChangeOperators.feature_level)
+        # After a rotation the caller deletes level 1's secrets, so the import must be complete.
+        await self._initialize_operators(caller.token)
+        await self._import_site_tokens(self._get_site_keys(caller)[0])
+
+        def prepare_command(state: ClusterState) -> commands.Command:
+            operators, keys = dict(state.operators), self._get_site_keys(caller)
+            change(operators, keys)
+            return _create_operator_change(state, operators, keys, audit)
+
+        await self._commit_change(caller, prepare_command)
+
+    async def _commit_change(
+        self,
+        caller: OperatorCredential,
+        prepare_command: Callable[[ClusterState], commands.Command],
+    ) -> None:
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            await self._initialize_operators(caller.token)
+            outcome = await self._follower.submit(prepare_command(self._follower.state))
+            if not isinstance(outcome, Refusal):
+                return
+            if outcome is not CONCURRENT_CHANGE:
+                raise ProblemError(ErrorCode.CHANGE_REFUSED, outcome.reason)
+        raise UnavailableError(CONCURRENT_CHANGE.reason)
+
+    async def _initialize_operators(self, admin_token: bytes) -> None:
+        """Create the first operator and the site keys, unless another node has."""
+        state = self._follower.state
+        if state.feature_level > 1 and not state.operators:
+            # The key of level 1 has index 0. It was in every bundle, so no new token uses it.
+            keys = [self._get_level_1_key()] if state.sites else []
+            admin = sealing.create_operator(admin_token, "admin", time.time())
+            await self._follower.submit(
+                _create_operator_change(
+                    state, {tokens.ADMIN_NAME: admin}, [*keys, _create_site_key()], None
+                )
+            )
+
+    def _get_site_keys(self, caller: OperatorCredential) -> list[bytes]:
+        operators = self._follower.state.operators
+        if not operators:
+            return [self._get_level_1_key()]
+        self._authenticator.require_current(caller)
+        return sealing.unseal_site_keys(operators[caller.name], caller.token)
+
+    def _get_level_1_key(self) -> bytes:
+        if self._secrets.site_key is None:
+            raise UnavailableError("this node's bundle lacks token.secret, which the cluster needs")
+        return self._secrets.site_key
+
+
+def _create_site_key() -> bytes:
+    return secrets.token_bytes(_SITE_KEY_SIZE_BYTES)
+
+
+def _create_token_record(key: bytes, site_id: str, generation: int) -> TokenRecord:
+    token = tokens.create_site_token(key, site_id, generation)
+    return TokenRecord(site_id, generation, tokens.compute_verifier(token))
+
+
+def _create_operator_change(
+    state: ClusterState, operators: dict[str, Operator], keys: list[bytes], audit: AuditEntry | None
+) -> commands.ChangeOperators:
+    return commands.ChangeOperators(
+        previous_revision=state.operators_revision,
+        operators={name: sealing.seal_site_keys(item, keys) for name, item in operators.items()},
+        site_key_count=len(keys),
+        audit=audit,
+    )

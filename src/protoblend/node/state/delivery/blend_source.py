@@ -1,0 +1,139 @@
+"""Gets a blend from the cheapest source: memory, the cache, its owner or a computation."""
+
+import asyncio
+import collections
+import contextlib
+import functools
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+from protoblend.aggregation import PreparedRound
+from protoblend.node.state.delivery.blend_fetcher import BlendFetcher, BlendKey
+from protoblend.node.state.rounds.owners import Owners
+from protoblend.node.state.rounds.recomputer import BlendRecomputer
+from protoblend.node.state.rounds.scheduler import Scheduler
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.blends import Blend
+from protoblend.protocol.errors import ProblemError, UnavailableError
+from protoblend.replication.follower import LogFollower
+from protoblend.replication.node_client import NodeClient
+from protoblend.runtime.hedging import call_hedged
+from protoblend.runtime.tasks import iterate_batches
+from protoblend.storage.blend_cache import BlendCache
+
+_Result = TypeVar("_Result")
+
+_OWNER_HEDGE_DELAY_SECONDS = 0.1
+_CACHE_TIMEOUT_SECONDS = 10.0
+# After an outage, most sites may still need the previous round. It stays in memory while they ask.
+_RETIRED_IDLE_SECONDS = 1.0
+_BLENDS_PER_MESSAGE = 256
+_BLENDS_PER_STEP = 4096
+
+
+class BlendSource:
+    def __init__(
+        self,
+        node_name: str,
+        follower: LogFollower,
+        scheduler: Scheduler,
+        recomputer: BlendRecomputer,
+        owners: Owners,
+        cache: BlendCache,
+        client: NodeClient,
+    ) -> None:
+        self._node_name = node_name
+        self._follower = follower
+        self._scheduler = scheduler
+        self._recomputer = recomputer
+        self._owners = owners
+        self._cache = cache
+        self._client = client
+        self._fetcher = BlendFetcher(client)
+        self._retired_use_time = -_RETIRED_IDLE_SECONDS
+
+    def request_blend(self, round_number: int, site_id: str) -> asyncio.Future[Blend]:
+        """The site must have taken part in that closed round. Fails with `ProblemError`."""
+        job = self._scheduler.start_newest_job()
+        is_live = job is not None and job.round == round_number
+        if (
+            job
+            and is_live
+            and (site_id in job.blends or not self._list_holders(job.round, site_id))
+        ):
+            return job.request_blend(site_id)
+        return asyncio.create_task(self._find_blend(BlendKey(round_number, site_id)))
+
+    def _list_holders(self, round_number: int, site_id: str) -> list[NodeAddress]:
+        """Return the other nodes that should hold the blend. A standby has old rounds only."""
+        is_live = round_number == self._follower.state.newest_closed_round
+        return [
+            node.address
+            for node in self._owners.get_owners(site_id)[: 1 if is_live else None]
+            if node.computed_round >= round_number and node.address.name != self._node_name
+        ]
+
+    async def _find_blend(self, key: BlendKey) -> Blend:
+        if blend := await self.get_stored_blend(key):
+            return blend
+        if holders := self._list_holders(key.round, key.site_id):
+            with contextlib.suppress(UnavailableError):
+                fetch_from = functools.partial(self._fetcher.fetch_blend, key)
+                return await call_hedged(fetch_from, holders, _OWNER_HEDGE_DELAY_SECONDS)
+        job = self._scheduler.start_newest_job()
+        if job is not None and job.round == key.round:
+            return await job.request_blend(key.site_id)
+        return await self._recomputer.get_blend(key.round, key.site_id)
+
+    async def get_stored_blend(self, key: BlendKey) -> Blend | None:
+        """Return the blend if this node need not compute it."""
+        job = self._scheduler.get_live_job()
+        if job is not None and job.round == key.round:
+            return job.blends.get(key.site_id)
+        job = self._scheduler.get_retired_job()
+        if job is not None and job.round == key.round:
+            self._retired_use_time = time.monotonic()
+            return job.blends.get(key.site_id)
+        if key.round == self._follower.state.newest_closed_round:
+            return None
+        return await asyncio.to_thread(self._cache.get_blend, key.site_id, key.round)
+
+    async def run_on_round(
+        self, round_number: int, function: Callable[[PreparedRound], _Result]
+    ) -> _Result:
+        """Call `function` in a thread, with any retained closed round."""
+        job = self._scheduler.start_newest_job()
+        # Preparing the live round a second time would double the node's memory.
+        if job and job.round == round_number and (prepared := await job.wait_until_prepared()):
+            return await asyncio.to_thread(function, prepared)
+        return await self._recomputer.run_on_round(round_number, function)
+
+    async def cache_blends(self, blends: list[Blend]) -> None:
+        await asyncio.to_thread(self._cache.put_blends, blends)
+
+    async def cache_absent_site_blends(self) -> None:
+        """Give the previous round's blends of sites that missed the newest one to their owners."""
+        job = self._scheduler.get_retired_job()
+        if job is None or self._scheduler.computed_round <= job.round:
+            return
+        if time.monotonic() - self._retired_use_time < _RETIRED_IDLE_SECONDS:
+            return
+        state = self._follower.state
+        blends_by_node: dict[NodeAddress, list[Blend]] = collections.defaultdict(list)
+        async for blends in iterate_batches(list(job.blends.values()), _BLENDS_PER_STEP):
+            for blend in blends:
+                if state.latest_rounds.get(blend.site_id) == job.round:
+                    for node in self._owners.get_owners(blend.site_id):
+                        blends_by_node[node.address].append(blend)
+        await asyncio.gather(*(self._send_blends(*item) for item in blends_by_node.items()))
+        self._scheduler.release_retired_job(job)
+        await asyncio.to_thread(self._cache.delete_below, state.oldest_upload_round)
+
+    async def _send_blends(self, address: NodeAddress, blends: list[Blend]) -> None:
+        with contextlib.suppress(ProblemError):
+            for start in range(0, len(blends), _BLENDS_PER_MESSAGE):
+                batch = blends[start : start + _BLENDS_PER_MESSAGE]
+                await self._client.call(
+                    address, "cache-blends", batch, type(None), _CACHE_TIMEOUT_SECONDS
+                )

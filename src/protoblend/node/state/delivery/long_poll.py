@@ -1,0 +1,204 @@
+"""The long poll: which version a site gets, and when.
+
+The version is chosen after a read of the log that began after the request arrived. So it is never
+below a version that any node had served before.
+"""
+
+import asyncio
+import functools
+import math
+import time
+
+from protoblend.commit_log.state import ClusterState
+from protoblend.node.ipc import messages
+from protoblend.node.state.access.authentication import Authenticator
+from protoblend.node.state.calls import SharedWaits, SiteCall
+from protoblend.node.state.delivery.blend_source import BlendSource
+from protoblend.node.state.metrics import Metrics
+from protoblend.node.state.rounds.clock import RoundClock
+from protoblend.node.state.rounds.inputs import create_blend_expired_error
+from protoblend.node.state.rounds.owners import Owners
+from protoblend.protocol.blends import Blend, encode_blend
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.replication.follower import LogFollower
+
+# A blend that exists is awaited for at least this long, whatever `wait_seconds` is.
+_COMPUTE_TIMEOUT_SECONDS = 30.0
+# Heartbeats run between these groups, however many sites wait.
+_POLLS_PER_ITERATION = 512
+_IDLE_SECONDS = 1.0
+
+
+def format_owners(owners: Owners, site_id: str) -> str:
+    return ", ".join({owner.address.url: None for owner in owners.get_owners(site_id)})
+
+
+class _Poll:
+    __slots__ = (
+        "after",
+        "arrival_round",
+        "blend",
+        "call",
+        "compute_deadline",
+        "deadline",
+        "lost_round",
+        "round",
+        "timer",
+    )
+
+    def __init__(self, call: SiteCall, query: messages.GetBlend, limit_seconds: float) -> None:
+        self.call = call
+        self.after = max(query.after, 0)
+        self.deadline = time.monotonic() + min(query.wait_seconds, limit_seconds)
+        self.arrival_round = 0
+        # A retained round that has no blends, because one of its uploads is lost.
+        self.lost_round = 0
+        self.timer: asyncio.TimerHandle | None = None
+        # The blend that is being computed or fetched, its round, and how long it is awaited.
+        self.blend: asyncio.Future[Blend] | None = None
+        self.round = 0
+        self.compute_deadline = 0.0
+
+
+class Delivery:
+    def __init__(
+        self,
+        follower: LogFollower,
+        authenticator: Authenticator,
+        source: BlendSource,
+        owners: Owners,
+        clock: RoundClock,
+        metrics: Metrics,
+        poll_limit_seconds: float,
+    ) -> None:
+        self._follower = follower
+        self._authenticator = authenticator
+        self._source = source
+        self._owners = owners
+        self._clock = clock
+        self._metrics = metrics
+        self._poll_limit_seconds = poll_limit_seconds
+        self._waits = SharedWaits()
+        # The polls that wait for a close, oldest first.
+        self._waiting: dict[_Poll, None] = {}
+        self._released_round = 0
+        # The last delivered round, and the monotonic time of its close.
+        self._close_time = 0, 0.0
+
+    def start_poll(self, call: SiteCall, query: messages.GetBlend) -> None:
+        """Answer with the blend of the site's latest closed round, once that is above `after`."""
+        poll = _Poll(call, query, self._poll_limit_seconds)
+        call.on_end = functools.partial(self._end_poll, poll)
+
+        def check_first(state: ClusterState) -> None:
+            poll.arrival_round = state.round
+            self._check_poll(poll)
+
+        self._waits.run_after(self._follower.synchronize, (), call, check_first)
+
+    async def release_polls(self) -> None:
+        """Wait for a close or a loss of the commit log, and check every waiting poll."""
+        follower = self._follower
+        if follower.failure is not None or follower.state.round == self._released_round:
+            await follower.round_signal.wait(_IDLE_SECONDS)
+        if follower.failure is None:
+            if follower.state.round == self._released_round:
+                return
+            self._released_round = follower.state.round
+        for index, poll in enumerate(list(self._waiting), 1):
+            if poll in self._waiting:
+                poll.call.run_step(self._check_poll, poll)
+            if index % _POLLS_PER_ITERATION == 0:
+                await asyncio.sleep(0)
+
+    def refuse_waiting_polls(self, fraction: float, reason: str) -> None:
+        """Send that `fraction` of the waiting sites to other nodes."""
+        for poll in list(self._waiting)[: math.ceil(fraction * len(self._waiting))]:
+            poll.call.fail(UnavailableError(reason))
+
+    def _check_poll(self, poll: _Poll, lost_error: ProblemError | None = None) -> None:
+        self._follower.require_quorum()
+        state, site_id = self._follower.state, poll.call.site_id
+        latest_round = state.latest_rounds.get(site_id, 0)
+        is_newer = latest_round > poll.after
+        remaining_seconds = poll.deadline - time.monotonic()
+        is_expired = latest_round < state.oldest_upload_round or latest_round == poll.lost_round
+        if is_newer and not is_expired:
+            self._request_blend(poll, latest_round)
+        # An expired blend is not reported while the site waits for that of the open round.
+        elif is_newer and (
+            remaining_seconds <= 0 or not state.open_round.get_site_receipts(site_id)
+        ):
+            raise lost_error or create_blend_expired_error(latest_round)
+        elif remaining_seconds <= 0:
+            self._send_reply(poll.call, None)
+        else:
+            self._waiting[poll] = None
+            self._start_timer(poll, poll.deadline)
+
+    def _start_timer(self, poll: _Poll, deadline: float) -> None:
+        """A running timer stays, and `_expire_poll` extends it if needed."""
+        if poll.timer is None:
+            seconds = deadline - time.monotonic()
+            poll.timer = asyncio.get_running_loop().call_later(seconds, self._expire_poll, poll)
+
+    def _expire_poll(self, poll: _Poll) -> None:
+        poll.timer = None
+        if poll.blend is None:
+            poll.deadline = 0.0
+            poll.call.run_step(self._check_poll, poll)
+        elif time.monotonic() < poll.compute_deadline:
+            self._start_timer(poll, poll.compute_deadline)
+        else:
+            poll.call.fail(UnavailableError(f"the blend of round {poll.round} is not ready yet"))
+
+    def _request_blend(self, poll: _Poll, round_number: int) -> None:
+        self._waiting.pop(poll, None)
+        poll.round = round_number
+        poll.compute_deadline = time.monotonic() + _COMPUTE_TIMEOUT_SECONDS
+        poll.blend = self._source.request_blend(round_number, poll.call.site_id)
+        if poll.blend.done():
+            self._finish_request(poll, poll.blend)
+        else:
+            poll.blend.add_done_callback(functools.partial(self._finish_request, poll))
+            self._start_timer(poll, max(poll.deadline, poll.compute_deadline))
+
+    def _finish_request(self, poll: _Poll, blend: asyncio.Future[Blend]) -> None:
+        poll.blend = None
+        if blend.cancelled():
+            return
+        if (error := blend.exception()) is None:
+            poll.call.run_step(self._send_blend, poll, blend.result())
+        elif isinstance(error, ProblemError) and error.code is ErrorCode.BLEND_EXPIRED:
+            self._stop_waiting(poll)
+            poll.lost_round = poll.round
+            poll.call.run_step(self._check_poll, poll, error)
+        elif isinstance(error, Exception):
+            poll.call.fail(error)
+
+    def _send_blend(self, poll: _Poll, blend: Blend) -> None:
+        self._send_reply(poll.call, encode_blend(blend))
+        self._metrics.blends_served.inc()
+        if blend.round >= poll.arrival_round and blend.round in self._follower.state.closed_rounds:
+            if self._close_time[0] != blend.round:
+                seconds = self._clock.get_seconds_since_close(blend.round)
+                self._close_time = blend.round, time.monotonic() - seconds
+            latency_seconds = time.monotonic() - self._close_time[1]
+            self._metrics.observe_close_to_blend(blend.round, latency_seconds)
+
+    def _send_reply(self, call: SiteCall, blend: bytes | None) -> None:
+        # The token may have been revoked during the wait.
+        assert call.credential is not None
+        self._authenticator.require_current(call.credential)
+        call.send_reply(messages.BlendReply(blend, format_owners(self._owners, call.site_id)))
+
+    def _stop_waiting(self, poll: _Poll) -> None:
+        self._waiting.pop(poll, None)
+        if poll.timer is not None:
+            poll.timer.cancel()
+            poll.timer = None
+
+    def _end_poll(self, poll: _Poll) -> None:
+        self._stop_waiting(poll)
+        if poll.blend is not None:
+            poll.blend.cancel()

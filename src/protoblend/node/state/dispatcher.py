@@ -1,0 +1,91 @@
+"""Authenticates each site call, and hands it to the component that answers it."""
+
+from protoblend.commit_log.state import ClusterState
+from protoblend.node.ipc import messages
+from protoblend.node.state.access.authentication import (
+    Authenticator,
+    SiteCredential,
+    create_token_error,
+)
+from protoblend.node.state.calls import SharedWaits, SiteCall
+from protoblend.node.state.delivery.long_poll import Delivery, format_owners
+from protoblend.node.state.ingest.uploads import Ingest
+from protoblend.node.state.rounds.clock import RoundClock
+from protoblend.node.state.rounds.owners import Owners
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.replication.follower import LogFollower
+
+# Nodes of feature level 1 refuse a delta as a malformed body.
+_DELTA_FEATURE_LEVEL = 2
+
+
+class Dispatcher:
+    def __init__(
+        self,
+        authenticator: Authenticator,
+        follower: LogFollower,
+        clock: RoundClock,
+        owners: Owners,
+        ingest: Ingest,
+        delivery: Delivery,
+    ) -> None:
+        self._authenticator = authenticator
+        self._follower = follower
+        self._clock = clock
+        self._owners = owners
+        self._ingest = ingest
+        self._delivery = delivery
+        self._waits = SharedWaits()
+
+    def handle_call(self, call: SiteCall, message: messages.Call) -> None:
+        if not self._try_call(call, message):
+
+            def retry_call(state: ClusterState) -> None:
+                if not self._try_call(call, message):
+                    raise create_token_error()
+
+            self._waits.run_after(self._follower.synchronize, (), call, retry_call)
+
+    def _try_call(self, call: SiteCall, message: messages.Call) -> bool:
+        """Return False if the token may be newer than the applied state."""
+        call.credential = self._authenticator.try_authenticate(
+            message.authorization, is_counted=message.is_first
+        )
+        if call.credential is not None:
+            self._route_call(call, message)
+        return call.credential is not None
+
+    def _route_call(self, call: SiteCall, message: messages.Call) -> None:
+        credential = call.credential
+        own_site_id = credential.site_id if isinstance(credential, SiteCredential) else None
+        if message.site_id is not None and message.site_id != own_site_id:
+            raise ProblemError(ErrorCode.FORBIDDEN, "this path needs the token of its own site")
+        match message.query:
+            case messages.PutUpload() as query:
+                self._ingest.put_upload(call, query)
+            case messages.ProbeUpload() as query:
+                self._ingest.probe_upload(call, query)
+            case messages.GetBlend() as query:
+                self._delivery.start_poll(call, query)
+            case messages.GetReceipt() as query:
+                self._ingest.get_receipt(call, query)
+            case messages.Refuse() as query:
+                call.send_reply(query.failure)
+            case messages.GetRound():
+                self._waits.run_after(
+                    self._follower.synchronize,
+                    (),
+                    call,
+                    lambda state: self._send_round(call, own_site_id, state),
+                )
+
+    def _send_round(self, call: SiteCall, site_id: str | None, state: ClusterState) -> None:
+        highest_sequence = owners = None
+        if site_id is not None:
+            highest_sequence = max(state.open_round.get_site_receipts(site_id), default=None)
+            owners = format_owners(self._owners, site_id)
+        accepts_deltas = state.feature_level >= _DELTA_FEATURE_LEVEL
+        current_round = self._clock.get_current_round()
+        call.send_reply(
+            messages.RoundReply(current_round, highest_sequence, owners, accepts_deltas)
+        )

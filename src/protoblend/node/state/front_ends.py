@@ -1,0 +1,213 @@
+"""Starts the front ends, passes on their calls, and replaces one that exits or hangs."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import secrets
+import socket
+import subprocess
+import sys
+from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, NoReturn
+
+import msgspec
+
+from protoblend.config.node import NodeBundle, NodeConfig
+from protoblend.node.http.listener import bind_socket
+from protoblend.node.ipc import messages
+from protoblend.node.ipc.channel import Channel
+from protoblend.node.state.calls import SiteCall
+from protoblend.node.state.metrics import Metrics
+from protoblend.node.state.process_metrics import NodeProcessCollector
+from protoblend.protocol.rounds import RoundRecord
+from protoblend.runtime.tasks import run_periodically
+
+logger = logging.getLogger(__name__)
+
+STOPPING_REASON = "this node is stopping"
+
+# The state process saturates before this many front ends do.
+_MAX_DEFAULT_COUNT = 8
+_MAX_DEFAULT_COUNT_ON_SHARED_HOST = 4
+_RESTART_DELAY_SECONDS = 0.1
+# Counted in statuses and not in seconds, so that a pause of the state process kills no front end.
+_MAX_UNANSWERED_STATUS_COUNT = round(4.0 / messages.STATUS_INTERVAL_SECONDS)
+# The limit for a front end that is starting, or is short of CPU time. Killing it would add a
+# handshake for each site.
+_MAX_UNANSWERED_STATUS_COUNT_IF_BUSY = round(60.0 / messages.STATUS_INTERVAL_SECONDS)
+
+CallHandler = Callable[[SiteCall, messages.Call], None]
+
+
+def choose_front_end_count(config: NodeConfig) -> int:
+    """Return `front_end_count`, or by default one for each core that this node has to itself."""
+    if config.front_end_count is not msgspec.UNSET:
+        return config.front_end_count
+    count = min(len(os.sched_getaffinity(0)), _MAX_DEFAULT_COUNT)
+    nodes = {config.node, *config.aggregators}
+    host_node_count = sum(node.host == config.node.host for node in nodes)
+    if host_node_count > 1:
+        core_share = (os.cpu_count() or 1) // host_node_count
+        count = min(count, core_share, _MAX_DEFAULT_COUNT_ON_SHARED_HOST)
+    return max(count, 1)
+
+
+def _is_runnable(pid: int) -> bool:
+    """Return whether the process runs or waits for a core, and is neither blocked nor paused."""
+    with contextlib.suppress(OSError):
+        return "State:\tR" in Path(f"/proc/{pid}/status").read_text()
+    return False
+
+
+class FrontEnd:
+    """One front-end process, and its calls that have no reply yet."""
+
+    def __init__(
+        self, process: subprocess.Popen[bytes], handle_call: CallHandler, metrics: Metrics
+    ) -> None:
+        self.process = process
+        self.channel: Channel[messages.StateMessage, messages.FrontEndMessage] = Channel(
+            messages.FrontEndMessage, self._handle_message
+        )
+        # None until the process serves.
+        self.report: messages.Report | None = None
+        self._handle_call = handle_call
+        self._metrics = metrics
+        self._calls: dict[int, SiteCall] = {}
+        self._unanswered_status_count = 0
+
+    def send_status(self, status: messages.Status) -> None:
+        """Also kills the process if it has left too many statuses unanswered."""
+        self._unanswered_status_count += 1
+        self.channel.send_message(status)
+        if self._unanswered_status_count <= _MAX_UNANSWERED_STATUS_COUNT:
+            return
+        is_busy = self.report is None or _is_runnable(self.process.pid)
+        if not is_busy or self._unanswered_status_count > _MAX_UNANSWERED_STATUS_COUNT_IF_BUSY:
+            logger.warning("front end %d does not answer", self.process.pid)
+            self.channel.close()
+
+    def send_reply(self, call_id: int, reply: messages.Reply) -> None:
+        del self._calls[call_id]
+        if isinstance(reply, messages.Failure):
+            self._metrics.refusals.labels(reply.code.value).inc()
+        self.channel.send_message(messages.Response(call_id, reply))
+
+    def end_calls(self) -> None:
+        while self._calls:
+            self._calls.popitem()[1].end()
+
+    def _handle_message(self, message: messages.FrontEndMessage) -> None:
+        if isinstance(message, messages.Call):
+            call = SiteCall(self, message.call_id, message.site_id or "")
+            self._calls[message.call_id] = call
+            call.run_step(self._handle_call, call, message)
+        elif isinstance(message, messages.Cancellation):
+            if message.call_id in self._calls:
+                self._calls.pop(message.call_id).end()
+        else:
+            self.report, self._unanswered_status_count = message, 0
+            for code, count in message.refusal_counts.items():
+                self._metrics.refusals.labels(code.value).inc(count)
+
+
+class FrontEndPool:
+    def __init__(
+        self,
+        bundle: NodeBundle,
+        handle_call: CallHandler,
+        metrics: Metrics,
+        get_stall_seconds: Callable[[], float],
+    ) -> None:
+        self._get_stall_seconds = get_stall_seconds
+        # The abstract Unix socket to which the front ends proxy every other route.
+        self.api_socket_name = f"\0protoblend-{secrets.token_hex(16)}"
+        self._is_draining = False
+        self._bundle = bundle
+        self._handle_call = handle_call
+        self._metrics = metrics
+        self._front_ends: list[FrontEnd] = []
+        # The kernel kills a front end when the thread that started it ends. This thread never ends.
+        self._executor = ThreadPoolExecutor(1, "front-end-parent")
+        metrics.registry.register(NodeProcessCollector(self.list_pids))
+
+    async def start(self) -> list[Coroutine[Any, Any, NoReturn]]:
+        """Bind the public port, and return a loop for each front end. Raises `ConfigError`."""
+        config = self._bundle.config
+        self._listener = await bind_socket(config.listen_host, config.node.port)
+        return [
+            run_periodically(self._run_front_end, _RESTART_DELAY_SECONDS)
+            for _ in range(choose_front_end_count(config))
+        ]
+
+    def get_unready_reason(self) -> str | None:
+        if self._is_draining:
+            return STOPPING_REASON
+        return None if self.list_pids() else "no front-end process is running"
+
+    def list_pids(self) -> list[int]:
+        """Return the front ends that serve."""
+        return [front_end.process.pid for front_end in self._front_ends if front_end.report]
+
+    def count_connections(self) -> int:
+        return sum(each.report.connection_count for each in self._front_ends if each.report)
+
+    def send_statuses(self, record: RoundRecord | None, unavailable_reason: str | None) -> None:
+        """`record` is that of the open round, if it is known."""
+        status = messages.Status(
+            record.round if record else -1,
+            record.algorithm_version if record else 0,
+            unavailable_reason,
+            self._is_draining,
+            self.count_connections() / max(len(self.list_pids()), 1),
+            self._get_stall_seconds(),
+        )
+        for front_end in self._front_ends:
+            front_end.send_status(status)
+
+    def start_draining(self) -> None:
+        """From the next status on, refuse new connections and close each one once it is idle."""
+        self._is_draining = True
+        self._listener.close()
+
+    async def _run_front_end(self) -> None:
+        """Start one front end, and return when it has ended. Raises `OSError`."""
+        if self._is_draining:
+            return
+        loop = asyncio.get_running_loop()
+        own_end, other_end = socket.socketpair()
+        with own_end:
+            with other_end:
+                process = await loop.run_in_executor(self._executor, self._start_process, other_end)
+            front_end = FrontEnd(process, self._handle_call, self._metrics)
+            self._front_ends.append(front_end)
+            try:
+                await front_end.channel.connect(own_end.dup())
+                await front_end.channel.closed
+            finally:
+                process.kill()
+                front_end.end_calls()
+                self._front_ends.remove(front_end)
+        status = await asyncio.to_thread(process.wait)
+        logger.warning("front end %d ended with status %d", process.pid, status)
+        self._metrics.front_end_restarts.inc()
+
+    def _start_process(self, channel: socket.socket) -> subprocess.Popen[bytes]:
+        descriptors = channel.fileno(), self._listener.fileno()
+        settings = messages.FrontEndSettings(
+            os.fspath(self._bundle.directory),
+            self._bundle.config,
+            os.getpid(),
+            *descriptors,
+            self.api_socket_name,
+        )
+        module = ["-P", "-m", "protoblend.node.frontend.main"]
+        return subprocess.Popen(
+            [sys.executable, *module, msgspec.json.encode(settings).decode()],
+            stdin=subprocess.DEVNULL,
+            pass_fds=descriptors,
+            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+        )

@@ -1,0 +1,229 @@
+"""Answers uploads and receipt lookups.
+
+A committed receipt never changes, and a closed round gains none. So a duplicate, and any upload
+to a closed round, is answered from the local state. Every other negative answer follows a read
+of the log that started after the request arrived.
+"""
+
+import functools
+import math
+import time
+from collections.abc import Callable
+
+from protoblend.commit_log.commands import UploadReference
+from protoblend.commit_log.receipts import UploadOutcome, classify_resend
+from protoblend.node.ipc import messages
+from protoblend.node.state.access.authentication import SiteCredential, create_token_error
+from protoblend.node.state.calls import SharedWaits, SiteCall
+from protoblend.node.state.ingest.batcher import PendingUpload, UploadBatcher
+from protoblend.node.state.metrics import Metrics
+from protoblend.node.state.rounds.clock import RoundClock
+from protoblend.protocol import limits
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.replication.archive import ReceiptArchive
+from protoblend.replication.follower import LogFollower
+from protoblend.replication.replica import Replica
+from protoblend.storage.segments import SegmentKey
+
+# The segment of an older round has no index in memory, and a scan costs more than a delta saves.
+_MAX_BASE_AGE_ROUNDS = 2
+
+_LIMIT_PROBLEMS = {
+    UploadOutcome.TOO_MANY_UPLOADS: (
+        ErrorCode.TOO_MANY_UPLOADS,
+        f"a site may make {limits.MAX_UPLOADS_PER_SITE_AND_ROUND} uploads in a round",
+    ),
+    UploadOutcome.TOO_MANY_SPACES: (
+        ErrorCode.TOO_MANY_SPACES,
+        f"the round already has {limits.MAX_SPACES_PER_ROUND} spaces, and this is a new one",
+    ),
+}
+
+# A site's upload digests in one round, by sequence.
+_Receipts = dict[int, bytes]
+
+
+class Ingest:
+    """Each public method answers `call`, now or later, or raises `ProblemError`."""
+
+    def __init__(
+        self,
+        follower: LogFollower,
+        archive: ReceiptArchive,
+        replica: Replica,
+        batcher: UploadBatcher,
+        clock: RoundClock,
+        metrics: Metrics,
+    ) -> None:
+        self._follower = follower
+        self._archive = archive
+        self._replica = replica
+        self._batcher = batcher
+        self._clock = clock
+        self._acknowledgement_seconds = metrics.acknowledgement_seconds
+        self._created_uploads = metrics.uploads.labels("created")
+        self._duplicate_uploads = metrics.uploads.labels("duplicate")
+        self._waits = SharedWaits()
+
+    def probe_upload(self, call: SiteCall, query: messages.ProbeUpload) -> None:
+        """Refuse an upload whose content cannot change the answer, or else ask for its content."""
+
+        def probe_closed_round(receipts: _Receipts) -> None:
+            if query.sequence not in receipts:
+                raise self._create_round_closed_error(query.round, receipts)
+            self._request_content(call, query, None)
+
+        def probe_known_round() -> None:
+            record = self._follower.state.open_round.record
+            if query.round > record.round:
+                raise ProblemError(
+                    ErrorCode.ROUND_NOT_OPEN,
+                    f"round {query.round} is not open yet; the open round is {record.round}",
+                    open_round=record.round,
+                )
+            if query.round < record.round:
+                self._read_receipts(call, query.round, probe_closed_round)
+            else:
+                self._request_content(call, query, record.algorithm_version)
+
+        if query.round > self._follower.state.round:
+            self._read_log(call, probe_known_round)
+        else:
+            self._follower.require_quorum()
+            probe_known_round()
+
+    def put_upload(self, call: SiteCall, query: messages.PutUpload) -> None:
+        """`query.round` must not be above the open round."""
+        state, content = self._follower.state, query.content
+        if query.round != state.round:
+            self._answer_upload(call, query, UploadOutcome.ROUND_CLOSED)
+            return
+        reference = UploadReference(call.site_id, query.sequence, content.digest, content.space_key)
+        outcome = state.open_round.classify_upload(reference)
+        if outcome is UploadOutcome.CREATED:
+            self._follower.require_quorum()
+            on_outcome = functools.partial(self._answer_new_upload, call, query, time.monotonic())
+            assert isinstance(call.credential, SiteCredential)
+            generation = call.credential.generation
+            self._batcher.add_upload(
+                PendingUpload(query.round, reference, content.payload, generation, call, on_outcome)
+            )
+        elif outcome is UploadOutcome.DUPLICATE:
+            self._answer_upload(call, query, outcome)
+        else:
+            self._read_log(call, lambda: self._answer_upload(call, query, outcome))
+
+    def get_receipt(self, call: SiteCall, query: messages.GetReceipt) -> None:
+        """Fails if the upload was not committed when the request arrived."""
+
+        def send_receipt(receipts: _Receipts) -> None:
+            if query.sequence not in receipts:
+                raise ProblemError(
+                    ErrorCode.RECEIPT_NOT_FOUND,
+                    f"site {call.site_id} has no receipt for sequence {query.sequence} of round "
+                    f"{query.round}",
+                    highest_sequence=max(receipts, default=None),
+                )
+            call.send_reply(messages.ReceiptReply(receipts[query.sequence], max(receipts), False))
+
+        self._read_log(call, lambda: self._read_receipts(call, query.round, send_receipt))
+
+    def _read_log(self, call: SiteCall, step: Callable[[], None]) -> None:
+        self._waits.run_after(self._follower.synchronize, (), call, lambda state: step())
+
+    def _read_receipts(
+        self, call: SiteCall, round_number: int, step: Callable[[_Receipts], None]
+    ) -> None:
+        state = self._follower.state
+        if (receipts := state.get_unsealed_receipts(round_number)) is not None:
+            step(receipts.get_site_receipts(call.site_id))
+        elif not 1 <= round_number <= state.round:
+            step({})
+        else:
+            self._waits.run_after(
+                self._archive.get_receipts,
+                (round_number,),
+                call,
+                lambda manifest: step(manifest.get_site_receipts(call.site_id)),
+            )
+
+    def _request_content(
+        self, call: SiteCall, query: messages.ProbeUpload, algorithm_version: int | None
+    ) -> None:
+        if query.base is None:
+            call.send_reply(messages.ContentRequest(algorithm_version, None))
+            return
+        base_round, base_sequence = query.base
+        error = ProblemError(
+            ErrorCode.BASE_UPLOAD_MISSING,
+            f"this node lacks the base upload, sequence {base_sequence} of round {base_round}",
+        )
+
+        def send_base(records: dict[bytes, bytes]) -> None:
+            if not records:
+                raise error
+            call.send_reply(messages.ContentRequest(algorithm_version, *records.values()))
+
+        def read_base(receipts: _Receipts) -> None:
+            if base_sequence not in receipts:
+                raise error
+            arguments = SegmentKey("uploads", base_round), (receipts[base_sequence],)
+            self._waits.run_after(self._replica.read_records, arguments, call, send_base)
+
+        state = self._follower.state
+        is_retained = base_round == state.round or base_round in state.closed_rounds
+        if not is_retained or base_round < state.round - _MAX_BASE_AGE_ROUNDS:
+            raise error
+        self._read_receipts(call, base_round, read_base)
+
+    def _answer_new_upload(
+        self, call: SiteCall, query: messages.PutUpload, start_time: float, outcome: UploadOutcome
+    ) -> None:
+        if outcome is UploadOutcome.TOKEN_WITHDRAWN:
+            raise create_token_error()
+        self._acknowledgement_seconds.observe(time.monotonic() - start_time)
+        self._answer_upload(call, query, outcome)
+
+    def _answer_upload(
+        self, call: SiteCall, query: messages.PutUpload, outcome: UploadOutcome
+    ) -> None:
+        """The receipts decide, because another request may have committed the same key."""
+
+        def send_answer(receipts: _Receipts) -> None:
+            if query.sequence in receipts:
+                self._acknowledge_upload(
+                    call, query, receipts, is_new=outcome is UploadOutcome.CREATED
+                )
+            elif query.round < self._follower.state.round:
+                raise self._create_round_closed_error(query.round, receipts)
+            else:
+                raise ProblemError(
+                    *_LIMIT_PROBLEMS[outcome],
+                    highest_sequence=max(receipts, default=None),
+                    retry_after_seconds=math.ceil(self._clock.get_seconds_until_close()) or 1,
+                )
+
+        self._read_receipts(call, query.round, send_answer)
+
+    def _acknowledge_upload(
+        self, call: SiteCall, query: messages.PutUpload, receipts: _Receipts, *, is_new: bool
+    ) -> None:
+        digest, highest_sequence = receipts[query.sequence], max(receipts)
+        if classify_resend(digest, query.content.digest) is UploadOutcome.CONFLICT:
+            raise ProblemError(
+                ErrorCode.SEQUENCE_CONFLICT,
+                f"sequence {query.sequence} of round {query.round} is committed with other content "
+                f"(digest {digest.hex()}); use a sequence above {highest_sequence}",
+                highest_sequence=highest_sequence,
+            )
+        (self._created_uploads if is_new else self._duplicate_uploads).inc()
+        call.send_reply(messages.ReceiptReply(digest, highest_sequence, is_new))
+
+    def _create_round_closed_error(self, round_number: int, receipts: _Receipts) -> ProblemError:
+        open_round = self._follower.state.round
+        return ProblemError(
+            ErrorCode.ROUND_CLOSED,
+            f"round {round_number} is closed; send current prototypes to round {open_round}",
+            open_round=open_round,
+            highest_sequence=max(receipts, default=None),
+        )

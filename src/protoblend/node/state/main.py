@@ -1,0 +1,89 @@
+"""The node process: start-up, process settings and shutdown."""
+
+import asyncio
+import gc
+import logging
+import os
+import signal
+from pathlib import Path
+from typing import NoReturn
+
+import aiofastnet
+import aiohttp
+import uvloop
+
+from protoblend.config.node import PID_FILE, NodeBundle, load_node_bundle
+from protoblend.config.tls import NodeTls
+from protoblend.node.ipc.process import configure_process
+from protoblend.node.logs import configure_logging, log_loop_error
+from protoblend.node.state.access.node_keys import create_callee_check
+from protoblend.node.state.pid_file import PidFile
+from protoblend.node.state.servers import start_servers
+from protoblend.node.state.wiring import Node
+from protoblend.runtime.files import create_directory
+from protoblend.runtime.tasks import run_periodically
+from protoblend.storage.key_pairs import finish_installation
+
+logger = logging.getLogger(__name__)
+
+_MAINTENANCE_INTERVAL_SECONDS = 2.0
+_READ_BUFFER_SIZE_BYTES = 1 << 22
+
+
+def run_node(directory: Path) -> NoReturn:
+    """Serve until SIGTERM or SIGINT, then end the process. Raises `ConfigError`."""
+    bundle = load_node_bundle(directory)
+    configure_logging(bundle.config.node.name, bundle.config.log_level)
+    configure_process()
+    aiofastnet.patch_loop(uvloop.new_event_loop()).run_until_complete(_serve_node(bundle))
+    # Whatever was acknowledged is on disk, so nothing is gained by waiting for compute threads.
+    os._exit(0)
+
+
+async def _serve_node(bundle: NodeBundle) -> None:
+    stop_event = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
+    asyncio.get_running_loop().set_exception_handler(log_loop_error)
+    finish_installation(bundle)
+    tls = NodeTls(bundle)
+    create_directory(bundle.data_directory)
+    pid_file = PidFile(bundle.data_directory / PID_FILE)
+    await pid_file.acquire()
+
+    async def reload_certificates() -> None:
+        # Not in a thread: a handshake fails if its context changes meanwhile.
+        tls.reload_changed_files()
+
+    async def verify_kernel() -> None:
+        await node.verify_kernel()
+        # Modules and compiled code are permanent, so later collections can skip them.
+        gc.collect()
+        gc.freeze()
+
+    async with aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=tls.node_client, limit=0, keepalive_timeout=60),
+        timeout=aiohttp.ClientTimeout(),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        skip_auto_headers=("Accept-Encoding", "User-Agent"),
+        middlewares=[create_callee_check(tls)],
+        read_bufsize=_READ_BUFFER_SIZE_BYTES,
+    ) as session:
+        node = Node(bundle, session)
+        maintain_servers = await start_servers(node, tls)
+        loops = [
+            *await node.start(),
+            run_periodically(maintain_servers, _MAINTENANCE_INTERVAL_SECONDS),
+            run_periodically(pid_file.acquire, _MAINTENANCE_INTERVAL_SECONDS),
+            run_periodically(reload_certificates, _MAINTENANCE_INTERVAL_SECONDS),
+        ]
+        logger.info("listening at %s", bundle.config.node.url)
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(loop) for loop in (*loops, verify_kernel())]
+            await stop_event.wait()
+            logger.info("stopping")
+            await node.sites.drain_sites()
+            for task in tasks:
+                task.cancel()
+        # Requests in flight now fail on the closed session, which need not be logged.
+        logging.disable()

@@ -1,0 +1,1 @@
+"""Closes rounds, and computes their blends."""

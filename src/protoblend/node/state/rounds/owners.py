@@ -1,0 +1,29 @@
+"""Which serving nodes own a site's shard, by this node's heartbeats."""
+
+from collections.abc import Callable
+
+from protoblend.membership.heartbeats import FailureDetector, Heartbeat
+from protoblend.node.state.rounds.shards import get_shard_map
+
+
+class Owners:
+    """A snapshot, renewed by `refresh`, so that a lookup costs one hash."""
+
+    def __init__(
+        self, heartbeats: FailureDetector, create_heartbeat: Callable[[], Heartbeat]
+    ) -> None:
+        self.serving_nodes: dict[str, Heartbeat] = {}
+        self._heartbeats = heartbeats
+        self._create_heartbeat = create_heartbeat
+        self._shard_map = get_shard_map(frozenset())
+
+    def refresh(self) -> None:
+        nodes = [self._create_heartbeat(), *self._heartbeats.get_live_heartbeats().values()]
+        self.serving_nodes = {
+            node.address.name: node for node in nodes if node.ready or node.is_serving
+        }
+        self._shard_map = get_shard_map(frozenset(self.serving_nodes))
+
+    def get_owners(self, site_id: str) -> list[Heartbeat]:
+        """Return the owner and then the standby, as far as nodes are ready."""
+        return [self.serving_nodes[name] for name in self._shard_map.get_owners(site_id)]

@@ -1,0 +1,106 @@
+"""Runs a job for the newest closed round, and takes over the shards of late nodes."""
+
+import logging
+import time
+
+from protoblend.node.state.metrics import Metrics
+from protoblend.node.state.rounds.inputs import RoundInputs
+from protoblend.node.state.rounds.job import RoundJob
+from protoblend.node.state.rounds.owners import Owners
+from protoblend.node.state.rounds.pool import ComputePool
+from protoblend.node.state.rounds.shards import get_shard_map
+from protoblend.replication.follower import LogFollower
+
+logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL_SECONDS = 0.1
+# A node is late after twice the time that this one needed, plus time for its heartbeat.
+_TAKEOVER_FACTOR = 2.0
+_TAKEOVER_MARGIN_SECONDS = 1.0
+
+
+class Scheduler:
+    def __init__(
+        self,
+        node_name: str,
+        follower: LogFollower,
+        inputs: RoundInputs,
+        owners: Owners,
+        pool: ComputePool,
+        metrics: Metrics,
+    ) -> None:
+        # The newest round for which this node has finished its own shards.
+        self.computed_round = 0
+        self._node_name = node_name
+        self._follower = follower
+        self._inputs = inputs
+        self._owners = owners
+        self._pool = pool
+        self._metrics = metrics
+        self._job: RoundJob | None = None
+        # The job before the live one, until its blends have been cached.
+        self._retired_job: RoundJob | None = None
+        self._start_time = 0.0
+        self._takeover_time = 0.0
+        self._assigned_nodes: frozenset[str] | None = None
+
+    def get_live_job(self) -> RoundJob | None:
+        return self._job
+
+    def get_retired_job(self) -> RoundJob | None:
+        return self._retired_job
+
+    def release_retired_job(self, job: RoundJob) -> None:
+        if self._retired_job is job:
+            self._retired_job = None
+
+    def get_kernel_failure(self) -> str | None:
+        return self._job.get_kernel_failure() if self._job else None
+
+    def get_preparing_seconds(self) -> float:
+        """Return for how long the live job has been loading or preparing its round, or else 0."""
+        job = self._job
+        is_preparing = job is not None and job.prepared is None and not job.is_lost
+        return time.monotonic() - self._start_time if is_preparing else 0.0
+
+    def start_newest_job(self) -> RoundJob | None:
+        """Make the newest closed round the live one, unless it is already. Return its job."""
+        newest_round = self._follower.state.newest_closed_round
+        if newest_round is not None and (self._job is None or self._job.round != newest_round):
+            if self._job is not None:
+                self._job.retire()
+            self._retired_job = self._job
+            self._job = RoundJob(newest_round, self._inputs, self._pool, self._metrics)
+            self._start_time, self._assigned_nodes = time.monotonic(), None
+            self._assign_shards(self._job)
+        return self._job
+
+    async def schedule_shards(self) -> None:
+        await self._follower.round_signal.wait(_POLL_INTERVAL_SECONDS)
+        self._owners.refresh()
+        if self._follower.current_state is None or (job := self.start_newest_job()) is None:
+            return
+        if self.computed_round != job.round and (job.is_idle or job.is_lost):
+            self.computed_round = job.round
+            elapsed_seconds = time.monotonic() - self._start_time
+            self._takeover_time = (
+                self._start_time + _TAKEOVER_FACTOR * elapsed_seconds + _TAKEOVER_MARGIN_SECONDS
+            )
+            logger.info(
+                "computed %d of %d blends of round %d within %.2f s "
+                "(loading %.2f s, preparing %.2f s)",
+                *(len(job.blends), len(job.data.uploads) if job.data else 0),
+                *(job.round, elapsed_seconds, job.load_seconds, job.prepare_seconds),
+            )
+        self._assign_shards(job)
+
+    def _assign_shards(self, job: RoundJob) -> None:
+        is_taking_over = self.computed_round == job.round and time.monotonic() > self._takeover_time
+        nodes = frozenset(
+            name
+            for name, node in self._owners.serving_nodes.items()
+            if name == self._node_name or node.computed_round >= job.round or not is_taking_over
+        )
+        if nodes != self._assigned_nodes:
+            self._assigned_nodes = nodes
+            job.assign_shards(get_shard_map(nodes).select_shards(self._node_name))

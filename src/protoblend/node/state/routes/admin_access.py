@@ -1,0 +1,161 @@
+"""Admin routes for operators, secrets and the audit log."""
+
+import asyncio
+import contextlib
+
+from aiohttp import web
+from cryptography import x509
+
+from protoblend.commit_log.commands import RecordAudit
+from protoblend.config.generations import read_required_generation
+from protoblend.config.node import NodeBundle
+from protoblend.config.tls import NodeTls
+from protoblend.node.http.operations import Operation
+from protoblend.node.state.access.issuer import Issuer
+from protoblend.node.state.access.node_keys import validate_keys
+from protoblend.node.state.routes import context
+from protoblend.protocol.admin import (
+    AuditEntry,
+    NewOperator,
+    NodeKeys,
+    NodeKeyState,
+    OperatorSummary,
+    OperatorToken,
+)
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.identifiers import validate_identifier
+from protoblend.protocol.tokens import ADMIN_NAME, create_operator_token
+from protoblend.replication.checkpointer import Checkpointer
+from protoblend.replication.follower import LogFollower
+from protoblend.storage.key_pairs import install_keys
+
+# By then the supervisor has seen a new generation, and the node is unready until etcd enforces it.
+_SUPERVISION_DELAY_SECONDS = 0.2
+
+
+class AccessRoutes:
+    def __init__(
+        self,
+        bundle: NodeBundle,
+        tls: NodeTls,
+        follower: LogFollower,
+        issuer: Issuer,
+        checkpointer: Checkpointer,
+    ) -> None:
+        self._bundle = bundle
+        self._tls = tls
+        self._follower = follower
+        self._issuer = issuer
+        self._checkpointer = checkpointer
+
+    @Operation("GET /v1/admin/operators", "List the operators", {200: list[OperatorSummary]})
+    async def list_operators(self, request: web.Request) -> web.Response:
+        summaries = [
+            OperatorSummary(name, operator.role, operator.created_at)
+            for name, operator in sorted(self._follower.state.operators.items())
+        ]
+        return context.create_response(request, summaries or [OperatorSummary(ADMIN_NAME, "admin")])
+
+    @Operation(
+        "POST /v1/admin/operators",
+        "Add an operator, and get its token",
+        {200: OperatorToken},
+        request=NewOperator,
+        errors=(ErrorCode.CHANGE_REFUSED,),
+    )
+    async def add_operator(self, request: web.Request) -> web.Response:
+        operator = await context.read_message(request, NewOperator)
+        validate_identifier("name", operator.name)
+        token = operator.token or create_operator_token()
+        audit = context.create_audit_entry(
+            request, "operators add", f"{operator.name} ({operator.role})"
+        )
+        await self._issuer.set_operator(
+            request[context.OPERATOR], operator.name, operator.role, token, audit, is_new=True
+        )
+        return context.create_response(request, OperatorToken(token))
+
+    @Operation(
+        "DELETE /v1/admin/operators/{name}",
+        "Remove an operator",
+        {204: None},
+        errors=(ErrorCode.CHANGE_REFUSED,),
+    )
+    async def remove_operator(self, request: web.Request) -> web.Response:
+        name = request.match_info["name"]
+        audit = context.create_audit_entry(request, "operators remove", name)
+        await self._issuer.remove_operator(request[context.OPERATOR], name, audit)
+        await context.confirm_withdrawal(self._checkpointer)
+        return web.Response(status=204)
+
+    @Operation(
+        "PUT /v1/admin/secrets/admin",
+        "Replace the token of the operator `admin` by the given one",
+        {204: None},
+        request=OperatorToken,
+        errors=(ErrorCode.CHANGE_REFUSED,),
+    )
+    async def rotate_admin_token(self, request: web.Request) -> web.Response:
+        token = (await context.read_message(request, OperatorToken)).token
+        audit = context.create_audit_entry(request, "secrets rotate admin")
+        await self._issuer.set_operator(
+            request[context.OPERATOR], ADMIN_NAME, "admin", token, audit, is_new=False
+        )
+        await context.confirm_withdrawal(self._checkpointer)
+        return web.Response(status=204)
+
+    @Operation(
+        "POST /v1/admin/secrets/sites",
+        "Derive later site tokens from a new key; earlier tokens stay valid",
+        {204: None},
+        errors=(ErrorCode.CHANGE_REFUSED,),
+    )
+    async def rotate_site_key(self, request: web.Request) -> web.Response:
+        audit = context.create_audit_entry(request, "secrets rotate sites")
+        await self._issuer.rotate_site_key(request[context.OPERATOR], audit)
+        return web.Response(status=204)
+
+    @Operation(
+        "GET /v1/admin/secrets/node",
+        "Get the certificate generation that this node requires of other nodes",
+        {200: NodeKeyState},
+        needs_quorum=False,
+    )
+    async def get_node_key_state(self, request: web.Request) -> web.Response:
+        state = self._follower.current_state if self._follower.failure is None else None
+        key_state = NodeKeyState(
+            self._bundle.config.node.name,
+            read_required_generation(self._bundle),
+            state.feature_level if state else None,
+        )
+        return context.create_response(request, key_state)
+
+    @Operation(
+        "PUT /v1/admin/secrets/node",
+        "Replace this node's keys by newer ones from the cluster's CA",
+        {204: None},
+        request=NodeKeys,
+        errors=(ErrorCode.CHANGE_REFUSED,),
+        needs_quorum=False,
+    )
+    async def set_node_keys(self, request: web.Request) -> web.Response:
+        """Needs no quorum, because a node with outdated keys cannot reach the commit log."""
+        keys = await context.read_message(request, NodeKeys)
+        validate_keys(self._bundle, keys)
+        certificate = x509.load_pem_x509_certificate(keys.node.certificate.encode())
+        with contextlib.suppress(ProblemError):
+            detail = f"{self._bundle.config.node.name}, certificate {certificate.serial_number:x}"
+            audit = context.create_audit_entry(request, "secrets rotate nodes", detail)
+            await self._follower.submit(RecordAudit(audit=audit))
+        try:
+            await asyncio.to_thread(install_keys, self._bundle, keys)
+        except OSError as error:
+            detail = f"node {self._bundle.config.node.name} cannot write its bundle: {error}"
+            raise ProblemError(ErrorCode.CHANGE_REFUSED, detail) from None
+        self._tls.reload_changed_files()
+        await asyncio.sleep(_SUPERVISION_DELAY_SECONDS)
+        return web.Response(status=204)
+
+    @Operation("GET /v1/admin/audit", "List who changed what and when", {200: list[AuditEntry]})
+    async def list_audit_entries(self, request: web.Request) -> web.Response:
+        return context.create_response(request, self._follower.state.audit_log)

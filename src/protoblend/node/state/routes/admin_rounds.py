@@ -1,0 +1,140 @@
+"""Admin routes for rounds."""
+
+from aiohttp import web
+
+from protoblend.aggregation import PreparedRound
+from protoblend.node.http.operations import CLOSED_ROUND_ERRORS, MSGPACK_ONLY, Operation
+from protoblend.node.state.delivery.blend_source import BlendSource
+from protoblend.node.state.rounds.clock import RoundClock
+from protoblend.node.state.rounds.inputs import create_blend_expired_error
+from protoblend.node.state.routes import context
+from protoblend.node.state.views.status import list_round_summaries
+from protoblend.protocol.admin import (
+    RoundSummary,
+    SiteSelection,
+)
+from protoblend.protocol.blends import encode_blend
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.messages import (
+    CurrentRound,
+)
+from protoblend.protocol.rounds import Manifest
+from protoblend.protocol.uploads import compute_digest
+from protoblend.replication.archive import ReceiptArchive
+from protoblend.replication.follower import LogFollower
+from protoblend.replication.reader import RecordReader
+from protoblend.storage.segments import SegmentKey
+
+
+class RoundRoutes:
+    def __init__(
+        self,
+        follower: LogFollower,
+        clock: RoundClock,
+        archive: ReceiptArchive,
+        reader: RecordReader,
+        blends: BlendSource,
+    ) -> None:
+        self._follower = follower
+        self._clock = clock
+        self._archive = archive
+        self._reader = reader
+        self._blends = blends
+
+    @Operation(
+        "GET /v1/admin/rounds",
+        "List the retained rounds",
+        {200: list[RoundSummary]},
+        token="viewer",
+    )
+    async def list_rounds(self, request: web.Request) -> web.Response:
+        return context.create_response(
+            request, list_round_summaries(await self._follower.synchronize())
+        )
+
+    @Operation(
+        "POST /v1/admin/rounds/{round}/close",
+        "Close a round now, unless it is closed",
+        {200: CurrentRound},
+        errors=(ErrorCode.ROUND_NOT_OPEN,),
+    )
+    async def close_round(self, request: web.Request) -> web.Response:
+        round_number = context.parse_integer("round", request.match_info["round"])
+        open_round = (await self._follower.synchronize()).round
+        if round_number > open_round:
+            raise ProblemError(
+                ErrorCode.ROUND_NOT_OPEN,
+                f"round {round_number} is not open yet",
+                open_round=open_round,
+            )
+        audit = context.create_audit_entry(request, "rounds close", str(round_number))
+        await self._clock.close_round(round_number, is_scheduled=False, audit=audit)
+        return context.create_response(request, self._clock.get_current_round())
+
+    @Operation(
+        "GET /v1/admin/rounds/{round}/manifest",
+        "Get every receipt of a closed round",
+        {200: Manifest},
+        errors=(ErrorCode.NOT_FOUND, ErrorCode.RECEIPT_EXPIRED),
+        media_types=MSGPACK_ONLY,
+    )
+    async def get_manifest(self, request: web.Request) -> web.Response:
+        return context.create_msgpack_response(await self._load_closed_round(request))
+
+    @Operation(
+        "POST /v1/admin/rounds/{round}/uploads",
+        "Get the canonical bytes of the selected sites' effective uploads",
+        {200: dict[str, bytes]},
+        request=SiteSelection,
+        errors=CLOSED_ROUND_ERRORS,
+        media_types=MSGPACK_ONLY,
+    )
+    async def get_uploads(self, request: web.Request) -> web.Response:
+        round_number, digests = await self._select_sites(request)
+        records = await self._reader.read_records(
+            SegmentKey("uploads", round_number), digests.values()
+        )
+        return context.create_msgpack_response({site: records[digests[site]] for site in digests})
+
+    @Operation(
+        "POST /v1/admin/rounds/{round}/blend-digests",
+        "Get the SHA-256 of the selected sites' MessagePack blends",
+        {200: dict[str, str]},
+        request=SiteSelection,
+        errors=CLOSED_ROUND_ERRORS,
+    )
+    async def get_blend_digests(self, request: web.Request) -> web.Response:
+        round_number, digests = await self._select_sites(request)
+
+        def compute_blend_digests(prepared: PreparedRound) -> dict[str, str]:
+            return {
+                blend.site_id: compute_digest(encode_blend(blend)).hex()
+                for tile in prepared.split_tiles(digests)
+                for blend in prepared.compute_blends(tile)
+            }
+
+        blend_digests = await self._blends.run_on_round(round_number, compute_blend_digests)
+        return context.create_response(request, blend_digests)
+
+    async def _load_closed_round(self, request: web.Request) -> Manifest:
+        round_number = context.parse_integer("round", request.match_info["round"], minimum=1)
+        open_round = (await self._follower.synchronize()).round
+        if round_number >= open_round:
+            raise ProblemError(
+                ErrorCode.NOT_FOUND,
+                f"round {round_number} is not closed; the open round is {open_round}",
+                open_round=open_round,
+            )
+        return await self._archive.get_manifest(round_number)
+
+    async def _select_sites(self, request: web.Request) -> tuple[int, dict[str, bytes]]:
+        """Return the round, and the effective upload digest of each selected site that is in it."""
+        receipts = await self._load_closed_round(request)
+        round_number = receipts.record.round
+        if round_number < self._follower.state.oldest_upload_round:
+            raise create_blend_expired_error(round_number)
+        digests = {}
+        for site_id in (await context.read_message(request, SiteSelection)).site_ids:
+            if site_receipts := receipts.get_site_receipts(site_id):
+                digests[site_id] = site_receipts[max(site_receipts)]
+        return round_number, digests

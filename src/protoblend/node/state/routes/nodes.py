@@ -1,0 +1,59 @@
+"""The routes that other nodes call. Mutual TLS on the node port is their authentication."""
+
+import asyncio
+import functools
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from protoblend.config.node import NodeConfig
+from protoblend.membership.heartbeats import FailureDetector
+from protoblend.node.state.delivery.blend_fetcher import BlendKey
+from protoblend.node.state.delivery.blend_source import BlendSource
+from protoblend.node.state.routes.context import create_msgpack_response
+from protoblend.node.state.views.dashboard.activity import Activity
+from protoblend.node.state.views.dashboard.fleet import Fleet
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.blends import Blend
+from protoblend.replication.node_client import format_node_path
+from protoblend.replication.replica import ReadRequest, Replica, StoreRequest
+from protoblend.replication.segment_copy import RangeRequest, read_segment_range
+
+
+def create_node_routes(
+    config: NodeConfig,
+    replica: Replica,
+    heartbeats: FailureDetector,
+    blends: BlendSource,
+    activity: Activity,
+    fleet: Fleet,
+) -> list[web.RouteDef]:
+    is_worker = config.node.role == "worker"
+    store_records = replica.buffer_records if is_worker else replica.store_records
+
+    async def read_blends(keys: list[BlendKey]) -> list[Blend | None]:
+        return await asyncio.gather(*map(blends.get_stored_blend, keys))
+
+    def create_route(
+        method: str, request_type: object, answer: Callable[[Any], Awaitable[object]]
+    ) -> web.RouteDef:
+        decoder = msgspec.msgpack.Decoder(request_type)
+
+        async def handle_call(request: web.Request) -> web.Response:
+            body = await request.content.read()
+            return create_msgpack_response(await answer(decoder.decode(body)))
+
+        return web.post(format_node_path(config.cluster_id, method), handle_call)
+
+    return [
+        create_route("heartbeat", NodeAddress, heartbeats.answer_heartbeat),
+        create_route("store-records", StoreRequest, store_records),
+        create_route("read-records", ReadRequest, replica.serve_records),
+        create_route("read-segment", RangeRequest, functools.partial(read_segment_range, replica)),
+        create_route("read-blends", list[BlendKey], read_blends),
+        create_route("cache-blends", list[Blend], blends.cache_blends),
+        create_route("read-activity", None, activity.read_activity),
+        create_route("measure-sites", int, fleet.measure_sites),
+    ]

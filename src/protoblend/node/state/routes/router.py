@@ -1,0 +1,52 @@
+"""Turns declared operations into aiohttp routes that check the caller's token first."""
+
+from aiohttp import hdrs, web
+from aiohttp.typedefs import Handler
+
+from protoblend.node.http.operations import Operation, collect_operations
+from protoblend.node.state.access.authentication import Authenticator, OperatorCredential
+from protoblend.node.state.routes.context import OPERATOR
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.replication.follower import LogFollower
+
+
+class Router:
+    def __init__(self, authenticator: Authenticator, follower: LogFollower) -> None:
+        self._authenticator = authenticator
+        self._follower = follower
+
+    def create_routes(self, *route_groups: object) -> list[web.RouteDef]:
+        return [
+            self._create_route(operation, getattr(group, name))
+            for group in route_groups
+            for name, operation in collect_operations(type(group)).items()
+        ]
+
+    def _create_route(self, operation: Operation, handler: Handler) -> web.RouteDef:
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            if operation.token != "none":
+                request[OPERATOR] = await self._authorize_operator(request, operation)
+            return await handler(request)
+
+        method, path = operation.route.split()
+        return web.route(method, path, handle_request)
+
+    async def _authorize_operator(
+        self, request: web.Request, operation: Operation
+    ) -> OperatorCredential:
+        """Without a quorum, a node decides from the operators that it last knew."""
+        authorization = request.headers.get(hdrs.AUTHORIZATION, "")
+        operator = await self._authenticator.authenticate(authorization)
+        if not isinstance(operator, OperatorCredential):
+            raise ProblemError(ErrorCode.FORBIDDEN, "this path needs an operator's token")
+        if operation.token == "viewer":
+            return operator
+        if operator.role != "admin":
+            raise ProblemError(
+                ErrorCode.FORBIDDEN,
+                f"this path needs an admin; {operator.name} is a {operator.role}",
+            )
+        if operation.needs_quorum:
+            await self._follower.synchronize()
+            self._authenticator.require_current(operator)
+        return operator

@@ -1,0 +1,104 @@
+"""Builds the state process's two servers: one for other nodes, and one behind the front ends."""
+
+import socket
+from collections.abc import Awaitable, Callable, Iterable
+
+from aiohttp import web
+from aiohttp.typedefs import Middleware
+
+from protoblend.config.tls import NodeTls
+from protoblend.node.frontend.connection import MAX_HEAD_SIZE_BYTES
+from protoblend.node.http.listener import Listener, bind_socket
+from protoblend.node.state.access.node_keys import create_caller_check
+from protoblend.node.state.routes.admin_access import AccessRoutes
+from protoblend.node.state.routes.admin_cluster import ClusterRoutes
+from protoblend.node.state.routes.admin_rounds import RoundRoutes
+from protoblend.node.state.routes.admin_sites import InventoryRoutes
+from protoblend.node.state.routes.dashboard import DashboardRoutes, page_routes
+from protoblend.node.state.routes.health import HealthRoutes
+from protoblend.node.state.routes.nodes import create_node_routes
+from protoblend.node.state.routes.openapi import encode_openapi_document
+from protoblend.node.state.routes.problems import create_problem_reporter
+from protoblend.node.state.routes.router import Router
+from protoblend.node.state.views.dashboard.activity import Activity
+from protoblend.node.state.views.dashboard.fleet import Fleet
+from protoblend.node.state.views.dashboard.live_nodes import LiveNodes
+from protoblend.node.state.views.explanation import SiteExplainer
+from protoblend.node.state.views.gauges import NodeCollector, RoundCollector
+from protoblend.node.state.views.report.gauges import OutcomeCollector
+from protoblend.node.state.views.status import StatusReader
+from protoblend.node.state.wiring import Node
+from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES, MAX_WAIT_SECONDS
+
+_NODE_BUFFER_SIZE_BYTES = 256 << 10
+_API_BACKLOG = 1024
+_IDLE_TIMEOUT_SECONDS = 2 * MAX_WAIT_SECONDS
+
+
+async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None]]:
+    """Start both servers, and return the function that does the servers' periodic work."""
+    config, follower, heartbeats = node.config, node.follower, node.heartbeats
+    replica, registry = node.replicator.replica, node.metrics.registry
+    status = StatusReader(config, follower, heartbeats, node.role, node.create_heartbeat)
+    registry.register(
+        NodeCollector(
+            node.bundle, status, node.role, replica, node.repairer, node.is_kernel_verified
+        )
+    )
+    registry.register(RoundCollector(follower, heartbeats, node.clock, node.scheduler))
+    registry.register(OutcomeCollector(follower))
+    live_nodes = LiveNodes(node.client, heartbeats.list_live_nodes)
+    activity = Activity(
+        status, live_nodes, follower, node.clock, node.scheduler, node.store, node.metrics
+    )
+    fleet = Fleet(follower, node.scheduler, node.clock, live_nodes, node.is_kernel_verified)
+    explainer = SiteExplainer(follower, node.archive, node.reader, node.blends)
+    report_problems = create_problem_reporter(node.metrics.refusals)
+
+    node_routes = create_node_routes(config, replica, heartbeats, node.blends, activity, fleet)
+    server = await _create_server(node_routes, [create_caller_check(tls), report_problems])
+    node_socket = await bind_socket(config.listen_host, config.node.peer_port)
+    Listener(node_socket, server, tls.node_server, _NODE_BUFFER_SIZE_BYTES)
+
+    api_routes = Router(node.authenticator, follower).create_routes(
+        HealthRoutes(node.get_unready_reason, registry, encode_openapi_document),
+        ClusterRoutes(follower, status, node.upgrader, node.owners, node.reader),
+        AccessRoutes(node.bundle, tls, follower, node.issuer, node.checkpointer),
+        InventoryRoutes(follower, node.issuer, node.checkpointer, explainer),
+        RoundRoutes(follower, node.clock, node.archive, node.reader, node.blends),
+        DashboardRoutes(follower, heartbeats, activity, fleet),
+    )
+    api_server = await _create_server([*api_routes, *page_routes], [report_problems])
+    api_socket = socket.socket(socket.AF_UNIX)
+    api_socket.bind(node.front_ends.api_socket_name)
+    api_socket.listen(_API_BACKLOG)
+    # aiofastnet's own server spins and logs megabytes a second while `accept` fails with EMFILE.
+    Listener(api_socket, api_server)
+
+    async def maintain_servers() -> None:
+        activity.sample_counters()
+
+    return maintain_servers
+
+
+async def _create_server(
+    routes: Iterable[web.AbstractRouteDef], middlewares: Iterable[Middleware]
+) -> web.Server:
+    application = web.Application(middlewares=middlewares)
+    application.add_routes(routes)
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        handler_cancellation=True,
+        keepalive_timeout=_IDLE_TIMEOUT_SECONDS,
+        # A front end has already limited the head. Repeated fields arrive joined by ", ".
+        max_line_size=2 * MAX_HEAD_SIZE_BYTES,
+        max_field_size=2 * MAX_HEAD_SIZE_BYTES,
+        max_headers=MAX_HEAD_SIZE_BYTES,
+        read_bufsize=MAX_BODY_SIZE_BYTES,
+        # aiohttp would also decompress, without yielding, the whole body of a refused request.
+        auto_decompress=False,
+    )
+    await runner.setup()
+    assert runner.server is not None
+    return runner.server

@@ -1,0 +1,1 @@
+"""Read-only views of the cluster: status, gauges, the dashboard and the report."""

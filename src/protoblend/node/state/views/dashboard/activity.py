@@ -1,0 +1,135 @@
+"""Each node's recent uploads, refusals and latencies, and their sum over the cluster."""
+
+import bisect
+import collections
+import itertools
+import time
+
+import msgspec
+import prometheus_client
+
+from protoblend.node.state.metrics import RECENT_ROUND_COUNT, Metrics
+from protoblend.node.state.rounds.clock import RoundClock
+from protoblend.node.state.rounds.scheduler import Scheduler
+from protoblend.node.state.views.dashboard.live_nodes import LiveNodes
+from protoblend.node.state.views.dashboard.messages import NodeLoad, Overview, RoundLatency
+from protoblend.node.state.views.status import StatusReader, list_round_summaries
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.health import describe_health
+from protoblend.replication.follower import LogFollower
+from protoblend.storage.segments import SegmentStore
+
+_Counts = collections.Counter[str]
+
+_SAMPLE_INTERVAL_SECONDS = 60.0
+_WINDOW_SAMPLE_COUNT = 60
+_NODE_TIMEOUT_SECONDS = 1.0
+
+
+class NodeActivity(msgspec.Struct):
+    uploads: dict[str, int]
+    refusals: dict[str, int]
+    latency_counts_by_round: dict[int, dict[float, int]]
+    load: NodeLoad
+
+
+class Activity:
+    def __init__(
+        self,
+        status: StatusReader,
+        live_nodes: LiveNodes,
+        follower: LogFollower,
+        clock: RoundClock,
+        scheduler: Scheduler,
+        store: SegmentStore,
+        metrics: Metrics,
+    ) -> None:
+        self._status = status
+        self._live_nodes = live_nodes
+        self._follower = follower
+        self._clock = clock
+        self._scheduler = scheduler
+        self._store = store
+        self._metrics = metrics
+        self._samples = collections.deque([self._read_counters()], _WINDOW_SAMPLE_COUNT)
+        self._sample_time = time.monotonic()
+
+    def sample_counters(self) -> None:
+        """Take a sample if one is due."""
+        if time.monotonic() - self._sample_time >= _SAMPLE_INTERVAL_SECONDS:
+            self._sample_time += _SAMPLE_INTERVAL_SECONDS
+            self._samples.append(self._read_counters())
+
+    async def read_activity(self, _: None = None) -> NodeActivity:
+        """Return this node's counts since its oldest sample, which is up to an hour old."""
+        uploads, refusals = self._read_counters()
+        uploads -= self._samples[0][0]
+        refusals -= self._samples[0][1]
+        return NodeActivity(
+            uploads,
+            refusals,
+            dict(self._metrics.latency_counts_by_round),
+            NodeLoad(uploads.total(), self._scheduler.computed_round, self._store.get_free_bytes()),
+        )
+
+    async def create_overview(self) -> Overview:
+        """Needs no quorum, so that it is available during an outage."""
+        activities = await self._live_nodes.call_all(
+            "read-activity", None, NodeActivity, _NODE_TIMEOUT_SECONDS
+        )
+        status = self._status.read_status()
+        activities[status.name] = await self.read_activity()
+        uploads, refusals = _Counts(), _Counts()
+        latency_counts: dict[int, collections.Counter[float]] = {}
+        for activity in activities.values():
+            uploads.update(activity.uploads)
+            refusals.update(activity.refusals)
+            for round_number, counts in activity.latency_counts_by_round.items():
+                latency_counts.setdefault(round_number, collections.Counter()).update(counts)
+        state = self._follower.current_state
+        silent_names = [summary.name for summary in status.nodes if summary.pid is None]
+        return Overview(
+            status=status,
+            health=describe_health(status.nodes, silent_names, has_quorum=status.has_quorum),
+            node_urls=_map_node_urls(self._status.list_addresses()),
+            summarized_round=state.outcomes.newest_round if state else 0,
+            seconds_until_close=self._clock.get_seconds_until_close() if state else None,
+            duration_seconds=state.open_round.record.duration_seconds if state else None,
+            rounds=list_round_summaries(state)[-RECENT_ROUND_COUNT:] if state else [],
+            latencies=[
+                _summarize_latencies(round_number, latency_counts[round_number])
+                for round_number in sorted(latency_counts)[-RECENT_ROUND_COUNT:]
+            ],
+            uploads=uploads,
+            refusals=dict(refusals.most_common()),
+            loads={name: activity.load for name, activity in activities.items()},
+        )
+
+    def _read_counters(self) -> tuple[_Counts, _Counts]:
+        return _read_counts(self._metrics.uploads), _read_counts(self._metrics.refusals)
+
+
+def _map_node_urls(addresses: list[NodeAddress]) -> dict[str, str]:
+    """A public URL that several nodes share is a load balancer's."""
+    url_counts = collections.Counter(address.url for address in addresses)
+    return {
+        address.name: address.url
+        if url_counts[address.url] == 1
+        else address.format_url(address.port)
+        for address in sorted(addresses, key=lambda address: address.name)
+    }
+
+
+def _read_counts(counter: prometheus_client.Counter) -> _Counts:
+    """`counter` has one label."""
+    samples = (sample for family in counter.collect() for sample in family.samples)
+    return _Counts(
+        {label: int(sample.value) for sample in samples for label in sample.labels.values()}
+    )
+
+
+def _summarize_latencies(round_number: int, counts: collections.Counter[float]) -> RoundLatency:
+    latencies = sorted(counts)
+    totals = list(itertools.accumulate(counts[latency] for latency in latencies))
+    quantiles = [latencies[bisect.bisect_left(totals, q * totals[-1])] for q in (0.5, 0.99, 1)]
+    return RoundLatency(round_number, totals[-1], *quantiles)

@@ -1,0 +1,96 @@
+"""The enrolled sites, as operators see them."""
+
+import asyncio
+import functools
+import heapq
+import itertools
+from collections.abc import AsyncIterator, Callable
+
+from protoblend.commit_log.state import ClusterState
+from protoblend.node.state.views.site_tags import is_same_tag
+from protoblend.protocol.admin import SiteDeletion, SiteFilter, SiteSummary
+
+# The sites to handle between two iterations of the event loop: about 3 ms of work.
+_SITES_PER_STEP = 2000
+
+
+def summarize_site(state: ClusterState, site_id: str) -> SiteSummary:
+    site = state.sites[site_id]
+    cohort = state.cohorts[site.cohort_index]
+    return SiteSummary(
+        site_id,
+        site.revoked,
+        site_id in state.excluded_sites,
+        state.latest_rounds.get(site_id),
+        cohort.room_type,
+        cohort.hardware,
+    )
+
+
+async def iterate_sites(
+    state: ClusterState, site_filter: SiteFilter
+) -> AsyncIterator[list[SiteSummary]]:
+    """Yield the matching sites by identifier. One sort of a million would block the loop."""
+    is_match = _create_predicate(state, site_filter)
+    site_ids = list(state.sites)
+    sorted_runs = []
+    for start in range(0, len(site_ids), _SITES_PER_STEP):
+        sorted_runs.append(
+            tuple(sorted(filter(is_match, site_ids[start : start + _SITES_PER_STEP])))
+        )
+        await asyncio.sleep(0)
+    sorted_ids = heapq.merge(*sorted_runs)
+    while batch := list(itertools.islice(sorted_ids, _SITES_PER_STEP)):
+        yield [summarize_site(state, site_id) for site_id in batch if site_id in state.sites]
+        await asyncio.sleep(0)
+
+
+def _create_predicate(state: ClusterState, expected: SiteFilter) -> Callable[[str], bool]:
+    @functools.cache
+    def is_cohort_match(index: int) -> bool:
+        cohort = state.cohorts[index]
+        pairs = (expected.room_type, cohort.room_type), (expected.hardware, cohort.hardware)
+        return all(text is None or is_same_tag(text, tag) for text, tag in pairs)
+
+    def is_match(site_id: str) -> bool:
+        site = state.sites.get(site_id)
+        return (
+            site is not None
+            and site_id.startswith(expected.prefix)
+            and is_cohort_match(site.cohort_index)
+            and expected.revoked in (None, site.revoked)
+            and expected.excluded in (None, site_id in state.excluded_sites)
+            and (expected.silent is None or expected.silent == _is_silent(state, site_id))
+        )
+
+    return is_match
+
+
+def _is_silent(state: ClusterState, site_id: str) -> bool:
+    """Return whether the site is in neither the open round nor the newest closed one."""
+    is_in_closed_round = state.latest_rounds.get(site_id, 0) == state.newest_closed_round
+    return not is_in_closed_round and not state.open_round.get_site_receipts(site_id)
+
+
+def forecast_expiry(state: ClusterState, site_ids: list[str]) -> SiteDeletion:
+    """Return when retention ends the sites' data, if rounds keep to their schedule."""
+    # A restore keeps the uploads before its gap in the round numbers, but not `latest_rounds`.
+    rounds = [*state.closed_rounds, state.round]
+    restored_rounds = [old for old, new in itertools.pairwise(rounds) if new > old + 1]
+    latest_rounds = [state.latest_rounds.get(site_id, 0) for site_id in site_ids]
+    last_round = max([0, *restored_rounds, *latest_rounds])
+    if any(map(state.open_round.get_site_receipts, site_ids)):
+        last_round = state.round
+    if last_round not in rounds:
+        return SiteDeletion()
+    later_count = len(rounds) - 1 - rounds.index(last_round)
+    settings = state.settings
+
+    def get_expiry_time(retention_rounds: int) -> float:
+        seconds = max(retention_rounds - later_count, 0) * settings.round_interval_seconds
+        return state.open_round.record.closes_at + seconds
+
+    deletion = SiteDeletion(receipts_expire_at=get_expiry_time(settings.receipt_retention_rounds))
+    if last_round >= state.oldest_upload_round:
+        deletion.uploads_expire_at = get_expiry_time(settings.upload_retention_rounds)
+    return deletion

@@ -1,0 +1,89 @@
+import re
+
+import numpy as np
+import pytest
+
+from protoblend.evaluation import load_fleet_csv, run_evaluation
+from protoblend.evaluation.fleet_csv import find_last_day_start
+from tests.support.fleet_files import create_fleet_arrays, format_fleet_csv, save_fleet_csv
+
+LINES = [
+    "Site ID,timestamp,hardware,Tag floor,label,a,b",
+    "x,2027-01-09 09:00:20,,,,7,70",
+    "x,2027-01-09 09:00:00,,,,5,50",
+    "x,2027-01-09 09:00:10,,,2,6,60",
+    "x,2027-01-08 09:00:10,ap1,3,1,2,20",
+    "x,2027-01-08 09:00:00,ap1,,0,1,10",
+    "x,2027-01-07 09:00:00,,,,3,30",
+    "y,2027-01-09 08:00:00,ap2,,4,8,80",
+    "z,2027-01-10 08:00:00,ap2,,,9,90",
+]
+
+
+def load_lines(directory, lines, **options):
+    return load_fleet_csv(save_fleet_csv(directory, lines), **options)
+
+
+def test_last_labelled_day_is_held_out_and_rows_are_in_time_order(tmp_path):
+    fleet = load_lines(tmp_path, LINES)
+    x, y, z = map(fleet.load_site, range(fleet.site_count))
+    assert x.tags == {"hardware": "ap1", "floor": "3"}
+    assert x.train_features.tolist() == [[1, 10], [2, 20]]
+    assert x.train_labels.tolist() == [0, 1]
+    assert x.unlabelled_features.tolist() == [[3, 30]]
+    assert x.test_features.tolist() == [[5, 50], [6, 60]]
+    assert (x.is_stream, y.is_stream, len(z.test_features)) == (True, False, 0)
+    evaluation = run_evaluation(fleet, ["constant", "peer"], process_count=1)
+    assert evaluation.labels.tolist() == [2, 4]
+    assert fleet.test_row_numbers.tolist() == [3, 7]
+
+
+def test_split_can_be_set(tmp_path):
+    site = load_lines(tmp_path, LINES, test_from="2027-01-08 09:00:05").load_site(0)
+    assert (site.train_labels.tolist(), site.test_labels.tolist()) == ([0], [1, -1, 2])
+
+
+def test_count_depends_on_no_later_row(tmp_path):
+    arrays = create_fleet_arrays(site_count=2)
+    arrays |= {name: np.concatenate([arrays[name]] * 12) for name in arrays if "test" in name}
+    arrays["test_features"] += np.random.default_rng(0).normal(0.5, 0.5, (576, 5))
+    lines = format_fleet_csv(arrays)
+    whole, shortened = (
+        run_evaluation(load_lines(tmp_path, part), ["peer"], process_count=1).predictions["peer"]
+        for part in (lines, lines[:-300])
+    )
+    np.testing.assert_array_equal(whole[:-300], shortened)
+
+
+def test_row_counter_is_no_feature(tmp_path):
+    header, *rows = format_fleet_csv(create_fleet_arrays())
+    lines = [f"{header},tick", *(f"{row},{index}" for index, row in enumerate(rows))]
+    fleet = load_lines(tmp_path, lines)
+    assert fleet.counter_names == ["tick"]
+    assert fleet.load_site(0).train_features.shape == (45, 5)
+
+
+@pytest.mark.parametrize(
+    ("hours", "start_hour"),
+    [([8, 17, 32, 41], 24), (range(48), 24), ([15, 23, 24, 25, 39, 47, 48, 49], 26)],
+)
+def test_day_boundary_splits_no_visit(hours, start_hour):
+    assert find_last_day_start(3600.0 * np.array(hours)) == 3600 * start_hour
+
+
+@pytest.mark.parametrize(
+    ("lines", "message"),
+    [
+        (["time,label,a", "1,1,1"], "lacks the column 'site'; pass --site-column"),
+        (["site,label,a", "x,1,1"], "pass --time-column"),
+        (["site,time,label,a", "x,1,,1"], "no row has a label"),
+        (["site,time,label,a", "x,1,1,1", "x,2,2,2"], "leaves none for training"),
+        (["site,time,label,a", "x,01/02/2027,1,1"], "no row is valid; line 2: time is '01/02"),
+        (["site,time,label,a", ",1,1,1"], "row 1: site is ''"),
+        ([*LINES, "x,2027-01-09,ap2,,,1,1"], "row 9: hardware is 'ap2', but earlier rows"),
+        ([*LINES, f"y,2027-01-09,,{'a' * 200},,1,1"], "floor"),
+    ],
+)
+def test_unusable_file_is_refused(tmp_path, lines, message):
+    with pytest.raises(ValueError, match=re.escape(message)):
+        load_lines(tmp_path, lines)

@@ -1,0 +1,24 @@
+import asyncio
+import random
+import socket
+
+from protoblend.node.ipc.channel import Channel
+from tests.support.cluster import wait_until
+
+
+async def test_messages_of_any_size_arrive_whole_and_in_order():
+    generator, received = random.Random(0), []
+    sender, receiver = Channel(bytes, print), Channel(bytes, received.append)
+    for channel, end in zip((sender, receiver), socket.socketpair(), strict=True):
+        await channel.connect(end)
+    sent = [generator.randbytes(generator.choice([0, 3, 21_000, 700_000])) for _ in range(120)]
+    for message in sent:
+        sender.send_message(message)
+        if generator.random() < 0.2:
+            await asyncio.sleep(0)
+    await wait_until(lambda: len(received) >= len(sent), interval_seconds=0.01)
+    assert received == sent
+    sender.close()
+    await receiver.closed
+    receiver.send_message(b"dropped")
+    await asyncio.sleep(0)

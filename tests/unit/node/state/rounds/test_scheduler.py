@@ -1,0 +1,189 @@
+"""One script for each race of the scheduler, its job and its inputs. The kernel is a stand-in."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from protoblend.commit_log.snapshots import decode_state, encode_state
+from protoblend.node.state.metrics import Metrics
+from protoblend.node.state.rounds import inputs, scheduler
+from protoblend.node.state.rounds.pool import ComputePool
+from protoblend.node.state.rounds.shards import get_shard_map
+from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.rounds import compute_input_digest
+from protoblend.protocol.uploads import compute_upload_digest
+from tests.support.cluster import wait_until
+from tests.support.scripted import Clock, Gate, ScriptedCluster
+
+SITE_IDS = [f"site-{index}" for index in range(30)]
+
+
+def list_owned_sites(name, names="abc"):
+    shard_map = get_shard_map(frozenset(names))
+    return [site_id for site_id in SITE_IDS if shard_map.get_owners(site_id)[0] == name]
+
+
+class ComputeNode:
+    """Node `c`. A blend names the uploads that it came from, and a tile has two sites."""
+
+    def __init__(self, cluster, monkeypatch):
+        self.cluster, self.clock = cluster, Clock()
+        self.tiles, self.errors = [], []
+        node = cluster.nodes["c"]
+        self.inputs = inputs.RoundInputs(node.follower, node.reader, node.archive, node.buffer)
+        self.nodes = {name: SimpleNamespace(computed_round=0) for name in "abc"}
+        self.is_verified = asyncio.Event()
+        self.is_verified.set()
+        self.pool = ComputePool(1, 0, self.is_verified)
+        owners = SimpleNamespace(serving_nodes=self.nodes, refresh=lambda: None)
+        self.scheduler = scheduler.Scheduler(
+            "c", node.follower, self.inputs, owners, self.pool, Metrics()
+        )
+        monkeypatch.setattr(inputs, "PreparedRound", self._prepare_round)
+        monkeypatch.setattr(scheduler, "_POLL_INTERVAL_SECONDS", 0.001)
+        for module in (inputs, scheduler):
+            monkeypatch.setattr(module, "time", self.clock)
+
+    async def close_round(self, holders="abc"):
+        await self.cluster.commit_uploads(SITE_IDS, holders)
+        await self.cluster.close_round()
+        return self.scheduler.start_newest_job()
+
+    async def schedule_until(self, condition):
+        async def is_met():
+            await self.scheduler.schedule_shards()
+            return condition()
+
+        await wait_until(is_met, interval_seconds=0)
+
+    def _prepare_round(self, record, uploads, input_digest, thread_count):
+        pairs = [(site, bytes.fromhex(compute_upload_digest(uploads[site]))) for site in uploads]
+        assert compute_input_digest(pairs) == input_digest
+
+        def split_tiles(site_ids):
+            site_ids = sorted(site_ids)
+            return [site_ids[start : start + 2] for start in range(0, len(site_ids), 2)]
+
+        def compute_blends(tile):
+            if self.errors:
+                raise self.errors.pop()
+            self.tiles.append(tile)
+            return [SimpleNamespace(site_id=site_id, round=record.round) for site_id in tile]
+
+        return SimpleNamespace(split_tiles=split_tiles, compute_blends=compute_blends)
+
+
+@pytest.fixture
+async def node(tmp_path, monkeypatch):
+    async with ScriptedCluster(tmp_path) as cluster:
+        node = ComputeNode(cluster, monkeypatch)
+        yield node
+        if job := node.scheduler.get_live_job():
+            job.task.cancel()
+
+
+async def test_waiting_sites_come_first_and_no_site_is_computed_twice(node):
+    own_site, other_site = sorted(list_owned_sites("c"))[0], list_owned_sites("a")[0]
+    gate = Gate(node.pool, "run")
+    job = await node.close_round()
+    requests = [job.request_blend(site) for site in (other_site, own_site)]
+    await gate.wait_until_reached()
+    gate.open()
+    await asyncio.gather(*requests)
+    await node.schedule_until(lambda: node.scheduler.computed_round == 1)
+    assert (own_site in node.tiles[0], node.tiles[1]) == (True, [other_site])
+    computed = sorted(site for tile in node.tiles for site in tile)
+    assert computed == sorted([*list_owned_sites("c"), other_site])
+
+
+async def test_a_node_that_dies_while_the_round_is_prepared_hands_over_its_shards(node):
+    gate = Gate(node.pool, "run")
+    job = await node.close_round()
+    await gate.wait_until_reached()
+    del node.nodes["a"]
+    await node.scheduler.schedule_shards()
+    gate.open()
+    await node.schedule_until(lambda: node.scheduler.computed_round == 1)
+    assert sorted(job.blends) == sorted(list_owned_sites("c", "bc"))
+
+
+async def test_only_the_shards_of_a_late_node_are_taken_over(node):
+    job = await node.close_round()
+    await node.schedule_until(lambda: node.scheduler.computed_round == 1)
+    node.nodes["b"].computed_round = 1
+    await node.scheduler.schedule_shards()
+    assert job.is_idle
+    node.clock.seconds += 2
+    await node.scheduler.schedule_shards()
+    await node.schedule_until(lambda: job.is_idle)
+    assert sorted(job.blends) == sorted(list_owned_sites("c", "bc"))
+
+
+async def test_a_job_that_the_next_close_retires_still_serves_its_waiters(node):
+    gate = Gate(node.pool, "run")
+    job = await node.close_round()
+    request = job.request_blend(SITE_IDS[0])
+    await gate.wait_until_reached()
+    await node.close_round()
+    gate.open()
+    assert (await request).round == 1
+    await job.task
+    assert (job.data, node.scheduler.get_live_job().round) == (None, 2)
+
+
+async def test_a_retired_job_ends_although_the_kernel_failed_its_check(node):
+    node.is_verified.clear()
+    job = await node.close_round()
+    await node.close_round()
+    await asyncio.wait([job.task])
+
+
+async def test_a_failed_tile_fails_its_waiters_and_is_retried(node):
+    site_id = list_owned_sites("c")[0]
+    node.errors.append(MemoryError())
+    job = await node.close_round()
+    with pytest.raises(ProblemError, match="MemoryError"):
+        await job.request_blend(site_id)
+    assert node.scheduler.get_kernel_failure()
+    assert (await job.request_blend(site_id)).site_id == site_id
+    assert node.scheduler.get_kernel_failure() is None
+
+
+async def test_an_unreachable_upload_is_awaited_and_a_lost_one_is_final(node):
+    holder = node.cluster.nodes["a"]
+    holder.is_reachable = False
+    job = await node.close_round(holders="a")
+    with pytest.raises(ProblemError) as raised:
+        await job.request_blend(SITE_IDS[0])
+    assert raised.value.code is ErrorCode.UNAVAILABLE
+    holder.get_path("uploads", 1).unlink()
+    holder.is_reachable = True
+    await node.schedule_until(lambda: node.scheduler.computed_round == 1)
+    with pytest.raises(ProblemError) as raised:
+        await job.request_blend(SITE_IDS[0])
+    assert raised.value.code is ErrorCode.BLEND_EXPIRED
+    assert (await (await node.close_round()).request_blend(SITE_IDS[0])).round == 2
+
+
+async def test_a_fetch_that_ends_after_its_upload_was_replaced_is_ignored(node):
+    cluster = node.cluster
+    await cluster.commit_uploads(["s"], "ab")
+    await node.inputs.collect_uploads()
+    node.clock.seconds += 60
+    async with Gate(cluster, "call").hold(node.inputs.fetch_overdue_uploads()):
+        (digest,) = await cluster.commit_uploads(["s"], sequence=2)
+        await node.inputs.collect_uploads()
+    await cluster.commit_uploads(["s"], sequence=0)
+    await cluster.close_round()
+    assert compute_upload_digest((await node.inputs.load_round(1)).uploads["s"]) == digest.hex()
+
+
+async def test_uploads_collected_before_a_checkpoint_was_loaded_are_not_trusted(node):
+    cluster, follower = node.cluster, node.cluster.nodes["c"].follower
+    await cluster.commit_uploads(["s"])
+    await node.inputs.collect_uploads()
+    follower.current_state = decode_state(encode_state(follower.state))
+    (digest,) = await cluster.commit_uploads(["s"], sequence=2)
+    await cluster.close_round()
+    assert compute_upload_digest((await node.inputs.load_round(1)).uploads["s"]) == digest.hex()

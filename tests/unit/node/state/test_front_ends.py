@@ -1,0 +1,35 @@
+"""When the state process replaces a front end that does not answer."""
+
+import asyncio
+import subprocess
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from protoblend.node.ipc import messages
+from protoblend.node.state.front_ends import FrontEnd
+from tests.support.cluster import wait_until
+
+
+@pytest.mark.parametrize(
+    ("command", "state", "expected_seconds"),
+    [(["sleep", "60"], "S", 4), (["sh", "-c", "while :; do :; done"], "R", 60)],
+)
+async def test_a_busy_front_end_gets_longer_than_a_blocked_one(command, state, expected_seconds):
+    with subprocess.Popen(command) as process:
+        try:
+            status_path = Path(f"/proc/{process.pid}/status")
+            # A process also sleeps while it loads.
+            await asyncio.sleep(0.5)
+            await wait_until(lambda: f"State:\t{state}" in status_path.read_text())
+            front_end, statuses, close_counts = FrontEnd(process, None, None), [], []
+            front_end.report = messages.Report(0, {})
+            front_end.channel = SimpleNamespace(
+                send_message=statuses.append, close=lambda: close_counts.append(len(statuses))
+            )
+            while not close_counts:
+                front_end.send_status(None)
+        finally:
+            process.kill()
+    assert (close_counts[0] - 1) * messages.STATUS_INTERVAL_SECONDS == expected_seconds
