@@ -1,1 +1,1 @@
-"""Synthetic fleets, evaluation, the load driver and the history checker."""
+"""Synthetic fleets, the load driver and the history checker."""

@@ -15,11 +15,17 @@ from typing import cast
 
 import httptools
 
-from protoblend.protocol.limits import BODY_TIMEOUT_SECONDS, MAX_BODY_SIZE_BYTES, MAX_WAIT_SECONDS
+from protoblend.node.http.responses import encode_problem
+from protoblend.node.ipc.messages import Failure
+from protoblend.protocol.limits import (
+    BODY_TIMEOUT_SECONDS,
+    MAX_BODY_SIZE_BYTES,
+    MAX_HEAD_SIZE_BYTES,
+    MAX_WAIT_SECONDS,
+)
 
 AUTHENTICATION_TIMEOUT_SECONDS = 30.0
 IDLE_TIMEOUT_SECONDS = 2 * MAX_WAIT_SECONDS
-MAX_HEAD_SIZE_BYTES = 32 << 10
 
 _MAX_LENGTH_DIGIT_COUNT = 64
 _STATUS_LINES = {
@@ -335,3 +341,8 @@ class HttpConnection(asyncio.Protocol):
     def _refuse_input(self) -> None:
         self.write(_BAD_REQUEST)
         self._transport.close()
+
+
+def send_failure(request: Request, failure: Failure, headers: dict[str, str] | None = None) -> None:
+    problem_headers, body = encode_problem(failure)
+    request.send_response(failure.code.status, problem_headers | (headers or {}), body)

@@ -12,10 +12,11 @@ from typing import NamedTuple
 from urllib.parse import parse_qsl, unquote
 
 from protoblend.node.frontend.admission import UploadAdmission
-from protoblend.node.frontend.connection import Request
+from protoblend.node.frontend.connection import Request, send_failure
 from protoblend.node.frontend.state_client import StateClient
 from protoblend.node.http import inputs
-from protoblend.node.http.responses import choose_media_type, encode_message, send_failure
+from protoblend.node.http.responses import choose_media_type, encode_message
+from protoblend.node.http.site_operations import BLEND_PATH, ROUND_PATH, UPLOAD_PATH
 from protoblend.node.ipc import messages
 from protoblend.protocol.blends import decode_blend, encode_blend
 from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, DELTA_UPLOADS_HEADER, decode_delta
@@ -32,10 +33,6 @@ from protoblend.protocol.uploads import (
     encode_canonical,
     validate_algorithm_version,
 )
-
-ROUND_PATH = "/v1/rounds/current"
-UPLOAD_PATH = "/v1/sites/{site_id}/rounds/{round}/uploads/{sequence}"
-BLEND_PATH = "/v1/sites/{site_id}/blend"
 
 _BASE_UPLOAD_HEADER = BASE_UPLOAD_HEADER.lower().encode()
 

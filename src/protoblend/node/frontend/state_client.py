@@ -8,8 +8,7 @@ import time
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from protoblend.node.frontend.connection import Request
-from protoblend.node.http.responses import send_failure
+from protoblend.node.frontend.connection import Request, send_failure
 from protoblend.node.ipc import messages
 from protoblend.node.ipc.channel import Channel
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError

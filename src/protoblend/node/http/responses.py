@@ -5,7 +5,6 @@ import math
 
 import msgspec
 
-from protoblend.node.frontend.connection import Request
 from protoblend.node.ipc.messages import Failure
 from protoblend.protocol.errors import PROBLEM_MEDIA_TYPE, ErrorCode, Problem
 from protoblend.protocol.messages import (
@@ -62,8 +61,3 @@ def encode_problem(failure: Failure) -> tuple[dict[str, str], bytes]:
     title = code.replace("_", " ").capitalize()
     problem = Problem(title, code.status, code, failure.detail, failure.open_round)
     return headers, msgspec.json.encode(problem)
-
-
-def send_failure(request: Request, failure: Failure, headers: dict[str, str] | None = None) -> None:
-    problem_headers, body = encode_problem(failure)
-    request.send_response(failure.code.status, problem_headers | (headers or {}), body)

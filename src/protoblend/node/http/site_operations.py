@@ -1,6 +1,5 @@
 """Describes the routes that sites call. The front ends serve them: see `site_api.py`."""
 
-from protoblend.node.frontend.site_api import BLEND_PATH, ROUND_PATH, UPLOAD_PATH
 from protoblend.node.http.operations import Operation
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode
@@ -11,6 +10,10 @@ from protoblend.protocol.messages import (
     Receipt,
 )
 from protoblend.protocol.uploads import JsonUpload
+
+ROUND_PATH = "/v1/rounds/current"
+UPLOAD_PATH = "/v1/sites/{site_id}/rounds/{round}/uploads/{sequence}"
+BLEND_PATH = "/v1/sites/{site_id}/blend"
 
 SITE_OPERATIONS = {
     "get_current_round": Operation(

@@ -7,7 +7,6 @@ from aiohttp import web
 from aiohttp.typedefs import Middleware
 
 from protoblend.config.tls import NodeTls
-from protoblend.node.frontend.connection import MAX_HEAD_SIZE_BYTES
 from protoblend.node.http.listener import Listener, bind_socket
 from protoblend.node.state.access.node_keys import create_caller_check
 from protoblend.node.state.routes.admin_access import AccessRoutes
@@ -28,7 +27,7 @@ from protoblend.node.state.views.gauges import NodeCollector, RoundCollector
 from protoblend.node.state.views.report.gauges import OutcomeCollector
 from protoblend.node.state.views.status import StatusReader
 from protoblend.node.state.wiring import Node
-from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES, MAX_WAIT_SECONDS
+from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES, MAX_HEAD_SIZE_BYTES, MAX_WAIT_SECONDS
 
 _NODE_BUFFER_SIZE_BYTES = 256 << 10
 _API_BACKLOG = 1024
