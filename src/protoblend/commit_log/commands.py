@@ -23,7 +23,7 @@ from protoblend.protocol.reports import LabellingVisit
 from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, NEWEST_ALGORITHM_VERSION
 
 # The newest feature level that this release supports.
-FEATURE_LEVEL = 2
+FEATURE_LEVEL = 3
 NEWEST_VERSIONS = Versions(FEATURE_LEVEL, NEWEST_ALGORITHM_VERSION)
 # Level 1 has no field for a pinned algorithm version, but its state retains request identifiers.
 PIN_REQUEST_PREFIX = b"pin-algorithm:"

@@ -42,7 +42,7 @@ class ClosedRound(msgspec.Struct, kw_only=True):
 class ClusterState(Registry, kw_only=True):
     # Stored as the format version, so that a node refuses the checkpoint of a level that it lacks.
     # A field of a later level keeps its default until then, because older nodes drop it.
-    feature_level: Literal[1, 2] = msgspec.field(default=1, name="format_version")
+    feature_level: Literal[1, 2, 3] = msgspec.field(default=1, name="format_version")
     settings: RoundSettings
     membership: Membership
     open_round: RoundReceipts
@@ -112,7 +112,7 @@ class ClusterState(Registry, kw_only=True):
     def raise_versions(self, versions: Versions) -> None:
         self.has_algorithm_pin = self.is_algorithm_pinned
         if versions.feature_level > self.feature_level:
-            self.feature_level = 2
+            self.feature_level = 2 if versions.feature_level == 2 else 3
         if (
             versions.algorithm_version > self.settings.algorithm_version
             and not self.has_algorithm_pin

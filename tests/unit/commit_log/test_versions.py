@@ -55,7 +55,12 @@ def test_a_pin_made_at_level_1_holds_until_it_is_released():
 @pytest.mark.parametrize(
     ("live_versions", "silent_names", "writer_names", "expected_level"),
     [
-        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS}, [], {"a", "removed"}, 2),
+        (
+            {"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS},
+            [],
+            {"a", "removed"},
+            NEWEST_VERSIONS.feature_level,
+        ),
         ({"b": NEWEST_VERSIONS, "c": Versions()}, [], set(), 1),
         ({"b": NEWEST_VERSIONS}, [], set(), 1),
         ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS, "worker": Versions()}, [], set(), 1),
