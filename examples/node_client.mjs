@@ -2,7 +2,7 @@
 //
 //   node examples/node_client.mjs UPLOAD.json SITE_ID CA.pem URL [URL ...]
 //
-// The token is in $PROTOBLEND_TOKEN. docs/site-protocol.md explains each rule. Firmware should
+// The token is in $PROTOBLEND_TOKEN. docs/api.md explains each rule. Firmware should
 // also save its pending upload and its last blend, which this example does not.
 
 import { createHash } from "node:crypto";

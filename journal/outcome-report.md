@@ -36,7 +36,7 @@ on and not in 3.11, so two nodes could differ in the last bit. The state adds th
 The scan runs on the event loop in batches of 256 uploads, with a pause after each. A thread would
 hold the GIL just as long, and could not read the state safely. The longest pause is the copy of the
 site table. The scan reads the uploads that the kernel has in memory; only a round that was missed is
-read from disk. docs/report.md has the figures with the final planner.
+read from disk. docs/monitoring.md has the figures with the final planner.
 
 On three local nodes with 100,000 uploads of dimension 16 and 10,000 silent sites (one run), the
 summary took 2.0 s, during which `/healthz` had a p99 of 30 ms and a maximum of 36 ms.

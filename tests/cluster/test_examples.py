@@ -69,7 +69,7 @@ def test_site_agent_completes_a_round(local, tmp_path):
 
 
 def test_curl_walk_through(tmp_path):
-    output = run_page_commands("docs/site-integration.md", tmp_path)
+    output = run_page_commands("docs/sdk.md", tmp_path)
     answers = re.findall(r"^(\{.*\}) (\d+)$", output, re.MULTILINE)
     assert [int(status) for _, status in answers] == [201, 201, 200, 409, 200, 410]
     receipt, _, found_receipt, conflict, blend, stale = (json.loads(body) for body, _ in answers)
