@@ -43,11 +43,12 @@ def simulate_sites(
         ),
     ] = None,
     uploads: Annotated[
-        Literal["model", "typical", "full", "mixed"],
+        Literal["model", "typical", "full", "mixed", "fleet"],
         typer.Option(
             help="model: the real site model, which also measures counting error. typical, full: "
             "cheap synthetic prototypes for about 9 or all 21 classes, with uneven traffic. "
-            "mixed: typical, with unlabelled means, sites without labels, and deltas."
+            "mixed: typical, with unlabelled means, sites without labels, and deltas. "
+            "fleet: like real sites, half of them without labels and 97% of the uploads unchanged."
         ),
     ] = "model",
     plain_fraction: Annotated[

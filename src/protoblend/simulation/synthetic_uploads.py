@@ -10,21 +10,25 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT, MIN_SAMPLE_COUNT
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, create_upload
 from protoblend.simulation.fleets.fleet import HARDWARE_KINDS, ROOM_TYPES
 
-UploadSize = Literal["typical", "full", "mixed"]
+UploadSize = Literal["typical", "full", "mixed", "fleet"]
 
 SPACE = "synthetic-load"
 DIMENSION = 256
 _COHORT_COUNT = len(ROOM_TYPES) * len(HARDWARE_KINDS)
 # The number of directions along which the sites of one cohort differ.
 _FACTOR_COUNT = 3
-_COHORT_STREAM, _SITE_STREAM, _UPLOAD_STREAM = range(3)
+_COHORT_STREAM, _SITE_STREAM, _UPLOAD_STREAM, _FLEET_STREAM = range(4)
 # In a mixed fleet: the revisions that share their prototypes, and the rows behind a mean.
 _REVISIONS_PER_CHANGE = 3
 _UNLABELLED_COUNT = 300
+# As measured on site models, 97% of the uploads of the kind `fleet` repeat the previous one.
+_FLEET_REVISIONS_PER_CHANGE = 50
+_FLEET_BUSY_FRACTION = 0.01
 
 
 class UploadRecipe(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -41,6 +45,8 @@ def generate_upload(recipe: UploadRecipe) -> Upload:
     """Return the upload of `recipe`. A typical upload has 4 to 14 classes, a full one all 21."""
     if recipe.size == "mixed":
         return _generate_mixed_upload(recipe)
+    if recipe.size == "fleet":
+        return _generate_fleet_upload(recipe)
     site_random = np.random.default_rng([recipe.seed, _SITE_STREAM, recipe.site_index])
     upload_random = np.random.default_rng(
         [recipe.seed, _UPLOAD_STREAM, recipe.site_index, recipe.revision]
@@ -83,6 +89,26 @@ def _generate_mixed_upload(recipe: UploadRecipe) -> Upload:
         upload.tags,
         unlabelled_mean=(prototypes[0] + prototypes[-1]) / 2 if has_mean else None,
         unlabelled_count=_UNLABELLED_COUNT + recipe.revision // 2 if has_mean else None,
+    )
+
+
+def _generate_fleet_upload(recipe: UploadRecipe) -> Upload:
+    """Like a `Site`'s: half have no labels, and few change. Needs algorithm version 2 or later."""
+    random = np.random.default_rng([recipe.seed, _FLEET_STREAM, recipe.site_index])
+    label_draw, busy_draw, phase = random.random(3)
+    revision = recipe.revision
+    if busy_draw >= _FLEET_BUSY_FRACTION:
+        revision = int(revision / _FLEET_REVISIONS_PER_CHANGE + phase)
+    upload = generate_upload(UploadRecipe(recipe.seed, recipe.site_index, revision, "typical"))
+    prototypes, rows = upload.get_prototypes(), slice(0, 0 if label_draw < 0.5 else None, 2)
+    return create_upload(
+        SPACE,
+        upload.classes[rows],
+        upload.sample_counts[rows],
+        prototypes[rows],
+        upload.tags | {PEERS_ONLY_TAG: "1"},
+        unlabelled_mean=(prototypes[0] + prototypes[-1]) / 2,
+        unlabelled_count=_UNLABELLED_COUNT,
     )
 
 

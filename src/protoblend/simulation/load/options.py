@@ -11,7 +11,7 @@ from protoblend.admin.errors import AdminError
 
 ScenarioName = Literal["steady", "burst", "storm"]
 # `model`: the real site model on a built-in fleet. Otherwise synthetic prototypes.
-UploadKind = Literal["model", "typical", "full", "mixed"]
+UploadKind = Literal["model", "typical", "full", "mixed", "fleet"]
 
 
 @dataclass(frozen=True)

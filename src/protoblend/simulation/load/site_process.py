@@ -229,7 +229,7 @@ class _SiteProcess:
                 session,
                 self._recorder,
                 self._schedule,
-                sends_deltas=options.uploads == "mixed" and not profile.is_json,
+                sends_deltas=options.uploads in ("mixed", "fleet") and not profile.is_json,
             )
         else:
             client = SdkClient(

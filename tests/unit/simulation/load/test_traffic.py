@@ -1,5 +1,6 @@
 """Synthetic uploads and traffic have the shape that the benchmarks state."""
 
+import itertools
 import random
 from pathlib import Path
 from statistics import fmean
@@ -51,3 +52,14 @@ def test_burst_precedes_the_close_and_storm_spans_it():
     assert fmean(time > 569 for time in upload_times) > 0.85
     assert 570 <= min(reconnect_times) < 580
     assert 620 < max(reconnect_times) <= 630
+
+
+def test_fleet_uploads_are_small_and_rarely_change():
+    sites = [
+        [generate_upload(UploadRecipe(0, index, revision, "fleet")) for revision in range(6)]
+        for index in range(600)
+    ]
+    change_counts = [sum(a != b for a, b in itertools.pairwise(uploads)) for uploads in sites]
+    assert 0.01 < sum(change_counts) / (5 * len(sites)) < 0.05
+    assert 1 <= change_counts.count(5) <= 15
+    assert 250 < sum(not uploads[0].classes for uploads in sites) < 350
