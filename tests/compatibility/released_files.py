@@ -74,7 +74,9 @@ def list_agent_arguments(cluster, site_id, state_directory, encoder_path=None):
 
 
 def run_released_cli(*arguments, token="", **options):
-    return run_cli(*arguments, env=create_released_environment(PROTOBLEND_TOKEN=token), **options)
+    return run_cli(
+        *arguments, env=create_released_environment("0.1.0", PROTOBLEND_TOKEN=token), **options
+    )
 
 
 @contextlib.contextmanager
@@ -84,7 +86,7 @@ def _run_released_cluster(directory):
     local = LocalCluster(directory)
     try:
         for name in local.node_names:
-            local.start_node(name, create_released_environment())
+            local.start_node(name, create_released_environment("0.1.0"))
         local.wait_until_ready()
         yield local.cluster
     finally:
@@ -142,7 +144,7 @@ def _run_rounds(cluster):
 
 def write_released_files(directory):
     command = [sys.executable, "-c", _WRITE_ENCODER, directory / "encoder.npz"]
-    subprocess.run(command, env=create_released_environment(), check=True)
+    subprocess.run(command, env=create_released_environment("0.1.0"), check=True)
     with _run_released_cluster(directory / "embedded") as cluster:
         record = {"agent_tokens": _run_agents(cluster, directory)} | _run_rounds(cluster)
         (directory / "embedded.json").write_text(json.dumps(record))

@@ -43,8 +43,10 @@ def test_released_agents_and_sdk_share_their_prototypes(cluster, tmp_path):
     assert [int(row["count"]) for row in csv.DictReader(output.splitlines())] == counts
 
     command = [sys.executable, "-c", SDK_PROGRAM, "low", tokens["low"], cluster.ca_path]
-    output = subprocess.check_output(command + cluster.urls, env=create_released_environment())
+    output = subprocess.check_output(
+        command + cluster.urls, env=create_released_environment("0.1.0")
+    )
     module_path, blend_round, classes, receipt_round = json.loads(output)
-    assert module_path.startswith(str(extract_released_source()))
+    assert module_path.startswith(str(extract_released_source("0.1.0")))
     assert set(counts) <= set(classes)
     assert receipt_round == blend_round + 1

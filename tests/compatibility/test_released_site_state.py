@@ -29,7 +29,7 @@ def arguments(embedded_cluster, tmp_path_factory):
 
 def run_released_agent(arguments, directory, text):
     command = [sys.executable, "-m", "protoblend.cli", *arguments, directory]
-    environment = create_released_environment()
+    environment = create_released_environment("0.1.0")
     subprocess.run(command, input=text, text=True, env=environment, check=True)
 
 

@@ -51,7 +51,7 @@ def released_cluster(tmp_path):
     directory = tmp_path / "cluster"
     arguments = ["--workers", 1, "--round-interval", MANUAL_ROUND_SECONDS, "--detach"]
     try:
-        run_cli("cluster", "up", directory, *arguments, env=create_released_environment())
+        run_cli("cluster", "up", directory, *arguments, env=create_released_environment("0.1.0"))
         yield LocalCluster(directory)
     finally:
         LocalCluster(directory).stop()
@@ -84,7 +84,7 @@ async def test_a_released_cluster_upgrades_and_recovers_from_a_theft(released_cl
     assert "Waiting for worker1: start it" in run_cli("settings", "show", *option).stdout
     result = run_cli("operators", "add", "ana", "--role", "viewer", *option, expected_status=1)
     assert "needs feature level 2" in result.stderr
-    restart_node(local, "worker1", create_released_environment())
+    restart_node(local, "worker1", create_released_environment("0.1.0"))
     tokens |= enroll_sites(cluster, 8)
     run_round(cluster, tokens)
 

@@ -16,7 +16,7 @@ from tests.support.released import create_released_environment
 @pytest.mark.fault_matrix
 @pytest.mark.parametrize("stop", [FaultCluster.stop_nodes, FaultCluster.kill_nodes])
 async def test_an_upgrade_loses_nothing_and_fails_no_round(tmp_path, seed, stop):
-    directory, environment = tmp_path / "cluster", create_released_environment()
+    directory, environment = tmp_path / "cluster", create_released_environment("0.1.0")
     nodes = plan_cluster([None] * 3, [None]).nodes
     hosts = [f"--host={node.host}:{node.port}" for node in nodes[:3]]
     options = f"--worker={nodes[3].host}:{nodes[3].port}", "--round-interval", MANUAL_ROUND_SECONDS
