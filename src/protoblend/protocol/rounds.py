@@ -11,7 +11,7 @@ import msgspec
 Strategy = Literal["peer", "fedapa", "fedproto"]
 DIGEST_SIZE_BYTES = 32
 # Any change to the bytes of a blend needs a new version.
-NEWEST_ALGORITHM_VERSION = 2
+NEWEST_ALGORITHM_VERSION = 3
 
 
 class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):

@@ -1,0 +1,56 @@
+"""The 64 bits of a receipt from which a round's reference set is chosen.
+
+The layout is part of algorithm version 3, because it decides which sites can be peers.
+"""
+
+import zlib
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload
+
+Sketches = NDArray[np.uint64]
+
+
+class SketchField(NamedTuple):
+    shift: int
+    bit_count: int
+
+    def pack_value(self, value: int) -> int:
+        return (value & (1 << self.bit_count) - 1) << self.shift
+
+    def extract_values(self, sketches: Sketches) -> NDArray[np.int64]:
+        return sketches.view(np.int64) >> self.shift & (1 << self.bit_count) - 1
+
+
+# A hash of the space's name and dimension.
+SPACE = SketchField(50, 14)
+# A hash of the room type and the hardware.
+STRATUM = SketchField(40, 10)
+# 0 for tags only, 1 for an unlabelled mean only, and from 2 on the amount of labels.
+EVIDENCE = SketchField(12, 4)
+# A hash of the rows.
+CONTENT = SketchField(0, 12)
+
+MEAN_ONLY_EVIDENCE = 1
+_HALF_WEIGHT_SAMPLE_COUNT = 5
+
+
+def compute_sketch(upload: Upload) -> int:
+    """Return the unsigned 64-bit sketch of `upload`, which is the same on every machine."""
+    stratum = f"{upload.tags.get(ROOM_TYPE_TAG)}\0{upload.tags.get(HARDWARE_TAG)}"
+    return (
+        SPACE.pack_value(zlib.crc32(upload.space.encode(), upload.dimension))
+        | STRATUM.pack_value(zlib.crc32(stratum.encode()))
+        | EVIDENCE.pack_value(_compute_evidence(upload))
+        | CONTENT.pack_value(zlib.crc32((upload.prototypes or upload.unlabelled_mean)[:1024]))
+    )
+
+
+def _compute_evidence(upload: Upload) -> int:
+    if not upload.classes:
+        return MEAN_ONLY_EVIDENCE if upload.unlabelled_count else 0
+    total = sum([16 * n // (n + _HALF_WEIGHT_SAMPLE_COUNT) for n in upload.sample_counts])
+    return MEAN_ONLY_EVIDENCE + 1 + min(total // 16, 13)
