@@ -116,7 +116,7 @@ def create_fleets(
                 labelling = LABELLINGS[case.name] if is_target else DONOR_LABELLING
                 site = _create_site(f"{room}-{index}", train, test, labelling, rng, is_stream)
                 sites.append(site if is_target else _remove_test_rows(site))
-        yield _index_test_rows(sites)
+        yield index_test_rows(sites)
 
 
 def _create_stress_fleets(
@@ -136,9 +136,7 @@ def _create_stress_fleets(
             for target in targets:
                 peers = [site for site in donors if site.tags != target.tags]
                 tags = target.tags
-                yield _index_test_rows(
-                    [dataclasses.replace(s, tags=tags) for s in (target, *peers)]
-                )
+                yield index_test_rows([dataclasses.replace(s, tags=tags) for s in (target, *peers)])
             continue
         if case.split == "gain":
             gain = np.float32(10 ** ((-1) ** (index + seed) * _GAIN_CHANGE_DB / 20))
@@ -151,7 +149,7 @@ def _create_stress_fleets(
                 days = split_links(clone_directory, site.info.room_type)[link]
                 empty_rows = np.concatenate(np.delete(days, day, axis=0)[:, 0])
                 targets[target_index] = _fill_with_empty_rows(site, empty_rows)
-        yield _index_test_rows([*targets, *donors])
+        yield index_test_rows([*targets, *donors])
 
 
 def _fill_with_empty_rows(site: SiteData, empty_rows: np.ndarray) -> SiteData:
@@ -188,7 +186,7 @@ def _create_paper_fleet(
             unlabelled_features=None,
         )
         sites.append(site if room == target_room else _remove_test_rows(site))
-    return _index_test_rows(sites)
+    return index_test_rows(sites)
 
 
 def _create_site(
@@ -203,7 +201,7 @@ def _create_site(
     room = site_id.split("-")[0]
     test_labels, test_rows = _draw_runs(rng, *test.shape[:2])
     history_labels, history_rows = _draw_runs(rng, *train.shape[:2])
-    labels, rows, times = _draw_labelled_rows(rng, *train.shape[:2], labelling)
+    labels, rows, times = draw_labelled_rows(rng, *train.shape[:2], labelling)
     is_labelled = np.zeros(train.shape[:2], bool)
     is_labelled[labels, rows] = True
     history = train[history_labels, history_rows][~is_labelled[history_labels, history_rows]]
@@ -221,7 +219,7 @@ def _create_site(
     )
 
 
-def _draw_labelled_rows(
+def draw_labelled_rows(
     rng: np.random.Generator, class_count: int, row_count: int, labelling: Labelling
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """Return the labels, the row indices and the times, one count after another."""
@@ -258,7 +256,7 @@ def _remove_test_rows(site: SiteData) -> SiteData:
     )
 
 
-def _index_test_rows(sites: list[SiteData]) -> MemoryFleet:
+def index_test_rows(sites: list[SiteData]) -> MemoryFleet:
     offsets = itertools.accumulate((len(site.test_labels) for site in sites), initial=0)
     return MemoryFleet(
         [
