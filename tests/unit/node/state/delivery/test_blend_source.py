@@ -1,0 +1,101 @@
+"""One script for each race between a request for a blend, its owner and a close."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from protoblend.node.state.delivery import blend_source
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.blends import Blend
+from protoblend.storage.blend_cache import BlendCache
+from tests.support.scripted import Clock, Gate
+
+OWNER = NodeAddress(name="owner", host="owner", port=1, peer_port=2)
+
+
+def create_blend(round_number, site_id, origin):
+    return Blend(site_id, round_number, origin, "", (), b"", ())
+
+
+class Job:
+    def __init__(self, round_number):
+        self.round, self.blends = round_number, {}
+
+    def request_blend(self, site_id):
+        future = asyncio.get_running_loop().create_future()
+        future.set_result(self.blends.setdefault(site_id, create_blend(self.round, site_id, "job")))
+        return future
+
+
+class Node:
+    """Stands in for everything around a `BlendSource`. A blend's space names its origin."""
+
+    def __init__(self, directory):
+        self.job, self.retired_job, self.computed_round = Job(1), None, 1
+        self.state = SimpleNamespace(newest_closed_round=1, oldest_upload_round=1, latest_rounds={})
+        self.owner = SimpleNamespace(address=OWNER, computed_round=1)
+        self.owner_blends, self.sent_blends = {}, []
+        cache = BlendCache(directory / "cache")
+        self.source = blend_source.BlendSource("node", self, self, self, self, cache, self)
+
+    def close_round(self):
+        self.retired_job, self.job = self.job, Job(self.job.round + 1)
+        self.computed_round = self.state.newest_closed_round = self.job.round
+
+    def start_newest_job(self):
+        return self.job
+
+    get_live_job = start_newest_job
+
+    def get_retired_job(self):
+        return self.retired_job
+
+    def release_retired_job(self, job):
+        if self.retired_job is job:
+            self.retired_job = None
+
+    def get_owners(self, site_id):
+        return [self.owner]
+
+    async def get_blend(self, round_number, site_id):
+        return create_blend(round_number, site_id, "recomputer")
+
+    async def call(self, address, method, request, response_type, timeout_seconds):
+        if method == "cache-blends":
+            return self.sent_blends.extend(request)
+        return [self.owner_blends.get((key.round, key.site_id)) for key in request]
+
+
+@pytest.fixture
+def node(tmp_path):
+    return Node(tmp_path)
+
+
+async def test_an_owner_is_asked_only_once_it_has_computed_the_round(node):
+    node.owner_blends = {(1, site): create_blend(1, site, "owner") for site in "ab"}
+    assert (await node.source.request_blend(1, "a")).space == "owner"
+    node.owner.computed_round = 0
+    assert (await node.source.request_blend(1, "b")).space == "job"
+
+
+async def test_a_close_during_a_failed_fetch_does_not_change_the_round(node):
+    gate = Gate(node, "call")
+    request = node.source.request_blend(1, "a")
+    await gate.wait_until_reached()
+    node.close_round()
+    gate.open()
+    assert await request == create_blend(1, "a", "recomputer")
+
+
+async def test_the_previous_round_stays_in_memory_while_sites_ask_for_it(node, monkeypatch):
+    monkeypatch.setattr(blend_source, "time", clock := Clock())
+    absent_blend, _ = [await node.job.request_blend(site_id) for site_id in ("absent", "present")]
+    node.close_round()
+    node.state.latest_rounds = {"absent": 1, "present": 2}
+    assert await node.source.request_blend(1, "absent") == absent_blend
+    await node.source.cache_absent_site_blends()
+    assert node.retired_job is not None
+    clock.seconds += 2
+    await node.source.cache_absent_site_blends()
+    assert (node.retired_job, node.sent_blends) == (None, [absent_blend])
