@@ -10,10 +10,11 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from protoblend.evaluation.methods import SiteRunner
-from protoblend.evaluation.runner import get_core_count, run_evaluation
+from protoblend.evaluation.runner import run_evaluation
 from protoblend.evaluation.sources import SyntheticFleet
 from protoblend.node.state.views.report.visits import VISIT_COUNT, VisitPlanner
 from protoblend.node.state.views.site_tags import get_cohort
+from protoblend.runtime.cpus import get_cpu_count
 from protoblend.simulation.fleets.fleet import Samples, Scenario, SiteGenerator, SyntheticSite
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 from protoblend.site.encoder import create_encoder
@@ -82,7 +83,7 @@ def main() -> None:
     parser.add_argument("--fleets", nargs="+", choices=FLEETS, default=[*FLEETS])
     parser.add_argument("--seeds", nargs="+", type=int, default=[501, 502, 503])
     parser.add_argument("--sites", type=int, default=240)
-    parser.add_argument("--processes", type=int, default=get_core_count())
+    parser.add_argument("--processes", type=int, default=get_cpu_count())
     options = parser.parse_args()
     for generator_name in options.generators:
         for fleet_name in options.fleets:

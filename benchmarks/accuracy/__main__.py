@@ -18,7 +18,7 @@ from benchmarks.accuracy import (
     targets,
 )
 from benchmarks.accuracy.results import Result
-from protoblend.evaluation.runner import get_core_count
+from protoblend.runtime.cpus import get_cpu_count
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 
 RECORDED_PARTS = ("recordings", "agents")
@@ -81,7 +81,7 @@ def main() -> None:
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=[*SCENARIOS])
     parser.add_argument("--seeds", nargs="+", type=int, default=[401, 402])
     parser.add_argument("--cache", type=Path, default=recordings.DEFAULT_CACHE_DIRECTORY)
-    parser.add_argument("--processes", type=int, default=get_core_count())
+    parser.add_argument("--processes", type=int, default=get_cpu_count())
     options = parser.parse_args()
     if options.wical is None and set(options.parts) & set(RECORDED_PARTS):
         parser.error(f"the parts {' and '.join(RECORDED_PARTS)} need --wical")

@@ -17,10 +17,10 @@ from protoblend.aggregation import PreparedRound
 from protoblend.evaluation import SyntheticFleet
 from protoblend.evaluation.methods import SiteRunner
 from protoblend.evaluation.parallel import map_batches
-from protoblend.evaluation.runner import get_core_count
 from protoblend.protocol.limits import MIN_SAMPLE_COUNT
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.protocol.uploads import create_upload
+from protoblend.runtime.cpus import get_cpu_count
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 from protoblend.site.encoder import create_encoder
 
@@ -106,7 +106,7 @@ def main():
     parser.add_argument("--sites", type=int, default=40_000)
     parser.add_argument("--scored-sites", type=int, default=1000)
     parser.add_argument("--seed", type=int, default=401)
-    parser.add_argument("--processes", type=int, default=get_core_count())
+    parser.add_argument("--processes", type=int, default=get_cpu_count())
     options = parser.parse_args()
     for generator, name in itertools.product(options.generators, options.scenarios):
         scenario = dataclasses.replace(SCENARIOS[name], site_count=options.sites)

@@ -13,7 +13,7 @@ from benchmarks.accuracy.references import measure_central_trees
 from benchmarks.accuracy.results import format_table
 from protoblend.evaluation import SyntheticFleet, run_evaluation
 from protoblend.evaluation.plots import draw_label_curve
-from protoblend.evaluation.runner import get_core_count
+from protoblend.runtime.cpus import get_cpu_count
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 
 PAGE_PATH = Path(__file__).parents[2] / "docs" / "accuracy.md"
@@ -75,7 +75,7 @@ def main() -> None:
     parser = argparse.ArgumentParser("python -m benchmarks.accuracy.document", description=__doc__)
     parser.add_argument("clone_directory", type=Path, help="a clone of the Wi-CaL repository")
     parser.add_argument("--cache", type=Path, default=recordings.DEFAULT_CACHE_DIRECTORY)
-    parser.add_argument("--processes", type=int, default=get_core_count())
+    parser.add_argument("--processes", type=int, default=get_cpu_count())
     options = parser.parse_args()
     with threadpool_limits(1):
         tables = dict(measure_recorded_tables(options))

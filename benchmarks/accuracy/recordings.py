@@ -16,7 +16,7 @@ from benchmarks.accuracy.results import format_table
 from protoblend.aggregation import verify_golden_digest
 from protoblend.evaluation import run_evaluation
 from protoblend.evaluation.parallel import map_batches
-from protoblend.evaluation.runner import get_core_count
+from protoblend.runtime.cpus import get_cpu_count
 
 DEFAULT_SEEDS = (0, 1)
 DEFAULT_CACHE_DIRECTORY = Path("build/accuracy")
@@ -108,7 +108,7 @@ def main() -> None:
     parser.add_argument("--quick", action="store_true", help="leave out the scikit-learn models")
     parser.add_argument("--every-model", action="store_true", help="show each scikit-learn model")
     parser.add_argument("--cache", type=Path, default=DEFAULT_CACHE_DIRECTORY)
-    parser.add_argument("--processes", type=int, default=get_core_count())
+    parser.add_argument("--processes", type=int, default=get_cpu_count())
     options = parser.parse_args()
     figures = measure_recordings(
         options.clone_directory,

@@ -14,7 +14,7 @@ import numpy as np
 
 from benchmarks.accuracy.results import Result, compare_sites
 from protoblend.evaluation import FleetSource, SyntheticFleet, run_evaluation
-from protoblend.evaluation.runner import get_core_count
+from protoblend.runtime.cpus import get_cpu_count
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 
 REFERENCE_PATH = Path(__file__).with_name("reference.json")
@@ -87,7 +87,7 @@ def main() -> None:
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=[*SCENARIOS])
     parser.add_argument("--orders", nargs="+", choices=ORDERS, default=ORDERS)
     parser.add_argument("--write", action="store_true")
-    parser.add_argument("--processes", type=int, default=get_core_count())
+    parser.add_argument("--processes", type=int, default=get_cpu_count())
     options = parser.parse_args()
     cases = [*itertools.product(options.generators, options.scenarios, options.orders)]
     if not options.write:

@@ -30,7 +30,7 @@ async def etcd_client(start_cluster):
         client = EtcdClient(session, lambda: urls)
         async with asyncio.timeout(60):
             while isinstance(
-                await catch_error(EtcdLog(client, "c", "w").get_checkpoint()), Exception
+                await catch_error(EtcdLog(client, "c", "w", lambda: 1).get_checkpoint()), Exception
             ):
                 pass
         yield client
@@ -39,7 +39,7 @@ async def etcd_client(start_cluster):
 
 @pytest.fixture
 def etcd_log(etcd_client):
-    return EtcdLog(etcd_client, "c", "writer")
+    return EtcdLog(etcd_client, "c", "writer", lambda: 1)
 
 
 @pytest.fixture

@@ -5,6 +5,7 @@ The commit log is a list and the network is direct calls. Replicas, followers an
 
 import asyncio
 import contextlib
+from unittest.mock import AsyncMock
 
 import msgspec
 
@@ -87,6 +88,9 @@ class MemoryLog:
         entries = dict(enumerate(self.entries[after_index:], after_index + 1))
         return LogPage(entries, len(self.entries), len(self.entries))
 
+    async def read_linearizable(self, after_index):
+        return await self.read(after_index)
+
     async def get_checkpoint(self):
         return self.checkpoint
 
@@ -107,7 +111,7 @@ class ScriptedNode:
         self.store, self.buffer = SegmentStore(directory), UploadBuffer()
         self.replica = Replica(address.name, self.store, 0, self.buffer, lambda: address.name)
         self.replicator = Replicator(self.replica, cluster, self._list_live_nodes)
-        self.follower = LogFollower(cluster.log, self.replicator, lambda: 0)
+        self.follower = LogFollower(cluster.log, self.replicator, lambda: 0, AsyncMock())
         self.reader = RecordReader(self.follower, self.replicator)
         self.archive = ReceiptArchive(self.follower, self.reader)
         copier = SegmentCopier(self.replica, cluster, self._list_live_nodes)

@@ -1,7 +1,6 @@
 """Recomputes a closed round's blends in this process and compares their digests."""
 
 import asyncio
-import os
 import random
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +15,7 @@ from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS, PreparedRound
 from protoblend.protocol.blends import encode_blend
 from protoblend.protocol.rounds import Manifest, compute_input_digest
 from protoblend.protocol.uploads import Upload, compute_digest, compute_upload_digest
+from protoblend.runtime.cpus import get_cpu_count
 
 
 class Verification(msgspec.Struct, kw_only=True):
@@ -84,7 +84,7 @@ def _compare_digests(
             "version of protoblend cannot compute"
         )
     input_digest = compute_input_digest(manifest.get_effective_digests().items())
-    thread_count = os.cpu_count() or 1
+    thread_count = get_cpu_count()
     prepared = PreparedRound(record, uploads, input_digest, thread_count)
 
     def compute_digests(tile: list[str]) -> dict[str, str]:

@@ -1,6 +1,5 @@
 """`aggregate`: the cluster's kernel on NumPy arrays."""
 
-import os
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -12,6 +11,7 @@ from protoblend.aggregation.sites import CLASS_BITS, TILE_SIZE, SiteTable, split
 from protoblend.aggregation.strategies import create_blender, validate_parameters
 from protoblend.protocol.limits import CLASS_COUNT, MAX_DIMENSION, MAX_SAMPLE_COUNT
 from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION, Strategy
+from protoblend.runtime.cpus import get_cpu_count
 
 
 class Aggregate(NamedTuple):
@@ -39,8 +39,7 @@ def aggregate(
     """
     validate_parameters(strategy, parameters or {}, algorithm_version)
     if thread_count is None:
-        has_affinity = hasattr(os, "sched_getaffinity")
-        thread_count = len(os.sched_getaffinity(0)) if has_affinity else os.cpu_count() or 1
+        thread_count = get_cpu_count()
     if thread_count < 1:
         raise ValueError(f"thread_count is {thread_count}; expected at least 1")
     values = _convert_array("prototypes", prototypes)

@@ -79,7 +79,7 @@ class CommitUploads(_Command, frozen=True, tag="uploads/1"):
     round: int
     epoch: int
     uploads: list[UploadReference]
-    # Level 2: the generation of each upload's token. The sender may not have applied its withdrawal
+    # Level 2: the generation of each upload's token. The sender may not have applied its revocation
     # yet.
     token_generations: list[int] = []
 

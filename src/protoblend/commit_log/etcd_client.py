@@ -27,7 +27,7 @@ _LATENCY_SMOOTHING = 0.125
 _MAX_ATTEMPTS_IN_FLIGHT = 10
 _RETRY_DELAY_SECONDS = 0.2
 _TIMEOUT_SECONDS = 3.0
-# The member that answered last is tried first for this long. Then the nearest member is.
+# A member that another has overtaken is tried last for up to this long.
 _PREFERENCE_SECONDS = 10.0
 
 
@@ -36,17 +36,10 @@ class _Versions(msgspec.Struct):
 
 
 class EtcdClient:
-    def __init__(
-        self,
-        session: aiohttp.ClientSession,
-        get_urls: Callable[[], list[str]],
-        get_stall_seconds: Callable[[], float] = lambda: 0.0,
-    ) -> None:
-        """`get_stall_seconds` says for how long this node itself may stall when it is healthy."""
-        self._get_stall_seconds = get_stall_seconds
+    def __init__(self, session: aiohttp.ClientSession, get_urls: Callable[[], list[str]]) -> None:
         self._session = session
         self._get_urls = get_urls
-        self._preferred_url = ""
+        self._slow_urls: set[str] = set()
         self._preference_expiry_time = 0.0
         self._mean_latency_seconds = 0.0
         self._logged_causes: list[str] = []
@@ -59,39 +52,69 @@ class EtcdClient:
         validate: Callable[[_Response], object] = lambda response: None,
     ) -> _Response:
         """Send a request that is safe to repeat, until a member's answer passes `validate`."""
+        (response,) = await self.call_members(1, path, request, response_type, validate)
+        return response
+
+    async def call_members(
+        self,
+        member_count: int,
+        path: str,
+        request: Mapping[str, object],
+        response_type: type[_Response],
+        validate: Callable[[_Response], object],
+    ) -> list[_Response]:
+        """Like `call`, but return the answers of `member_count` different members."""
+        responses: dict[str, _Response] = {}
         failures: dict[str, str] = {}
+        first_urls: set[str] = set()
+        is_complete = asyncio.get_running_loop().create_future()
         if time.monotonic() > self._preference_expiry_time:
-            self._preferred_url = ""
+            self._slow_urls.clear()
             self._preference_expiry_time = time.monotonic() + _PREFERENCE_SECONDS
 
-        async def attempt(url: str) -> tuple[str, _Response]:
+        async def attempt(url: str) -> None:
             start_time = time.monotonic()
-            try:
-                response = await self.call_member(url, path, request, response_type)
-                validate(response)
-            except UnavailableError as error:
-                failures[url] = error.detail
-                raise
-            self._record_latency(time.monotonic() - start_time)
-            return url, response
+            if url not in responses:
+                try:
+                    response = await self.call_member(url, path, request, response_type)
+                    validate(response)
+                except UnavailableError as error:
+                    failures[url] = error.detail
+                    raise
+                self._record_latency(time.monotonic() - start_time)
+            if url in responses:
+                raise UnavailableError(f"etcd at {url} has already answered")
+            responses[url] = response
+            if len(responses) == member_count:
+                is_complete.set_result(None)
 
-        timeout_seconds = max(_TIMEOUT_SECONDS, self._get_stall_seconds())
+        async def add_response(index: int) -> None:
+            """Start at the member at `index`, and go on with those that are nobody's first."""
+            while True:
+                urls = sorted(self._get_urls(), key=self._slow_urls.__contains__)
+                urls = list(dict.fromkeys(urls[index : index + 1] + urls[member_count:] + urls))
+                first_urls.update(urls[:1])
+                targets = itertools.islice(itertools.cycle(urls), _MAX_ATTEMPTS_IN_FLIGHT)
+                try:
+                    return await call_hedged(attempt, targets, self._get_hedge_delay())
+                except UnavailableError:
+                    await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+        pending: set[asyncio.Future[None]] = {is_complete}
+        pending.update(asyncio.create_task(add_response(index)) for index in range(member_count))
         try:
-            async with asyncio.timeout(timeout_seconds):
-                while True:
-                    urls = sorted(self._get_urls(), key=self._preferred_url.__ne__)
-                    targets = itertools.islice(itertools.cycle(urls), _MAX_ATTEMPTS_IN_FLIGHT)
-                    try:
-                        self._preferred_url, response = await call_hedged(
-                            attempt, targets, self._get_hedge_delay()
-                        )
-                        return response
-                    except UnavailableError:
-                        await asyncio.sleep(_RETRY_DELAY_SECONDS)
+            async with asyncio.timeout(_TIMEOUT_SECONDS):
+                while not is_complete.done():
+                    done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                    for future in done:
+                        future.result()
         except TimeoutError:
-            raise self._create_timeout_error(
-                timeout_seconds, sorted(set(failures.values()))
-            ) from None
+            raise self._create_timeout_error(sorted(set(failures.values()))) from None
+        finally:
+            for future in pending - {is_complete}:
+                future.cancel()
+        self._slow_urls = self._slow_urls.union(first_urls).difference(responses)
+        return list(responses.values())[:member_count]
 
     async def get_cluster_version(self) -> str:
         """Return the oldest version that may join, such as "3.5.0". Raises `UnavailableError`."""
@@ -133,14 +156,14 @@ class EtcdClient:
             raise CompactedError
         raise UnavailableError(f"etcd at {url}: {body[:200].decode(errors='replace')}")
 
-    def _create_timeout_error(self, timeout_seconds: float, causes: list[str]) -> UnavailableError:
+    def _create_timeout_error(self, causes: list[str]) -> UnavailableError:
         """`protoblend status` shows the message, so transport errors are only logged."""
         if causes and causes != self._logged_causes:
             self._logged_causes = causes
             logger.warning("no etcd member completed a call: %s", "; ".join(causes))
         if any("database space exceeded" in cause for cause in causes):
             return UnavailableError("the commit log is full (etcd's NOSPACE alarm)")
-        summary = f"a majority of aggregators did not answer within {timeout_seconds:.3g} s"
+        summary = f"a majority of aggregators did not answer within {_TIMEOUT_SECONDS:g} s"
         rejections = [cause for cause in causes if not cause.startswith("etcd at ")]
         return UnavailableError("; ".join([summary, *rejections]))
 

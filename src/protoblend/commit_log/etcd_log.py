@@ -4,6 +4,10 @@ An entry's index is its etcd revision, and compaction is the only deletion. Each
 a few keys in turn, so one range over all keys usually returns every new entry, and an append and
 its read take one transaction. Entries that were overwritten meanwhile are read from history.
 See journal/commit-log.md.
+
+Before etcd 3.4.42, 3.5.28 and 3.6.9, a deposed leader and its followers can answer a linearizable
+read with an old revision. Every majority includes a member that knows the newer term, so the
+highest revision that a majority reads is current. See journal/stale-reads.md.
 """
 
 import contextlib
@@ -16,20 +20,18 @@ import msgspec
 
 from protoblend.commit_log.etcd_client import EtcdClient
 from protoblend.commit_log.interface import (
-    LARGE_CLUSTER_WORKER_COUNT,
     Checkpoint,
     CompactedError,
     LogPage,
 )
+from protoblend.commit_log.voters import get_majority_size
 from protoblend.protocol.errors import UnavailableError
 
 # etcd allows 128 operations in a transaction.
 _MAX_RANGE_COUNT = 120
-# Above the number of appends that a node has in flight.
-_KEYS_PER_WRITER = 12
-# Every call reads all keys of all writers, and the appends of a large cluster are far apart.
-_LARGE_CLUSTER_KEYS_PER_WRITER = 4
-_WINDOWS_PER_PAGE = 50
+# Every call reads all keys of all writers. With fewer, more entries come from history.
+_KEYS_PER_WRITER = 4
+_ENTRIES_PER_PAGE = 50 * _KEYS_PER_WRITER
 # Big-endian, so that etcd's byte comparison orders checkpoints by index.
 _CHECKPOINT_INDEX = struct.Struct(">Q")
 _CHECKSUM_SIZE_BYTES = 4
@@ -86,11 +88,11 @@ class EtcdLog:
         client: EtcdClient,
         cluster_id: str,
         writer_name: str,
-        count_workers: Callable[[], int] = lambda: 0,
+        count_voters: Callable[[], int],
     ) -> None:
         self._client = client
         prefix = f"protoblend/1/{cluster_id}/".encode()
-        self._count_workers = count_workers
+        self._count_voters = count_voters
         self._writer_prefix = prefix + f"entries/{writer_name}/".encode()
         self._append_numbers = itertools.count()
         self._checkpoint_key = prefix + b"checkpoint"
@@ -101,18 +103,25 @@ class EtcdLog:
         self._gap_reporters: dict[int, set[int]] = {}
 
     async def append(self, entry: bytes, after_index: int) -> LogPage:
-        key = self._writer_prefix + b"%d" % (next(self._append_numbers) % self._get_key_count())
-        return await self._read_page(after_index, [_create_put(key, entry)])
+        key = self._writer_prefix + b"%d" % (next(self._append_numbers) % _KEYS_PER_WRITER)
+        return await self._read_page(after_index, [_create_put(key, entry)], 1)
 
     async def read(self, after_index: int) -> LogPage:
-        return await self._read_page(after_index, [])
+        return await self._read_page(after_index, [], 1)
+
+    async def read_linearizable(self, after_index: int) -> LogPage:
+        return await self._read_page(after_index, [], self._get_quorum_size())
 
     async def list_writers(self) -> set[str]:
         """Compaction keeps the newest value of each key, so a writer's keys are permanent."""
-        result = await self._client.call(
-            "kv/txn", {"success": [self._create_range()]}, _Transaction
+        results = await self._client.call_members(
+            self._get_quorum_size(),
+            "kv/range",
+            self._key_range,
+            _Range,
+            lambda result: _verify_items(result.kvs),
         )
-        keys = (item.key for item in result.get_items().values())
+        keys = (item.key for result in results for item in result.kvs)
         return {key.split(b"/")[-2].decode() for key in keys if key.startswith(self._entry_prefix)}
 
     async def get_checkpoint(self) -> Checkpoint | None:
@@ -125,10 +134,14 @@ class EtcdLog:
             _verify_items(result.kvs)
 
         request = {**self._key_range, "limit": 1}
-        for item in (await self._client.call("kv/range", request, _Range, validate)).kvs:
-            (index,) = _CHECKPOINT_INDEX.unpack_from(item.value)
-            return Checkpoint(index, item.value[_CHECKPOINT_INDEX.size : -_CHECKSUM_SIZE_BYTES])
-        return None
+        results = await self._client.call_members(
+            self._get_quorum_size(), "kv/range", request, _Range, validate
+        )
+        value = max((item.value for result in results for item in result.kvs), default=None)
+        if value is None:
+            return None
+        (index,) = _CHECKPOINT_INDEX.unpack_from(value)
+        return Checkpoint(index, value[_CHECKPOINT_INDEX.size : -_CHECKSUM_SIZE_BYTES])
 
     async def set_checkpoint(self, checkpoint: Checkpoint) -> None:
         index = _CHECKPOINT_INDEX.pack(checkpoint.log_index)
@@ -155,8 +168,10 @@ class EtcdLog:
         """Commit a revision that is not an entry."""
         await self._client.call("kv/txn", {"success": [_create_put(self._filler_key, b"")]}, dict)
 
-    async def _read_page(self, after_index: int, puts: Sequence[object]) -> LogPage:
-        """The transaction is linearizable, with or without a put."""
+    async def _read_page(
+        self, after_index: int, puts: Sequence[object], member_count: int
+    ) -> LogPage:
+        """Run one transaction on `member_count` members, and use the newest result."""
         count = {"request_range": {"key": self._checkpoint_key, "count_only": True}}
         request = {"success": [*puts, self._create_range(min_mod_revision=after_index + 1), count]}
 
@@ -166,11 +181,14 @@ class EtcdLog:
                 raise UnavailableError("the etcd member is damaged or belongs to another cluster")
             _verify_items(result.get_items().values())
 
-        result = await self._client.call("kv/txn", request, _Transaction, validate)
+        results = await self._client.call_members(
+            member_count, "kv/txn", request, _Transaction, validate
+        )
+        result = max(results, key=lambda result: result.header.revision)
         items, head_index = result.get_items(), result.header.revision
-        page_size = _WINDOWS_PER_PAGE * self._get_key_count()
+        last_index = min(head_index, after_index + _ENTRIES_PER_PAGE)
         # Revision 1 is the empty store.
-        revisions = range(max(after_index, 1) + 1, min(head_index, after_index + page_size) + 1)
+        revisions = range(max(after_index, 1) + 1, last_index + 1)
         if overwritten := [revision for revision in revisions if revision not in items]:
             items |= await self._read_windows(overwritten)
         missing = [revision for revision in overwritten if revision not in items]
@@ -190,7 +208,7 @@ class EtcdLog:
         ranges, stop = [], 0
         for start in revisions:
             if start > stop:
-                stop = min(start + self._get_key_count() - 1, revisions[-1])
+                stop = min(start + _KEYS_PER_WRITER - 1, revisions[-1])
                 ranges.append(self._create_range(revision=stop, min_mod_revision=start))
 
         def validate(result: _Transaction) -> None:
@@ -214,9 +232,8 @@ class EtcdLog:
         result = await self._client.call("kv/txn", {"success": ranges}, _Transaction, validate)
         return result.get_items()
 
-    def _get_key_count(self) -> int:
-        is_large = self._count_workers() > LARGE_CLUSTER_WORKER_COUNT
-        return _LARGE_CLUSTER_KEYS_PER_WRITER if is_large else _KEYS_PER_WRITER
+    def _get_quorum_size(self) -> int:
+        return get_majority_size(self._count_voters())
 
     def _create_range(self, **options: int) -> dict[str, object]:
         return {"request_range": {**self._key_range, **options}}

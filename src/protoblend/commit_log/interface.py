@@ -5,9 +5,6 @@ Indexes rise, with gaps. Every method raises `UnavailableError` when it cannot r
 
 from typing import NamedTuple, Protocol
 
-# Above this many workers, etcd is the limit. Each node then makes fewer and cheaper calls.
-LARGE_CLUSTER_WORKER_COUNT = 7
-
 
 class LogPage(NamedTuple):
     """The entries up to `last_index`, by ascending index. More follow up to `head_index`."""
@@ -30,13 +27,16 @@ class CompactedError(Exception):
 
 class CommitLog(Protocol):
     async def append(self, entry: bytes, after_index: int) -> LogPage:
-        """Commit `entry` at least once, then read as `read` does.
+        """Commit `entry` at least once, then read as `read_linearizable` does.
 
         After an error the entry may still be committed, at any time.
         """
 
     async def read(self, after_index: int) -> LogPage:
-        """Return entries above `after_index`. `head_index` is linearizable."""
+        """Return committed entries above `after_index`. `head_index` may be stale."""
+
+    async def read_linearizable(self, after_index: int) -> LogPage:
+        """Like `read`, but `head_index` covers every entry committed before this call."""
 
     async def list_writers(self) -> set[str]:
         """Return the names of the other nodes that have ever appended, and possibly this one's."""

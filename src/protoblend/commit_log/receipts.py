@@ -26,7 +26,7 @@ class UploadOutcome(enum.Enum):
     DUPLICATE = enum.auto()
     CONFLICT = enum.auto()
     ROUND_CLOSED = enum.auto()
-    TOKEN_WITHDRAWN = enum.auto()
+    TOKEN_REVOKED = enum.auto()
     TOO_MANY_UPLOADS = enum.auto()
     TOO_MANY_SPACES = enum.auto()
 

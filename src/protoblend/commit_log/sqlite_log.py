@@ -50,6 +50,9 @@ class SqliteLog:
     async def read(self, after_index: int) -> LogPage:
         return await self._run_operation(lambda: self._read_page(after_index))
 
+    async def read_linearizable(self, after_index: int) -> LogPage:
+        return await self.read(after_index)
+
     async def list_writers(self) -> set[str]:
         return set()
 

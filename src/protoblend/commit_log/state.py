@@ -141,7 +141,7 @@ class ClusterState(Registry, kw_only=True):
         return [
             self.open_round.add_upload(upload)
             if generation is None or self.is_token_current(upload.site_id, generation)
-            else UploadOutcome.TOKEN_WITHDRAWN
+            else UploadOutcome.TOKEN_REVOKED
             for upload, generation in itertools.zip_longest(command.uploads, generations)
         ]
 

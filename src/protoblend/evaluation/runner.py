@@ -1,7 +1,6 @@
 """Run one round for a whole fleet without a cluster: upload, blend, predict."""
 
 import functools
-import os
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -25,6 +24,7 @@ from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import RoundRecord, compute_input_digest
 from protoblend.protocol.uploads import Upload, compute_digest, encode_canonical
+from protoblend.runtime.cpus import get_cpu_count
 from protoblend.site.encoder import FeatureEncoder, create_encoder
 
 _MAX_BATCH_SIZE = 64
@@ -62,7 +62,7 @@ class FleetEvaluator:
         self._peer_parameters = dict(peer_parameters or {})
         validate_parameters("peer", self._peer_parameters)
         self.fleet = fleet
-        self.process_count = process_count or get_core_count()
+        self.process_count = process_count or get_cpu_count()
         self._report_progress = report_progress
         first_site = fleet.load_site(0)
         self._has_oracle = first_site.compute_true_means is not None
@@ -243,11 +243,6 @@ def run_evaluation(
         adapts=adapts,
         encoder=encoder,
     ).evaluate_fleet(methods)
-
-
-def get_core_count() -> int:
-    """Return the number of cores that this process may use."""
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
 def _remove_model_tag(upload: Upload) -> Upload:

@@ -13,7 +13,6 @@ import msgspec
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.membership.disk.guard import DiskReport
 from protoblend.protocol.admin import NodeAddress, Versions
-from protoblend.protocol.errors import ProblemError
 from protoblend.replication.node_client import NodeClient
 from protoblend.runtime.tasks import spawn_task
 
@@ -52,12 +51,10 @@ class RemoteNode:
     response_time: float = float("-inf")
     heartbeat: Heartbeat | None = None
     is_exchanging: bool = False
-    # For how long it may be silent. That is longer while it could be stalled by a large round.
-    timeout_seconds: float = LIVENESS_TIMEOUT_SECONDS
 
     @property
     def is_live(self) -> bool:
-        return time.monotonic() - self.response_time < self.timeout_seconds
+        return time.monotonic() - self.response_time < LIVENESS_TIMEOUT_SECONDS
 
     def get_live_heartbeat(self) -> Heartbeat | None:
         return self.heartbeat if self.is_live else None
@@ -70,9 +67,7 @@ class FailureDetector:
         client: NodeClient,
         create_heartbeat: Callable[[], Heartbeat],
         list_aggregators: Callable[[], list[NodeAddress]],
-        get_stall_seconds: Callable[[], float] = lambda: 0.0,
     ) -> None:
-        self._get_stall_seconds = get_stall_seconds
         self.nodes: dict[str, RemoteNode] = {}
         self._own_address = own_address
         self._client = client
@@ -124,7 +119,7 @@ class FailureDetector:
     def get_cluster_time(self, *, is_upper_bound: bool = False) -> float:
         """Return the latest Unix time that a majority of aggregators' clocks have passed.
 
-        A silent node's clock is extrapolated, so losing a node does not move the result. A clock
+        An unresponsive node's clock is extrapolated, so its loss does not move the result. A clock
         that was never heard is left out, or with `is_upper_bound` counts as the latest.
         """
         aggregators = self._list_aggregators()
@@ -147,21 +142,13 @@ class FailureDetector:
 
     async def _exchange_heartbeat(self, node: RemoteNode) -> None:
         request_time = time.monotonic()
-        timeout_seconds = max(LIVENESS_TIMEOUT_SECONDS, self._get_stall_seconds())
         try:
             heartbeat = await self._client.call(
-                node.address,
-                "heartbeat",
-                self._own_address,
-                Heartbeat,
-                timeout_seconds,
+                node.address, "heartbeat", self._own_address, Heartbeat, LIVENESS_TIMEOUT_SECONDS
             )
             if heartbeat.address.name == node.address.name:
-                node.heartbeat, node.timeout_seconds = heartbeat, timeout_seconds
+                node.heartbeat = heartbeat
                 node.request_time, node.response_time = request_time, time.monotonic()
                 self._discover_nodes(heartbeat.live_nodes)
-        except ProblemError:
-            # A node that refuses the connection is not merely stalled.
-            node.timeout_seconds = LIVENESS_TIMEOUT_SECONDS
         finally:
             node.is_exchanging = False

@@ -201,7 +201,8 @@ class AggregatorRole(Role):
         self._heartbeats = heartbeats
         self._recorder = DiskStateRecorder(disk, address.name, heartbeats, follower)
         self._admission = Admission(address, follower, heartbeats, repairer, members)
-        log = EtcdLog(etcd, bundle.config.cluster_id, address.name)
+        log = follower.log
+        assert isinstance(log, EtcdLog)
         self._supervisor = Supervisor(
             bundle, self._recorder, heartbeats, log, members, self._admission
         )

@@ -1,7 +1,8 @@
 """Applies the commit log to this node's copy of the state.
 
-One loop polls the log, and every append returns the new entries too.
-A caller of `synchronize` shares only a read or an append that starts after its call,
+Every append returns the new entries too, and a node announces each entry that changes more than
+receipts. One loop reads the log when a request needs that, and polls it when nothing else has.
+A caller of `synchronize` shares only a linearizable read or an append that starts after its call,
 so afterwards the state is at least as new as anything that any node had answered before.
 """
 
@@ -13,11 +14,10 @@ import logging
 import math
 import time
 from collections.abc import Awaitable, Callable
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
-from protoblend.commit_log.commands import Command, decode_command, encode_command
+from protoblend.commit_log.commands import Command, CommitUploads, decode_command, encode_command
 from protoblend.commit_log.interface import (
-    LARGE_CLUSTER_WORKER_COUNT,
     Checkpoint,
     CommitLog,
     CompactedError,
@@ -33,18 +33,36 @@ from protoblend.storage.segments import SegmentKey
 
 logger = logging.getLogger(__name__)
 
-POLL_INTERVAL_SECONDS = 0.1
+_POLL_INTERVAL_SECONDS = 0.5
+STALE_AFTER_SECONDS = 2.0
+# For this long after an append starts, requests wait for the next append instead of a read.
+_APPEND_WAIT_SECONDS = 0.03
 # On a slow link, this many more reads may overlap the loop's, evenly spaced, so that a request
 # does not wait for one read to end before its own can begin.
 _MAX_OVERLAP_COUNT = 8
 _MIN_OVERLAP_SPACING_SECONDS = 0.02
 # Bounds the rate of reads that etcd gets from all nodes together.
-_READ_SPACING_SECONDS_PER_WORKER = 0.005
+_READ_SPACING_SECONDS_PER_WORKER = 0.01
+_ANNOUNCEMENT_FEATURE_LEVEL = 3
+# Other tasks run after entries have been applied for this long.
+_APPLY_STEP_SECONDS = 0.02
+_RETRY_DELAY_SECONDS = 0.05
+_TIMER_RESOLUTION_SECONDS = 0.001
+
+
+class _Barrier(NamedTuple):
+    number: int
+    arrival_time: float
+    future: asyncio.Future[None]
 
 
 class LogFollower:
     def __init__(
-        self, log: CommitLog, replicator: Replicator, count_workers: Callable[[], int]
+        self,
+        log: CommitLog,
+        replicator: Replicator,
+        count_workers: Callable[[], int],
+        announce_index: Callable[[int], Awaitable[None]],
     ) -> None:
         self.log = log
         self.applied_index = 0
@@ -56,12 +74,20 @@ class LogFollower:
         self._replicator = replicator
         self._read_signal = Signal()
         self._count_workers = count_workers
+        self._announce_index = announce_index
         # The waiting calls of `synchronize`, numbered from 1 in their order of arrival.
-        self._barriers: collections.deque[tuple[int, asyncio.Future[None]]] = collections.deque()
+        self._barriers: collections.deque[_Barrier] = collections.deque()
         self._barrier_count = 0
-        # `_barrier_count` at the start of the newest read.
+        # The number of the newest barrier that must not wait for the next poll.
+        self._urgent_count = 0
+        # `_barrier_count` at the start of the newest linearizable read or append.
         self._covered_count = 0
+        self._announced_index = 0
+        # The monotonic start times of the newest append, of the newest read, and of the newest
+        # call that reached the head.
+        self._append_time = self._read_time = self._head_time = -math.inf
         self._is_catching_up = False
+        self._apply_lock = asyncio.Lock()
         self._outcomes: dict[bytes, list[Outcome]] = {}
 
     @property
@@ -70,6 +96,11 @@ class LogFollower:
         if self.current_state is None:
             raise UnavailableError(self.failure or "the cluster is not initialized")
         return self.current_state
+
+    @property
+    def is_stale(self) -> bool:
+        """Whether the node may have missed an announcement, as it does during a pause."""
+        return time.monotonic() - self._head_time > STALE_AFTER_SECONDS
 
     def require_quorum(self) -> None:
         """Raise `UnavailableError` at once if the last read of the log failed."""
@@ -87,20 +118,38 @@ class LogFollower:
 
     async def synchronize(self) -> ClusterState:
         """Apply every entry committed before this call. Raises `UnavailableError`."""
+        self._urgent_count = self._barrier_count + 1
+        self._read_signal.notify()
+        return await self.synchronize_lazily()
+
+    async def synchronize_lazily(self) -> ClusterState:
+        """Like `synchronize`, but start no read before the next poll or close."""
         if self.failure is None:
-            barrier = asyncio.get_running_loop().create_future()
+            future = asyncio.get_running_loop().create_future()
             self._barrier_count += 1
-            self._barriers.append((self._barrier_count, barrier))
-            self._read_signal.notify()
-            await barrier
+            self._barriers.append(_Barrier(self._barrier_count, time.monotonic(), future))
+            await future
         self.require_quorum()
         return self.state
+
+    async def apply_entries(self, index: int) -> int:
+        """Answer the announcement of `index` with `applied_index`, once that is no lower."""
+        if self.applied_index < index:
+            self._announced_index = max(self._announced_index, index)
+            await self.synchronize()
+        return self.applied_index
+
+    async def announce_entries(self) -> None:
+        """Return when every live node has applied the entries that this node has."""
+        if self.state.feature_level >= _ANNOUNCEMENT_FEATURE_LEVEL:
+            await self._announce_index(self.applied_index)
 
     async def submit(self, command: Command) -> Outcome:
         """Commit `command`, and return the outcome of its first copy in the log."""
         self.require_quorum()
         self.require_feature_level(command.feature_level)
         outcomes = self._outcomes[command.request_id] = []
+        self._append_time = time.monotonic()
         try:
             with contextlib.suppress(CompactedError):
                 await self._apply_call(functools.partial(self.log.append, encode_command(command)))
@@ -110,6 +159,8 @@ class LogFollower:
             del self._outcomes[command.request_id]
         if not outcomes:
             raise UnavailableError("the outcome was compacted before this node read it")
+        if not isinstance(command, CommitUploads):
+            spawn_task(self.announce_entries())
         return outcomes[0]
 
     async def submit_or_raise(self, command: Command) -> None:
@@ -120,15 +171,13 @@ class LogFollower:
     async def run(self) -> NoReturn:
         spacing_seconds = _MIN_OVERLAP_SPACING_SECONDS
         while True:
-            start_time = time.monotonic()
-            barrier_count = self._covered_count = self._barrier_count
+            start_time = self._read_time = time.monotonic()
             overlap = asyncio.create_task(self._overlap_reads(spacing_seconds))
             try:
                 await self.read_to_head()
                 if self.failure is not None:
                     logger.info("following the commit log from index %d", self.applied_index)
                 self.failure = None
-                self._release_barriers(barrier_count)
             except UnavailableError as error:
                 if self.failure is None:
                     logger.warning("lost the commit log: %s", error.detail)
@@ -140,43 +189,57 @@ class LogFollower:
                 self._is_catching_up = False
             read_seconds = min(time.monotonic() - start_time, 1.0)
             spacing_seconds = max(read_seconds / _MAX_OVERLAP_COUNT, _MIN_OVERLAP_SPACING_SECONDS)
-            if not self._barriers:
-                await self._read_signal.wait(POLL_INTERVAL_SECONDS)
-            pause_seconds = _READ_SPACING_SECONDS_PER_WORKER * self._count_workers()
-            next_time = start_time + min(pause_seconds, POLL_INTERVAL_SECONDS)
-            if next_time > time.monotonic():
-                await asyncio.sleep(next_time - time.monotonic())
+            if self.failure is not None:
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
+                continue
+            while (delay_seconds := self._get_next_read_time() - time.monotonic()) > 0:
+                await self._read_signal.wait(max(delay_seconds, _TIMER_RESOLUTION_SECONDS))
+
+    def _get_next_read_time(self) -> float:
+        if not self._barriers:
+            return max(self._read_time, self._head_time) + _POLL_INTERVAL_SECONDS
+        if self.applied_index < self._announced_index:
+            return -math.inf
+        oldest = self._barriers[0]
+        if oldest.number > self._urgent_count:
+            return min(oldest.arrival_time, self._head_time) + _POLL_INTERVAL_SECONDS
+        # Appends can fail or stall while reads work, so a barrier's wait for one is bounded.
+        append_time = min(self._append_time, oldest.arrival_time)
+        return max(append_time + _APPEND_WAIT_SECONDS, self._read_time + self._get_read_spacing())
+
+    def _get_read_spacing(self) -> float:
+        return min(_READ_SPACING_SECONDS_PER_WORKER * self._count_workers(), _POLL_INTERVAL_SECONDS)
 
     async def _overlap_reads(self, spacing_seconds: float) -> None:
         """Only the loop's own read decides `failure`, so errors of these are ignored."""
-        # Overlapping reads return the same entries again, which a busy etcd cannot afford.
-        if self._count_workers() > LARGE_CLUSTER_WORKER_COUNT:
-            return
         reads: list[asyncio.Task[None]] = []
 
         async def read_page() -> None:
             with contextlib.suppress(CompactedError):
-                await self._apply_call(self.log.read)
+                await self._apply_call(self.log.read_linearizable)
 
         while True:
-            await asyncio.sleep(spacing_seconds)
+            await asyncio.sleep(max(spacing_seconds, self._get_read_spacing()))
             reads = [read for read in reads if not read.done()]
-            is_needed = self._barriers and self._barrier_count > self._covered_count
+            is_needed = self._barriers and self._urgent_count > self._covered_count
             if is_needed and not self._is_catching_up and len(reads) < _MAX_OVERLAP_COUNT:
-                self._covered_count = self._barrier_count
+                self._read_time = time.monotonic()
                 reads.append(spawn_task(read_page()))
 
-    async def _apply_call(self, call: Callable[[int], Awaitable[LogPage]]) -> None:
-        barrier_count = self._barrier_count
-        page = await call(self.applied_index)
-        self._apply_page(page)
-        if self.applied_index >= page.head_index:
+    async def _apply_call(self, call: Callable[[int], Awaitable[LogPage]]) -> LogPage:
+        """Make a linearizable `call`. If it reaches the head, release the earlier barriers."""
+        barrier_count = self._covered_count = self._barrier_count
+        epoch = self.state.membership.epoch
+        page = await self._apply_page(call)
+        # A read counts its majority among the voters that were known at its start.
+        if self.applied_index >= page.head_index and self.state.membership.epoch == epoch:
             self._release_barriers(barrier_count)
+        return page
 
     def _release_barriers(self, last_number: float) -> None:
-        while self._barriers and self._barriers[0][0] <= last_number:
-            if not (barrier := self._barriers.popleft()[1]).done():
-                barrier.set_result(None)
+        while self._barriers and self._barriers[0].number <= last_number:
+            if not (future := self._barriers.popleft().future).done():
+                future.set_result(None)
 
     async def read_to_head(self) -> None:
         """Raises `UnavailableError`."""
@@ -187,26 +250,51 @@ class LogFollower:
             await self._load_checkpoint()
 
     async def _apply_pages(self) -> None:
-        head_index = None
-        while head_index is None or self.applied_index < head_index:
-            page = await self.log.read(self.applied_index)
-            head_index = head_index or page.head_index
-            self._apply_page(page)
-            self._is_catching_up = self.applied_index < head_index
+        barrier_count, epoch = 0, self.state.membership.epoch
+        # After a failure, a read of one member would not show that barriers can pass again.
+        if self._barriers or self.failure is not None:
+            barrier_count = self._barrier_count
+            page = await self._apply_call(self.log.read_linearizable)
+        else:
+            page = await self._apply_page(self.log.read)
+        while self.applied_index < page.head_index:
+            self._is_catching_up = True
+            await self._apply_page(self.log.read)
+        if self.state.membership.epoch == epoch:
+            self._release_barriers(barrier_count)
 
-    def _apply_page(self, page: LogPage) -> None:
+    async def _apply_page(self, call: Callable[[int], Awaitable[LogPage]]) -> LogPage:
         """Pages of concurrent calls overlap, but each starts at or below `applied_index`."""
+        start_time = time.monotonic()
+        page = await call(self.applied_index)
+        # With the lock, concurrent pages do not add up to one long step.
+        async with self._apply_lock:
+            step_time = time.monotonic()
+            for index, entry in page.entries.items():
+                if time.monotonic() - step_time > _APPLY_STEP_SECONDS:
+                    await asyncio.sleep(_TIMER_RESOLUTION_SECONDS)
+                    step_time = time.monotonic()
+                if index > self.applied_index:
+                    self._apply_entry(index, entry)
+            self.applied_index = max(self.applied_index, page.last_index)
+        if self.applied_index >= page.head_index:
+            self._head_time = max(self._head_time, start_time)
+        return page
+
+    def _apply_entry(self, index: int, entry: bytes) -> None:
         previous_round = self.state.round
-        for index, entry in page.entries.items():
-            if index > self.applied_index:
-                command = decode_command(entry)
-                outcome = self.state.apply(command)
-                self.applied_index = index
-                if command.request_id in self._outcomes:
-                    self._outcomes[command.request_id].append(outcome)
-        self.applied_index = max(self.applied_index, page.last_index)
+        command = decode_command(entry)
+        outcome = self.state.apply(command)
+        self.applied_index = index
+        if command.request_id in self._outcomes:
+            self._outcomes[command.request_id].append(outcome)
         if self.state.round != previous_round:
-            self.round_signal.notify()
+            self._notify_round_change()
+
+    def _notify_round_change(self) -> None:
+        self._urgent_count = self._barrier_count
+        self._read_signal.notify()
+        self.round_signal.notify()
 
     async def _load_checkpoint(self) -> None:
         checkpoint = await self.log.get_checkpoint()
@@ -223,7 +311,7 @@ class LogFollower:
             index, state = found[0], decode_state(found[1])
         if self.current_state is None or index > self.applied_index:
             self.current_state, self.applied_index = state, index
-            self.round_signal.notify()
+            self._notify_round_change()
 
     async def _read_checkpoint(self, checkpoint: Checkpoint) -> ClusterState:
         if self.current_state is not None and checkpoint.log_index <= self.applied_index:

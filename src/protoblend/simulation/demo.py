@@ -1,7 +1,6 @@
 """Runs a fleet on a temporary cluster, crashes a node, and checks the history."""
 
 import math
-import os
 import shutil
 import signal
 import tempfile
@@ -11,6 +10,7 @@ import uvloop
 
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.aggregation import verify_golden_digest
+from protoblend.runtime.cpus import get_cpu_count
 from protoblend.simulation.history.report import Report
 from protoblend.simulation.load.coordinator import ProgressReporter
 from protoblend.simulation.load.options import NodeFault, SimulationOptions
@@ -32,7 +32,7 @@ def run_demo_fleet(site_count: int, round_count: int, report_progress: ProgressR
         report_progress("Starting 3 nodes, one of which will be killed mid-round")
     else:
         report_progress("etcd is not on PATH, so the demo runs one embedded node and kills none")
-    process_count = min(math.ceil(site_count / 50), max(len(os.sched_getaffinity(0)) // 2, 2))
+    process_count = min(math.ceil(site_count / 50), max(get_cpu_count() // 2, 2))
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="protoblend-demo-") as directory:
         options = SimulationOptions(

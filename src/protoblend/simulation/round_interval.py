@@ -1,11 +1,11 @@
 """Chooses a round interval for a run that someone waits for."""
 
 import math
-import os
 from dataclasses import replace
 
 from protoblend.config.cluster import Cluster
 from protoblend.protocol.rounds import RoundSettings
+from protoblend.runtime.cpus import get_cpu_count
 from protoblend.simulation.load.options import SimulationOptions
 
 # The CPU time of a site's requests in one round, with a wide margin for a slow machine.
@@ -18,7 +18,7 @@ _MIN_STORM_INTERVAL_SECONDS = 60
 def set_short_interval(options: SimulationOptions) -> SimulationOptions:
     """Return `options` with a short round interval in which every site can still upload."""
     # The nodes need the other half of the cores.
-    core_count = min(options.choose_process_count(), max(len(os.sched_getaffinity(0)) // 2, 1))
+    core_count = min(options.choose_process_count(), max(get_cpu_count() // 2, 1))
     seconds = _BASE_INTERVAL_SECONDS + options.site_count * _CPU_SECONDS_PER_SITE / core_count
     if options.scenario == "storm":
         seconds = max(seconds, _MIN_STORM_INTERVAL_SECONDS)

@@ -1,5 +1,3 @@
-"""A node that is stalled by a large round stays live, and one that refuses connections does not."""
-
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
@@ -11,21 +9,18 @@ from protoblend.protocol.errors import UnavailableError
 from tests.support.scripted import Clock
 
 
-@pytest.mark.parametrize(
-    ("stall_seconds", "is_refusing", "is_live"),
-    [(0, False, False), (10, False, True), (10, True, False)],
-)
-async def test_liveness_after_five_silent_seconds(monkeypatch, stall_seconds, is_refusing, is_live):
+@pytest.mark.parametrize(("elapsed_seconds", "is_live"), [(1.5, True), (2.5, False)])
+async def test_only_the_time_since_the_last_answer_decides_liveness(
+    monkeypatch, elapsed_seconds, is_live
+):
     monkeypatch.setattr(heartbeats, "time", clock := Clock())
     own, other = (NodeAddress(name=name, host=name, port=1, peer_port=2) for name in "ab")
     client = AsyncMock()
-    client.call.side_effect = [Mock(address=other, live_peers=[]), UnavailableError("refused")]
-    detector = heartbeats.FailureDetector(
-        own, client, Mock(), lambda: [own, other], lambda: stall_seconds
-    )
-    for _ in range(1 + is_refusing):
+    client.call.side_effect = [Mock(address=other, live_nodes=[]), UnavailableError("refused")]
+    detector = heartbeats.FailureDetector(own, client, Mock(), lambda: [own, other])
+    for _ in range(2):
         await detector.send_heartbeats()
         await asyncio.sleep(0)
     assert detector.list_live_nodes() == [other]
-    clock.seconds += 5
+    clock.seconds += elapsed_seconds
     assert bool(detector.list_live_nodes()) == is_live

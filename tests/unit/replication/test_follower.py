@@ -1,6 +1,7 @@
 """The read barrier, against a log whose reads the test completes one by one."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -22,10 +23,12 @@ class SteppedLog:
         self.reads.put_nowait(answer)
         return await answer
 
+    read_linearizable = read
+
 
 @pytest.fixture
 async def follower():
-    follower = LogFollower(SteppedLog(), replicator=None, count_workers=lambda: 0)
+    follower = LogFollower(SteppedLog(), None, lambda: 0, AsyncMock())
     follower.current_state = create_initial_state(RoundSettings(), Membership(voters={}), 0, None)
     task = asyncio.create_task(follower.run())
     (await follower.log.reads.get()).set_result(LogPage({}, 0, 0))

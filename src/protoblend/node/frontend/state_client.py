@@ -48,12 +48,12 @@ class StateClient:
         self._refusal_counts: collections.Counter[ErrorCode] = collections.Counter()
 
     @property
-    def is_silent(self) -> bool:
+    def is_unresponsive(self) -> bool:
         seconds = self._missed_status_count * messages.STATUS_INTERVAL_SECONDS
         return seconds > max(_MIN_SILENCE_SECONDS, self.status.stall_seconds)
 
     def require_answering(self) -> None:
-        if self.is_silent:
+        if self.is_unresponsive:
             raise UnavailableError(_SILENT_REASON)
 
     def admit_request(self) -> None:
@@ -99,7 +99,7 @@ class StateClient:
         """Call this once in each status interval."""
         self._missed_status_count += 1
         now = time.monotonic()
-        if self.is_silent:
+        if self.is_unresponsive:
             call_ids, detail = list(self._calls), _SILENT_REASON
         else:
             expired = itertools.takewhile(lambda item: item[1] < now, self._deadlines.items())

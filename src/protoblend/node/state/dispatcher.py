@@ -38,7 +38,8 @@ class Dispatcher:
         self._waits = SharedWaits()
 
     def handle_call(self, call: SiteCall, message: messages.Call) -> None:
-        if not self._try_call(call, message):
+        # After a pause, even a refusal must not rest on a token that was revoked meanwhile.
+        if self._follower.is_stale or not self._try_call(call, message):
 
             def retry_call(state: ClusterState) -> None:
                 if not self._try_call(call, message):
@@ -80,6 +81,8 @@ class Dispatcher:
                 )
 
     def _send_round(self, call: SiteCall, site_id: str | None, state: ClusterState) -> None:
+        assert call.credential is not None
+        self._authenticator.require_current(call.credential)
         highest_sequence = owners = None
         if site_id is not None:
             highest_sequence = max(state.open_round.get_site_receipts(site_id), default=None)

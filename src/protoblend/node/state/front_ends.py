@@ -23,6 +23,7 @@ from protoblend.node.state.calls import SiteCall
 from protoblend.node.state.metrics import Metrics
 from protoblend.node.state.process_metrics import NodeProcessCollector
 from protoblend.protocol.rounds import RoundRecord
+from protoblend.runtime.cpus import get_cpu_count
 from protoblend.runtime.tasks import run_periodically
 
 logger = logging.getLogger(__name__)
@@ -46,7 +47,7 @@ def choose_front_end_count(config: NodeConfig) -> int:
     """Return `front_end_count`, or by default one for each core that this node has to itself."""
     if config.front_end_count is not msgspec.UNSET:
         return config.front_end_count
-    count = min(len(os.sched_getaffinity(0)), _MAX_DEFAULT_COUNT)
+    count = min(get_cpu_count(), _MAX_DEFAULT_COUNT)
     nodes = {config.node, *config.aggregators}
     host_node_count = sum(node.host == config.node.host for node in nodes)
     if host_node_count > 1:

@@ -1,6 +1,7 @@
 """Builds a node's components, and runs their background loops."""
 
 import asyncio
+import functools
 import logging
 import os
 import time
@@ -38,6 +39,7 @@ from protoblend.node.state.rounds.pool import ComputePool
 from protoblend.node.state.rounds.recomputer import BlendRecomputer
 from protoblend.node.state.rounds.scheduler import Scheduler
 from protoblend.node.state.views.report.recorder import OutcomeRecorder
+from protoblend.replication.announcements import announce_index
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
@@ -49,6 +51,7 @@ from protoblend.replication.replicator import Replicator
 from protoblend.replication.segment_copy import SegmentCopier
 from protoblend.replication.upload_buffer import UploadBuffer
 from protoblend.replication.worker_feed import WorkerFeed
+from protoblend.runtime.cpus import get_cpu_count
 from protoblend.runtime.tasks import run_periodically
 from protoblend.storage.blend_cache import BlendCache
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
@@ -75,7 +78,6 @@ class Node:
             self.client,
             self.create_heartbeat,
             lambda: self.role.list_aggregators(),
-            self._get_stall_seconds,
         )
         self.store = SegmentStore(data_directory / SEGMENT_DIRECTORY)
         buffer = UploadBuffer()
@@ -87,13 +89,14 @@ class Node:
             lambda: self.role.get_disk_id(),
         )
         self.replicator = Replicator(replica, self.client, self.heartbeats.list_live_nodes)
-        etcd = EtcdClient(session, self._list_etcd_urls, self._get_stall_seconds)
+        etcd = EtcdClient(session, self._list_etcd_urls)
         self.follower = LogFollower(
-            EtcdLog(etcd, config.cluster_id, self.name, self.heartbeats.count_live_workers)
+            EtcdLog(etcd, config.cluster_id, self.name, lambda: len(self.role.list_aggregators()))
             if config.commit_log == "etcd"
             else SqliteLog(data_directory / "commit-log.sqlite"),
             self.replicator,
             self.heartbeats.count_live_workers,
+            functools.partial(announce_index, self.client, self.heartbeats.list_live_nodes),
         )
         self.reader = RecordReader(self.follower, self.replicator)
         self.archive = ReceiptArchive(self.follower, self.reader)
@@ -138,7 +141,7 @@ class Node:
 
         self.is_kernel_verified = asyncio.Event()
         self._kernel_detail = "compiling and checking the aggregation kernel"
-        thread_count = config.compute_thread_count or len(os.sched_getaffinity(0))
+        thread_count = config.compute_thread_count or get_cpu_count()
         live_pool = ComputePool(thread_count, _LIVE_ROUND_NICENESS, self.is_kernel_verified)
         old_pool = ComputePool(thread_count, _OLD_ROUND_NICENESS, self.is_kernel_verified)
         cache = BlendCache(data_directory / "blend-cache.sqlite")

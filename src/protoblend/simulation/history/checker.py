@@ -4,7 +4,6 @@ The checker shares only the protocol and the aggregation kernel with a node. It 
 records at a time, and regenerates or reads a round's uploads only while it recomputes that round.
 """
 
-import os
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +13,7 @@ from threadpoolctl import threadpool_limits
 
 from protoblend.protocol.rounds import Manifest
 from protoblend.protocol.uploads import Upload
+from protoblend.runtime.cpus import get_cpu_count
 from protoblend.simulation.history import delivery_rules, round_rules
 from protoblend.simulation.history.files import History, HistoryError, read_manifest
 from protoblend.simulation.history.records import Header
@@ -121,7 +121,7 @@ class _Checker:
             self._add_inconclusive("no blend was checked")
 
         largest_round_size = max([1, *(report.site_count for report in reports)])
-        thread_count = min(os.cpu_count() or 1, 8, _MAX_LOADED_UPLOAD_COUNT // largest_round_size)
+        thread_count = min(get_cpu_count(), 8, _MAX_LOADED_UPLOAD_COUNT // largest_round_size)
         with threadpool_limits(1), ThreadPoolExecutor(max(thread_count, 1)) as executor:
             for findings in executor.map(round_rules.recompute_blends, recomputations):
                 self._log.add_findings(findings)

@@ -2,7 +2,6 @@
 
 import itertools
 import multiprocessing
-import os
 import random
 from collections import defaultdict
 from collections.abc import Iterator
@@ -19,6 +18,7 @@ from protoblend.protocol.uploads import (
     compute_upload_digest,
     decode_canonical,
 )
+from protoblend.runtime.cpus import get_cpu_count
 from protoblend.simulation.history.files import HistoryError, HistoryPart
 from protoblend.simulation.history.records import PayloadLocation
 from protoblend.simulation.history.site_history import SiteHistory
@@ -121,7 +121,7 @@ def recompute_blends(recomputation: Recomputation) -> list[Finding]:
     site_ids = list(recomputation.uploads)
     digests, sources = zip(*recomputation.uploads.values(), strict=True)
     # Smaller rounds are recomputed side by side instead.
-    core_count = (os.cpu_count() or 1) if len(site_ids) >= SAMPLING_THRESHOLD else 1
+    core_count = get_cpu_count() if len(site_ids) >= SAMPLING_THRESHOLD else 1
     if core_count == 1:
         uploads = list(map(_load_upload, digests, sources))
     else:

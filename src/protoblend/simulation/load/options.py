@@ -2,12 +2,12 @@
 
 import contextlib
 import math
-import os
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
 from protoblend.admin.errors import AdminError
+from protoblend.runtime.cpus import get_cpu_count
 
 ScenarioName = Literal["steady", "burst", "storm"]
 # `model`: the real site model on a built-in fleet. Otherwise synthetic prototypes.
@@ -122,7 +122,7 @@ class SimulationOptions:
         return self.early_close_round_count or self.warmup_round_count
 
     def choose_process_count(self) -> int:
-        core_count = len(os.sched_getaffinity(0))
+        core_count = get_cpu_count()
         default = min(math.ceil(len(self.site_indices) / 250), max(core_count // 2, 1))
         return self.process_count or default
 

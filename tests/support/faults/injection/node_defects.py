@@ -91,7 +91,8 @@ def install_stale_read(is_active):
 
         return return_empty_page
 
-    EtcdLog.read, EtcdLog.append = hide_entries(EtcdLog.read), hide_entries(EtcdLog.append)
+    for name in ("read", "read_linearizable", "append"):
+        setattr(EtcdLog, name, hide_entries(getattr(EtcdLog, name)))
 
 
 def install_empty_disk_vote(is_active):

@@ -84,17 +84,23 @@ class Authenticator:
         return self._authenticate_operator(token)
 
     async def authenticate(self, authorization: str) -> Credential:
-        """Raises `ProblemError`: `UnavailableError` if only the unreachable log could decide."""
-        credential = self.try_authenticate(authorization)
-        if credential is None:
+        """Decide after a read of the commit log, or without a quorum from the applied state.
+
+        Raises `ProblemError`: `UnavailableError` if only the unreachable log could decide.
+        """
+        is_known = self.try_authenticate(authorization) is not None
+        try:
             await self._follower.synchronize()
-            credential = self.try_authenticate(authorization)
+        except UnavailableError:
+            if not is_known:
+                raise
+        credential = self.try_authenticate(authorization, is_counted=not is_known)
         if credential is None:
             raise create_token_error()
         return credential
 
     def require_current(self, credential: Credential) -> None:
-        """Raise `ProblemError` if the applied state has withdrawn `credential` meanwhile."""
+        """Raise `ProblemError` if the applied state has revoked `credential` meanwhile."""
         if isinstance(credential, OperatorCredential):
             is_current = self._authenticate_operator(credential.token) == credential
         else:

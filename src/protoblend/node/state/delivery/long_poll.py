@@ -94,7 +94,11 @@ class Delivery:
             poll.arrival_round = state.round
             self._check_poll(poll)
 
-        self._waits.run_after(self._follower.synchronize, (), call, check_first)
+        follower = self._follower
+        latest_round = follower.state.latest_rounds.get(call.site_id, 0)
+        will_wait = latest_round <= poll.after and query.wait_seconds >= 1
+        synchronize = follower.synchronize_lazily if will_wait else follower.synchronize
+        self._waits.run_after(synchronize, (), call, check_first)
 
     async def release_polls(self) -> None:
         """Wait for a close or a loss of the commit log, and check every waiting poll."""

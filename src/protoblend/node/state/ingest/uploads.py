@@ -1,8 +1,8 @@
 """Answers uploads and receipt lookups.
 
-A committed receipt never changes, and a closed round gains none. So a duplicate, and any upload
-to a closed round, is answered from the local state. Every other negative answer follows a read
-of the log that started after the request arrived.
+A closed round gains no receipt, so a new upload to one is refused from the local state. Every other
+answer about receipts follows a commit or a read of the log that started after the request arrived,
+and a check of the token against that state.
 """
 
 import functools
@@ -12,6 +12,7 @@ from collections.abc import Callable
 
 from protoblend.commit_log.commands import UploadReference
 from protoblend.commit_log.receipts import UploadOutcome, classify_resend
+from protoblend.commit_log.state import ClusterState
 from protoblend.node.ipc import messages
 from protoblend.node.state.access.authentication import SiteCredential, create_token_error
 from protoblend.node.state.calls import SharedWaits, SiteCall
@@ -108,7 +109,7 @@ class Ingest:
             self._batcher.add_upload(
                 PendingUpload(query.round, reference, content.payload, generation, call, on_outcome)
             )
-        elif outcome is UploadOutcome.DUPLICATE:
+        elif outcome in (UploadOutcome.DUPLICATE, UploadOutcome.CONFLICT):
             self._answer_upload(call, query, outcome)
         else:
             self._read_log(call, lambda: self._answer_upload(call, query, outcome))
@@ -129,7 +130,13 @@ class Ingest:
         self._read_log(call, lambda: self._read_receipts(call, query.round, send_receipt))
 
     def _read_log(self, call: SiteCall, step: Callable[[], None]) -> None:
-        self._waits.run_after(self._follower.synchronize, (), call, lambda state: step())
+        def check_token(state: ClusterState) -> None:
+            assert isinstance(call.credential, SiteCredential)
+            if not state.is_token_current(*call.credential):
+                raise create_token_error()
+            step()
+
+        self._waits.run_after(self._follower.synchronize, (), call, check_token)
 
     def _read_receipts(
         self, call: SiteCall, round_number: int, step: Callable[[_Receipts], None]
@@ -179,7 +186,7 @@ class Ingest:
     def _answer_new_upload(
         self, call: SiteCall, query: messages.PutUpload, start_time: float, outcome: UploadOutcome
     ) -> None:
-        if outcome is UploadOutcome.TOKEN_WITHDRAWN:
+        if outcome is UploadOutcome.TOKEN_REVOKED:
             raise create_token_error()
         self._acknowledgement_seconds.observe(time.monotonic() - start_time)
         self._answer_upload(call, query, outcome)
@@ -190,9 +197,11 @@ class Ingest:
         """The receipts decide, because another request may have committed the same key."""
 
         def send_answer(receipts: _Receipts) -> None:
-            if query.sequence in receipts:
-                self._acknowledge_upload(
-                    call, query, receipts, is_new=outcome is UploadOutcome.CREATED
+            if outcome is UploadOutcome.CREATED and query.sequence in receipts:
+                self._acknowledge_upload(call, query, receipts, is_new=True)
+            elif query.sequence in receipts:
+                self._read_log(
+                    call, lambda: self._acknowledge_upload(call, query, receipts, is_new=False)
                 )
             elif query.round < self._follower.state.round:
                 raise self._create_round_closed_error(query.round, receipts)

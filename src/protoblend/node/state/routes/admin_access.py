@@ -85,7 +85,7 @@ class AccessRoutes:
         name = request.match_info["name"]
         audit = context.create_audit_entry(request, "operators remove", name)
         await self._issuer.remove_operator(request[context.OPERATOR], name, audit)
-        await context.confirm_withdrawal(self._checkpointer)
+        await context.confirm_revocation(self._follower, self._checkpointer)
         return web.Response(status=204)
 
     @Operation(
@@ -101,7 +101,7 @@ class AccessRoutes:
         await self._issuer.set_operator(
             request[context.OPERATOR], ADMIN_NAME, "admin", token, audit, is_new=False
         )
-        await context.confirm_withdrawal(self._checkpointer)
+        await context.confirm_revocation(self._follower, self._checkpointer)
         return web.Response(status=204)
 
     @Operation(

@@ -73,7 +73,7 @@ class InventoryRoutes:
                 ChangeSites(action=change.action, site_ids=change.site_ids, audit=audit)
             )
         if change.action in ("revoke", "rotate"):
-            await context.confirm_withdrawal(self._checkpointer)
+            await context.confirm_revocation(self._follower, self._checkpointer)
         return context.create_response(request, tokens)
 
     @Operation(
@@ -88,7 +88,7 @@ class InventoryRoutes:
         audit = _create_audit_entry(request, "delete", site_ids)
         deletion = inventory.forecast_expiry(self._follower.state, site_ids)
         await self._follower.submit_or_raise(DeleteSites(site_ids=site_ids, audit=audit))
-        await context.confirm_withdrawal(self._checkpointer)
+        await context.confirm_revocation(self._follower, self._checkpointer)
         return context.create_response(request, deletion)
 
     @Operation(

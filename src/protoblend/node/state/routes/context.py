@@ -19,7 +19,7 @@ from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.limits import BODY_TIMEOUT_SECONDS, MAX_BODY_SIZE_BYTES
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
 from protoblend.replication.checkpointer import Checkpointer
-from protoblend.replication.follower import POLL_INTERVAL_SECONDS
+from protoblend.replication.follower import LogFollower
 
 _Message = TypeVar("_Message")
 
@@ -30,10 +30,12 @@ def create_audit_entry(request: web.Request, action: str, detail: str = "") -> A
     return AuditEntry(time.time(), request[OPERATOR].name, action, detail)
 
 
-async def confirm_withdrawal(checkpointer: Checkpointer) -> None:
-    """Return when every healthy node refuses a withdrawn token, and a restore would too."""
-    polls = asyncio.sleep(2 * POLL_INTERVAL_SECONDS)
-    await asyncio.gather(polls, checkpointer.store_checkpoint())
+async def confirm_revocation(follower: LogFollower, checkpointer: Checkpointer) -> None:
+    """Return when every live node has applied a revocation, and a restore would find it too.
+
+    Any other node reads the commit log before it next grants a request.
+    """
+    await asyncio.gather(follower.announce_entries(), checkpointer.store_checkpoint())
 
 
 async def read_body(request: web.Request) -> bytes:

@@ -47,6 +47,5 @@ class Router:
                 f"this path needs an admin; {operator.name} is a {operator.role}",
             )
         if operation.needs_quorum:
-            await self._follower.synchronize()
-            self._authenticator.require_current(operator)
+            self._follower.require_quorum()
         return operator

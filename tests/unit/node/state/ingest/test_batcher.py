@@ -167,7 +167,7 @@ async def test_uploads_wait_for_a_free_batch_and_are_dropped_if_their_client_has
 
 
 @pytest.mark.parametrize(
-    ("feature_level", "expected"), [(1, UploadOutcome.CREATED), (2, UploadOutcome.TOKEN_WITHDRAWN)]
+    ("feature_level", "expected"), [(1, UploadOutcome.CREATED), (2, UploadOutcome.TOKEN_REVOKED)]
 )
 async def test_a_revocation_is_committed_before_the_batch(script, feature_level, expected):
     script.state.feature_level = feature_level
