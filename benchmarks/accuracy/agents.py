@@ -126,7 +126,7 @@ def measure_agents(
                 directory = Path(name, f"fleet{index}")
                 directory.mkdir()
                 case = wical.Case("links", labelling)
-                sites = [*wical.create_fleets(clone_directory, case, 0, True)][index].sites
+                sites = [*wical.create_fleets(clone_directory, case, 0)][index].sites
                 labels = np.concatenate([site.test_labels for site in sites])
                 expected = predict_with_evaluate(sites, directory)
                 counts = predict_with_agents(sites, local.cluster, directory, process_count)

@@ -40,7 +40,7 @@ def build_uploads(fleet, runner, scored_sites, indices):
         counts = np.bincount(site.train_labels)
         classes = np.flatnonzero(counts >= MIN_SAMPLE_COUNT)
         samples = runner.encoder.encode(site.train_features)
-        rows = site.unlabelled_features if site.is_stream else site.test_features
+        rows = site.test_features if site.unlabelled_features is None else site.unlabelled_features
         upload = create_upload(
             runner.encoder.space,
             classes.tolist(),

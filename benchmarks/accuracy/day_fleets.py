@@ -155,7 +155,6 @@ def _create_site(room: Room, case: DayCase, is_target: bool, rng: np.random.Gene
         test_labels=labels[:0],
         test_row_indices=labels[:0],
         unlabelled_features=history,
-        is_stream=True,
     )
     if not is_target:
         return site

@@ -20,24 +20,16 @@ PAGE_PATH = Path(__file__).parents[2] / "docs" / "accuracy.md"
 PLOT_PATH = PAGE_PATH.with_name("images") / "accuracy.png"
 _METHODS = ("constant", "ridge", "none", "peer")
 _ROWS = ("constant", "ridge", "best local", "best central", "none", "peer")
-_DETAIL_ROWS = ("peer, in order", "peer, worst site", "peer, coverage", "peer, interval width")
+_DETAIL_ROWS = ("peer, worst site", "peer, coverage", "peer, interval width")
 _SCENARIOS = ("deployment", "standard", "wrong_tags", "gain_change", "mostly_empty", "faulty")
 _SEEDS = (401, 402)
 
 
 def measure_recorded_tables(options: argparse.Namespace) -> Iterator[tuple[str, str]]:
     """Yield the name and text of each table, and write the plot."""
-    figures, streamed = (
-        recordings.measure_recordings(
-            options.clone_directory,
-            process_count=options.processes,
-            cache_directory=None if is_stream else options.cache,
-            is_stream=is_stream,
-        )
-        for is_stream in (False, True)
+    figures = recordings.measure_recordings(
+        options.clone_directory, process_count=options.processes, cache_directory=options.cache
     )
-    for case, column in figures.items():
-        column["peer, in order"] = streamed[case]["peer"]
     links = {case.name: column for case, column in figures.items() if case.split == "links"}
     yield "links", format_table("Labels", links, [*_ROWS, *_DETAIL_ROWS])
     rows = [*_ROWS[:2], "local boosted", *_ROWS[2:], *_DETAIL_ROWS]

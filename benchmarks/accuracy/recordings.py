@@ -33,7 +33,6 @@ def measure_recordings(
     *,
     process_count: int,
     cache_directory: Path | None,
-    is_stream: bool = False,
     use_tags: bool = True,
 ) -> Figures:
     """Without `cache_directory`, the scikit-learn models are left out."""
@@ -44,7 +43,7 @@ def measure_recordings(
     jobs = [
         (case, fleet)
         for case, seed in itertools.product(cases, seeds)
-        for fleet in wical.create_fleets(clone_directory, case, seed, is_stream)
+        for fleet in wical.create_fleets(clone_directory, case, seed)
     ]
     measure = functools.partial(_measure_fleet, cache_directory, use_tags)
     values = defaultdict(lambda: defaultdict(list))
@@ -103,7 +102,6 @@ def main() -> None:
     parser.add_argument("clone_directory", type=Path, help="a clone of the Wi-CaL repository")
     parser.add_argument("--splits", nargs="+", choices=splits, default=splits)
     parser.add_argument("--seeds", nargs="+", type=int, default=DEFAULT_SEEDS)
-    parser.add_argument("--stream", action="store_true", help="count in order, as the agent does")
     parser.add_argument("--no-tags", action="store_true", help="upload no room type")
     parser.add_argument("--quick", action="store_true", help="leave out the scikit-learn models")
     parser.add_argument("--every-model", action="store_true", help="show each scikit-learn model")
@@ -116,7 +114,6 @@ def main() -> None:
         options.seeds,
         process_count=options.processes,
         cache_directory=None if options.quick else options.cache,
-        is_stream=options.stream,
         use_tags=not options.no_tags,
     )
     print(format_figures(figures, options.every_model))

@@ -86,16 +86,14 @@ def split_links(clone_directory: Path, room: str) -> list[np.ndarray]:
     return np.split(load_room(clone_directory, room), LINK_COUNT, axis=-1)
 
 
-def create_fleets(
-    clone_directory: Path, case: Case, seed: int, is_stream: bool
-) -> Iterator[MemoryFleet]:
+def create_fleets(clone_directory: Path, case: Case, seed: int) -> Iterator[MemoryFleet]:
     """Yield a fleet for each choice of days and targets. Only targets have test rows."""
     if case.split == "paper":
         for day in range(DAY_COUNT):
-            yield _create_paper_fleet(clone_directory, case.name, day, seed, is_stream)
+            yield _create_paper_fleet(clone_directory, case.name, day, seed)
         return
     if case.split in STRESS_SPLITS:
-        yield from _create_stress_fleets(clone_directory, case, seed, is_stream)
+        yield from _create_stress_fleets(clone_directory, case, seed)
         return
     if case.split == "links":
         choices = itertools.product(range(DAY_COUNT - 1), range(LINK_COUNT))
@@ -114,21 +112,19 @@ def create_fleets(
                 rng = np.random.default_rng([seed, day, target_index, room_index, index])
                 is_target = index == target_index
                 labelling = LABELLINGS[case.name] if is_target else DONOR_LABELLING
-                site = _create_site(f"{room}-{index}", train, test, labelling, rng, is_stream)
+                site = _create_site(f"{room}-{index}", train, test, labelling, rng)
                 sites.append(site if is_target else _remove_test_rows(site))
         yield index_test_rows(sites)
 
 
-def _create_stress_fleets(
-    clone_directory: Path, case: Case, seed: int, is_stream: bool
-) -> Iterator[MemoryFleet]:
+def _create_stress_fleets(clone_directory: Path, case: Case, seed: int) -> Iterator[MemoryFleet]:
     """Change the fleets of `links`.
 
     `rooms`: a target's only peers are the other room's links, and all have the same room type.
     `gain`: a target's test rows are 2 dB stronger or weaker.
     `empty`: 90% of a target's test rows show the empty room, which it has not labelled.
     """
-    fleets = create_fleets(clone_directory, Case("links", case.name), seed, is_stream)
+    fleets = create_fleets(clone_directory, Case("links", case.name), seed)
     for index, fleet in enumerate(fleets):
         donors = [site for site in fleet.sites if not len(site.test_labels)]
         targets = [site for site in fleet.sites if len(site.test_labels)]
@@ -169,7 +165,7 @@ def _fill_with_empty_rows(site: SiteData, empty_rows: np.ndarray) -> SiteData:
 
 
 def _create_paper_fleet(
-    clone_directory: Path, target_room: str, test_day: int, seed: int, is_stream: bool
+    clone_directory: Path, target_room: str, test_day: int, seed: int
 ) -> MemoryFleet:
     sites = []
     for room_index, room in enumerate(ROOM_CAPACITIES):
@@ -177,7 +173,7 @@ def _create_paper_fleet(
         rng = np.random.default_rng([seed, test_day, room_index])
         train = np.delete(days, test_day, axis=0)
         day_indices, labels, row_indices = np.indices(train.shape[:3]).reshape(3, -1)
-        site = _create_site(f"{room}-0", train[-1], days[test_day], Labelling(0), rng, is_stream)
+        site = _create_site(f"{room}-0", train[-1], days[test_day], Labelling(0), rng)
         site = dataclasses.replace(
             site,
             train_features=train.reshape(len(labels), -1),
@@ -195,9 +191,8 @@ def _create_site(
     test: np.ndarray,
     labelling: Labelling,
     rng: np.random.Generator,
-    is_stream: bool,
 ) -> SiteData:
-    """`train` and `test` are `[count, row, feature]`. A stream also has unlabelled `train` rows."""
+    """`train` and `test` are `[count, row, feature]`. The other `train` rows stay unlabelled."""
     room = site_id.split("-")[0]
     test_labels, test_rows = _draw_runs(rng, *test.shape[:2])
     history_labels, history_rows = _draw_runs(rng, *train.shape[:2])
@@ -214,8 +209,7 @@ def _create_site(
         test_features=test[test_labels, test_rows],
         test_labels=test_labels,
         test_row_indices=np.arange(len(test_labels)),
-        unlabelled_features=history if is_stream else None,
-        is_stream=is_stream,
+        unlabelled_features=history,
     )
 
 
@@ -252,7 +246,6 @@ def _remove_test_rows(site: SiteData) -> SiteData:
         site,
         test_features=site.test_features[:0],
         test_labels=site.test_labels[:0],
-        unlabelled_features=site.unlabelled_features if site.is_stream else site.test_features,
     )
 
 

@@ -34,6 +34,13 @@ def evaluate_fleet(
             help="The strategy to compare with the baselines. Default: peer.",
         ),
     ] = None,
+    in_order: Annotated[
+        bool,
+        typer.Option(
+            "--in-order/--all-at-once",
+            help="Count row by row, as the agent does, or after seeing all test rows.",
+        ),
+    ] = True,
     has_label_curve: Annotated[
         bool,
         typer.Option("--label-curve/--no-label-curve", help="Measure MAE against labels per site."),
@@ -110,6 +117,7 @@ def evaluate_fleet(
         test_from=test_from,
         encoder_path=encoder_path,
         strategy=strategy,
+        in_order=in_order,
         has_label_curve=has_label_curve,
         predictions_path=predictions_path,
         plot_directory=plot_directory,

@@ -2,7 +2,7 @@
 
 from protoblend.evaluation.fleet_csv import load_fleet_csv
 from protoblend.evaluation.fleet_file import load_fleet_file
-from protoblend.evaluation.report import Report, build_report
+from protoblend.evaluation.report import EvaluationReport, build_report
 from protoblend.evaluation.results import METHODS, Evaluation
 from protoblend.evaluation.runner import run_evaluation
 from protoblend.evaluation.sources import FleetSource, SyntheticFleet
@@ -10,8 +10,8 @@ from protoblend.evaluation.sources import FleetSource, SyntheticFleet
 __all__ = [
     "METHODS",
     "Evaluation",
+    "EvaluationReport",
     "FleetSource",
-    "Report",
     "SyntheticFleet",
     "build_report",
     "load_fleet_csv",

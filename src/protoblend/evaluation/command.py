@@ -46,6 +46,7 @@ class EvaluateOptions:
     test_from: str | None
     encoder_path: Path | None
     strategy: str | None
+    in_order: bool
     has_label_curve: bool
     predictions_path: Path | None
     plot_directory: Path | None
@@ -87,6 +88,7 @@ def run_evaluate_command(options: EvaluateOptions) -> None:
         evaluator = FleetEvaluator(
             fleet,
             process_count=options.process_count,
+            in_order=options.in_order,
             encoder=encoder,
             report_progress=lambda value: progress.update(task_id, completed=value, refresh=True),
         )

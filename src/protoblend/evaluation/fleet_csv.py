@@ -93,8 +93,6 @@ class CsvFleet:
             test_labels=self._labels[test],
             test_row_indices=self._test_row_indices[test],
             unlabelled_features=self._select_features(earlier[~is_labelled]),
-            # Without an earlier row, the site would have nothing to find its peers with.
-            is_stream=len(earlier) > 0,
         )
 
     def _select_features(self, rows: NDArray[np.int64]) -> NDArray[np.float32]:

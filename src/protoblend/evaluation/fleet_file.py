@@ -41,13 +41,13 @@ class FileFleet:
             )
         train_rows, test_rows = ("train_features", train_shape[0]), ("test_features", test_shape[0])
         self._train_labels = arrays.read_labels("train_label", *train_rows)
-        self._test_labels = self._train_times = None
+        self._test_labels = self._train_times = self._test_times = None
         if "test_label" in arrays.names:
             self._test_labels = arrays.read_labels("test_label", *test_rows)
         if "train_time" in arrays.names:
             self._train_times = arrays.read_times("train_time", *train_rows)
         if "test_time" in arrays.names:
-            arrays.read_times("test_time", *test_rows)
+            self._test_times = arrays.read_times("test_time", *test_rows)
         self._train_rows = _group_rows(*arrays.read_categories("train_site", *train_rows))
         self._test_rows = _group_rows(*arrays.read_categories("test_site", *test_rows))
         self._site_ids = sorted(self._train_rows.keys() | self._test_rows.keys())
@@ -69,6 +69,8 @@ class FileFleet:
         no_rows = np.empty(0, np.int64)
         train_rows = self._train_rows.get(site_id, no_rows)
         test_rows = self._test_rows.get(site_id, no_rows)
+        if self._test_times is not None:
+            test_rows = test_rows[np.argsort(self._test_times[test_rows], kind="stable")]
         tags = self._tags.get(site_id, {})
         return SiteData(
             info=SiteInfo(

@@ -80,7 +80,7 @@ def find_label_count(label_counts: Sequence[int], maes: Sequence[float], mae: fl
 
 
 def limit_labels(site: SiteData, label_count: int, seed: int) -> SiteData:
-    """Keep equally many first labels of each count. In a stream, the other rows stay unlabelled."""
+    """Keep equally many first labels of each count. The others join any unlabelled rows."""
     labels = site.train_labels
     ranks = np.zeros(len(labels))
     classes = np.random.default_rng(seed).permutation(np.unique(labels))
@@ -88,7 +88,7 @@ def limit_labels(site: SiteData, label_count: int, seed: int) -> SiteData:
         ranks[labels == label] = np.arange(np.sum(labels == label)) * len(classes) + index
     is_kept = ranks.argsort().argsort() < label_count
     unlabelled = site.unlabelled_features
-    if site.is_stream and unlabelled is not None:
+    if unlabelled is not None:
         unlabelled = np.concatenate([site.train_features[~is_kept], unlabelled])
     return dataclasses.replace(
         site,

@@ -12,15 +12,17 @@ from protoblend.evaluation.baselines import predict_nearest_mean, predict_ridge
 from protoblend.evaluation.results import UNCALIBRATED_SUFFIX
 from protoblend.evaluation.sources import SiteData
 from protoblend.protocol.blends import Blend
-from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.limits import CLASS_COUNT, MIN_UNLABELLED_COUNT
 from protoblend.protocol.uploads import Upload
 from protoblend.site.encoder import FeatureEncoder
 from protoblend.site.model.estimator import SiteModel
 
 EVALUATION_ROUND = 1
 _ORACLE_SUPPORT = 1e6
-# The rows of one `Site.predict` call, for sites whose test rows are not a stream.
+# The rows of one `Site.predict` call, unless the test rows are counted in order.
 _TEST_BATCH_SIZE = 8192
+# A site without enough earlier rows finds its peers with the mean of this many first test rows.
+_FIRST_UPLOAD_ROW_COUNT = 2 * MIN_UNLABELLED_COUNT
 
 
 class SitePredictions(NamedTuple):
@@ -43,19 +45,29 @@ class SiteRunner:
     use_tags: bool
     # Whether the site model receives unlabelled rows.
     adapts: bool
+    # True: the test rows arrive one by one after the blend, as at the agent.
+    # False: the site has seen them, without labels, before it uploads and counts.
+    in_order: bool
 
-    def train_model(self, site: SiteData) -> tuple[SiteModel, Upload]:
-        """Return the site's model before any blend, and its upload."""
+    def build_upload(self, site: SiteData) -> Upload:
+        model, history = self.train_model(site), site.unlabelled_features
+        has_mean = history is not None and len(history) >= MIN_UNLABELLED_COUNT
+        if self.adapts and self.in_order and not has_mean:
+            model.add_unlabelled_rows(site.test_features[:_FIRST_UPLOAD_ROW_COUNT])
+        return model.build_upload(site.tags if self.use_tags else None)
+
+    def train_model(self, site: SiteData) -> SiteModel:
+        """Return the site's model before its first upload."""
         model = SiteModel(self.encoder)
         model.add_samples(site.train_features, site.train_labels, site.train_times)
         history = (
             site.test_features[:0] if site.unlabelled_features is None else site.unlabelled_features
         )
-        if self.adapts and site.is_stream:
-            list(_stream_rows(model, history))
+        if self.adapts and self.in_order:
+            model.add_unlabelled_rows(history)
         elif self.adapts:
             model.add_unlabelled_rows(np.vstack([history, site.test_features[:_TEST_BATCH_SIZE]]))
-        return model, model.build_upload(site.tags if self.use_tags else None)
+        return model
 
     def predict_site(
         self, site: SiteData, methods: Sequence[str], blends: Mapping[str, Blend], constant: int
@@ -67,7 +79,7 @@ class SiteRunner:
             return result
         if "oracle" in methods:
             blends = {**blends, "oracle": _create_oracle_blend(site, self.encoder)}
-        local_model, _ = self.train_model(site)
+        local_model = self.train_model(site)
         models: dict[str, SiteModel] = {}
         for method, counts in result.counts.items():
             blend = blends.get(method) or blends.get(method.removesuffix(UNCALIBRATED_SUFFIX))
@@ -90,7 +102,7 @@ class SiteRunner:
 
     def _feed_test_rows(self, model: SiteModel, site: SiteData) -> Iterator[slice]:
         """Yield consecutive batches of the test rows, each after `model` has received it."""
-        if self.adapts and site.is_stream:
+        if self.adapts and self.in_order:
             yield from _stream_rows(model, site.test_features)
             return
         for start in range(0, len(site.test_features), _TEST_BATCH_SIZE):

@@ -10,6 +10,7 @@ import signal
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
 from typing import Any, TypeVar
 
 Batch = TypeVar("Batch")
@@ -31,6 +32,11 @@ def map_batches(
     executor = ProcessPoolExecutor(process_count, context, _initialize_worker, (function,))
     try:
         yield from executor.map(_run_batch, batches)
+    except BrokenProcessPool:
+        raise ChildProcessError(
+            f"one of {process_count} worker processes was killed, as happens when memory runs out; "
+            "run again with fewer --processes"
+        ) from None
     finally:
         executor.shutdown(cancel_futures=True)
 

@@ -8,7 +8,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
 from protoblend.evaluation.metrics import HARM_THRESHOLD, Scores
-from protoblend.evaluation.report import Report, get_baseline
+from protoblend.evaluation.report import EvaluationReport, get_baseline
 from protoblend.evaluation.results import METHODS, UNCALIBRATED_SUFFIX, Evaluation
 from protoblend.evaluation.tables import escape_control_characters, select_largest_groups
 
@@ -21,7 +21,7 @@ _COLORS = dict(
 )
 
 
-def write_plots(evaluation: Evaluation, report: Report, output_directory: Path) -> None:
+def write_plots(evaluation: Evaluation, report: EvaluationReport, output_directory: Path) -> None:
     """Write methods.png and harm.png, and cohorts.png and labels.png if `report` has the data."""
     healthy = report.groups["healthy"].methods
     methods = [method for method in healthy if not method.endswith(UNCALIBRATED_SUFFIX)]

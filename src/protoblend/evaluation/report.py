@@ -1,4 +1,4 @@
-"""Summarize an evaluation for each group of sites. `Report` is the output of `--json`."""
+"""Summarize an evaluation by group of sites. `EvaluationReport` is the output of `--json`."""
 
 from collections import defaultdict
 from typing import Literal
@@ -23,7 +23,7 @@ from protoblend.evaluation.sources import SiteInfo
 from protoblend.evaluation.verdict import Verdict, build_verdict
 
 
-class Report(msgspec.Struct, frozen=True, kw_only=True):
+class EvaluationReport(msgspec.Struct, frozen=True, kw_only=True):
     """Faulty sites count only in `groups["faulty"]`. Without test labels there are no groups."""
 
     format_version: Literal[1] = 1
@@ -49,7 +49,7 @@ def get_baseline(method: str) -> str | None:
 
 def build_report(
     evaluation: Evaluation, strategy: str = "peer", label_curve: LabelCurve | None = None
-) -> Report:
+) -> EvaluationReport:
     """There is a verdict on `strategy` if it shares, and was scored along with a baseline."""
     sections: dict[str, dict[str, GroupReport]] = {"groups": {}, "room_types": {}, "cohorts": {}}
     unlabelled_site_count = sum(site.train_sample_count == 0 for site in evaluation.sites)
@@ -68,7 +68,7 @@ def build_report(
         and {*BASELINES} & {*healthy.methods}
     ):
         verdict = build_verdict(strategy, healthy, sections["cohorts"], label_curve)
-    return Report(
+    return EvaluationReport(
         site_count=len(evaluation.sites),
         unlabelled_site_count=unlabelled_site_count,
         train_row_count=int(evaluation.train_class_counts.sum()),

@@ -56,6 +56,7 @@ class FleetEvaluator:
         peer_parameters: Mapping[str, float] | None = None,
         use_tags: bool = True,
         adapts: bool = True,
+        in_order: bool = True,
         encoder: FeatureEncoder | None = None,
         report_progress: ProgressReporter = lambda fraction: None,
     ) -> None:
@@ -73,7 +74,7 @@ class FleetEvaluator:
                 f"the encoder takes {encoder.feature_count} features, "
                 f"but the fleet has {feature_count}"
             )
-        self._runner = SiteRunner(encoder, use_tags, adapts)
+        self._runner = SiteRunner(encoder, use_tags, adapts, in_order)
 
         self._sites: list[SiteInfo] = []
         self._uploads: dict[str, Upload] = {}
@@ -116,7 +117,7 @@ class FleetEvaluator:
         In this round, `sites` replace the fleet's sites at their indices.
         """
         with threadpool_limits(1):
-            uploads = {s.info.site_id: self._runner.train_model(s)[1] for s in sites.values()}
+            uploads = {s.info.site_id: self._runner.build_upload(s) for s in sites.values()}
             rounds = self._prepare_rounds(self._uploads | uploads, methods, 1)
             results = self._predict_sites(methods, rounds, sites.__getitem__, [*sites])
         labels = np.concatenate([result.labels for result in results if result.labels is not None])
@@ -135,7 +136,7 @@ class FleetEvaluator:
             (
                 site.info,
                 np.bincount(site.train_labels, minlength=CLASS_COUNT),
-                self._runner.train_model(site)[1],
+                self._runner.build_upload(site),
             )
             for site in map(self.fleet.load_site, site_indices)
         ]
@@ -227,13 +228,14 @@ def run_evaluation(
     peer_parameters: Mapping[str, float] | None = None,
     use_tags: bool = True,
     adapts: bool = True,
+    in_order: bool = True,
     encoder: FeatureEncoder | None = None,
 ) -> Evaluation:
     """Predict every test row with each of `methods`.
 
     `oracle` is left out if the fleet has no true class means. `process_count` defaults to the
     available cores and does not affect the result. With `adapts=False`, site models receive no
-    unlabelled row.
+    unlabelled row. With `in_order=False`, they see their test rows before they count any.
     """
     return FleetEvaluator(
         fleet,
@@ -241,6 +243,7 @@ def run_evaluation(
         peer_parameters=peer_parameters,
         use_tags=use_tags,
         adapts=adapts,
+        in_order=in_order,
         encoder=encoder,
     ).evaluate_fleet(methods)
 

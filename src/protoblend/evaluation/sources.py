@@ -46,9 +46,6 @@ class SiteData:
     compute_true_means: Callable[[], NDArray[np.float64]] | None = None
     # Rows without labels that the site counted before its upload, in time order.
     unlabelled_features: NDArray[np.float32] | None = None
-    # True: the test rows arrive one by one after the blend, so no count depends on a later row.
-    # False: the site has seen them, without labels, before it uploads and counts.
-    is_stream: bool = False
 
 
 def validate_tags(tags: Mapping[str, str]) -> None:
@@ -126,5 +123,4 @@ class SyntheticFleet:
             test_row_indices=site_index * row_count + np.arange(row_count),
             compute_true_means=compute_true_means,
             unlabelled_features=None if site.history is None else site.history.features,
-            is_stream=site.history is not None,
         )

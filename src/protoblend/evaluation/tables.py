@@ -10,7 +10,7 @@ from rich.text import Text
 
 from protoblend.evaluation.label_curve import LabelCurve
 from protoblend.evaluation.metrics import HARM_THRESHOLD, Comparison, GroupReport, Scores
-from protoblend.evaluation.report import Report, get_baseline
+from protoblend.evaluation.report import EvaluationReport, get_baseline
 from protoblend.evaluation.results import BASELINES
 from protoblend.evaluation.verdict import Verdict, judge_group
 
@@ -19,7 +19,7 @@ _MISSING = "-"
 _EFFECT_PHRASES = {"helps": "helps", "hurts": "hurts", "unclear": "makes no clear difference"}
 
 
-def print_report(console: Console, report: Report, strategy: str) -> None:
+def print_report(console: Console, report: EvaluationReport, strategy: str) -> None:
     """Print every method's scores. The other tables and the verdict are about `strategy`."""
     console.print(
         f"{report.site_count:,} site{'s' * (report.site_count != 1)}, "

@@ -32,7 +32,7 @@ def test_last_labelled_day_is_held_out_and_rows_are_in_time_order(tmp_path):
     assert x.train_labels.tolist() == [0, 1]
     assert x.unlabelled_features.tolist() == [[3, 30]]
     assert x.test_features.tolist() == [[5, 50], [6, 60]]
-    assert (x.is_stream, y.is_stream, len(z.test_features)) == (True, False, 0)
+    assert len(y.unlabelled_features) == len(z.test_features) == 0
     evaluation = run_evaluation(fleet, ["constant", "peer"], process_count=1)
     assert evaluation.labels.tolist() == [2, 4]
     assert fleet.test_row_numbers.tolist() == [3, 7]

@@ -1,3 +1,7 @@
+import os
+import signal
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -8,6 +12,8 @@ from protoblend.evaluation import (
     load_fleet_file,
     run_evaluation,
 )
+from protoblend.evaluation.parallel import map_batches
+from protoblend.evaluation.sources import MemoryFleet
 from protoblend.simulation.fleets.fleet import Scenario
 from protoblend.simulation.fleets.latent import generate_site
 from tests.support.fleet_files import create_fleet_arrays, save_fleet
@@ -87,6 +93,36 @@ def test_none_and_peer_both_adapt_to_the_test_rows():
     for method in ("none", "peer"):
         maes = [item.compute_site_mae(method).mean() for item in (adapted, unadapted)]
         assert maes[0] < 0.8 * maes[1]
+
+
+def test_count_depends_on_no_later_row_unless_all_rows_are_seen_at_once():
+    source = SyntheticFleet(generate_site, Scenario(6, test_sample_count=1200, drift=0.7))
+    first, *others = map(source.load_site, range(6))
+    features = first.test_features.copy()
+    features[600:] += 3
+    fleets = [
+        MemoryFleet([site, *others]) for site in (first, replace(first, test_features=features))
+    ]
+    for options, is_causal in (({}, True), ({"in_order": False}, False)):
+        expected, actual = (
+            run_evaluation(fleet, ["peer"], process_count=1, **options).predictions["peer"][:600]
+            for fleet in fleets
+        )
+        assert np.array_equal(actual, expected) == is_causal
+
+
+def test_rows_are_counted_in_the_order_of_test_time(tmp_path):
+    arrays = create_fleet_arrays()
+    arrays["test_time"] = -np.arange(len(arrays["test_site"]))
+    site = load_fleet_file(save_fleet(tmp_path, arrays)).load_site(0)
+    expected = np.flatnonzero(arrays["test_site"] == 0)[::-1]
+    np.testing.assert_array_equal(site.test_row_indices, expected)
+    np.testing.assert_array_equal(site.test_labels, arrays["test_label"][expected])
+
+
+def test_killed_worker_is_a_clear_error():
+    with pytest.raises(ChildProcessError, match="one of 2 worker processes was killed"):
+        list(map_batches(lambda _: os.kill(os.getpid(), signal.SIGKILL), range(2), 2))
 
 
 def test_unknown_method_is_refused():
