@@ -4,13 +4,7 @@ import sys
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
 
-
-def escape_text(value: object) -> str:
-    """Return `value` as one line that holds no terminal escape sequence."""
-    text = str(value)
-    if text.isprintable():
-        return text
-    return "".join(c if c.isprintable() else c.encode("unicode_escape").decode() for c in text)
+from protoblend.runtime.text import escape_text as escape_text
 
 
 def print_line(text: str = "") -> None:

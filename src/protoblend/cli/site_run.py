@@ -88,6 +88,7 @@ def run_site(
     import logging
     import sys
 
+    from protoblend.runtime.csv_records import open_csv
     from protoblend.site.agent.features import match_features
     from protoblend.site.agent.processor import RowProcessor
     from protoblend.site.agent.rows import RowReader
@@ -106,7 +107,7 @@ def run_site(
     )
     # Never closed: the thread that reads it may be blocked in a read when the command ends.
     source = sys.stdin.fileno() if input_path == "-" else input_path
-    stream = open(source, encoding="utf-8-sig", errors="replace")  # noqa: SIM115
+    stream = open_csv(source)
     try:
         encoder = load_encoder(encoder_path) if encoder_path else None
         with SiteStore(state_directory) as store:

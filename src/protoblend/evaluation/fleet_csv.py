@@ -1,8 +1,8 @@
 """A fleet that is read from one CSV file, whose last labelled day is held out."""
 
 import array
+import logging
 import unicodedata
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -11,15 +11,20 @@ from numpy.typing import NDArray
 
 from protoblend.evaluation.sources import SiteData, SiteInfo, validate_tags
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
+from protoblend.runtime.csv_records import open_csv, require_utf8
+from protoblend.runtime.text import CONTROL_CHARACTER
 from protoblend.site.agent.columns import COUNTER_ROW_COUNT, ColumnOptions, find_counter_columns
 from protoblend.site.agent.rows import InvalidRow, Row, RowReader
-from protoblend.site.agent.times import TimeParser
+from protoblend.site.agent.times import TimeParser, find_isolated_times, find_misplaced_times
+from protoblend.site.agent.times import format_time as format_time
 
 SITE_COLUMN = "site"
 _MAX_REPORTED_ROW_COUNT = 5
 _DAY_SECONDS = 86400
 _HOUR_SECONDS = 3600
 _NO_LABEL = -1
+
+_logger = logging.getLogger("protoblend.evaluation")
 
 
 @dataclass
@@ -42,7 +47,14 @@ class CsvFleet:
         self.invalid_row_messages: list[str] = []
         self._sites: dict[str, _SiteRows] = {}
         self._features, self._labels, self._times, row_numbers = self._read_rows(reader)
-        self._site_ids = sorted(self._sites)
+        self._skip_outlying_times(row_numbers)
+        self._site_ids = sorted(name for name, site in self._sites.items() if site.indices)
+        for name in self._site_ids:
+            if name.startswith("#") and name.lstrip("# ") in self._sites:
+                raise ValueError(
+                    f"row {row_numbers[self._sites[name].indices[0]]}: {name[:40]!r} is either a "
+                    "site or a comment; rename the site, or delete its rows"
+                )
 
         is_counter = np.zeros(len(reader.feature_names), bool)
         for site in self._sites.values() if drops_counters else ():
@@ -99,28 +111,52 @@ class CsvFleet:
         return self._features[rows].take(self._feature_indices, axis=1)
 
     def _read_rows(
-        self, rows: Iterable[Row | InvalidRow]
+        self, reader: RowReader
     ) -> tuple[NDArray[np.float32], NDArray[np.int64], NDArray[np.float64], NDArray[np.int64]]:
         """Fill `_sites`, and return the valid rows' features, labels, times and row numbers."""
         features, times = bytearray(), array.array("d")
         labels, numbers = array.array("q"), array.array("q")
-        for row in rows:
-            if isinstance(row, InvalidRow):
+        warm_up_count, warm_up_message, error_count = 0, "", 0
+        for row in reader:
+            if isinstance(row, InvalidRow) and row.is_warm_up:
+                warm_up_count, warm_up_message = warm_up_count + 1, row.message
+            elif isinstance(row, InvalidRow):
+                error_count += 1
                 self._skip_row(row.message)
-            elif not row.site or not row.site.isprintable():
-                self._skip_row(f"row {row.number}: site is {row.site!r:.40}; expected a name")
+            elif not (site_id := _normalize_text(row, "site", row.site or "")):
+                self._skip_row(f"row {row.number}: site is ''; expected a name")
+            elif CONTROL_CHARACTER.search(site_id):
+                self._skip_row(f"row {row.number}: site {site_id!r:.40} has a control character")
             elif row.time is None:
                 self._skip_row(f"row {row.number} has no time")
             else:
-                self._add_site_row(_normalize_text(row.site), row, len(labels))
+                self._add_site_row(site_id, row, len(labels))
                 features += row.features.astype(np.float32).data
                 labels.append(_NO_LABEL if row.label is None else row.label)
                 times.append(row.time)
                 numbers.append(row.number)
+        if incomplete_count := reader.invalid_row_count - error_count:
+            self.invalid_row_count += incomplete_count
+            self.invalid_row_messages.append(
+                f"the sites that lack a feature in every row; {warm_up_message}"
+            )
+        elif warm_up_count:
+            _logger.warning("skipped %d first rows of sites that lack a feature", warm_up_count)
         if not labels:
             raise ValueError("; ".join(["no row is valid", *self.invalid_row_messages[:1]]))
         matrix = np.frombuffer(features, np.float32).reshape(len(labels), -1)
         return matrix, np.array(labels), np.array(times), np.array(numbers)
+
+    def _skip_outlying_times(self, row_numbers: NDArray[np.int64]) -> None:
+        """One wrong time could otherwise become the whole held-out day."""
+        is_outlier = find_isolated_times(self._times)
+        for site in self._sites.values():
+            indices = np.array(site.indices)
+            is_outlier[indices] |= find_misplaced_times(self._times[indices])
+            site.indices = array.array("q", indices[~is_outlier[indices]].tobytes())
+        self._labels[is_outlier] = _NO_LABEL
+        for number, time in zip(row_numbers[is_outlier], self._times[is_outlier], strict=True):
+            self._skip_row(f"row {number}: its time, {format_time(time)}, is far from the others")
 
     def _add_site_row(self, site_id: str, row: Row, index: int) -> None:
         site = self._sites.get(site_id) or self._sites.setdefault(site_id, _SiteRows())
@@ -128,7 +164,7 @@ class CsvFleet:
         if len(site.first_rows) < COUNTER_ROW_COUNT:
             site.first_rows.append(row.features)
         for name, text in row.tags:
-            value = _normalize_text(text)
+            value = _normalize_text(row, name, text)
             if name not in site.tags:
                 site.tags[name] = value
                 validate_tags(site.tags)
@@ -144,12 +180,10 @@ class CsvFleet:
             self.invalid_row_messages.append(message)
 
 
-def _normalize_text(text: str) -> str:
-    return unicodedata.normalize("NFC", text)
-
-
-def format_time(seconds: float) -> str:
-    return f"{np.datetime64(round(seconds), 's')} UTC"
+def _normalize_text(row: Row, column_name: str, text: str) -> str:
+    """Return one spelling for all Unicode forms, and for all kinds of space and line break."""
+    require_utf8(f"row {row.number}: {column_name}", text)
+    return unicodedata.normalize("NFC", " ".join(text.split()))
 
 
 def load_fleet_csv(
@@ -165,7 +199,7 @@ def load_fleet_csv(
     """
     columns = columns or ColumnOptions()
     try:
-        with open(path, encoding="utf-8-sig", errors="replace") as file:
+        with open_csv(path) as file:
             reader = RowReader(file, columns._replace(site=columns.site or SITE_COLUMN))
             return CsvFleet(reader, test_from, not (has_encoder or columns.features))
     except OSError as error:

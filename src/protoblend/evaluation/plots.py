@@ -10,7 +10,8 @@ from matplotlib.figure import Figure
 from protoblend.evaluation.metrics import HARM_THRESHOLD, Scores
 from protoblend.evaluation.report import EvaluationReport, get_baseline
 from protoblend.evaluation.results import METHODS, UNCALIBRATED_SUFFIX, Evaluation
-from protoblend.evaluation.tables import escape_control_characters, select_largest_groups
+from protoblend.evaluation.tables import select_largest_groups
+from protoblend.runtime.text import escape_text
 
 _COLORS = dict(
     zip(
@@ -38,7 +39,7 @@ def write_plots(evaluation: Evaluation, report: EvaluationReport, output_directo
     }
     if report.cohorts:
         cohort_scores = {
-            escape_control_characters(name): [group.methods[method].overall for method in methods]
+            escape_text(name): [group.methods[method].overall for method in methods]
             for name, group in select_largest_groups(report.cohorts).items()
         }
         figures["cohorts.png"] = _draw_bars(methods, cohort_scores)

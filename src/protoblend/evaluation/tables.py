@@ -13,6 +13,7 @@ from protoblend.evaluation.metrics import HARM_THRESHOLD, Comparison, GroupRepor
 from protoblend.evaluation.report import EvaluationReport, get_baseline
 from protoblend.evaluation.results import BASELINES
 from protoblend.evaluation.verdict import Verdict, judge_group
+from protoblend.runtime.text import escape_text
 
 _MAX_GROUP_COUNT = 40
 _MISSING = "-"
@@ -57,10 +58,6 @@ def select_largest_groups(groups: Mapping[str, GroupReport]) -> dict[str, GroupR
     """Return as many groups as fit on a page, in their original order."""
     names = set(sorted(groups, key=lambda name: -groups[name].site_count)[:_MAX_GROUP_COUNT])
     return {name: group for name, group in groups.items() if name in names}
-
-
-def escape_control_characters(text: str) -> str:
-    return text if text.isprintable() else repr(text)
 
 
 def _create_table(title: str, headers: Iterable[str], caption: str | None = None) -> Table:
@@ -113,7 +110,7 @@ def _build_group_table(groups: list[tuple[str, GroupReport]], strategy: str) -> 
     table = _create_table("MAE by group", ["group", "sites", *methods, "sharing"])
     for name, group in groups:
         table.add_row(
-            Text(escape_control_characters(name)),
+            Text(escape_text(name)),
             f"{group.site_count:,}",
             *(_format_scores(group.methods[method].overall)[0] for method in methods),
             _MISSING if strategy == "none" else judge_group(group, strategy).effect,
@@ -141,7 +138,7 @@ def _format_verdict(verdict: Verdict, curve: LabelCurve | None) -> Iterator[str]
     )
     for effect, phrase in _EFFECT_PHRASES.items():
         if names := [name for name, item in verdict.cohorts.items() if item.effect == effect]:
-            listed = ", ".join(map(escape_control_characters, names[:_MAX_GROUP_COUNT]))
+            listed = ", ".join(map(escape_text, names[:_MAX_GROUP_COUNT]))
             rest = " and others" if len(names) > _MAX_GROUP_COUNT else ""
             yield f"It {phrase} in {len(names)} of {len(verdict.cohorts)} cohorts: {listed}{rest}."
     if curve is None:

@@ -13,6 +13,8 @@ from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.limits import MAX_DIMENSION
 from protoblend.site.archive import Arrays, read_archive, write_archive
 
+# The default encoder of this many features has 64 MB of weights.
+MAX_FEATURE_COUNT = 16_384
 _FORMAT_NAME = "protoblend-encoder"
 # Below this, decoding would amplify the rounding of float32 prototypes too much.
 _MIN_SINGULAR_VALUE_RATIO = 1e-4
@@ -145,8 +147,8 @@ def create_encoder(
     `dimension` defaults to `feature_count` (at most 1,024), which gives the identity. A larger one
     also loses nothing; a smaller one sums features with pseudorandom signs.
     """
-    if feature_count < 1:
-        raise ValueError(f"feature_count is {feature_count}; expected 1 or more")
+    if not 1 <= feature_count <= MAX_FEATURE_COUNT:
+        raise ValueError(f"feature_count is {feature_count}; expected 1 to {MAX_FEATURE_COUNT}")
     if dimension is None:
         dimension = min(feature_count, MAX_DIMENSION)
     if not 1 <= dimension <= MAX_DIMENSION:

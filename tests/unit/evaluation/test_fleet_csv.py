@@ -55,6 +55,44 @@ def test_count_depends_on_no_later_row(tmp_path):
     np.testing.assert_array_equal(whole[:-300], shortened)
 
 
+@pytest.mark.parametrize(
+    ("cell", "expected"),
+    [
+        ("#4 bus", "#4 bus"),
+        ("# 4", "# 4"),
+        ("Bus\N{NO-BREAK SPACE}4", "Bus 4"),
+        ('"Bus\n4"', "Bus 4"),
+        ("A\N{ZERO WIDTH NON-JOINER}B", "A\N{ZERO WIDTH NON-JOINER}B"),
+    ],
+)
+def test_any_name_is_a_site(tmp_path, cell, expected):
+    fleet = load_lines(tmp_path, [re.sub("^x", cell, line) for line in LINES])
+    site = fleet.load_site(0)
+    assert (site.info.site_id, site.train_labels.tolist()) == (expected, [0, 1])
+    assert fleet.invalid_row_count == 0
+
+
+@pytest.mark.parametrize("time", [0, 1_800_000_050, 1_800_172_800, 4_000_000_000])
+def test_one_wrong_time_is_reported_and_changes_no_other_row(tmp_path, time):
+    lines = format_fleet_csv(create_fleet_arrays())
+    expected = load_lines(tmp_path, lines).test_row_numbers.tolist()
+    row_number = expected.pop(70)
+    lines[row_number] = re.sub(r",\d+", f",{time}", lines[row_number], count=1)
+    fleet = load_lines(tmp_path, lines)
+    assert fleet.test_row_numbers.tolist() == expected
+    assert [message[:17] for message in fleet.invalid_row_messages] == [
+        f"row {row_number}: its time"
+    ]
+
+
+def test_rolling_feature_is_kept_and_a_site_without_it_is_reported(tmp_path):
+    header, *rows = format_fleet_csv(create_fleet_arrays())
+    lines = [f"{header},mean", *(f"{row},{'' if n < 40 else n % 7}" for n, row in enumerate(rows))]
+    fleet = load_lines(tmp_path, lines)
+    assert (fleet.feature_names[-1], fleet.invalid_row_count) == ("mean", 0)
+    assert load_lines(tmp_path, [*lines, f"other{rows[0]},"]).invalid_row_count == 1
+
+
 def test_row_counter_is_no_feature(tmp_path):
     header, *rows = format_fleet_csv(create_fleet_arrays())
     lines = [f"{header},tick", *(f"{row},{index}" for index, row in enumerate(rows))]
@@ -81,6 +119,8 @@ def test_day_boundary_splits_no_visit(hours, start_hour):
         (["site,time,label,a", "x,01/02/2027,1,1"], "no row is valid; line 2: time is '01/02"),
         (["site,time,label,a", ",1,1,1"], "row 1: site is ''"),
         ([*LINES, "x,2027-01-09,ap2,,,1,1"], "row 9: hardware is 'ap2', but earlier rows"),
+        ([*LINES, "# y,2027-01-09,,,,1,1"], "row 9: '# y' is either a site or a comment"),
+        ([*LINES, "h\ufffdtel,2027-01-09,,,,1,1"], "is not UTF-8"),
         ([*LINES, f"y,2027-01-09,,{'a' * 200},,1,1"], "floor"),
     ],
 )

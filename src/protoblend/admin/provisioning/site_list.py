@@ -1,10 +1,7 @@
 """Reads sites and their inventory tags from a CSV file as spreadsheets save it."""
 
-import csv
 import io
-import re
 import unicodedata
-from collections.abc import Iterator
 from pathlib import Path
 
 from protoblend.admin.errors import AdminError
@@ -12,18 +9,15 @@ from protoblend.protocol.admin import Cohort
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.limits import MAX_TAG_LENGTH
+from protoblend.runtime.csv_records import RecordReader, normalize_name, require_utf8
 
 MAX_FILE_SIZE_BYTES = 256 << 20
-# Titles and notes may precede the header.
-_MAX_HEADER_LINE = 50
-_DELIMITERS = ",;\t|"
 _SUMMARY_LABELS = {"total", "total:", "totals", "subtotal", "sum"}
 _UNKNOWN_COHORT = Cohort()
-_WORD_SEPARATOR = r"[\s_-]*"
-_COLUMN_NAMES = ("site_id", "room_type", "hardware")
-_COLUMN_PATTERNS = [
-    re.compile(rf"\s*{name.replace('_', _WORD_SEPARATOR)}\s*", re.IGNORECASE)
-    for name in _COLUMN_NAMES
+# The spellings of each column that is read.
+_COLUMN_NAMES = [
+    list(dict.fromkeys(name.replace("_", separator) for separator in ("_", " ", "-", "", " - ")))
+    for name in ("site_id", "room_type", "hardware")
 ]
 
 
@@ -35,9 +29,17 @@ def read_sites(path: Path, *, keeps_tags: bool = True) -> dict[str, Cohort]:
         raise AdminError(f"{path} is larger than the limit of {MAX_FILE_SIZE_BYTES >> 20} MiB")
     # The encoding of the columns that are not read does not matter.
     text = content.decode("utf-8-sig", errors="replace")
+    records = RecordReader(io.StringIO(text, newline=None))
+    try:
+        column_indices = _find_columns(records.find_header(_COLUMN_NAMES[0]))
+    except ValueError as error:
+        raise AdminError(f"{path}: {error}") from None
     sites: dict[str, Cohort] = {}
-    for line_number, (site_id, room_type, hardware) in _read_rows(path, text):
+    for record in records:
         try:
+            site_id, room_type, hardware = _select_cells(records, record.text, column_indices)
+            if normalize_name(site_id) in _COLUMN_NAMES[0]:
+                continue
             _validate_site_id(site_id)
             earlier = sites.setdefault(site_id, _UNKNOWN_COHORT)
             if not keeps_tags:
@@ -47,7 +49,7 @@ def read_sites(path: Path, *, keeps_tags: bool = True) -> dict[str, Cohort]:
                 _merge_tags("hardware", earlier.hardware, hardware),
             )
         except (ProblemError, ValueError) as error:
-            raise AdminError(f"{path}, line {line_number}: {error}") from None
+            raise AdminError(f"{path}, line {record.line_number}: {error}") from None
     if not sites:
         raise AdminError(f"{path} has no site under its site_id header")
     return sites
@@ -67,8 +69,7 @@ def _merge_tags(column_name: str, earlier_tag: str, tag: str) -> str:
     tag = unicodedata.normalize("NFC", tag)
     if len(tag) > MAX_TAG_LENGTH:
         raise ValueError(f"{column_name} has {len(tag)} characters; the limit is {MAX_TAG_LENGTH}")
-    if "\N{REPLACEMENT CHARACTER}" in tag:
-        raise ValueError(f"{column_name} {tag!r} is not UTF-8; save the file as CSV UTF-8")
+    require_utf8(column_name, tag)
     if earlier_tag and tag and earlier_tag != tag:
         raise ValueError(
             f"{column_name} is {tag!r}, but {earlier_tag!r} in this site's earlier row"
@@ -76,44 +77,20 @@ def _merge_tags(column_name: str, earlier_tag: str, tag: str) -> str:
     return tag or earlier_tag
 
 
-def _read_rows(path: Path, text: str) -> Iterator[tuple[int, list[str]]]:
-    """Yield each row's line number and its values for `_COLUMN_NAMES`."""
-    header_line, delimiter, column_indexes = _find_header(path, text)
-    lines = io.StringIO(text, newline="")
-    for _ in range(header_line):
-        next(lines)
-    # Without `strict`, an unclosed quote would swallow the remaining rows.
-    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
-    try:
-        for row in reader:
-            values = [
-                row[index].strip() if index is not None and index < len(row) else ""
-                for index in column_indexes
-            ]
-            if any(map(str.strip, row)) and not _COLUMN_PATTERNS[0].fullmatch(values[0]):
-                yield header_line + reader.line_num, values
-    except csv.Error as error:
-        raise AdminError(f"{path}, line {header_line + reader.line_num}: {error}") from None
+def _find_columns(header: list[str]) -> list[int | None]:
+    """Return the index of each of `_COLUMN_NAMES`. Raises `ValueError` for a repeated one."""
+    column_indices: list[int | None] = []
+    for names in _COLUMN_NAMES:
+        indices = [index for index, cell in enumerate(header) if normalize_name(cell) in names]
+        if len(indices) > 1:
+            raise ValueError(f"the header has more than one {names[0]} column")
+        column_indices.append(indices[0] if indices else None)
+    return column_indices
 
 
-def _find_header(path: Path, text: str) -> tuple[int, str, list[int | None]]:
-    """Return the header's line number, the delimiter and the index of each of `_COLUMN_NAMES`."""
-    lines = io.StringIO(text, newline="")
-    for line_number in range(1, _MAX_HEADER_LINE + 1):
-        line = lines.readline()[: csv.field_size_limit()]
-        for delimiter in _DELIMITERS:
-            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-            matches = [
-                [index for index, cell in enumerate(cells) if pattern.fullmatch(cell)]
-                for pattern in _COLUMN_PATTERNS
-            ]
-            if not matches[0]:
-                continue
-            for name, indexes in zip(_COLUMN_NAMES, matches, strict=True):
-                if len(indexes) > 1:
-                    raise AdminError(f"{path}, line {line_number}: more than one {name} column")
-            return line_number, delimiter, [indexes[0] if indexes else None for indexes in matches]
-    raise AdminError(
-        f"{path} has no site_id column in its first {_MAX_HEADER_LINE} lines; expected a header "
-        "row in a file saved as CSV UTF-8"
-    )
+def _select_cells(records: RecordReader, text: str, column_indices: list[int | None]) -> list[str]:
+    # A row of only the site id cannot have a value in the wrong column.
+    if column_indices[0] == 0 and records.delimiter not in text and '"' not in text:
+        return [text.strip(), "", ""]
+    cells = records.split_row(text)
+    return ["" if index is None else cells[index].strip() for index in column_indices]

@@ -9,9 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
+from protoblend.runtime.csv_records import normalize_name
+from protoblend.site.agent.cells import is_missing, is_number
 
 # Noise is strictly increasing over this many rows with a probability of 1 / 32!.
 COUNTER_ROW_COUNT = 32
+# This many cells decide a column's type. One row may just be garbled.
+_DECIDING_CELL_COUNT = 3
 
 
 def _create_word_set(words: str) -> frozenset[str]:
@@ -29,7 +33,8 @@ _IDENTIFIER_SUFFIXES = _create_word_set("id uid uuid mac seq seqno sequence seri
 # A name of only these words identifies a row or a device. `doppler_index` is a feature.
 _IDENTIFIER_WORDS = _IDENTIFIER_SUFFIXES | _create_word_set(
     "row line record sample frame packet pkt device dev site sensor node room index idx no nr num "
-    "number name address addr deviceid siteid sensorid rowid bssid ssid note notes comment comments"
+    "number name address addr deviceid siteid sensorid rowid bssid ssid note notes comment "
+    "comments remark remarks description memo"
 )
 # What pandas calls an index that it wrote without a name.
 _PANDAS_INDEX = re.compile(r"unnamed: \d+(\.\d+)?|level_0")
@@ -101,8 +106,40 @@ class Header:
         return [self._indices[key] for key in keys]
 
 
-def normalize_name(name: str) -> str:
-    return " ".join(name.replace("\ufeff", "").split()).casefold()
+class ColumnTypes:
+    """Decides from the first rows which of the columns `indices` hold numbers.
+
+    Empty cells decide nothing, because a rolling feature is empty until its window has filled.
+    After them, only consecutive numbers make a feature, so that a remark such as `5` does not.
+    """
+
+    def __init__(self, indices: Sequence[int]) -> None:
+        self.undecided_indices = self._indices = list(indices)
+        self._row_count = 0
+        self._text_counts = collections.Counter[int]()
+        self._consecutive_number_counts = collections.Counter[int]()
+
+    def add_row(self, cells: Sequence[str]) -> None:
+        # A line without any number, such as one of units, is not a row.
+        if not any(map(is_number, cells)):
+            return
+        self._row_count += 1
+        number_counts = self._consecutive_number_counts
+        for index in self.undecided_indices:
+            number_counts[index] = number_counts[index] + 1 if is_number(cells[index]) else 0
+            self._text_counts[index] += not (number_counts[index] or is_missing(cells[index]))
+        min_number_count = 1 if self._row_count <= _DECIDING_CELL_COUNT else _DECIDING_CELL_COUNT
+        self.undecided_indices = [
+            index
+            for index in self.undecided_indices
+            if number_counts[index] < min_number_count
+            and self._text_counts[index] < _DECIDING_CELL_COUNT
+        ]
+
+    def list_numeric_indices(self) -> list[int]:
+        """Without any row, every column may hold numbers."""
+        numeric = set(+self._consecutive_number_counts).difference(self.undecided_indices)
+        return [index for index in self._indices if index in numeric or not self._row_count]
 
 
 def split_name(name: str) -> list[str]:

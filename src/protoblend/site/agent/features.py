@@ -2,7 +2,8 @@
 
 import logging
 
-from protoblend.site.agent.columns import ColumnOptions, format_names, normalize_name
+from protoblend.runtime.csv_records import normalize_name
+from protoblend.site.agent.columns import ColumnOptions, format_names
 from protoblend.site.agent.rows import RowReader
 from protoblend.site.encoder import FeatureEncoder, create_encoder
 from protoblend.site.state.store import SiteStore

@@ -44,7 +44,7 @@ class RowProcessor:
             names = self._reader.feature_names
             self._reader.drop_text_columns()
             if text_names := sorted(set(names).difference(self._reader.feature_names)):
-                _logger.info("ignoring the column %s, which holds text", format_names(text_names))
+                _logger.info("ignoring the column %s, without numbers", format_names(text_names))
                 self._site.select_features(list(map(names.index, self._reader.feature_names)))
 
     def process_rows(self, rows: Sequence[Row]) -> list[str]:

@@ -1,10 +1,8 @@
-"""Reads rows of features from CSV, one line at a time, so that an invalid line affects no other."""
+"""Reads rows of features from CSV, as they arrive. An invalid row affects no other."""
 
 import collections
 import contextlib
-import csv
 import logging
-import math
 import struct
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple, TextIO
@@ -13,21 +11,26 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.protocol.limits import CLASS_COUNT
-from protoblend.site.agent.columns import ColumnOptions, Header, normalize_name
+from protoblend.runtime.csv_records import (
+    DELIMITERS,
+    MAX_RECORD_LENGTH,
+    Record,
+    RecordReader,
+    normalize_name,
+    split_cells,
+)
+from protoblend.site.agent.cells import is_missing, is_number, parse_label, parse_number
+from protoblend.site.agent.columns import ColumnOptions, ColumnTypes, Header, format_names
 from protoblend.site.agent.times import TimeParser
+from protoblend.site.encoder import MAX_FEATURE_COUNT
 
-MAX_LINE_LENGTH = 1 << 20
-_DELIMITERS = ",;\t|"
-_BLANK_CHARACTERS = _DELIMITERS + ' "\r\n\0\x1a'
 _MAX_FEATURE_VALUE = float(np.finfo(np.float32).max)
 # After this many lines of numbers, the input evidently has no header.
 _MAX_ROWS_BEFORE_HEADER = 20
-# A column is text if this many first rows hold no number in it. One row may just be garbled.
-_TEXT_ROW_COUNT = 3
-_MAX_LOOKAHEAD_LINE_COUNT = 32
-# How R, spreadsheets and databases write an absent label.
-_ABSENT_LABELS = frozenset(["", "na", "n/a", "nan", "null", "none", "-"])
+# How far to read ahead for the first value of a column. On a pipe, the first counts wait for it.
+_MAX_LOOKAHEAD_LENGTH = 16 << 20
+_MAX_PIPE_LOOKAHEAD_ROW_COUNT = 1000
+_LOOKAHEAD_WARNING_ROW_COUNT = 4
 _NUMBERS_DECODER = msgspec.json.Decoder(list[float])
 
 _logger = logging.getLogger("protoblend.site")
@@ -47,12 +50,17 @@ class Row(NamedTuple):
 
 class InvalidRow(NamedTuple):
     message: str
+    # Whether the row only lacks values and precedes its site's first complete row, as it does
+    # while the window of a rolling feature fills.
+    is_warm_up: bool = False
 
 
-class _Line(NamedTuple):
-    number: int
-    # None if the line is longer than `MAX_LINE_LENGTH`.
-    text: str | None
+class _MissingValueError(ValueError):
+    """Every feature of the row is either valid or missing."""
+
+    def __init__(self, message: str, site: str | None) -> None:
+        super().__init__(message)
+        self.site = site
 
 
 class RowReader:
@@ -67,10 +75,13 @@ class RowReader:
         self, stream: TextIO, options: ColumnOptions | None = None, *, reads_ahead: bool = True
     ) -> None:
         self._options = options = options or ColumnOptions()
+        self._label_name = normalize_name(options.label)
         self.is_file = stream.seekable()
-        self._lines = _read_lines(stream)
-        self._peeked_lines = collections.deque[_Line]()
-        self._delimiter = ","
+        self._records = RecordReader(stream, isolates_rows=True)
+        self._error_count = 0
+        # By site. A site leaves the second with its first complete row.
+        self._warm_sites: set[str | None] = set()
+        self._warm_up_counts = collections.Counter[str | None]()
         self.header = self._find_header()
         self._has_valid_header = True
         names = options.features or [self.header.names[i] for i in self.header.candidate_indices]
@@ -80,10 +91,19 @@ class RowReader:
         time_name = "".join(self.header.names[index] for index in self.header.time_indices[-1:])
         self._time_parser = TimeParser(time_name, options.time_format)
 
+    @property
+    def invalid_row_count(self) -> int:
+        """Rows of a warm-up count only until it ends."""
+        return self._error_count + self._warm_up_counts.total()
+
     def select_features(self, names: Sequence[str]) -> None:
         """Read the columns `names` as features from the next row on."""
         if not names:
             raise ValueError("the header names no numeric feature column")
+        if len(names) > MAX_FEATURE_COUNT:
+            raise ValueError(
+                f"the header names {len(names):,} features; the limit is {MAX_FEATURE_COUNT:,}"
+            )
         self._feature_indices = indices = self.header.get_indices(names)
         self._feature_offsets = np.array(indices) - min(indices)
         is_adjacent = self._feature_offsets.max() < len(indices)
@@ -91,64 +111,112 @@ class RowReader:
         self.feature_names = list(names)
 
     def drop_text_columns(self) -> None:
-        """Remove the features that hold no number in the first rows, which it may wait for."""
-        if not self._options.features:
-            self.select_features([self.header.names[i] for i in self._find_numeric_columns()])
+        """Remove the features that hold text or nothing. Waits for as many rows as that takes."""
+        if self._options.features:
+            return
+        types = ColumnTypes(self._feature_indices)
+        records, length = list[Record](), 0
+        for record in self._records:
+            records.append(record)
+            length += len(record.text)
+            if not self._is_comment(record.text):
+                with contextlib.suppress(ValueError):
+                    types.add_row(self._records.split_row(record.text))
+            is_late = not self.is_file and len(records) == _MAX_PIPE_LOOKAHEAD_ROW_COUNT
+            if not types.undecided_indices or is_late or length > _MAX_LOOKAHEAD_LENGTH:
+                break
+            if not self.is_file and len(records) == _LOOKAHEAD_WARNING_ROW_COUNT:
+                _logger.warning(
+                    "waiting for a value in the column %s; if it is no feature, pass "
+                    "--ignore-column",
+                    self._format_columns(types.undecided_indices),
+                )
+        self._records.unread_records(records)
+        indices = types.list_numeric_indices()
+        if empty_indices := sorted(set(types.undecided_indices).difference(indices)):
+            _logger.warning(
+                "ignoring the column %s, which has no numbers in the first %d rows",
+                self._format_columns(empty_indices),
+                len(records),
+            )
+        self.select_features([self.header.names[index] for index in indices])
 
     def __iter__(self) -> Iterator[Row | InvalidRow]:
         row_number = 0
-        while line := self._read_line():
-            text = line.text or ""
-            if text.startswith("#"):
+        for line_number, text in self._records:
+            if self._is_comment(text):
                 self._replace_header(text.lstrip("# "), is_comment=True)
                 continue
             try:
-                row = self._parse_row(row_number + 1, line.text)
+                row = self._parse_row(row_number + 1, text)
             except ValueError as error:
                 if not self._replace_header(text, is_comment=False):
                     row_number += 1
-                    yield InvalidRow(f"line {line.number}: {error}")
+                    yield self._reject_row(line_number, error)
             else:
                 row_number += 1
+                self._warm_sites.add(row.site)
+                self._warm_up_counts.pop(row.site, None)
                 yield row
 
-    def _read_line(self) -> _Line | None:
-        return self._peeked_lines.popleft() if self._peeked_lines else next(self._lines, None)
+    def _reject_row(self, line_number: int, error: ValueError) -> InvalidRow:
+        message = f"line {line_number}: {error}"
+        if isinstance(error, _MissingValueError) and error.site not in self._warm_sites:
+            self._warm_up_counts[error.site] += 1
+            return InvalidRow(message, is_warm_up=True)
+        self._error_count += 1
+        return InvalidRow(message)
+
+    def _format_columns(self, indices: Sequence[int]) -> str:
+        return format_names([self.header.names[index] for index in indices])
+
+    def _is_comment(self, text: str) -> bool:
+        """If the first column holds names, one such as `#4 bus` starts a row."""
+        if not text.startswith("#"):
+            return False
+        header = self.header
+        if 0 in (header.label_index, *header.time_indices):
+            return True
+        first_cell, *cells = split_cells(text, self._records.delimiter)
+        is_name = 0 in (header.site_index, *header.tag_indices.values())
+        is_value = 0 in self._feature_indices and is_number(first_cell[1:])
+        return is_value or (text[1:2] == " " and not is_name) or not any(map(is_number, cells))
 
     def _find_header(self) -> Header:
         # NumPy's `savetxt` writes the header as a comment. A comment counts only if rows follow.
-        commented_header: list[str] | None = None
+        header_cells: list[str] | None = None
         first_text, row_count = None, 0
-        while row_count < _MAX_ROWS_BEFORE_HEADER and (line := self._read_line()):
-            text = line.text or ""
-            delimiter = max(_DELIMITERS, key=text.count)
-            cells = _split_line(text.lstrip("# "), delimiter) if delimiter in text else []
-            if self._is_header(cells):
-                self._delimiter = delimiter
-                if not text.startswith("#"):
-                    return Header(_split_line(text, delimiter), self._options)
-                commented_header = cells
-            elif sum(map(_is_number, cells)) > len(cells) / 2 and not text.startswith("#"):
-                if commented_header:
-                    self._peeked_lines.append(line)
-                    return Header(commented_header, self._options)
-                row_count += 1
-                _logger.warning("skipped line %d, which precedes the header", line.number)
-            elif cells and not row_count:
+        for record in self._records:
+            text, is_comment = record.text.lstrip("# "), record.text.startswith("#")
+            cells = split_cells(text, max(DELIMITERS, key=text.count))
+            number_count = sum(map(is_number, cells)) if len(cells) > 1 else 0
+            if len(cells) > 1 and (names := self._records.match_header(text, [self._label_name])):
+                header_cells = names
+                if not is_comment:
+                    break
+            elif header_cells and number_count and not is_comment:
+                self._records.unread_records([record])
+                break
+            elif number_count > len(cells) / 2 and not is_comment:
+                _logger.warning("skipped line %d, which precedes the header", record.line_number)
+                if (row_count := row_count + 1) == _MAX_ROWS_BEFORE_HEADER:
+                    break
+            elif len(cells) > 1 and not row_count:
                 first_text = text
+        if header_cells:
+            self._records.set_header(header_cells)
+            return Header(header_cells, self._options)
         found = f"; the last line of names was {first_text.strip()[:80]!r}" if first_text else ""
-        raise ValueError(
+        raise self._records.create_header_error(
             f"the input has no header that names the column {self._options.label!r} and the "
             f"features{found}. If the label column has another name, pass --label-column"
         )
 
-    def _is_header(self, cells: Sequence[str]) -> bool:
-        return normalize_name(self._options.label) in map(normalize_name, cells)
-
     def _replace_header(self, text: str, *, is_comment: bool) -> bool:
         """Return whether `text` is a header with every column in use, and adopt it if so."""
-        cells = _split_line(text, self._delimiter)
-        if not self._is_header(cells) or len(cells) < self.header.named_column_count:
+        cells = split_cells(text, self._records.delimiter)
+        is_header = self._label_name in map(normalize_name, cells)
+        if not is_header or len(cells) < self.header.named_column_count:
             return False
         try:
             header = Header(cells, self._options._replace(features=self.feature_names))
@@ -157,38 +225,12 @@ class RowReader:
             self._has_valid_header &= is_comment
             return False
         self.header, self._has_valid_header = header, True
+        self._records.set_header(cells)
+        self._warm_sites.clear()
         self.select_features(self.feature_names)
         return True
 
-    def _find_numeric_columns(self) -> list[int]:
-        """Read ahead only while some column has held no number."""
-        indices = self.header.get_indices(self.feature_names)
-        text_indices = set(indices)
-        lines: list[_Line] = []
-        row_count = 0
-        while text_indices and row_count < _TEXT_ROW_COUNT:
-            if len(lines) == _MAX_LOOKAHEAD_LINE_COUNT or not (line := self._read_line()):
-                break
-            lines.append(line)
-            with contextlib.suppress(ValueError):
-                cells = self._split_row(line.text or "")
-                # A line without any number, such as one of units, does not decide a column's type.
-                row_count += any(map(_is_number, cells))
-                text_indices = {index for index in text_indices if not _is_number(cells[index])}
-        self._peeked_lines.extendleft(reversed(lines))
-        return [index for index in indices if index not in text_indices or not row_count]
-
-    def _split_row(self, text: str) -> list[str]:
-        cells = _split_line(text, self._delimiter)
-        named_count = self.header.named_column_count
-        is_in_range = named_count <= len(cells) <= len(self.header.names)
-        if not is_in_range or "".join(cells[named_count:]).strip():
-            raise ValueError(f"{len(cells)} columns; the header has {named_count}")
-        return cells
-
-    def _parse_row(self, row_number: int, text: str | None) -> Row:
-        if text is None:
-            raise ValueError(f"more than {MAX_LINE_LENGTH} characters")
+    def _parse_row(self, row_number: int, text: str) -> Row:
         if not self._has_valid_header:
             raise ValueError("the latest header lacks a feature column")
         header = self.header
@@ -197,9 +239,9 @@ class RowReader:
         return Row(
             row_number,
             features,
-            self._parse_label(cells[header.label_index].strip()),
+            parse_label(cells[header.label_index], self._records.delimiter),
             self._time_parser.parse_time(time_text) if header.time_indices else None,
-            None if header.site_index is None else cells[header.site_index].strip(),
+            self._get_site(cells),
             tuple(
                 (name, value)
                 for name, i in header.tag_indices.items()
@@ -212,8 +254,10 @@ class RowReader:
 
         Returns the other cells and the features, or None unless the row is plain and valid.
         """
-        span, delimiter, column_count = self._feature_span, self._delimiter, len(self.header.names)
-        if span is None or '"' in text or column_count != self.header.named_column_count:
+        span, delimiter = self._feature_span, self._records.delimiter
+        column_count = len(self.header.names)
+        is_plain = '"' not in text and len(text) < MAX_RECORD_LENGTH
+        if span is None or not is_plain or column_count != self.header.named_column_count:
             return None
         *head, rest = text.split(delimiter, span.start)
         numbers, *tail = rest.rsplit(delimiter, column_count - span.stop)
@@ -230,56 +274,17 @@ class RowReader:
         return (head + len(span) * [""] + tail, features) if is_valid else None
 
     def _parse_any_row(self, text: str) -> tuple[list[str], NDArray[np.float64]]:
-        cells = self._split_row(text)
-        features = np.array([self._parse_number(cells[index]) for index in self._feature_indices])
-        if not np.abs(features).max() <= _MAX_FEATURE_VALUE:
-            index = int(np.argmin(np.abs(features) <= _MAX_FEATURE_VALUE))
-            name, text = self.feature_names[index], cells[self._feature_indices[index]].strip()
-            raise ValueError(f"{name[:40]} is {text[:40]!r}; expected a finite float32")
+        cells, delimiter = self._records.split_row(text), self._records.delimiter
+        texts = [cells[index] for index in self._feature_indices]
+        features = np.array([parse_number(text, delimiter) for text in texts])
+        if indices := np.flatnonzero(~(np.abs(features) <= _MAX_FEATURE_VALUE)).tolist():
+            index = min(indices, key=lambda index: is_missing(texts[index]))
+            name, text = self.feature_names[index], texts[index].strip()
+            message = f"{name[:40]} is {text[:40]!r}; expected a finite float32"
+            if is_missing(text):
+                raise _MissingValueError(message, self._get_site(cells))
+            raise ValueError(message)
         return cells, features
 
-    def _parse_number(self, text: str) -> float:
-        try:
-            # Spreadsheets that separate columns with semicolons write decimal commas.
-            return float(text.replace(",", ".") if self._delimiter == ";" else text)
-        except ValueError:
-            return math.nan
-
-    def _parse_label(self, text: str) -> int | None:
-        if text.casefold() in _ABSENT_LABELS:
-            return None
-        value = self._parse_number(text)
-        if value not in range(CLASS_COUNT):
-            raise ValueError(f"label is {text[:40]!r}; expected 0 to {CLASS_COUNT - 1}, or nothing")
-        return int(value)
-
-
-def _read_lines(stream: TextIO) -> Iterator[_Line]:
-    """Yield the lines that are not blank. Memory is bounded by `MAX_LINE_LENGTH`."""
-    line_number = 0
-    while text := stream.readline(MAX_LINE_LENGTH):
-        line_number += 1
-        if len(text) == MAX_LINE_LENGTH and not text.endswith("\n"):
-            yield _Line(line_number, None)
-            while text and not text.endswith("\n"):
-                text = stream.readline(MAX_LINE_LENGTH)
-        elif text.strip(_BLANK_CHARACTERS):
-            yield _Line(line_number, text.rstrip("\r\n"))
-
-
-def _split_line(text: str, delimiter: str) -> list[str]:
-    if '"' not in text:
-        return text.split(delimiter)
-    try:
-        return next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))
-    except csv.Error:
-        return [text]
-
-
-def _is_number(text: str) -> bool:
-    """Also true of a number that is ambiguous or not finite, which makes its row invalid."""
-    try:
-        float(text.replace(",", ""))
-    except ValueError:
-        return False
-    return True
+    def _get_site(self, cells: Sequence[str]) -> str | None:
+        return None if self.header.site_index is None else cells[self.header.site_index].strip()

@@ -37,12 +37,14 @@ def run_agent(
     site.start()
     print(processor.header, file=output, flush=True)
     processor.drop_text_columns()
-    invalid_row_count, next_save_time = 0, 0.0
+    next_save_time, is_warming_up = 0.0, False
     for batch in _read_batches(reader):
         for row in batch:
-            if isinstance(row, InvalidRow):
-                invalid_row_count += 1
+            if isinstance(row, InvalidRow) and not row.is_warm_up:
                 _logger.error("skipped %s", row.message)
+            elif isinstance(row, InvalidRow) and not is_warming_up:
+                _logger.warning("skipping rows until every feature has a value; %s", row.message)
+            is_warming_up = isinstance(row, InvalidRow) and row.is_warm_up
         lines = processor.process_rows([row for row in batch if isinstance(row, Row)])
         # A count is printed only after the labels before it are on disk.
         if processor.has_unsaved_samples and time.monotonic() >= next_save_time:
@@ -62,7 +64,7 @@ def run_agent(
         except StateError:
             if processor.has_unsaved_samples:
                 raise
-    return invalid_row_count + processor.invalid_row_count
+    return reader.invalid_row_count + processor.invalid_row_count
 
 
 def _send_last_upload(site: Site, *, wait_for_blend: bool) -> None:

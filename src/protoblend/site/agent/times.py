@@ -1,9 +1,12 @@
-"""Converts the text of a time column to Unix seconds."""
+"""Converts the text of a time column to Unix seconds, and finds times that cannot be right."""
 
 import contextlib
 import logging
 import re
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime, timedelta, tzinfo
+
+import numpy as np
+from numpy.typing import NDArray
 
 from protoblend.site.agent.columns import split_name
 
@@ -23,6 +26,11 @@ _MONTH_NAME_DATES = (
     re.compile(r"(?P<month>[A-Za-z]{3})[a-z]* (?P<day>\d\d?),? (?P<year>\d{4})"),
 )
 _CLOCK = re.compile(r"[T ,]+(\d\d?)(:[\d:.,]+) ?([AP]M)? ?(?:UTC|GMT)?(Z|[-+][\d:]+)?", re.I)
+# An outlier is this far from the other times, and at most this share of them are outliers.
+_OUTLIER_GAP_SECONDS = 6 * 3600
+_MAX_OUTLIER_SHARE = 0.01
+# With fewer times, none stands out.
+_MIN_ORDERED_COUNT, _MIN_ISOLATED_COUNT = 10, 20
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -30,31 +38,34 @@ _logger = logging.getLogger("protoblend.site")
 class TimeParser:
     """Parses the values of the column `name`, in `time_format` (of `strptime`) if it is given.
 
-    The format "excel" means a spreadsheet's day numbers. A time without an offset is UTC. A number
-    is in the unit that `name` ends with, or else in the largest of seconds, milliseconds,
-    microseconds and nanoseconds that gives a year before 5138.
+    The format "excel" means a spreadsheet's day numbers. A time without an offset is in
+    `time_zone`. A number is in the unit that `name` ends with, or else in the largest of seconds,
+    milliseconds, microseconds and nanoseconds that gives a year before 5138.
     """
 
-    def __init__(self, name: str, time_format: str | None = None) -> None:
+    def __init__(self, name: str, time_format: str | None = None, time_zone: tzinfo = UTC) -> None:
+        # Whether a time without an offset has been parsed.
+        self.has_used_time_zone = False
+        self._time_zone = time_zone
         self._name = name
         self._time_format = time_format
         self._units_per_second = _UNITS_PER_SECOND.get("".join(split_name(name)[-1:]))
-        # Decided by the first number, so that an uptime cannot turn into a date as it grows.
-        self._is_compact: bool | None = False if self._units_per_second else None
+        self._has_compact_time = False
+        self._last_number: float | None = None
 
     def parse_time(self, text: str) -> float:
         """Raises `ValueError` if `text` is no time, or an ambiguous one such as 01/02/2027."""
         try:
             if self._time_format == "excel":
                 days = float(text.replace(",", "."))
-                return float(round(_convert_time(_SPREADSHEET_EPOCH + timedelta(days))))
+                return float(round(self._convert_time(_SPREADSHEET_EPOCH + timedelta(days))))
             if self._time_format:
-                return _convert_time(datetime.strptime(text, self._time_format))
+                return self._convert_time(datetime.strptime(text, self._time_format))
             with contextlib.suppress(ValueError):
                 return self._parse_number(text.replace(",", "."))
             if text.isdecimal():
                 raise ValueError
-            return _convert_time(datetime.fromisoformat(_convert_to_iso(text)))
+            return self._convert_time(datetime.fromisoformat(_convert_to_iso(text)))
         except (ValueError, OverflowError):
             expected = (
                 f"the format {self._time_format!r}"
@@ -65,27 +76,61 @@ class TimeParser:
 
     def _parse_number(self, text: str) -> float:
         value = float(text)
-        if self._is_compact is None and _SPREADSHEET_DAYS[0] <= value < _SPREADSHEET_DAYS[1]:
+        is_first = self._last_number is None and not self._units_per_second
+        if is_first and _SPREADSHEET_DAYS[0] <= value < _SPREADSHEET_DAYS[1]:
             _logger.warning(
                 "reading %s %s as seconds; for spreadsheet days, pass --time-format excel",
                 self._name[:40],
                 text[:40],
             )
-        if self._is_compact is not False:
-            match = _COMPACT_TIME.fullmatch(text)
-            self._is_compact = self._is_compact or match is not None
-            if match:
-                year, month, day, hour, minute, second = match.groups("00")
-                iso_text = f"{year}-{month}-{day}T{hour}:{minute}:{second}"
-                return _convert_time(datetime.fromisoformat(iso_text))
+        # An uptime must not turn into a date as it grows.
+        is_continued = value / 2 < (self._last_number or 0) < 2 * value
+        match = None if self._units_per_second or is_continued else _COMPACT_TIME.fullmatch(text)
+        if match:
+            self._has_compact_time = True
+            year, month, day, hour, minute, second = match.groups("00")
+            iso_text = f"{year}-{month}-{day}T{hour}:{minute}:{second}"
+            return self._convert_time(datetime.fromisoformat(iso_text))
         for divisor in [self._units_per_second] if self._units_per_second else [1, 1e3, 1e6, 1e9]:
-            if abs(value / divisor) <= _MAX_UNIX_SECONDS and not self._is_compact:
+            if abs(value / divisor) <= _MAX_UNIX_SECONDS and not self._has_compact_time:
+                self._last_number = value
                 return value / divisor
         raise ValueError
 
+    def _convert_time(self, time: datetime) -> float:
+        self.has_used_time_zone |= time.tzinfo is None
+        return time.replace(tzinfo=time.tzinfo or self._time_zone).timestamp()
 
-def _convert_time(time: datetime) -> float:
-    return time.replace(tzinfo=time.tzinfo or UTC).timestamp()
+
+def format_time(seconds: float) -> str:
+    return f"{np.datetime64(round(seconds), 's')} UTC"
+
+
+def find_misplaced_times(times: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Mark the times that are hours from their position in otherwise sorted `times`."""
+    is_misplaced = np.zeros(len(times), bool)
+    if len(times) < _MIN_ORDERED_COUNT:
+        return is_misplaced
+    times = times if np.sign(np.diff(times)).sum() >= 0 else -times
+    previous, current, following = times[:-2], times[1:-1], times[2:]
+    distances = np.maximum(previous - current, current - following)
+    is_misplaced[1:-1] = (previous <= following) & (distances > _OUTLIER_GAP_SECONDS)
+    # A misplaced time is far from both of its neighbours, unlike the end of a run.
+    is_misplaced[1:-1] &= following - previous < _OUTLIER_GAP_SECONDS
+    return is_misplaced & _is_rare(np.diff(times) < 0)
+
+
+def find_isolated_times(times: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Mark the few times that are hours from all but a few others, in any order."""
+    order = np.argsort(times)
+    groups = np.empty(len(times), np.int64)
+    groups[order] = np.cumsum(np.diff(times[order], prepend=-np.inf) > _OUTLIER_GAP_SECONDS)
+    is_isolated = np.bincount(groups)[groups] <= 2
+    return np.asarray(is_isolated & (_is_rare(is_isolated) and len(times) >= _MIN_ISOLATED_COUNT))
+
+
+def _is_rare(flags: NDArray[np.bool_]) -> bool:
+    return bool(flags.sum() <= max(1, _MAX_OUTLIER_SHARE * len(flags)))
 
 
 def _convert_to_iso(text: str) -> str:

@@ -3,8 +3,9 @@ import io
 import numpy as np
 import pytest
 
+from protoblend.runtime.csv_records import MAX_RECORD_LENGTH
 from protoblend.site.agent.columns import ColumnOptions, find_counter_columns
-from protoblend.site.agent.rows import MAX_LINE_LENGTH, InvalidRow, RowReader
+from protoblend.site.agent.rows import InvalidRow, RowReader
 from protoblend.site.agent.times import TimeParser
 
 CLEAN_TEXT = "time,a,b,label\n60,0.5,-2,3\n120,1,4,\n"
@@ -34,7 +35,11 @@ def parse_rows(text, **options):
         "sep=,\n# label, time and features\nrst:0x1 (POWERON),boot:0x13\n" + CLEAN_TEXT,
         "# time,a,b,label\n60,0.5,-2,3\n# 90,7,7,7\n120,1,4,\n",
         "time,a,b,label\n60,0.5,-2,3\nb,label,a,time\n4,,1,120\n",
-        pytest.param(3 * MAX_LINE_LENGTH * "x" + "\n" + CLEAN_TEXT, id="long-line"),
+        'time,a,b,label,"the\nweather"\n60,0.5,-2,3,"wet,\n\n# ""cold""\n"\n120,1,4,,dry\n',
+        "device,time,a,b,label\n#4 bus,60,0.5,-2,3\n# x,90,7,7,7\n#end, ok\n#4 bus,120,1,4,\n",
+        "bus,time,a,b,label\n#4 bus,60,0.5,-2,3\n#4 bus,120,1,4,\n",
+        "time,a,spare,b,label\n60,0.5,,\N{MINUS SIGN}2,3\n120,1,,4,\n",
+        pytest.param(3 * MAX_RECORD_LENGTH * "x" + "\n" + CLEAN_TEXT, id="long-line"),
     ],
 )
 def test_spellings_of_one_file_give_the_same_rows(text):
@@ -63,15 +68,42 @@ def test_features_with_words_of_identifiers_stay_features():
         ("1,1,1e39,0", "b is '1e39'; expected a finite float32"),
         ("1,1,2", "3 columns; the header has 4"),
         ('1,"1,2,0', "2 columns; the header has 4"),
+        ('1,1,2,"0', "a quoted cell has no closing quote"),
         ("1,1,2,0,", "5 columns; the header has 4"),
         ("1,1,2,01/02/2027", "time is '01/02/2027'; expected Unix time or a date that starts"),
-        pytest.param(2 * MAX_LINE_LENGTH * "1", "more than 1048576 characters", id="long-line"),
+        pytest.param(2 * MAX_RECORD_LENGTH * "1", "more than 1048576 characters", id="long-line"),
     ],
 )
 def test_invalid_row_names_its_line_and_spares_the_next(line, message):
     invalid_row, next_row = parse_rows(f"label,a,b,time\n\n{line}\n4,1,2,0\n")
     assert invalid_row.message.startswith(f"line 3: {message}")
     assert next_row == (2, [1, 2], 4, 0)
+
+
+@pytest.mark.parametrize("empty_value", ["", "NA", "nan", "#N/A"])
+@pytest.mark.parametrize("window_length", [2, 5, 300])
+def test_rolling_feature_stays_a_feature(empty_value, window_length):
+    text = "label,a,mean\n" + window_length * f"1,2,{empty_value}\n" + 4 * "1,2,3\n"
+    reader = RowReader(io.StringIO(text + f"1,2,{empty_value}\n"))
+    rows = list(reader)
+    assert all(row.is_warm_up for row in rows[:window_length])
+    assert [row.features.tolist() for row in rows[window_length:-1]] == 4 * [[2, 3]]
+    assert (rows[-1].is_warm_up, reader.invalid_row_count) == (False, 1)
+
+
+def test_occasional_number_in_an_empty_column_makes_no_feature():
+    text = "label,a,battery\n" + 3 * (9 * "1,2,\n" + "1,2,80\n")
+    assert [row[1] for row in parse_rows(text)] == 30 * [[2]]
+
+
+def test_warm_up_that_never_ends_is_invalid():
+    reader = RowReader(io.StringIO("label,a,b\n" + 5 * "1,2,nan\n"))
+    assert len(list(reader)) == reader.invalid_row_count == 5
+
+
+def test_padded_row_that_lost_a_cell_is_invalid():
+    rows = parse_rows("a,b,label,\n1,2,3,\n1,3,\n")
+    assert rows[1].message == "line 3: 3 columns; the header has 4"
 
 
 def test_rows_under_a_header_with_other_features_are_invalid():
@@ -87,8 +119,16 @@ def test_rows_under_a_header_with_other_features_are_invalid():
         ("people,a\n1,2\n", "'people,a'. If the label column has another name"),
         ("label,time\n", "no numeric feature"),
         ("label,a,A\n", "repeats 'a'"),
+        (
+            CLEAN_TEXT.encode("utf-16").decode(errors="replace"),
+            "UTF-16; save the file as CSV UTF-8",
+        ),
+        (
+            "label," + ",".join(f"f{n}" for n in range(51_200)),
+            "51,200 features; the limit is 16,384",
+        ),
     ],
-    ids=["empty", "numbers", "label", "features", "repeated"],
+    ids=["empty", "numbers", "label", "features", "repeated", "utf-16", "wide"],
 )
 def test_invalid_header_is_refused(text, message):
     with pytest.raises(ValueError, match=message):
@@ -127,6 +167,11 @@ def test_spreadsheet_day_number_needs_its_format(caplog):
 def test_uptime_never_turns_into_a_date():
     parser = TimeParser("time")
     assert [parser.parse_time(text) for text in ("20270099", "20270101")] == [20270099, 20270101]
+
+
+def test_wrong_first_time_does_not_decide_the_format():
+    parser = TimeParser("time")
+    assert [parser.parse_time(text) for text in ("0", "20270108132500")] == [0, 1799414700]
 
 
 def test_counters_are_found_by_their_values():

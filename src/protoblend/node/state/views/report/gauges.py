@@ -11,6 +11,7 @@ from prometheus_client.registry import Collector
 
 from protoblend.commit_log.outcomes import CohortKey, OutcomeHistory, Tally, merge_periods
 from protoblend.replication.follower import LogFollower
+from protoblend.runtime.text import escape_text
 
 
 class OutcomeCollector(Collector):
@@ -79,6 +80,4 @@ def _build_families(
 
 def _escape_label(tag: str) -> str:
     """Escape backslashes too, so that distinct tags never become one series."""
-    return "".join(
-        c if c.isprintable() and c != "\\" else c.encode("unicode_escape").decode() for c in tag
-    )
+    return escape_text(tag.replace("\\", "\\\\"))
