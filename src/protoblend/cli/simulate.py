@@ -10,7 +10,7 @@ from protoblend.cli.output import print_json, print_notice
 from protoblend.cli.simulation_output import print_report
 
 if TYPE_CHECKING:
-    from protoblend.simulation.history.report import Report
+    from protoblend.simulation.history.report import HistoryReport
 
 
 def simulate_sites(
@@ -151,6 +151,6 @@ def check_history(
     _exit_with_report(check_against_cluster(histories, load_cluster(cluster), outages), json_output)
 
 
-def _exit_with_report(report: "Report", json_output: bool) -> None:
+def _exit_with_report(report: "HistoryReport", json_output: bool) -> None:
     (print_json if json_output else print_report)(report)
     raise typer.Exit(0 if report.passed else 1)

@@ -5,12 +5,12 @@ from typing import TYPE_CHECKING
 from protoblend.cli.output import format_count, print_line, print_table
 
 if TYPE_CHECKING:
-    from protoblend.simulation.history.report import Latency, Report
+    from protoblend.simulation.history.report import HistoryReport, Latency
 
 _LATENCY_HEADERS = ("P50 (S)", "P99 (S)", "MAX (S)")
 
 
-def print_report(report: "Report") -> None:
+def print_report(report: "HistoryReport") -> None:
     print_table(
         ("ROUND", "STRATEGY", "SITES", "RECEIPTS", "BLENDS CHECKED", *_LATENCY_HEADERS),
         [
@@ -43,7 +43,7 @@ def print_report(report: "Report") -> None:
     print_verdict(report)
 
 
-def print_counting_errors(report: "Report") -> None:
+def print_counting_errors(report: "HistoryReport") -> None:
     if not report.counting_errors:
         return
     has_fedapa = report.counting_errors[-1].with_fedapa is not None
@@ -65,7 +65,7 @@ def print_counting_errors(report: "Report") -> None:
     )
 
 
-def print_latencies(report: "Report") -> None:
+def print_latencies(report: "HistoryReport") -> None:
     latencies = {
         "upload to receipt": report.acknowledgement,
         "reconnect to blend": report.reconnect_to_blend,
@@ -79,7 +79,7 @@ def print_latencies(report: "Report") -> None:
     )
 
 
-def print_verdict(report: "Report") -> None:
+def print_verdict(report: "HistoryReport") -> None:
     for fault in report.faults:
         print_line(f"Fault: {fault}.")
     if unrecorded_count := max((row.unrecorded_site_count for row in report.rounds), default=0):

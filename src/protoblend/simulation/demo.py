@@ -11,14 +11,16 @@ import uvloop
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.aggregation import verify_golden_digest
 from protoblend.runtime.cpus import get_cpu_count
-from protoblend.simulation.history.report import Report
+from protoblend.simulation.history.report import HistoryReport
 from protoblend.simulation.load.coordinator import ProgressReporter
 from protoblend.simulation.load.options import NodeFault, SimulationOptions
 from protoblend.simulation.load.simulation import Simulation
 from protoblend.simulation.round_interval import set_short_interval
 
 
-def run_demo_fleet(site_count: int, round_count: int, report_progress: ProgressReporter) -> Report:
+def run_demo_fleet(
+    site_count: int, round_count: int, report_progress: ProgressReporter
+) -> HistoryReport:
     """Run the demo. The first round uses FedAPA, and the others the default strategy.
 
     Every process and file is gone on return, also after Ctrl-C or SIGTERM. Only the history of

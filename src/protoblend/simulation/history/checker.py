@@ -18,8 +18,8 @@ from protoblend.simulation.history import delivery_rules, round_rules
 from protoblend.simulation.history.files import History, HistoryError, read_manifest
 from protoblend.simulation.history.records import Header
 from protoblend.simulation.history.report import (
+    HistoryReport,
     Measurements,
-    Report,
     RoundReport,
     summarize_counting_errors,
     summarize_driver,
@@ -42,7 +42,7 @@ def check_histories(
     directories: Sequence[Path],
     fetch_uploads: UploadFetcher | None = None,
     outages: Sequence[tuple[float, float]] = (),
-) -> Report:
+) -> HistoryReport:
     """Check the histories of drivers that ran disjoint sites against one cluster.
 
     `fetch_uploads` is needed only if sites that no history recorded took part in the same rounds.
@@ -98,7 +98,7 @@ class _Checker:
                 )
                 self._log.add_findings(delivery_rules.check_deadlines(site, timeline, header))
                 self._measurements.add_site(site, timeline, header)
-                round_rules.collect_evidence(site, self._evidence)
+                round_rules.collect_evidence(site, timeline, self._evidence)
         if timeline.get_open_round(header.finished_at) <= header.last_round:
             self._add_inconclusive(f"round {header.last_round} never closed")
 
@@ -127,10 +127,10 @@ class _Checker:
                 self._log.add_findings(findings)
         return reports
 
-    def build_report(self, rounds: list[RoundReport]) -> Report:
+    def build_report(self, rounds: list[RoundReport]) -> HistoryReport:
         measurements = self._measurements
         processes = [process for header in self._headers for process in header.processes]
-        return Report(
+        return HistoryReport(
             passed=not self._log.counts,
             scenario=self._headers[0].scenario,
             site_count=len(self._site_ids),
@@ -158,6 +158,7 @@ class _Checker:
         digests = round_rules.select_effective_digests(manifest, evidence, self._site_ids)
         self._log.add_findings(round_rules.check_manifest(manifest, evidence, self._site_ids))
         self._log.add_findings(round_rules.check_input_digests(round_number, digests, evidence))
+        self._log.add_findings(round_rules.check_recipients(round_number, digests, evidence))
 
         unrecorded_sites = [site_id for site_id in digests if site_id not in self._site_ids]
         copies = {}

@@ -9,7 +9,7 @@ from protoblend.protocol.rounds import RoundSettings
 from protoblend.simulation.history.records import MALFORMED_ANSWER, Header
 from protoblend.simulation.history.site_history import SiteHistory
 from protoblend.simulation.history.timeline import Timeline
-from protoblend.simulation.history.upload_rules import may_have_expired
+from protoblend.simulation.history.upload_rules import find_unanswered_uploads, may_have_expired
 from protoblend.simulation.history.violations import BLEND_DEADLINE_SECONDS, Finding, Rule
 
 # A driver sends only valid, authorized requests.
@@ -52,7 +52,7 @@ def check_versions(
             if version < expected:
                 detail = f"version is {version} and round {expected} was closed"
                 findings.append((Rule.STALE_BLEND, detail))
-            if not findings and version not in site.effective_digests:
+            if not findings and not _may_have_joined(site, version, timeline):
                 findings.append((Rule.WRONG_BLEND, f"the site has no receipt in round {version}"))
         elif exchange.status in (204, 404) and expected > exchange.round:
             findings.append((Rule.STALE_BLEND, f"the site took part in closed round {expected}"))
@@ -67,6 +67,12 @@ def check_versions(
         if later.round < earlier.round:
             detail = f"the client returned version {later.round} after version {earlier.round}"
             yield Rule.VERSION_REGRESSION, f"site {site.site_id}: {detail}"
+
+
+def _may_have_joined(site: SiteHistory, round_number: int, timeline: Timeline) -> bool:
+    return round_number in site.effective_digests or any(
+        key[0] == round_number for key, _ in find_unanswered_uploads(site, timeline)
+    )
 
 
 def check_deadlines(site: SiteHistory, timeline: Timeline, header: Header) -> Iterator[Finding]:

@@ -46,7 +46,7 @@ class DriverReport(msgspec.Struct):
     loop_lag_max_seconds: float
 
 
-class Report(msgspec.Struct, kw_only=True):
+class HistoryReport(msgspec.Struct, kw_only=True):
     passed: bool
     scenario: str
     site_count: int

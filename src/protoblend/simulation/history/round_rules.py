@@ -3,6 +3,7 @@
 import itertools
 import multiprocessing
 import random
+import sys
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -22,6 +23,8 @@ from protoblend.runtime.cpus import get_cpu_count
 from protoblend.simulation.history.files import HistoryError, HistoryPart
 from protoblend.simulation.history.records import PayloadLocation
 from protoblend.simulation.history.site_history import SiteHistory
+from protoblend.simulation.history.timeline import Timeline
+from protoblend.simulation.history.upload_rules import find_unanswered_uploads
 from protoblend.simulation.history.violations import Finding, Rule
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
 
@@ -39,6 +42,8 @@ class RoundEvidence:
     """What clients saw of one round."""
 
     receipts: dict[tuple[str, int], bytes] = field(default_factory=dict)
+    # ((site_id, sequence), digest) of each upload that may be committed without a receipt.
+    unanswered: set[tuple[tuple[str, int], bytes]] = field(default_factory=set)
     blends: set[ReceivedBlend] = field(default_factory=set)
     # One site that received each distinct `input_digest`.
     input_digests: dict[bytes, str] = field(default_factory=dict)
@@ -54,7 +59,11 @@ class Recomputation:
     blends: list[ReceivedBlend]
 
 
-def collect_evidence(site: SiteHistory, rounds: defaultdict[int, RoundEvidence]) -> None:
+def collect_evidence(
+    site: SiteHistory, timeline: Timeline, rounds: defaultdict[int, RoundEvidence]
+) -> None:
+    for (round_number, sequence), digest in find_unanswered_uploads(site, timeline):
+        rounds[round_number].unanswered.add(((site.site_id, sequence), digest))
     for (round_number, sequence), exchange in site.acknowledgements.items():
         rounds[round_number].receipts[site.site_id, sequence] = exchange.answer_digest
     for exchange in site.exchanges:
@@ -62,35 +71,55 @@ def collect_evidence(site: SiteHistory, rounds: defaultdict[int, RoundEvidence])
             evidence = rounds[exchange.answer_round]
             evidence.input_digests.setdefault(exchange.input_digest, site.site_id)
             evidence.blends.add(
-                (site.site_id, exchange.is_json, exchange.answer_digest, exchange.node_url)
+                (
+                    site.site_id,
+                    exchange.is_json,
+                    exchange.answer_digest,
+                    sys.intern(exchange.node_url),
+                )
             )
 
 
 def check_manifest(
     manifest: Manifest, evidence: RoundEvidence, recorded_sites: set[str]
 ) -> Iterator[Finding]:
-    """Check that the manifest lists exactly the receipts that the recorded sites hold."""
+    """Check that the manifest lists every receipt, and besides only unanswered uploads."""
     keys = zip(manifest.site_ids, manifest.sequences, strict=True)
     listed = dict(zip(keys, manifest.get_all_digests(), strict=True))
     subject = f"the manifest of round {manifest.record.round}"
     for (site_id, sequence), _ in sorted(evidence.receipts.items() - listed.items()):
         yield Rule.LOST_UPLOAD, f"{subject} lacks acknowledged sequence {sequence} of {site_id}"
     for site_id, sequence in sorted(listed.keys() - evidence.receipts.keys()):
-        if site_id in recorded_sites:
-            detail = f"lists sequence {sequence} of {site_id}, for which the site has no receipt"
+        key = site_id, sequence
+        if site_id in recorded_sites and (key, listed[key]) not in evidence.unanswered:
+            detail = f"lists sequence {sequence} of {site_id}, which was not sent or was refused"
             yield Rule.PHANTOM_UPLOAD, f"{subject} {detail}"
 
 
 def select_effective_digests(
     manifest: Manifest, evidence: RoundEvidence, recorded_sites: set[str]
 ) -> dict[str, bytes]:
-    """Return each site's effective digest. Only unrecorded sites are taken from the manifest."""
+    """Return each site's effective digest. The manifest decides only what no client was told."""
     digests = {
         site_id: digest
         for site_id, digest in manifest.get_effective_digests().items()
         if site_id not in recorded_sites
     }
-    return digests | {site_id: digest for (site_id, _), digest in sorted(evidence.receipts.items())}
+    receipts = evidence.receipts | {
+        (site_id, sequence): digest
+        for (site_id, sequence), digest in evidence.unanswered
+        if manifest.get_site_receipts(site_id).get(sequence) == digest
+    }
+    return digests | {site_id: digest for (site_id, _), digest in sorted(receipts.items())}
+
+
+def check_recipients(
+    round_number: int, effective_digests: dict[str, bytes], evidence: RoundEvidence
+) -> Iterator[Finding]:
+    for site_id, _, _, node_url in evidence.blends:
+        if site_id not in effective_digests:
+            detail = f"{node_url} served a blend of round {round_number}, in which it has no upload"
+            yield Rule.WRONG_BLEND, f"site {site_id}: {detail}"
 
 
 def check_input_digests(

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.rounds import RoundSettings
-from protoblend.simulation.history.records import Exchange
+from protoblend.simulation.history.records import NO_ANSWER, Exchange
 from protoblend.simulation.history.site_history import Key, SiteHistory
 from protoblend.simulation.history.timeline import Timeline
 from protoblend.simulation.history.violations import Finding, Rule
@@ -76,6 +76,30 @@ def _check_refusal(
             exchange.round, settings.receipt_retention_rounds, timeline
         ):
             yield Rule.LOST_UPLOAD, f"retention is {settings.receipt_retention_rounds} rounds"
+
+
+def find_unanswered_uploads(site: SiteHistory, timeline: Timeline) -> set[tuple[Key, bytes]]:
+    """Return (key, digest) of each upload without a receipt that the cluster may have committed.
+
+    Its request got no answer or a server error, was sent before its round was known to be closed,
+    and no final answer denies it.
+    """
+    keys = site.first_send_times.keys() - site.acknowledgements.keys()
+    uploads, denied_uploads, denied_keys = set(), set(), set()
+    for exchange in site.exchanges if keys else ():
+        if exchange.kind not in ("upload", "receipt") or exchange.key not in keys:
+            continue
+        is_closed = timeline.get_open_round(exchange.started_at) > exchange.round
+        is_unanswered = exchange.status == NO_ANSWER or exchange.status >= 500
+        if exchange.code == ErrorCode.ROUND_CLOSED or (
+            exchange.code == ErrorCode.RECEIPT_NOT_FOUND and is_closed
+        ):
+            denied_keys.add(exchange.key)
+        elif exchange.code == ErrorCode.SEQUENCE_CONFLICT:
+            denied_uploads.add((exchange.key, exchange.upload_digest))
+        elif exchange.kind == "upload" and is_unanswered and not is_closed:
+            uploads.add((exchange.key, exchange.upload_digest))
+    return {(key, digest) for key, digest in uploads - denied_uploads if key not in denied_keys}
 
 
 def may_have_expired(round_number: int, retention_rounds: int, timeline: Timeline) -> bool:

@@ -23,7 +23,7 @@ from protoblend.config.cluster import Cluster, load_cluster
 from protoblend.protocol.uploads import Upload
 from protoblend.simulation.history.checker import check_histories
 from protoblend.simulation.history.files import History
-from protoblend.simulation.history.report import Report
+from protoblend.simulation.history.report import HistoryReport
 from protoblend.simulation.load.coordinator import Coordinator, ProgressReporter
 from protoblend.simulation.load.options import SimulationOptions
 
@@ -39,7 +39,7 @@ class Simulation:
         self._report_progress = report_progress
         self._coordinator = Coordinator(options, self.cluster, report_progress)
 
-    async def run(self) -> Report:
+    async def run(self) -> HistoryReport:
         """Record a history and check it."""
         directory = self.options.history_directory or Path(
             tempfile.mkdtemp(prefix="protoblend-history-")
@@ -88,7 +88,7 @@ class Simulation:
 
 def check_against_cluster(
     directories: Sequence[Path], cluster: Cluster, outages: Sequence[tuple[float, float]] = ()
-) -> Report:
+) -> HistoryReport:
     """Check histories. `cluster` is asked only for the uploads of sites that none recorded."""
 
     async def fetch_uploads(round_number: int, site_ids: list[str]) -> dict[str, Upload]:

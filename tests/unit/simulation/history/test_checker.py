@@ -356,6 +356,55 @@ def test_permitted_behavior_passes(builder, tmp_path, behavior):
     assert check_histories([builder.write(tmp_path)]).violations == []
 
 
+def lose_receipt(builder):
+    """The first site's upload of round 1 is committed after its request and a lookup have ended."""
+    digest = builder.get_digest(1)
+    builder.batch.exchanges.remove(builder.find("upload", 1))
+    builder.add_refusal("receipt", 112, 404, "receipt_not_found")
+    builder.add_refusal("upload", 110, NO_ANSWER, "timeout", digest=digest)
+    return builder.batch.exchanges[-1]
+
+
+def test_unanswered_upload_may_be_committed(builder, tmp_path):
+    lose_receipt(builder)
+
+    report = check_histories([builder.write(tmp_path)])
+
+    assert report.violations == []
+    assert [row.checked_blend_count for row in report.rounds] == [6, 6]
+
+
+DENIALS = {
+    "other content was sent": lambda h, upload: setattr(upload, "upload_digest", OTHER_DIGEST),
+    "it was refused": lambda h, upload: setattr(upload, "status", 429),
+    "it was sent after the close": lambda h, upload: setattr(upload, "started_at", 250),
+    "a resend was too late": lambda h, upload: h.add_refusal("upload", 250, 410, "round_closed"),
+    "a resend conflicted": lambda h, upload: h.add_refusal(
+        "upload", 120, 409, "sequence_conflict", digest=upload.upload_digest
+    ),
+    "a lookup after the close found nothing": lambda h, upload: h.add_refusal(
+        "receipt", 250, 404, "receipt_not_found"
+    ),
+}
+
+
+@pytest.mark.parametrize("denial", DENIALS)
+def test_listed_upload_without_a_receipt_is_a_phantom_if(builder, tmp_path, denial):
+    DENIALS[denial](builder, lose_receipt(builder))
+
+    assert Rule.PHANTOM_UPLOAD in check_histories([builder.write(tmp_path)]).violation_counts
+
+
+def test_unanswered_upload_that_is_not_listed_gets_no_blend(builder, tmp_path):
+    lose_receipt(builder)
+    digests = builder.manifests[0].digests[32:]
+    builder.change_manifest(site_ids=SITE_IDS[1:], sequences=[1] * 5, digests=digests)
+
+    violations = check_histories([builder.write(tmp_path)]).violations
+
+    assert any("in which it has no upload" in violation.detail for violation in violations)
+
+
 def test_unrecorded_site_is_recomputed_from_the_fetched_copy(builder, tmp_path):
     builder.batch.exchanges = [e for e in builder.batch.exchanges if e.site_id != SITE_IDS[2]]
     builder.batch.operations = [o for o in builder.batch.operations if o.site_id != SITE_IDS[2]]
