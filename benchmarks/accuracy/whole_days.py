@@ -18,8 +18,8 @@ from benchmarks.accuracy.results import format_table
 from protoblend.aggregation import verify_golden_digest
 from protoblend.evaluation import run_evaluation
 from protoblend.evaluation.parallel import map_batches
-from protoblend.evaluation.runner import get_core_count
 from protoblend.evaluation.sources import MemoryFleet
+from protoblend.runtime.cpus import get_cpu_count
 from protoblend.simulation.fleets.schedules import ROWS_PER_HOUR, SCHEDULES
 
 MAIN_SCHEDULES = ("shop", "classroom", "hotel", "bus", "full")
@@ -169,7 +169,7 @@ def main() -> None:
     parser.add_argument("--rows-per-hour", type=int, default=ROWS_PER_HOUR)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--json", type=Path, help="write each site's figures to this file")
-    parser.add_argument("--processes", type=int, default=get_core_count())
+    parser.add_argument("--processes", type=int, default=get_cpu_count())
     options = parser.parse_args()
     if options.wical is None and day_fleets.RECORDED_SOURCE in options.sources:
         parser.error(f"the source {day_fleets.RECORDED_SOURCE} needs --wical")
