@@ -95,6 +95,7 @@ def test_a_successful_response_conforms(api, schema, name):
     values = {"site_id": SITE_ID, "round": round_number, "sequence": 0, "category": "silent"}
     bodies = {
         "put_upload": create_upload_body(),
+        "define_space": {"space": "a", "subject": "encoder", "value": "b"},
         "update_settings": {"strategy": "peer"},
         "add_operator": {"name": "analyst", "role": "viewer"},
         "delete_sites": {"site_ids": [api.enroll_site()]},

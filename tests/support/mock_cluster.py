@@ -21,6 +21,7 @@ from protoblend.protocol.messages import (
     CurrentRound,
     Receipt,
 )
+from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import compute_upload_digest, decode_upload, encode_canonical
 
 SITE_ID = "bus-17"
@@ -74,6 +75,7 @@ class MockNode:
         application.router.add_put(upload_path, self.cluster.put_upload)
         application.router.add_get(upload_path, self.cluster.get_receipt)
         application.router.add_get("/v1/sites/{site_id}/blend", self.cluster.get_blend)
+        application.router.add_put("/v1/sites/{id}/space-definition", self.cluster.define_space)
         self._runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.01)
         await self._runner.setup()
         await web.TCPSite(self._runner, "127.0.0.1", 0, ssl_context=context).start()
@@ -111,6 +113,8 @@ class MockCluster:
         # By (round, sequence).
         self.uploads = {}
         self.bodies = []
+        # None for a cluster that lacks the route.
+        self.space_definitions = {}
         self.expected_blend_seconds = 0.0
         self.extra_round_headers = {}
         self._closed = asyncio.Event()
@@ -159,6 +163,12 @@ class MockCluster:
         owners = ", ".join(node.url for node in self.owners)
         headers = {OWNERS_HEADER: owners} | self.extra_round_headers
         return build_message_response(current, headers=headers, request=request)
+
+    async def define_space(self, request):
+        if self.space_definitions is None:
+            return build_problem_response(ErrorCode.NOT_FOUND)
+        proposal = msgspec.msgpack.decode(await request.read(), type=SpaceDefinition)
+        return build_message_response(self.space_definitions.setdefault(proposal.key, proposal))
 
     async def put_upload(self, request):
         key = self._parse_key(request)
@@ -211,6 +221,10 @@ class MockCluster:
         return build_message_response(receipt, status, self._build_headers(key), request)
 
 
+def is_upload(request):
+    return request.method == "PUT" and "/uploads/" in request.path
+
+
 async def never_answer(request, handler):
     await asyncio.Event().wait()
 
@@ -218,11 +232,11 @@ async def never_answer(request, handler):
 async def lose_upload_response(request, handler):
     """Commit an upload, but never tell the client."""
     response = await handler(request)
-    return await never_answer(request, handler) if request.method == "PUT" else response
+    return await never_answer(request, handler) if is_upload(request) else response
 
 
 async def lose_upload_request(request, handler):
-    return await (never_answer(request, handler) if request.method == "PUT" else handler(request))
+    return await (never_answer(request, handler) if is_upload(request) else handler(request))
 
 
 def answer_with(build_response):

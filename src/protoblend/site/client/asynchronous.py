@@ -10,11 +10,12 @@ from protoblend.protocol import uploads
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.messages import CurrentRound, Receipt
+from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import Upload
 from protoblend.site.client.failover import Dispatcher
 from protoblend.site.client.outcomes import Acknowledged, Discarded, RoundResult
 from protoblend.site.client.polling import BlendPoll
-from protoblend.site.client.requests import build_blend_request
+from protoblend.site.client.requests import build_blend_request, build_definition_request
 from protoblend.site.client.routing import NodeRanking
 from protoblend.site.client.schedule import RoundSchedule
 from protoblend.site.client.state import ClientStorage, SiteState
@@ -90,6 +91,14 @@ class AsyncSiteClient:
         """Ask a node for the open round."""
         async with self._dispatcher.limit_duration("open round", timeout_seconds):
             return await self.schedule.fetch_current_round()
+
+    async def define_space(
+        self, proposal: SpaceDefinition, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> str | None:
+        """Return the first value that any site proposed, or None below feature level 3."""
+        request = build_definition_request(self.site_id, proposal)
+        async with self._dispatcher.limit_duration("space definition", timeout_seconds):
+            return await self._dispatcher.send_request(request)
 
     async def send_upload(
         self, upload: UploadSource, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS

@@ -10,6 +10,7 @@ from protoblend.protocol.blends import Blend
 from protoblend.protocol.deltas import encode_delta
 from protoblend.protocol.errors import ErrorCode, Problem, decode_problem
 from protoblend.protocol.messages import HIGHEST_SEQUENCE_HEADER, CurrentRound, Receipt
+from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import (
     Upload,
     compute_upload_digest,
@@ -143,6 +144,17 @@ def build_blend_request(site_id: str, after: int, wait_seconds: int) -> Request[
     path = f"/v1/sites/{site_id}/blend?after={after}&wait={wait_seconds}"
     kind = "poll" if wait_seconds else "blend"
     return Request(kind, path, timeout_seconds, parse_response, is_long_poll=wait_seconds > 0)
+
+
+def build_definition_request(site_id: str, proposal: SpaceDefinition) -> Request[str | None]:
+    def parse_response(attempt: Attempt) -> str | None:
+        problem = _decode_problem(attempt)
+        if problem and problem.code in (ErrorCode.NOT_FOUND, ErrorCode.CHANGE_REFUSED):
+            return None
+        return _decode_body(attempt, SpaceDefinition).value
+
+    path = f"/v1/sites/{site_id}/space-definition"
+    return Request("definition", path, 15.0, parse_response, msgspec.msgpack.encode(proposal))
 
 
 def is_delta_refused(attempt: Attempt) -> bool:

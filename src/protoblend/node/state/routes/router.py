@@ -4,7 +4,11 @@ from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
 from protoblend.node.http.operations import Operation, collect_operations
-from protoblend.node.state.access.authentication import Authenticator, OperatorCredential
+from protoblend.node.state.access.authentication import (
+    Authenticator,
+    OperatorCredential,
+    SiteCredential,
+)
 from protoblend.node.state.routes.context import OPERATOR
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.replication.follower import LogFollower
@@ -24,12 +28,19 @@ class Router:
 
     def _create_route(self, operation: Operation, handler: Handler) -> web.RouteDef:
         async def handle_request(request: web.Request) -> web.StreamResponse:
-            if operation.token != "none":
+            if operation.token == "site":
+                await self._authorize_site(request)
+            elif operation.token != "none":
                 request[OPERATOR] = await self._authorize_operator(request, operation)
             return await handler(request)
 
         method, path = operation.route.split()
         return web.route(method, path, handle_request)
+
+    async def _authorize_site(self, request: web.Request) -> None:
+        site = await self._authenticator.authenticate(request.headers.get(hdrs.AUTHORIZATION, ""))
+        if not isinstance(site, SiteCredential) or site.site_id != request.match_info["site_id"]:
+            raise ProblemError(ErrorCode.FORBIDDEN, "this path needs the token of its own site")
 
     async def _authorize_operator(
         self, request: web.Request, operation: Operation

@@ -1,0 +1,22 @@
+"""What the embeddings of a space mean, as its first site described them."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from protoblend.protocol.identifiers import IDENTIFIER_PATTERN
+
+MAX_DEFINITION_LENGTH = 1 << 16
+
+
+class SpaceDefinition(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The encoder or the input columns of a space. Nodes do not interpret `value`."""
+
+    space: Annotated[str, msgspec.Meta(pattern=rf"^{IDENTIFIER_PATTERN}$(?!\n)")]
+    subject: Literal["encoder", "columns"]
+    # Empty if the cluster stores no definition.
+    value: Annotated[str, msgspec.Meta(max_length=MAX_DEFINITION_LENGTH)]
+
+    @property
+    def key(self) -> str:
+        return f"{self.space}/{self.subject}"
