@@ -186,7 +186,8 @@ def test_a_client_that_expects_100_continue_gets_it_on_both_kinds_of_route(api, 
         body = json.dumps(message).encode()
         with api.open_connection() as stream, stream.makefile("rb") as reader:
             stream.sendall(
-                f"{route} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Type: {JSON}\r\n"
+                f"{route} HTTP/1.1\r\nHost: node\r\n"
+                f"Authorization: Bearer {token}\r\nContent-Type: {JSON}\r\n"
                 "Transfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n".encode()
             )
             assert reader.readline() + reader.readline() == b"HTTP/1.1 100 Continue\r\n\r\n"

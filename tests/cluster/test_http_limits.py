@@ -3,6 +3,7 @@
 import asyncio
 import gzip
 import json
+import socket
 
 import aiohttp
 import msgspec
@@ -166,8 +167,22 @@ def test_a_connection_that_ends_inside_the_body_stores_nothing(api, site, open_r
     )
     with api.open_connection() as stream:
         stream.sendall(head + body)
-        stream.unwrap()
+        socket.socket.shutdown(stream, socket.SHUT_WR)
+        assert stream.makefile("rb").read().startswith(b"HTTP/1.1 400")
     assert api.put_upload(site, open_round, 0, create_upload_body(2.0)).status == 201
+
+
+def test_an_upload_that_offers_h2c_and_half_closes_gets_its_receipt(api, site, open_round):
+    body = json.dumps(UPLOAD).encode()
+    head = format_upload_head(api, site, open_round) + b"Connection: Upgrade\r\nUpgrade: h2c\r\n"
+    with api.open_connection() as stream:
+        stream.sendall(head + b"Content-Length: %d\r\n\r\n%b" % (len(body), body))
+        stream.sendall(b"GET /healthz HTTP/1.0\r\n\r\n")
+        socket.socket.shutdown(stream, socket.SHUT_WR)
+        responses = stream.makefile("rb").read()
+    assert responses.startswith(b"HTTP/1.1 201")
+    assert b"HTTP/1.0 200" in responses
+    assert api.get_receipt(site, open_round, 0).message["digest"].encode() in responses
 
 
 def test_uploads_for_each_site_and_round_are_limited(api, site, open_round):
@@ -236,6 +251,12 @@ def test_an_invalid_enrollment_enrolls_no_site(api, site_ids, detail):
     [
         ("gzip", gzip.compress, 201),
         ("identity", bytes, 201),
+        ("", bytes, 201),
+        ("identity, X-Gzip", gzip.compress, 201),
+        ("gzip", lambda body: gzip.compress(body[:9]) + gzip.compress(body[9:]), 201),
+        ("gzip", lambda body: gzip.compress(body) + b"x", (400, "malformed_body")),
+        ("gzip", lambda body: 2 * gzip.compress(bytes(600_000)), (413, "body_too_large")),
+        ("gzip", lambda body: 1025 * gzip.compress(b""), (413, "body_too_large")),
         ("gzip", bytes, (400, "malformed_body")),
         ("gzip", lambda body: gzip.compress(body)[:-1], (400, "malformed_body")),
         ("br", bytes, (415, "unsupported_media_type")),
@@ -263,7 +284,7 @@ def test_a_forwarded_route_accepts_any_head_within_the_limit(api, query, headers
 def test_a_forwarded_route_accepts_a_chunked_body(api):
     head = f"POST /v1/admin/sites HTTP/1.1\r\nAuthorization: Bearer {api.cluster.admin_token}\r\n"
     body = "".join(f"1\r\n{byte}\r\n" for byte in '{"site_ids":["chunked"],"action":"enroll"}')
-    request = f"{head}Transfer-Encoding: chunked\r\n\r\n{body}0\r\n\r\n"
+    request = f"{head}Host: node\r\nTransfer-Encoding: chunked\r\n\r\n{body}0\r\n\r\n"
     status, response = api.send_raw_request(request.encode())
     assert (status, list(json.loads(response))) == (200, ["chunked"])
 

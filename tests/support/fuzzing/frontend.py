@@ -108,21 +108,25 @@ def check_gateway_frame(frame):
 
 
 def format_upload_request(body, headers):
-    head = b"PUT /v1/sites/bus-1/rounds/1/uploads/2 HTTP/1.1\r\nContent-Length: %d\r\n" % len(body)
+    head = b"PUT /v1/sites/bus-1/rounds/1/uploads/2 HTTP/1.1\r\nHost: n\r\n"
+    head += b"Content-Length: %d\r\n" % len(body)
     return head + headers + b"\r\n\r\n" + body
 
 
 HTTP_STREAMS = [
-    b"GET /a?b=c HTTP/1.1\r\nHost: n\r\n\r\nPUT /b HTTP/1.1\r\nContent-Length: 4\r\n\r\nabcd"
+    b"GET /a?b=c HTTP/1.1\r\nHost: n\r\n\r\n"
+    b"PUT /b HTTP/1.1\r\nHost: n\r\nContent-Length: 4\r\n\r\nabcd"
     b"HEAD http://n/c HTTP/1.0\r\n\r\n",
-    b"PUT /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n"
+    b"PUT /a HTTP/1.1\r\nHost: n\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n"
     b"2;a=b\r\nab\r\n0\r\nA: b\r\n\r\n"
-    b"GET / HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: h2c\r\n\r\n",
+    b"GET / HTTP/1.1\r\nHost: n\r\nConnection: upgrade\r\nUpgrade: h2c\r\n\r\n",
 ]
 MSGPACK_HEADER = b"Content-Type: application/msgpack"
 SITE_REQUESTS = [
-    b"GET /v1/sites/bus%2D1/blend?after=-1&wait=1e1 HTTP/1.1\r\nAccept: */*;q=0.5, a/b\r\n\r\n",
-    b"GET /v1/sites/bus-1/rounds/1/uploads/2 HTTP/1.1\r\nAuthorization: Bearer a\r\n\r\n",
+    b"GET /v1/sites/bus%2D1/blend?after=-1&wait=1e1 HTTP/1.1\r\nHost: n\r\n"
+    b"Accept: */*;q=0.5, a/b\r\n\r\n",
+    b"GET /v1/sites/bus-1/rounds/1/uploads/2 HTTP/1.1\r\nHost: n\r\n"
+    b"Authorization: Bearer a\r\n\r\n",
     format_upload_request(
         gzip.compress(uploads.encode_upload(UPLOADS[2], JSON_MEDIA_TYPE), mtime=0),
         b"Content-Type: application/json; charset=utf-8\r\nContent-Encoding: gzip",

@@ -5,7 +5,6 @@ its head has arrived, so the body of a refused one is discarded and never buffer
 """
 
 import asyncio
-import collections
 import email.utils
 import functools
 import http
@@ -15,6 +14,7 @@ from typing import cast
 
 import httptools
 
+from protoblend.node.frontend.request_head import InvalidRequestError, encode_head, validate_head
 from protoblend.node.http.responses import encode_problem
 from protoblend.node.ipc.messages import Failure
 from protoblend.protocol.limits import (
@@ -27,14 +27,14 @@ from protoblend.protocol.limits import (
 AUTHENTICATION_TIMEOUT_SECONDS = 30.0
 IDLE_TIMEOUT_SECONDS = 2 * MAX_WAIT_SECONDS
 
-_MAX_LENGTH_DIGIT_COUNT = 64
 _STATUS_LINES = {
     status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n" for status in http.HTTPStatus
 }
-_BAD_REQUEST = (
-    b"HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain\r\nContent-Length: 34\r\n"
-    b"Connection: close\r\n\r\nThe request is not valid HTTP/1.1\n"
-)
+_HEAD_SIZE_MESSAGE = f"The request line and headers exceed {MAX_HEAD_SIZE_BYTES} bytes"
+# Every response starts with these bytes, so they can be sent before its status is known.
+_RESPONSE_PREFIX = b"HTTP/1."
+# The delay after each of those bytes, when they are sent to detect a closed socket.
+_PROBE_DELAYS_SECONDS = (0.02, 0.2, 1.0, 5.0, 30.0, 120.0, 0.0)
 
 
 @functools.lru_cache(maxsize=1)
@@ -53,6 +53,7 @@ class Request:
         "is_body_discarded",
         "is_body_late",
         "is_finished",
+        "is_head_sent",
         "keeps_alive",
         "method",
         "on_abort",
@@ -61,14 +62,21 @@ class Request:
         "query",
         "start_time",
         "url",
+        "version",
     )
 
     def __init__(
-        self, connection: "HttpConnection", method: bytes, url: bytes, headers: dict[bytes, bytes]
+        self,
+        connection: "HttpConnection",
+        method: bytes,
+        url: bytes,
+        version: str,
+        headers: dict[bytes, bytes],
     ) -> None:
         self.connection = connection
         self.method = method
         self.url = url
+        self.version = version
         parts = httptools.parse_url(url)
         # Both are still percent-encoded.
         self.path = (parts.path or b"/").decode("latin-1")
@@ -85,10 +93,10 @@ class Request:
         self.is_body_late = False
         # Calls to the state process so far.
         self.call_count = 0
-        self.is_finished = False
+        self.is_head_sent = self.is_finished = False
         # Called after any of the body's fields has changed.
         self.on_body_progress: Callable[[], None] | None = None
-        # Called if the client hangs up before the response.
+        # Called if the client disconnects before the response.
         self.on_abort: Callable[[], object] | None = None
 
     def get_header(self, name: bytes, default: str = "") -> str:
@@ -110,10 +118,14 @@ class Request:
         if is_body_withheld or self.connection.is_draining:
             self.keeps_alive = False
         end = b"\r\n" if self.keeps_alive else b"Connection: close\r\n\r\n"
+        self.is_head_sent = True
         self.connection.write(b"".join((head, end, body)))
 
     def send_continue(self) -> None:
-        if self.headers.pop(b"expect", b"").lower() == b"100-continue":
+        if (
+            self.headers.pop(b"expect", b"").strip().lower() == b"100-continue"
+            and self.version == "1.1"
+        ):
             self.connection.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
     def discard_body(self) -> None:
@@ -140,6 +152,32 @@ class Request:
 class HttpConnection(asyncio.Protocol):
     """`connections` holds every open connection of the server, oldest first."""
 
+    __slots__ = (
+        "_active",
+        "_connections",
+        "_handle_request",
+        "_head_size_bytes",
+        "_head_without_upgrade",
+        "_headers",
+        "_incoming",
+        "_is_advancing",
+        "_is_reading_paused",
+        "_open_time",
+        "_parser",
+        "_probe_size_bytes",
+        "_queue",
+        "_refusal",
+        "_response_time",
+        "_transport",
+        "_unparsed_size_bytes",
+        "_url",
+        "is_authenticated",
+        "is_draining",
+        "is_trusted",
+        "is_writing_paused",
+        "on_writable",
+    )
+
     def __init__(
         self, handle_request: Callable[[Request], None], connections: dict["HttpConnection", None]
     ) -> None:
@@ -164,7 +202,12 @@ class HttpConnection(asyncio.Protocol):
         # The request whose body is arriving, and the one that the handler has.
         self._incoming: Request | None = None
         self._active: Request | None = None
-        self._queue: collections.deque[Request] | None = None
+        self._queue: list[Request] = []
+        # The last response, if the input is invalid.
+        self._refusal = b""
+        self._head_without_upgrade = b""
+        # How much of `_RESPONSE_PREFIX` has been sent ahead of the next response.
+        self._probe_size_bytes = 0
         self._is_reading_paused = False
         self._is_advancing = False
 
@@ -174,7 +217,8 @@ class HttpConnection(asyncio.Protocol):
 
     def write(self, data: bytes) -> None:
         if not self._transport.is_closing():
-            self._transport.write(data)
+            self._transport.write(data[self._probe_size_bytes :])
+            self._probe_size_bytes = 0
 
     def abort(self) -> None:
         self._transport.abort()
@@ -226,7 +270,8 @@ class HttpConnection(asyncio.Protocol):
         self._connections.pop(self, None)
         request = self._active
         # These are reference cycles.
-        self._parser = self._incoming = self._active = self._queue = self.on_writable = None
+        self._parser = self._incoming = self._active = self.on_writable = None
+        self._queue.clear()
         if request is not None:
             request.abort()
 
@@ -240,32 +285,36 @@ class HttpConnection(asyncio.Protocol):
         self.advance_queue()
 
     def data_received(self, data: bytes) -> None:
-        if self._parser is None:
-            return
         self._unparsed_size_bytes += len(data)
-        try:
-            self._parser.feed_data(data)
-            is_valid = self._unparsed_size_bytes <= MAX_HEAD_SIZE_BYTES
-        except httptools.HttpParserUpgrade:
-            # The parser has skipped the body and what follows, so the connection ends here.
-            assert self._queue
-            request, self._parser = self._queue[-1], None
-            request.keeps_alive = False
-            is_valid = not {b"content-length", b"transfer-encoding"} & request.headers.keys()
-            if not is_valid:
-                self._queue.pop()
-        except httptools.HttpParserError:
-            is_valid = False
-        if not is_valid:
-            # The requests before the invalid one are answered first.
-            self._parser = None
-            if self._queue and self._queue[-1] is self._incoming:
-                self._queue.pop()
-            if self._active is not self._incoming:
-                self._incoming = None
+        while self._parser is not None:
+            try:
+                self._parser.feed_data(data)
+                if self._unparsed_size_bytes > MAX_HEAD_SIZE_BYTES:
+                    self._end_input(InvalidRequestError(_HEAD_SIZE_MESSAGE))
+                break
+            except httptools.HttpParserUpgrade as upgrade:
+                # The parser stops after a head that offers an upgrade. The offer is ignored.
+                data = self._head_without_upgrade + data[upgrade.args[0] :]
+                self._parser, self._head_without_upgrade = httptools.HttpRequestParser(self), b""
+            except httptools.HttpParserError as error:
+                if isinstance(error.__context__, InvalidRequestError):
+                    self._end_input(error.__context__)
+                else:
+                    self._end_input(InvalidRequestError("The request is not valid HTTP/1.1"))
         if self._active is not None and self._active.on_body_progress is not None:
             self._active.on_body_progress()
         self.advance_queue()
+
+    def eof_received(self) -> bool:
+        """The complete requests are still answered (RFC 9112, section 9.6)."""
+        if self._parser is not None:
+            is_truncated = self._incoming is not None or self._url
+            self._end_input(
+                InvalidRequestError("The request is truncated") if is_truncated else None
+            )
+        self.advance_queue()
+        self._probe_client(self._active)
+        return True
 
     def on_url(self, url: bytes) -> None:
         self._url += url
@@ -281,18 +330,18 @@ class HttpConnection(asyncio.Protocol):
     def on_headers_complete(self) -> None:
         assert self._parser is not None
         if self._head_size_bytes + len(self._url) > MAX_HEAD_SIZE_BYTES:
-            raise ValueError(f"the head exceeds {MAX_HEAD_SIZE_BYTES} bytes")
-        # The parser accepts any number of leading zeros, but `int` does not.
-        if len(self._headers.get(b"content-length", b"")) > _MAX_LENGTH_DIGIT_COUNT:
-            raise ValueError(f"Content-Length has over {_MAX_LENGTH_DIGIT_COUNT} digits")
-        request = Request(self, self._parser.get_method(), self._url, self._headers)
-        request.keeps_alive = (
-            self._parser.should_keep_alive() and self._parser.get_http_version() == "1.1"
-        )
-        self._url, self._headers, self._incoming = b"", {}, request
+            raise InvalidRequestError(_HEAD_SIZE_MESSAGE)
+        method, version = self._parser.get_method(), self._parser.get_http_version()
+        url, headers = self._url, self._headers
+        validate_head(method, version, headers)
+        self._url, self._headers = b"", {}
         self._head_size_bytes = self._unparsed_size_bytes = 0
-        if self._queue is None:
-            self._queue = collections.deque()
+        if self._parser.should_upgrade():
+            del headers[b"upgrade"]
+            self._head_without_upgrade = encode_head(method, url, version, headers)
+            return
+        request = self._incoming = Request(self, method, url, version, headers)
+        request.keeps_alive = self._parser.should_keep_alive() and version == "1.1"
         self._queue.append(request)
 
     def on_body(self, chunk: bytes) -> None:
@@ -303,9 +352,36 @@ class HttpConnection(asyncio.Protocol):
         request.body_size_bytes += len(chunk)
 
     def on_message_complete(self) -> None:
-        assert self._incoming is not None
-        self._incoming.is_body_complete = True
+        if self._incoming is not None:
+            self._incoming.is_body_complete = True
         self._incoming, self._head_size_bytes = None, 0
+
+    def _end_input(self, error: InvalidRequestError | None) -> None:
+        """Close after the responses to the complete requests, and then to `error`."""
+        self._parser = None
+        if error is not None:
+            self._refusal = (
+                f"{_STATUS_LINES[error.status]}{_format_date_header(int(time.time()))}"
+                f"Content-Type: text/plain\r\nContent-Length: {len(str(error)) + 1}\r\n"
+                f"Connection: close\r\n\r\n{error}\n"
+            ).encode()
+        if self._queue and self._queue[-1] is self._incoming:
+            self._queue.pop()
+        if self._active is not self._incoming:
+            self._incoming = None
+
+    def _probe_client(self, request: Request | None) -> None:
+        """Send the next byte of the response, so that a client that disconnected sends a reset.
+
+        Until then it looks like one that has closed only its sending direction, and still waits.
+        """
+        if request is None or request.is_head_sent or self._transport.is_closing():
+            return
+        if (index := self._probe_size_bytes) < len(_RESPONSE_PREFIX):
+            self._probe_size_bytes += 1
+            self._transport.write(_RESPONSE_PREFIX[index : index + 1])
+            loop = asyncio.get_running_loop()
+            loop.call_later(_PROBE_DELAYS_SECONDS[index], self._probe_client, request)
 
     def _is_waiting(self) -> bool:
         """Return whether the client waits for the node, and not the reverse."""
@@ -327,7 +403,7 @@ class HttpConnection(asyncio.Protocol):
             self._refuse_input()
         if not self._queue or self.is_writing_paused:
             return False
-        self._active = self._queue.popleft()
+        self._active = self._queue.pop(0)
         self._handle_request(self._active)
         return True
 
@@ -339,7 +415,7 @@ class HttpConnection(asyncio.Protocol):
             self._refuse_input()
 
     def _refuse_input(self) -> None:
-        self.write(_BAD_REQUEST)
+        self.write(self._refusal)
         self._transport.close()
 
 

@@ -5,6 +5,7 @@ import contextlib
 import socket
 
 from protoblend.node.frontend.connection import Request
+from protoblend.node.frontend.request_head import encode_head
 from protoblend.node.frontend.state_client import StateClient
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.runtime.tasks import spawn_task
@@ -72,11 +73,9 @@ def _send_request(request: Request, writer: asyncio.StreamWriter) -> None:
         name: value for name, value in request.headers.items() if name not in _REPLACED_HEADERS
     }
     headers[CLIENT_HOST_HEADER.encode()] = request.connection.get_client_host().encode()
-    headers.setdefault(b"host", b"node")
-    lines = b"".join(b"%b: %b\r\n" % header for header in headers.items())
-    writer.write(
-        b"%b %b HTTP/1.1\r\n%bConnection: close\r\n\r\n" % (request.method, request.url, lines)
-    )
+    headers[b"connection"] = b"close"
+    # The client's version, because a response to HTTP/1.0 must not be chunked.
+    writer.write(encode_head(request.method, request.url, request.version, headers))
     is_chunked = b"transfer-encoding" in headers
 
     def send_chunks() -> None:

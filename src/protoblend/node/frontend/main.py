@@ -5,6 +5,7 @@ It holds site connections and no cluster state, so losing it costs its clients o
 
 import asyncio
 import contextlib
+import functools
 import gc
 import itertools
 import os
@@ -25,6 +26,7 @@ from protoblend.node.frontend.connection import HttpConnection, Request
 from protoblend.node.frontend.forwarding import Forwarder
 from protoblend.node.frontend.site_api import SiteApi
 from protoblend.node.frontend.state_client import StateClient
+from protoblend.node.frontend.tls_transport import TlsTransport, allow_half_close
 from protoblend.node.http.listener import Listener, get_max_connection_count
 from protoblend.node.ipc import messages
 from protoblend.node.ipc.process import configure_process, end_with_parent
@@ -33,8 +35,6 @@ from protoblend.node.logs import configure_logging, log_loop_error
 # A lower priority than the compute threads, because one that is preempted while it holds the GIL
 # stalls the state process.
 _NICENESS = 8
-# Enough for a full upload or blend. Thousands of these connections are idle.
-_BUFFER_SIZE_BYTES = 24 << 10
 _MAINTENANCE_INTERVAL_SECONDS = 2.0
 # Connections without a valid token are closed until this many descriptors are free.
 _SPARE_CONNECTION_COUNT = 256
@@ -55,11 +55,12 @@ class FrontEndServer:
         self._admission = UploadAdmission()
         self._site_api = SiteApi(self._state, self._admission)
         self._forwarder = Forwarder(self._state, settings.api_socket_name)
+        allow_half_close(self._tls.context)
+        create_protocol = functools.partial(HttpConnection, self._handle_request, self._connections)
         self._listener = Listener(
             socket.socket(fileno=settings.listener_descriptor),
-            lambda: HttpConnection(self._handle_request, self._connections),
-            self._tls.context,
-            _BUFFER_SIZE_BYTES,
+            functools.partial(TlsTransport, create_protocol, self._tls.context),
+            uses_tls=True,
         )
 
     async def serve(self) -> None:

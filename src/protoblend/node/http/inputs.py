@@ -13,6 +13,7 @@ from protoblend.protocol.limits import (
 )
 
 _GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
+_MAX_GZIP_MEMBER_COUNT = 1024
 _INTEGER = re.compile(r"-?[0-9]{1,16}")
 
 
@@ -59,18 +60,36 @@ def create_broken_body_error() -> ProblemError:
 def decode_body(body: bytes, content_encoding: str) -> bytes:
     """Undo the Content-Encoding, and enforce the size limit before and after."""
     validate_body_size(len(body))
-    if (encoding := content_encoding.strip().lower()) == "identity":
+    codings = [name for name in split_list(content_encoding) if name != "identity"]
+    if not codings:
         return body
-    if encoding != "gzip":
+    if codings not in (["gzip"], ["x-gzip"]):
         raise ProblemError(
-            ErrorCode.UNSUPPORTED_MEDIA_TYPE, f"Content-Encoding {encoding[:40]!r} must be gzip"
+            ErrorCode.UNSUPPORTED_MEDIA_TYPE,
+            f"Content-Encoding {content_encoding[:40]!r} must be gzip",
         )
-    decompressor = zlib.decompressobj(_GZIP_WINDOW_BITS)
-    try:
-        body = decompressor.decompress(body, MAX_BODY_SIZE_BYTES + 1)
-    except zlib.error:
-        raise create_broken_body_error() from None
-    validate_body_size(len(body))
-    if not decompressor.eof or decompressor.unused_data:
-        raise create_broken_body_error()
-    return body
+    return _decompress_gzip(body)
+
+
+def split_list(value: str) -> list[str]:
+    """Return the non-empty elements of a header's list, in lower case (RFC 9110, section 5.6.1)."""
+    return [name for element in value.lower().split(",") if (name := element.strip(" \t"))]
+
+
+def _decompress_gzip(body: bytes) -> bytes:
+    """A gzip stream is a series of members (RFC 1952, section 2.2)."""
+    content = bytearray()
+    for _ in range(_MAX_GZIP_MEMBER_COUNT):
+        decompressor = zlib.decompressobj(_GZIP_WINDOW_BITS)
+        try:
+            content += decompressor.decompress(body, MAX_BODY_SIZE_BYTES + 1 - len(content))
+        except zlib.error:
+            raise create_broken_body_error() from None
+        validate_body_size(len(content))
+        if not decompressor.eof:
+            raise create_broken_body_error()
+        if not (body := decompressor.unused_data):
+            return bytes(content)
+    raise ProblemError(
+        ErrorCode.BODY_TOO_LARGE, f"the body has over {_MAX_GZIP_MEMBER_COUNT} gzip members"
+    )

@@ -1,7 +1,8 @@
 """Accepts connections at a rate that starves neither new nor established ones.
 
 libuv accepts one connection for each iteration of the event loop, so a busy process accepts almost
-none, and accepting all at once stalls the loop for seconds. See journal/node-speed.md.
+none, and accepting all at once stalls the loop for seconds. See journal/node-speed.md and
+journal/recovery.md.
 """
 
 import asyncio
@@ -11,27 +12,36 @@ import logging
 import resource
 import socket
 import ssl
+import struct
 from collections.abc import Callable
 
 import aiofastnet
 
 from protoblend.config.node import ConfigError
+from protoblend.protocol.limits import MAX_HANDSHAKE_DELAY_SECONDS
 from protoblend.runtime.tasks import spawn_task
 
 logger = logging.getLogger(__name__)
 
-_BACKLOG = 4096
+# The kernel lowers this to net.core.somaxconn.
+_BACKLOG = 65535
 # A handshake takes 0.5 ms with X25519, and 5 ms where the client prefers P-384.
 _MAX_ACCEPTS_PER_ITERATION = 8
+# Closing a connection without a handshake takes 0.03 ms.
+_MAX_REJECTIONS_PER_ITERATION = 1024
+# A shorter backlog is not overload, however long its connections have waited.
+_MIN_OVERLOAD_BACKLOG_LENGTH = 32
 _HANDSHAKE_TIMEOUT_SECONDS = 20.0
+_DEFER_ACCEPT_SECONDS = 3
 _RETRY_SECONDS = 0.5
 # Descriptors that stay free for files and for connections to other processes.
 _RESERVED_FILE_COUNT = 128
 # The front ends of a killed node hold its port for a moment.
 _BIND_ATTEMPT_COUNT = 20
 _BIND_RETRY_SECONDS = 0.05
-# The first byte of Linux's `tcp_info` once the client has hung up.
-_TCP_CLOSE_WAIT = b"\x08"
+# Of Linux's `tcp_info`: tcpi_state, tcpi_unacked and tcpi_last_data_recv.
+_TCP_INFO = struct.Struct("B23xI24xI")
+_TCP_ESTABLISHED = 1
 
 
 def get_max_connection_count() -> int:
@@ -56,30 +66,59 @@ async def bind_socket(host: str, port: int) -> socket.socket:
         await asyncio.sleep(_BIND_RETRY_SECONDS)
 
 
-def _is_closed_by_client(connection: socket.socket) -> bool:
-    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _TCP_CLOSE_WAIT
+def _read_tcp_info(connection: socket.socket) -> tuple[int, int, int]:
+    """Return the state, a listener's backlog length, and the milliseconds since data arrived."""
+    return _TCP_INFO.unpack(
+        connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    )
+
+
+def serve_protocol(
+    server: socket.socket,
+    create_protocol: Callable[[], asyncio.Protocol],
+    context: ssl.SSLContext | None = None,
+    buffer_size_bytes: int | None = None,
+) -> "Listener":
+    """Serve a few busy connections, with TLS buffers of `buffer_size_bytes` in each direction."""
+
+    def start_connection(connection: socket.socket) -> None:
+        spawn_task(
+            aiofastnet.connect_accepted_socket(
+                asyncio.get_running_loop(),
+                create_protocol,
+                connection,
+                ssl=context,
+                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS if context else None,
+                ssl_incoming_bio_size=buffer_size_bytes,
+                ssl_outgoing_bio_size=buffer_size_bytes,
+            )
+        )
+
+    return Listener(server, start_connection, uses_tls=context is not None)
 
 
 class Listener:
     """Several processes may share `server`. One that is busy, paused or full accepts less.
 
-    With `context`, it must be a TCP socket, and connections use TLS.
+    With `uses_tls`, it must be a TCP socket. `start_connection` may raise `OSError`.
     """
 
     def __init__(
         self,
         server: socket.socket,
-        create_protocol: Callable[[], asyncio.Protocol],
-        context: ssl.SSLContext | None = None,
-        buffer_size_bytes: int | None = None,
+        start_connection: Callable[[socket.socket], object],
+        *,
+        uses_tls: bool,
     ) -> None:
         # If not zero, connections are accepted one at a time, each after this delay.
         self.delay_seconds = 0.0
         self._server = server
         self._server.setblocking(False)
-        self._create_protocol = create_protocol
-        self._context = context
-        self._buffer_size_bytes = buffer_size_bytes
+        if uses_tls:
+            # A connection enters the backlog with its ClientHello, so handshakes queue only there.
+            server.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, _DEFER_ACCEPT_SECONDS)
+        self._start_connection = start_connection
+        self._uses_tls = uses_tls
         self._max_descriptor = get_max_connection_count()
         self._loop = asyncio.get_running_loop()
         self._watch_socket()
@@ -106,7 +145,7 @@ class Listener:
             self._accept_connections(1)
 
     def _accept_connections(self, max_count: int) -> None:
-        while max_count:
+        for _ in range(_MAX_REJECTIONS_PER_ITERATION):
             try:
                 connection = self._server.accept()[0]
             except (BlockingIOError, ConnectionAbortedError):
@@ -115,29 +154,30 @@ class Listener:
                 logger.warning("cannot accept a connection: %s", error.strerror)
                 self._pause_accepting()
                 return
-            # Handshakes with clients that gave up in the backlog would keep the backlog full.
-            if self._context and _is_closed_by_client(connection):
+            if self._uses_tls and not self._is_client_waiting(connection):
                 connection.close()
                 continue
-            max_count -= 1
             is_full = connection.fileno() >= self._max_descriptor
-            spawn_task(self._start_connection(connection))
+            with contextlib.suppress(OSError):
+                self._start_connection(connection)
             if is_full:
                 self._pause_accepting()
+            max_count -= 1
+            if is_full or not max_count:
                 return
+
+    def _is_client_waiting(self, connection: socket.socket) -> bool:
+        """Return False if the client has disconnected, or may time out before its response.
+
+        The backlog is served oldest first, so under overload every handshake would be for such a
+        client, and the node would serve nobody.
+        """
+        state, _, delay_milliseconds = _read_tcp_info(connection)
+        return state == _TCP_ESTABLISHED and (
+            delay_milliseconds <= 1000 * MAX_HANDSHAKE_DELAY_SECONDS
+            or _read_tcp_info(self._server)[1] < _MIN_OVERLOAD_BACKLOG_LENGTH
+        )
 
     def _pause_accepting(self) -> None:
         self._loop.remove_reader(self._server.fileno())
         self._loop.call_later(_RETRY_SECONDS, self._watch_socket)
-
-    async def _start_connection(self, connection: socket.socket) -> None:
-        with contextlib.suppress(OSError):
-            await aiofastnet.connect_accepted_socket(
-                self._loop,
-                self._create_protocol,
-                connection,
-                ssl=self._context,
-                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_SECONDS if self._context else None,
-                ssl_incoming_bio_size=self._buffer_size_bytes,
-                ssl_outgoing_bio_size=self._buffer_size_bytes,
-            )

@@ -7,7 +7,7 @@ from aiohttp import web
 from aiohttp.typedefs import Middleware
 
 from protoblend.config.tls import NodeTls
-from protoblend.node.http.listener import Listener, bind_socket
+from protoblend.node.http.listener import bind_socket, serve_protocol
 from protoblend.node.state.access.node_keys import create_caller_check
 from protoblend.node.state.routes.admin_access import AccessRoutes
 from protoblend.node.state.routes.admin_cluster import ClusterRoutes
@@ -57,7 +57,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     node_routes = create_node_routes(config, replica, heartbeats, node.blends, activity, fleet)
     server = await _create_server(node_routes, [create_caller_check(tls), report_problems])
     node_socket = await bind_socket(config.listen_host, config.node.peer_port)
-    Listener(node_socket, server, tls.node_server, _NODE_BUFFER_SIZE_BYTES)
+    serve_protocol(node_socket, server, tls.node_server, _NODE_BUFFER_SIZE_BYTES)
 
     api_routes = Router(node.authenticator, follower).create_routes(
         HealthRoutes(node.get_unready_reason, registry, encode_openapi_document),
@@ -72,7 +72,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     api_socket.bind(node.front_ends.api_socket_name)
     api_socket.listen(_API_BACKLOG)
     # aiofastnet's own server spins and logs megabytes a second while `accept` fails with EMFILE.
-    Listener(api_socket, api_server)
+    serve_protocol(api_socket, api_server)
 
     async def maintain_servers() -> None:
         activity.sample_counters()

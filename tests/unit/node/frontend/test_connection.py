@@ -8,7 +8,7 @@ from protoblend.protocol.limits import BODY_TIMEOUT_SECONDS, MAX_BODY_SIZE_BYTES
 from tests.support.http_connection import open_connection
 
 GET = b"GET /a?b=c HTTP/1.1\r\nHost: node\r\n\r\n"
-PUT_HEAD = b"PUT /a HTTP/1.1\r\nContent-Length: 4\r\n\r\n"
+PUT_HEAD = b"PUT /a HTTP/1.1\r\nHost: n\r\nContent-Length: 4\r\n\r\n"
 
 
 @pytest.fixture
@@ -20,7 +20,8 @@ def server():
 
 def test_a_request_is_the_same_however_it_is_split(server):
     requests, connection, _ = server
-    head = b"PUT /a?b=c HTTP/1.1\r\nAccept: x\r\naccept: y\r\nTransfer-Encoding: chunked\r\n\r\n"
+    head = b"PUT /a?b=c HTTP/1.1\r\nHost: n\r\nAccept: x\r\naccept: y\r\n"
+    head += b"Transfer-Encoding: chunked\r\n\r\n"
     for byte in head + b"2\r\nab\r\n1\r\nc\r\n0\r\nAccept: trailer\r\n\r\n":
         connection.data_received(bytes([byte]))
     (request,) = requests
@@ -57,7 +58,7 @@ def test_the_body_of_a_refused_request_is_discarded_and_the_connection_kept(serv
 
 def test_a_body_is_buffered_only_up_to_its_limit(server):
     requests, connection, _ = server
-    connection.data_received(b"PUT /a HTTP/1.1\r\nContent-Length: 99999999\r\n\r\n")
+    connection.data_received(b"PUT /a HTTP/1.1\r\nHost: n\r\nContent-Length: 99999999\r\n\r\n")
     for _ in range(8):
         connection.data_received(bytes(MAX_BODY_SIZE_BYTES // 2))
     assert len(requests[0].chunks) == 3
@@ -67,11 +68,12 @@ def test_a_body_is_buffered_only_up_to_its_limit(server):
     "data",
     [
         b"NOT HTTP\r\n\r\n",
-        b"GET / HTTP/1.1\r\nName: " + bytes(http.MAX_HEAD_SIZE_BYTES * b"x"),
-        b"GET / HTTP/1.1\r\n" + 9000 * b"Name: x\r\n" + b"\r\n",
-        b"PUT / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nxx",
-        b"PUT / HTTP/1.1\r\nContent-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
-        b"PUT / HTTP/1.1\r\nContent-Length: " + 5000 * b"0" + b"\r\n\r\n",
+        b"GET / HTTP/1.1\r\nHost: n\r\nName: " + bytes(http.MAX_HEAD_SIZE_BYTES * b"x"),
+        b"GET / HTTP/1.1\r\nHost: n\r\n" + 9000 * b"Name: x\r\n" + b"\r\n",
+        b"PUT / HTTP/1.1\r\nHost: n\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nxx",
+        b"PUT / HTTP/1.1\r\nHost: n\r\nContent-Length: 5\r\n"
+        b"Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+        b"PUT / HTTP/1.1\r\nHost: n\r\nContent-Length: " + 5000 * b"0" + b"\r\n\r\n",
     ],
     ids=["garbage", "endless header", "many headers", "two lengths", "length and chunks", "zeros"],
 )
@@ -96,7 +98,7 @@ def test_a_request_before_an_invalid_one_gets_its_own_response(server):
 @pytest.mark.parametrize(("is_refused", "expected_status"), [(False, b"400"), (True, b"401")])
 def test_an_invalid_chunk_gets_one_response(server, is_refused, expected_status):
     requests, connection, transport = server
-    connection.data_received(b"PUT /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n")
+    connection.data_received(b"PUT /a HTTP/1.1\r\nHost: n\r\nTransfer-Encoding: chunked\r\n\r\n")
     if is_refused:
         requests[0].send_response(401, {})
     connection.data_received(b"xyz\r\n")
@@ -104,14 +106,81 @@ def test_an_invalid_chunk_gets_one_response(server, is_refused, expected_status)
     assert transport.is_closed
 
 
-def test_an_offer_to_upgrade_is_ignored(server):
+@pytest.mark.parametrize("part_size_bytes", [1, 1000])
+@pytest.mark.parametrize(
+    ("framing", "expected_body"),
+    [
+        (b"\r\n", b""),
+        (b"Content-Length: 0\r\n\r\n", b""),
+        (b"Content-Length: 2\r\n\r\nab", b"ab"),
+        (b"Transfer-Encoding: chunked\r\n\r\n2\r\nab\r\n0\r\n\r\n", b"ab"),
+    ],
+)
+def test_an_offer_to_upgrade_is_ignored(server, framing, expected_body, part_size_bytes):
     requests, connection, transport = server
-    connection.data_received(b"GET /a HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: h2c\r\n\r\n")
+    data = b"PUT /a HTTP/1.1\r\nHost: n\r\nConnection: Upgrade, HTTP2-Settings\r\n"
+    data += b"Upgrade: h2c\r\nHTTP2-Settings: AAEAAEAA\r\n" + framing + GET
+    for offset in range(0, len(data), part_size_bytes):
+        connection.data_received(data[offset : offset + part_size_bytes])
+    assert (b"".join(requests[0].chunks), requests[0].is_body_complete) == (expected_body, True)
     requests[0].send_response(200, {})
-    assert transport.output.startswith(b"HTTP/1.1 200")
+    assert ([each.method for each in requests], transport.is_closed) == ([b"PUT", b"GET"], False)
 
 
-def test_a_client_that_hangs_up_aborts_its_request(server):
+@pytest.mark.parametrize(
+    ("head", "expected_status", "expected_text"),
+    [
+        (b"GET / HTTP/1.1", 400, b"Host"),
+        (b"GET / HTTP/1.1\r\nHost: a\r\nHost: a", 400, b"Host"),
+        (b"GET / HTTP/1.1\r\nHost: a\r\nHost:", 400, b"Host"),
+        (b"GET / HTTP/1.0\r\nHost: a\r\nHost: b", 400, b"Host"),
+        (b"GET / HTTP/1.1\r\nHost: a/b", 400, b"Host"),
+        (b"GET / HTTP/2.0\r\nHost: a", 505, b"2.0"),
+        (b"CONNECT a:443 HTTP/1.1\r\nHost: a", 501, b"CONNECT"),
+        (b"PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: br, chunked", 501, b"chunked alone"),
+        (b"PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip", 400, b"end with chunked"),
+        (b"PUT / HTTP/1.0\r\nTransfer-Encoding: chunked", 400, b"needs HTTP/1.1"),
+    ],
+)
+def test_a_refused_head_names_its_cause(server, head, expected_status, expected_text):
+    requests, connection, transport = server
+    connection.data_received(head + b"\r\n\r\n")
+    assert transport.output.startswith(b"HTTP/1.1 %d" % expected_status)
+    assert expected_text in transport.output.partition(b"\r\n\r\n")[2]
+    assert (requests, transport.is_closed) == ([], True)
+
+
+@pytest.mark.parametrize("host", [b"", b"a_b.example:7443 ", b"[::1]:7443", b"10.0.0.1"])
+def test_every_form_of_host_is_accepted(server, host):
+    requests, connection, _ = server
+    connection.data_received(b"GET / HTTP/1.1\r\nHost: %b\r\n\r\n" % host)
+    assert len(requests) == 1
+
+
+@pytest.mark.parametrize(
+    ("version", "expected"), [(b"1.0", b""), (b"1.1", b"HTTP/1.1 100 Continue\r\n\r\n")]
+)
+def test_only_http_1_1_gets_an_interim_response(server, version, expected):
+    requests, connection, transport = server
+    head = PUT_HEAD.replace(b"1.1\r\n", version + b"\r\nExpect: 100-continue\r\n")
+    connection.data_received(head)
+    requests[0].send_continue()
+    assert transport.output == expected
+
+
+@pytest.mark.parametrize(("suffix", "last_statuses"), [(b"", []), (PUT_HEAD + b"a", [b"400"])])
+async def test_complete_requests_are_answered_after_a_half_close(server, suffix, last_statuses):
+    requests, connection, transport = server
+    connection.data_received(2 * GET + suffix)
+    connection.eof_received()
+    for index in range(2):
+        assert not transport.is_closed
+        requests[index].send_response(200, {})
+    statuses = re.findall(rb"^HTTP/1.1 (\d+)", transport.output, re.MULTILINE)
+    assert (statuses, transport.is_closed) == ([b"200", b"200", *last_statuses], True)
+
+
+def test_a_client_that_disconnects_aborts_its_request(server):
     requests, connection, _ = server
     connection.data_received(GET)
     aborted = []

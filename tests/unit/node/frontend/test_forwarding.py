@@ -19,7 +19,7 @@ async def test_a_client_that_reads_no_response_keeps_nobody_else_out(monkeypatch
     async with await asyncio.start_unix_server(send_response, socket_name):
         connections = [open_connection(forwarder.forward_request) for _ in range(2)]
         for connection, transport in connections:
-            connection.data_received(b"GET /readyz HTTP/1.1\r\n\r\n")
+            connection.data_received(b"GET /readyz HTTP/1.1\r\nHost: n\r\n\r\n")
             connection.pause_writing()
             await wait_until(lambda transport=transport: transport.output.endswith(b"ok"), 10, 0.01)
         for connection, _ in connections:

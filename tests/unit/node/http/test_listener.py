@@ -1,7 +1,7 @@
 import asyncio
 import contextlib
 import socket
-import ssl
+import time
 
 import pytest
 
@@ -10,26 +10,26 @@ from protoblend.node.http import listener
 
 @pytest.fixture
 async def connect_clients(monkeypatch):
-    """Yield a function that fills a new listener's backlog, and returns clients and protocols."""
+    """Yield a function that fills a new listener's backlog, and returns both sides' sockets."""
     with contextlib.ExitStack() as stack:
 
         def connect(client_count, max_descriptor=None):
-            protocols = []
+            accepted = []
 
-            def create_protocol():
-                protocols.append(asyncio.Protocol())
-                return protocols[-1]
+            def start_connection(connection):
+                accepted.append(stack.enter_context(connection))
 
             if max_descriptor is not None:
                 monkeypatch.setattr(listener, "get_max_connection_count", lambda: max_descriptor)
-            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
             server = socket.create_server(("127.0.0.1", 0))
-            stack.callback(listener.Listener(server, create_protocol, context, 1 << 14).close)
+            stack.callback(listener.Listener(server, start_connection, uses_tls=True).close)
             clients = [
                 stack.enter_context(socket.create_connection(server.getsockname(), 10))
                 for _ in range(client_count)
             ]
-            return clients, protocols
+            for client in clients:
+                client.sendall(b"ClientHello")
+            return clients, accepted
 
         yield connect
     await run_iterations(10)
@@ -41,22 +41,35 @@ async def run_iterations(count):
 
 
 async def test_one_iteration_accepts_several_connections_but_not_all(connect_clients):
-    _, protocols = connect_clients(64)
+    _, accepted = connect_clients(64)
     await run_iterations(5)
-    assert 16 <= len(protocols) <= 40
+    assert 16 <= len(accepted) <= 40
     await run_iterations(10)
-    assert len(protocols) == 64
+    assert len(accepted) == 64
 
 
 async def test_a_client_that_gave_up_in_the_backlog_gets_no_handshake(connect_clients):
-    clients, protocols = connect_clients(5)
+    clients, accepted = connect_clients(5)
     clients[0].close()
     clients[3].close()
     await run_iterations(10)
-    assert len(protocols) == 3
+    assert len(accepted) == 3
+
+
+@pytest.mark.parametrize(("client_count", "expected_count"), [(5, 5), (100, 32)])
+async def test_delayed_connections_get_no_handshake_while_many_others_wait(
+    connect_clients, monkeypatch, client_count, expected_count
+):
+    monkeypatch.setattr(listener, "MAX_HANDSHAKE_DELAY_SECONDS", 0.01)
+    clients, accepted = connect_clients(client_count)
+    time.sleep(0.05)
+    await run_iterations(10)
+    assert [each.getpeername() for each in accepted] == [
+        client.getsockname() for client in clients[-expected_count:]
+    ]
 
 
 async def test_a_process_at_its_descriptor_limit_leaves_the_backlog_to_others(connect_clients):
-    _, protocols = connect_clients(5, max_descriptor=2)
+    _, accepted = connect_clients(5, max_descriptor=2)
     await run_iterations(10)
-    assert len(protocols) == 1
+    assert len(accepted) == 1
