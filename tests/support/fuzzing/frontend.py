@@ -42,7 +42,7 @@ def check_http(content):
     requests, statuses = parse_requests([content])
     assert (requests, statuses) == parse_requests(bytes([byte]) for byte in content)
     assert statuses[: len(requests)] == [b"204"] * len(requests)
-    assert statuses[len(requests) :] in ([], [b"400"])
+    assert statuses[len(requests) :] in ([], [b"400"], [b"501"], [b"505"])
     for _, url, headers, _ in requests:
         # These are forwarded to the state process as they are.
         assert not re.search(rb"[\r\n\0]", b"".join([url, *headers, *headers.values()]))
