@@ -164,7 +164,11 @@ def _compute_settings_digest(record: RoundRecord) -> str:
     if record.algorithm_version < 2:
         return ""
     parameters = sorted((name, float(value)) for name, value in record.parameters.items())
-    settings = record.strategy, parameters, sorted(record.excluded_sites)
+    withdrawals: object = sorted(record.excluded_sites)
+    if record.algorithm_version >= 3:
+        # Without a withdrawal it is the digest of version 2, so an upgrade voids no blend.
+        withdrawals = record.first_valid_round or []
+    settings = record.strategy, parameters, withdrawals
     return hashlib.sha256(msgspec.msgpack.encode(settings)).hexdigest()[:8]
 
 

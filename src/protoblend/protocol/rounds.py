@@ -34,7 +34,10 @@ class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
 
 
 class RoundRecord(msgspec.Struct, frozen=True, kw_only=True):
-    """Everything besides the uploads that determines a round's blends. Fixed when it opens."""
+    """Everything besides the uploads that determines a round's blends.
+
+    The settings are fixed when the round opens, and the withdrawn sites when it closes.
+    """
 
     round: int
     closes_at: float = 0.0
@@ -43,8 +46,11 @@ class RoundRecord(msgspec.Struct, frozen=True, kw_only=True):
     # Overrides of the defaults, which `algorithm_version` pins.
     parameters: dict[str, float] = {}
     algorithm_version: int = NEWEST_ALGORITHM_VERSION
-    # These sites receive blends, but are nobody's peer.
+    # These sites receive blends, but are nobody's peer. From algorithm version 3 on, a closed
+    # round lists only those that have an upload in it.
     excluded_sites: tuple[str, ...] = ()
+    # The blends of earlier rounds may contain a site that has been withdrawn. Feature level 3.
+    first_valid_round: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
