@@ -1,4 +1,4 @@
-"""Rotations and upgrades under load. No site may notice them."""
+"""Rotations of secrets, also under load. No site may notice them."""
 
 import asyncio
 import shutil
@@ -14,7 +14,6 @@ from protoblend.protocol.admin import Versions
 from tests.support.api_client import create_upload_body
 from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json, wait_until
 from tests.support.credentials import copy_bundle, find_exposed_tokens, list_open_ports
-from tests.support.faults.cluster import FaultCluster
 from tests.support.faults.load import run_load
 from tests.support.operations import call_until_answered, enroll_sites, get_nodes, run_round
 from tests.support.released import create_released_environment
@@ -47,7 +46,7 @@ async def test_secrets_rotate_under_load(create_cluster, monkeypatch, tmp_path, 
 
 @pytest.fixture
 def released_cluster(tmp_path):
-    """Three aggregators and a worker, created and run by the released version."""
+    """Three aggregators and a worker, created and run by version 0.1.0."""
     directory = tmp_path / "cluster"
     arguments = ["--workers", 1, "--round-interval", MANUAL_ROUND_SECONDS, "--detach"]
     try:
@@ -55,12 +54,6 @@ def released_cluster(tmp_path):
         yield LocalCluster(directory)
     finally:
         LocalCluster(directory).stop()
-
-
-def restart_node(local, name, environment=None):
-    local.stop([name])
-    local.start_node(name, environment)
-    local.wait_until_ready([name])
 
 
 async def test_a_released_cluster_upgrades_and_recovers_from_a_theft(released_cluster, tmp_path):
@@ -74,28 +67,28 @@ async def test_a_released_cluster_upgrades_and_recovers_from_a_theft(released_cl
     all_tokens = [*tokens.values(), cluster.admin_token]
     assert find_exposed_tokens(stolen_bundle, all_tokens) == all_tokens
 
-    # The worker is down before any node of this version starts, and holds the cluster back.
-    local.stop(["worker1"])
-    restart_node(local, "node3")
-    run_cli("settings", "set", "--algorithm-version", 1, *option)
-    restart_node(local, "node1")
-    restart_node(local, "node2")
-    await asyncio.sleep(3)
-    assert "Waiting for worker1: start it" in run_cli("settings", "show", *option).stdout
-    result = run_cli("operators", "add", "ana", "--role", "viewer", *option, expected_status=1)
-    assert "needs feature level 2" in result.stderr
-    restart_node(local, "worker1", create_released_environment("0.1.0"))
+    # The worker stays down at first, and holds the cluster at feature level 2.
+    local.stop()
+    aggregator_names = [node.name for node in cluster.aggregators]
+    for name in aggregator_names:
+        local.start_node(name)
+    local.wait_until_ready(aggregator_names)
     tokens |= enroll_sites(cluster, 8)
+    run_cli("settings", "set", "--algorithm-version", 1, *option)
     run_round(cluster, tokens)
+    output = run_cli("settings", "show", *option).stdout
+    assert "Feature level 2" in output
+    assert "Waiting for worker1: start it" in output
 
-    restart_node(local, "worker1")
+    local.start_node("worker1")
+    local.wait_until_ready()
     await wait_until(lambda: not list(local.directory.glob("*/token.secret")))
     async with AdminClient(cluster) as admin:
 
         async def has_versions(expected):
             return (await admin.get_versions()).current == expected
 
-        assert await has_versions(Versions(NEWEST_VERSIONS.feature_level, 1))
+        await wait_until(lambda: has_versions(Versions(NEWEST_VERSIONS.feature_level, 1)))
         run_cli("settings", "set", "--algorithm-version", "auto", *option)
         await wait_until(lambda: has_versions(NEWEST_VERSIONS))
     await wait_until(lambda: not list(local.directory.glob("*/admin.token")))
@@ -136,16 +129,3 @@ async def test_nodes_on_separate_machines_receive_their_keys(start_cluster, tmp_
     assert not machines.is_ready("worker1")
     assert list_open_ports(cluster, machines.directory / "worker1") == []
     assert len(list_open_ports(cluster, directory / "node3")) == 9
-
-
-async def test_a_rolling_upgrade_under_load_fails_no_round(released_cluster, seed):
-    local = released_cluster
-    async with AdminClient(local.cluster, retry_seconds=60) as admin:
-        async with run_load(FaultCluster(local, admin, None, seed)) as load:
-            for name in local.node_names:
-                await load.wait_for_moment("before-close")
-                await asyncio.to_thread(restart_node, local, name)
-                await load.wait_for_full_round()
-            await wait_until(lambda: not list(local.directory.glob("*/token.secret")))
-            await load.wait_for_full_round()
-        assert (await admin.get_versions()).current == NEWEST_VERSIONS

@@ -58,13 +58,7 @@ def remove_node(name: NameArgument, cluster: ClusterOption) -> None:
         print_line(f"Copy the updated {path} to that worker before its next start.")
     print_line(f"{name} is removed. Erase its disk, which holds uploads and its server key.")
     _print_fault_tolerance(cluster)
-    if call_cluster(cluster, lambda client: client.get_feature_level()) == 1:
-        print_line(
-            "The other nodes accept its certificate until all are upgraded and you run "
-            "`protoblend secrets rotate nodes`."
-        )
-    else:
-        rotate_node_keys(cluster)
+    rotate_node_keys(cluster)
 
 
 @app.command("replace")

@@ -12,7 +12,6 @@ from protoblend.cli.output import (
     format_time,
     print_json,
     print_line,
-    print_notice,
     print_table,
 )
 
@@ -93,11 +92,6 @@ def enroll_sites(
         cohorts = {
             site_id: tags for site_id, tags in sites.items() if tags.room_type or tags.hardware
         }
-        if cohorts and await client.get_feature_level() == 1:
-            print_notice(
-                "To keep room_type and hardware, enroll again once every node is upgraded."
-            )
-            cohorts = {}
         tokens = await client.change_sites(sites, "enroll", cohorts)
         await client.save_registry()
         return tokens

@@ -26,11 +26,6 @@ class Upgrader:
         self._follower = follower
         self._heartbeats = heartbeats
         self._create_heartbeat = create_heartbeat
-        self._removed_names: set[str] = set()
-
-    def forget_node(self, name: str) -> None:
-        """Stop waiting for a removed worker. The log of level 1 cannot record the removal."""
-        self._removed_names.add(name)
 
     async def get_versions(self) -> ClusterVersions:
         """Return the versions in use, and those that each node supports."""
@@ -41,7 +36,7 @@ class Upgrader:
         heartbeats = self._heartbeats.get_live_heartbeats()
         heartbeats[own_heartbeat.address.name] = own_heartbeat
         names |= heartbeats.keys() | self._heartbeats.nodes.keys()
-        names -= {*self._removed_names, *state.membership.removed_names}
+        names -= set(state.membership.removed_names)
         names |= state.membership.all_voters.keys()
         return ClusterVersions(
             current=Versions(state.feature_level, state.settings.algorithm_version),
@@ -56,14 +51,16 @@ class Upgrader:
         if not self._is_raised_by(NEWEST_VERSIONS):
             return
         epoch = self._follower.state.membership.epoch
+        if self._follower.state.feature_level == 1:
+            # Only stored data has level 1: no node of that level may run beside this one.
+            await self._follower.submit_or_raise(RaiseVersions(epoch=epoch, versions=Versions(2)))
         nodes = (await self.get_versions()).nodes
         supported = [versions for versions in nodes.values() if versions is not None]
         common = Versions(
             min(versions.feature_level for versions in supported),
             min(versions.algorithm_version for versions in supported),
         )
-        # Level 1 lacks the command itself.
-        if len(supported) == len(nodes) and common.feature_level > 1 and self._is_raised_by(common):
+        if len(supported) == len(nodes) and self._is_raised_by(common):
             await self._follower.submit_or_raise(RaiseVersions(epoch=epoch, versions=common))
             logger.info("every node supports %s", common)
 

@@ -61,11 +61,11 @@ def test_a_pin_made_at_level_1_holds_until_it_is_released():
             {"a", "removed"},
             NEWEST_VERSIONS.feature_level,
         ),
-        ({"b": NEWEST_VERSIONS, "c": Versions()}, [], set(), 1),
-        ({"b": NEWEST_VERSIONS}, [], set(), 1),
-        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS, "worker": Versions()}, [], set(), 1),
-        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS}, ["worker"], set(), 1),
-        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS}, [], {"worker"}, 1),
+        ({"b": NEWEST_VERSIONS, "c": Versions(2)}, [], set(), 2),
+        ({"b": NEWEST_VERSIONS}, [], set(), 2),
+        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS, "worker": Versions(2)}, [], set(), 2),
+        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS}, ["worker"], set(), 2),
+        ({"b": NEWEST_VERSIONS, "c": NEWEST_VERSIONS}, [], {"worker"}, 2),
     ],
 )
 async def test_the_level_rises_only_if_every_node_supports_it(
@@ -90,6 +90,6 @@ async def test_the_level_rises_only_if_every_node_supports_it(
     )
     own_heartbeat = SimpleNamespace(address=create_address("a"), versions=NEWEST_VERSIONS)
     upgrader = Upgrader(follower, heartbeats, lambda: own_heartbeat)
-    upgrader.forget_node("removed")
+    state.apply(commands.RemoveWorker(name="removed"))
     await upgrader.raise_versions()
     assert state.feature_level == expected_level

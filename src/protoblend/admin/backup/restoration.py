@@ -80,6 +80,10 @@ def create_restored_cluster(
         staging_directory = Path(scratch_directory, "cluster")
         staging_directory.mkdir()
         cluster = _write_bundles(old_cluster, staging_directory, config)
+        if any(site.needs_import for site in state.sites.values()) or (
+            state.sites and not state.operators
+        ):
+            bundles.copy_bundle_secrets(cluster)
         data_directories = [
             cluster.get_bundle_directory(node.name) / DEFAULT_FILES.data_directory
             for node in cluster.aggregators

@@ -10,7 +10,6 @@ import msgspec
 
 from protoblend.admin.client.saved_registry import REGISTRY_FILE, save_registry
 from protoblend.admin.client.transport import AdminTransport
-from protoblend.admin.errors import AdminError
 from protoblend.config.cluster import Cluster
 from protoblend.protocol.admin import (
     AuditEntry,
@@ -33,7 +32,7 @@ from protoblend.protocol.admin import (
     SiteSelection,
     SiteSummary,
 )
-from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES, MAX_SITES_PER_ADMIN_REQUEST
 from protoblend.protocol.messages import CurrentRound
@@ -100,44 +99,15 @@ class AdminClient:
     ) -> RoundSettings:
         """Change some fields of `RoundSettings` from the next round on."""
         message = {**(changes or {}), **more_changes}
-        nodes = await self._find_upgraded_nodes() if "algorithm_version" in message else None
-        body = await self._transport.request("PATCH", "/v1/admin/settings", message, nodes=nodes)
+        body = await self._transport.request("PATCH", "/v1/admin/settings", message)
         return msgspec.json.decode(body, type=RoundSettings)
 
-    async def _find_upgraded_nodes(self) -> list[NodeAddress]:
-        """Select the nodes above feature level 1, which alone can pin an algorithm version."""
-        nodes = self.cluster.nodes
-        results = await asyncio.gather(
-            *(self._transport.request_once(node, "GET", "/v1/admin/versions") for node in nodes),
-            return_exceptions=True,
-        )
-        upgraded_nodes = [
-            n for n, result in zip(nodes, results, strict=True) if isinstance(result, bytes)
-        ]
-        if not upgraded_nodes:
-            raise AdminError(
-                "no running node can pin the algorithm version; upgrade one node first"
-            )
-        return upgraded_nodes
-
-    async def get_versions(self) -> ClusterVersions | None:
-        """Return None if the node that answers supports only feature level 1."""
-        try:
-            body = await self._transport.request("GET", "/v1/admin/versions")
-        except ProblemError as error:
-            if error.code != ErrorCode.NOT_FOUND:
-                raise
-            return None
+    async def get_versions(self) -> ClusterVersions:
+        body = await self._transport.request("GET", "/v1/admin/versions")
         return msgspec.json.decode(body, type=ClusterVersions)
-
-    async def get_feature_level(self) -> int:
-        versions = await self.get_versions()
-        return 1 if versions is None else versions.current.feature_level
 
     async def list_sites(self, site_filter: SiteFilter | None = None) -> list[SiteSummary]:
         query = urlencode(msgspec.to_builtins(site_filter or SiteFilter()))
-        if query and await self.get_feature_level() == 1:
-            raise AdminError("sites can be filtered once every node is upgraded")
         path = f"/v1/admin/sites?{query}".removesuffix("?")
         body = await self._transport.request("GET", path, timeout_seconds=_COMPUTE_TIMEOUT_SECONDS)
         return msgspec.json.decode(body, type=list[SiteSummary])

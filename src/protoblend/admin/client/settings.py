@@ -46,8 +46,6 @@ async def update_settings(
 async def describe_versions(client: AdminClient) -> list[str]:
     """Return sentences on the versions in use, and on the nodes that hold them back."""
     versions = await client.get_versions()
-    if versions is None:
-        return ["Feature level 1. The node that answered has not been upgraded."]
     pin = "is pinned" if versions.is_algorithm_pinned else "follows the nodes' newest"
     lines = [f"Feature level {versions.current.feature_level}. The algorithm version {pin}."]
     is_final = versions.is_algorithm_pinned or versions.current == NEWEST_VERSIONS

@@ -166,11 +166,7 @@ def write_bundle(
     ):
         write_file(directory / key_name, pair.key.encode())
         write_file(directory / certificate_name, pair.certificate.encode(), PUBLIC_MODE)
-    if (cluster_directory / DEFAULT_FILES.token_secret).exists():
-        for name in _LEVEL_1_SECRET_FILES:
-            write_file(directory / name, (cluster_directory / name).read_bytes())
-    else:
-        _write_admin_verifier(cluster_directory, directory)
+    _write_admin_verifier(cluster_directory, directory)
     write_toml(directory / NODE_CONFIG_FILE, config)
 
 
@@ -206,7 +202,15 @@ def _write_admin_verifier(cluster_directory: Path, bundle_directory: Path) -> No
     )
 
 
-def withdraw_bundle_secrets(cluster: Cluster) -> None:
+def copy_bundle_secrets(cluster: Cluster) -> None:
+    """Give each bundle the secrets with which its node imports the tokens of feature level 1."""
+    for bundle in list_bundles(cluster):
+        for name in _LEVEL_1_SECRET_FILES:
+            write_file(bundle.directory / name, (cluster.directory / name).read_bytes())
+        (bundle.directory / ADMIN_VERIFIER_FILE).unlink()
+
+
+def delete_bundle_secrets(cluster: Cluster) -> None:
     """Leave only the admin's verifier in each bundle, once the cluster has imported the secrets."""
     for bundle in list_bundles(cluster):
         _write_admin_verifier(cluster.directory, bundle.directory)

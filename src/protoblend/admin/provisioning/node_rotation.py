@@ -71,13 +71,9 @@ async def _collect_generations(client: AdminClient) -> dict[str, str | None]:
         except ProblemError as error:
             if error.code == ErrorCode.UNAVAILABLE:
                 return
-            if error.code != ErrorCode.NOT_FOUND:
-                raise
-            raise AdminError(f"{node.name} cannot rotate its keys; upgrade it first") from None
+            raise
         if state.name != node.name:
             raise AdminError(f"the address of {node.name} answers as {state.name}")
-        if state.feature_level == 1:
-            raise AdminError("node keys can be rotated once every node is upgraded and running")
         generations[node.name] = state.generation
 
     await asyncio.gather(*map(collect_generation, client.cluster.nodes))

@@ -120,7 +120,7 @@ async def remove_node(client: AdminClient, name: str) -> list[Path]:
     if node.role == "aggregator":
         await _remove_voter(client, name)
     LocalCluster(cluster.directory).stop([name])
-    if node.role == "worker" and await client.get_versions() is not None:
+    if node.role == "worker":
         await client.remove_node(name)
     cluster = update_cluster(
         cluster,

@@ -99,11 +99,10 @@ async def _get_view(client: AdminClient, node: NodeAddress) -> NodeStatus | None
         return None
 
 
-async def _identify_process(client: AdminClient, node: NodeAddress) -> object:
-    """In a container the pid stays the same, and a node of level 1 reports no start time."""
-    if (view := await _get_view(client, node)) is None:
-        return None
-    return view.started_at, [summary.pid for summary in view.nodes if summary.name == node.name]
+async def _get_start_time(client: AdminClient, node: NodeAddress) -> float | None:
+    """It identifies the process, whose pid stays the same in a container."""
+    view = await _get_view(client, node)
+    return None if view is None else view.started_at
 
 
 async def _run_command(client: AdminClient, template: str, node: NodeAddress) -> None:
@@ -115,7 +114,7 @@ async def _run_command(client: AdminClient, template: str, node: NodeAddress) ->
     if "{host}" not in template and "{name}" not in template:
         raise AdminError(f"--command {template!r} must name the node with {{host}} or {{name}}")
     arguments = [word.replace("{host}", node.host).replace("{name}", node.name) for word in words]
-    if (old_process := await _identify_process(client, node)) is None:
+    if (old_start_time := await _get_start_time(client, node)) is None:
         raise AdminError(f"{node.name} does not answer; no further node restarts")
     exit_status = subprocess.run(arguments, stdout=sys.stderr).returncode
     if exit_status != 0:
@@ -123,7 +122,7 @@ async def _run_command(client: AdminClient, template: str, node: NodeAddress) ->
             f"{shlex.join(arguments)} exited with status {exit_status}; no further node restarts"
         )
     deadline = time.monotonic() + READY_TIMEOUT_SECONDS
-    while await _identify_process(client, node) in (None, old_process):
+    while await _get_start_time(client, node) in (None, old_start_time):
         if time.monotonic() > deadline:
             raise AdminError(
                 f"no new process of {node.name} answered within {READY_TIMEOUT_SECONDS:g} s of "

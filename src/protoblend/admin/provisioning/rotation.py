@@ -3,7 +3,7 @@
 import dataclasses
 
 from protoblend.admin.client.api import AdminClient
-from protoblend.admin.provisioning.bundles import withdraw_bundle_secrets
+from protoblend.admin.provisioning.bundles import delete_bundle_secrets
 from protoblend.config.cluster import DEFAULT_FILES, read_token
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.tokens import create_operator_token
@@ -29,10 +29,10 @@ async def rotate_admin_token(client: AdminClient) -> None:
             await new_client.list_operators()
         write_file(cluster.directory / DEFAULT_FILES.admin_token, token.encode())
         next_path.unlink()
-        withdraw_bundle_secrets(cluster)
+        delete_bundle_secrets(cluster)
         await new_client.save_registry()
 
 
 async def rotate_site_key(client: AdminClient) -> None:
     await client.rotate_site_key()
-    withdraw_bundle_secrets(client.cluster)
+    delete_bundle_secrets(client.cluster)

@@ -41,8 +41,6 @@ class Issuer:
         site_ids = list(dict.fromkeys(change.site_ids))
 
         def prepare_command(state: ClusterState) -> commands.Command:
-            if state.feature_level == 1:
-                return commands.ChangeSites(action=change.action, site_ids=site_ids)
             if change.action == "rotate" and (refusal := state.refuse_unknown_sites(site_ids)):
                 raise ProblemError(ErrorCode.CHANGE_REFUSED, refusal.reason)
             keys = self._get_site_keys(caller)
@@ -133,7 +131,6 @@ class Issuer:
         audit: AuditEntry,
     ) -> None:
         """`change` edits copies of the operators and of the site keys."""
-        self._follower.require_feature_level(commands.ChangeOperators.feature_level)
         # After a rotation the caller deletes level 1's secrets, so the import must be complete.
         await self._initialize_operators(caller.token)
         await self._import_site_tokens(self._get_site_keys(caller)[0])
@@ -162,7 +159,9 @@ class Issuer:
     async def _initialize_operators(self, admin_token: bytes) -> None:
         """Create the first operator and the site keys, unless another node has."""
         state = self._follower.state
-        if state.feature_level > 1 and not state.operators:
+        if state.feature_level == 1:
+            raise UnavailableError("the cluster is upgrading its state from feature level 1")
+        if not state.operators:
             # The key of level 1 has index 0. It was in every bundle, so no new token uses it.
             keys = [self._get_level_1_key()] if state.sites else []
             admin = sealing.create_operator(admin_token, "admin", time.time())
@@ -173,11 +172,8 @@ class Issuer:
             )
 
     def _get_site_keys(self, caller: OperatorCredential) -> list[bytes]:
-        operators = self._follower.state.operators
-        if not operators:
-            return [self._get_level_1_key()]
         self._authenticator.require_current(caller)
-        return sealing.unseal_site_keys(operators[caller.name], caller.token)
+        return sealing.unseal_site_keys(self._follower.state.operators[caller.name], caller.token)
 
     def _get_level_1_key(self) -> bytes:
         if self._secrets.site_key is None:

@@ -133,8 +133,6 @@ class ClusterRoutes:
             await self._follower.submit_or_raise(
                 RemoveVoter(epoch=membership.epoch, name=name, audit=audit)
             )
-        elif state.feature_level == 1:
-            self._upgrader.forget_node(name)
         elif name not in membership.removed_names:
             await self._follower.submit_or_raise(RemoveWorker(name=name, audit=audit))
         return web.Response(status=202)
