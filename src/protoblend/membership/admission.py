@@ -65,9 +65,9 @@ class Admission:
 
     async def reconcile(self, disk_id: str) -> None:
         """Take the next step, if any, while the member runs on the trusted disk `disk_id`."""
-        status = await self._members.get_own_status()
-        if self._follower.failure is not None or self.is_removed():
+        if self._follower.failure is not None or self.is_removed() or self._is_settled(disk_id):
             return
+        status = await self._members.get_own_status()
         if status.is_learner:
             await self._members.promote_member(status)
         membership = self._follower.state.membership
@@ -83,3 +83,10 @@ class Admission:
                 )
         elif membership.removed_names and status.is_leader:
             await self._members.remove_members(membership.removed_names)
+
+    def _is_settled(self, disk_id: str) -> bool:
+        """A disk becomes a voter only after its member's promotion."""
+        membership = self._follower.state.membership
+        voter = membership.voters.get(self._address.name)
+        is_voter = voter is not None and voter.disk_id == disk_id
+        return is_voter and not membership.next_voters and not membership.removed_names

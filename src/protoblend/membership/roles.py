@@ -25,7 +25,6 @@ from protoblend.membership.disk.probe import PROBE_INTERVAL_SECONDS, DiskProbe
 from protoblend.membership.disk.progress import DiskStateRecorder
 from protoblend.membership.etcd.members import EtcdMembers
 from protoblend.membership.etcd.monitor import (
-    MONITOR_INTERVAL_SECONDS,
     MemberMonitor,
     describe_alarms,
 )
@@ -51,6 +50,7 @@ _PROGRESS_INTERVAL_SECONDS = 1.0
 _SUPERVISION_INTERVAL_SECONDS = 0.2
 _RECONCILE_INTERVAL_SECONDS = 0.5
 _ALARM_INTERVAL_SECONDS = 1.0
+_VERSION_INTERVAL_SECONDS = 5.0
 
 
 class Role(abc.ABC):
@@ -210,13 +210,18 @@ class AggregatorRole(Role):
         self._probe = DiskProbe(bundle.data_directory, bundle.config.min_free_disk_bytes)
 
     async def start(self) -> list[Loop]:
-        find_etcd_program(self._bundle)
+        self._recorder.etcd_program_version = find_etcd_program(self._bundle).version
         await self._recorder.load_disk()
         return [
             run_periodically(self._recorder.save_progress, _PROGRESS_INTERVAL_SECONDS),
             run_periodically(self._supervisor.supervise_member, _SUPERVISION_INTERVAL_SECONDS),
             run_periodically(self._reconcile_membership, _RECONCILE_INTERVAL_SECONDS),
-            run_periodically(self._monitor.check_member, MONITOR_INTERVAL_SECONDS),
+            run_periodically(self._monitor.watch_member, 0),
+            run_periodically(
+                self._supervisor.record_cluster_version,
+                _VERSION_INTERVAL_SECONDS,
+                self._admission.has_quorum,
+            ),
             run_periodically(self._probe.probe_disk, PROBE_INTERVAL_SECONDS),
         ]
 

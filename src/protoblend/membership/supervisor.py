@@ -15,6 +15,7 @@ from protoblend.membership.disk.progress import DiskStateRecorder
 from protoblend.membership.etcd.exits import is_damage_message
 from protoblend.membership.etcd.members import EtcdMembers
 from protoblend.membership.etcd.process import EtcdProcess, find_etcd_program
+from protoblend.membership.etcd.versions import find_version_conflict
 from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, FailureDetector
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError
@@ -22,6 +23,7 @@ from protoblend.protocol.errors import ProblemError
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 0.05
+_WATCH_INTERVAL_SECONDS = 0.15
 # A member that exits with a storage error this often, and this soon after each start, is replaced.
 _MAX_CRASH_COUNT = 3
 _CRASH_WINDOW_SECONDS = 30.0
@@ -59,9 +61,7 @@ class Supervisor:
         """Make one attempt to start the member, and return when it has stopped."""
         if self._recorder.status is None:
             await self._recorder.load_disk()
-        # Let every reachable aggregator answer, not only the quickest majority.
-        answer_time = self._recorder.loaded_time + 2 * HEARTBEAT_INTERVAL_SECONDS
-        await asyncio.sleep(answer_time - time.monotonic())
+        await self._wait_for_reports()
         if self._admission.is_removed():
             self._set_waiting_reason("this node was removed from the cluster; stop it")
             return
@@ -74,6 +74,11 @@ class Supervisor:
         elif action is Action.REJOIN:
             await self._rejoin(reason)
         else:
+            try:
+                await self._verify_program()
+            except ConfigError as error:
+                self._set_waiting_reason(str(error))
+                return
             logger.info("starting the etcd member: %s", reason)
             peer_urls = {
                 address.name: address.format_url(address.etcd_peer_port)
@@ -81,14 +86,36 @@ class Supervisor:
             }
             await self._run_member(peer_urls, is_new=action is Action.BOOTSTRAP)
 
+    async def record_cluster_version(self) -> None:
+        """After a full outage, no member can be asked before the first one starts."""
+        self._recorder.etcd_cluster_version = await self._members.get_cluster_version()
+
+    async def _wait_for_reports(self) -> None:
+        """Let every reachable aggregator answer, not only the quickest majority."""
+        loaded_time = self._recorder.loaded_time
+        names = {address.name for address in self.list_known_aggregators()}
+        names.discard(self._bundle.config.node.name)
+        while time.monotonic() < loaded_time + 2 * HEARTBEAT_INTERVAL_SECONDS:
+            if names <= self._heartbeats.get_disk_reports(loaded_time).keys():
+                return
+            await self._heartbeats.send_heartbeats()
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
     async def _verify_program(self) -> None:
-        """A program older than the cluster can neither read these files nor join with new ones."""
+        """Raise `ConfigError` unless the installed etcd can run beside the other members."""
+        recorder = self._recorder
         program = await asyncio.to_thread(find_etcd_program, self._bundle)
-        if program.version < (version := await self._members.get_cluster_version()):
-            raise ConfigError(
-                f"etcd_program {program.path} is version {_format_version(program.version)}, "
-                f"but the cluster runs etcd {_format_version(version)}; install that version"
-            )
+        recorder.etcd_program_version = program.version
+        reports = self._heartbeats.get_disk_reports(recorder.loaded_time).values()
+        program_versions = [report.etcd_program_version for report in reports]
+        saved_versions = [report.etcd_cluster_version for report in reports]
+        cluster_version = max([recorder.disk.record.etcd_cluster_version, *saved_versions])
+        # A member without a quorum would not answer until the call times out.
+        if self._admission.has_quorum() or not all(program_versions):
+            with contextlib.suppress(ProblemError):
+                cluster_version = await self._members.get_cluster_version() or cluster_version
+        if conflict := find_version_conflict(program.version, cluster_version, program_versions):
+            raise ConfigError(f"etcd_program {program.path} {conflict}")
 
     def _decide_start(self) -> Decision:
         own = self._recorder.get_report()
@@ -123,6 +150,8 @@ class Supervisor:
         self._crash_count = 0
         self._set_waiting_reason(f"{reason}; rejoining: fetching the retained data")
         await self._admission.backfill()
+        # The program may have been replaced during a long backfill.
+        await self._verify_program()
         await asyncio.to_thread(self._recorder.disk.delete_etcd_state)
         learner_id, peer_urls = await self._members.replace_own_member()
         await self._run_member(peer_urls, is_new=False, learner_id=learner_id)
@@ -149,7 +178,10 @@ class Supervisor:
                 if learner_id is None and not recorder.is_disk_trusted and recorder.disk.has_wal():
                     await recorder.trust_disk()
                     self.waiting_reason = None if recorder.is_disk_trusted else self.waiting_reason
-                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                is_started = recorder.is_disk_trusted
+                await asyncio.sleep(
+                    _WATCH_INTERVAL_SECONDS if is_started else _POLL_INTERVAL_SECONDS
+                )
             self.waiting_reason = self.waiting_reason or "the etcd member is restarting"
         finally:
             watchdog.cancel()
@@ -200,7 +232,7 @@ class Supervisor:
         while failure_count < max_failure_count:
             await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
             try:
-                await self._members.get_own_status()
+                await self._members.get_own_status(max_age_seconds=2 * _CHECK_INTERVAL_SECONDS)
                 failure_count, max_failure_count = 0, _MAX_FAILED_CHECK_COUNT
             except ProblemError:
                 failure_count += 1
@@ -210,7 +242,3 @@ class Supervisor:
         if reason != self.waiting_reason:
             logger.warning("%s", reason)
         self.waiting_reason = reason
-
-
-def _format_version(version: tuple[int, ...]) -> str:
-    return ".".join(map(str, version))

@@ -35,8 +35,9 @@ class Aggregator:
         # (exit status, message) of each process that starts from now on. None lets it run.
         self.exit = None
         self.processes = []
-        report = DiskReport("intact", Progress("other"), {})
-        heartbeats = Mock(get_disk_reports=lambda since_time: {"node2": report, "node3": report})
+        report = DiskReport("intact", Progress("other"), {}, etcd_program_version=(3, 5))
+        self.reports = {"node2": report, "node3": report}
+        heartbeats = AsyncMock(get_disk_reports=lambda since_time: self.reports)
         self.recorder = DiskStateRecorder(self.disk, "node1", heartbeats, Mock(current_state=None))
         self.members = AsyncMock()
         self.members.get_cluster_version.return_value = (3, 5)
@@ -52,7 +53,7 @@ class Aggregator:
         monkeypatch.setattr(
             supervisor, "find_etcd_program", lambda _: EtcdProgram("etcd", self.program_version)
         )
-        for name in ("HEARTBEAT", "_POLL", "_CHECK", "_ADMISSION"):
+        for name in ("HEARTBEAT", "_POLL", "_WATCH", "_CHECK", "_ADMISSION"):
             monkeypatch.setattr(supervisor, f"{name}_INTERVAL_SECONDS", 0.001)
 
     def set_member_id(self, member_id):
@@ -131,6 +132,41 @@ async def test_crashes_of_an_older_program_do_not_count_once_it_is_replaced(
     node.admission.has_quorum.return_value = True
     start_attempt()
     await wait_briefly(lambda: node.recorder.get_disk_id() == node.disk_id)
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+@pytest.mark.parametrize("program_version", [(3, 4), (3, 7), (4, 5)])
+async def test_an_incompatible_program_never_starts(node, program_version, is_lost):
+    await node.recorder.load_disk()
+    if is_lost:
+        await node.recorder.invalidate_disk()
+    node.program_version = program_version
+    await node.make_attempts(5)
+    assert "the cluster runs etcd 3.5; install 3.5 or 3.6" in node.supervisor.waiting_reason
+    assert (node.processes, node.admission.begin_admission.await_count) == ([], 0)
+    assert node.disk.has_wal()
+
+
+async def test_the_cluster_version_is_remembered_through_a_full_outage(node):
+    await node.recorder.load_disk()
+    await node.supervisor.record_cluster_version()
+    await node.recorder.save_progress()
+    await node.recorder.load_disk()
+    node.admission.has_quorum.return_value = False
+    node.program_version = (3, 7)
+    node.reports = {"node2": DiskReport("intact", Progress("other"), {}, (), (3, 7))}
+    await node.make_attempts(1)
+    assert "the cluster runs etcd 3.5" in node.supervisor.waiting_reason
+
+
+@pytest.mark.parametrize(("program_version", "process_count"), [((3, 6), 1), ((3, 7), 0)])
+async def test_without_a_cluster_version_the_oldest_program_decides(
+    node, program_version, process_count
+):
+    node.admission.has_quorum.return_value = False
+    node.exit, node.program_version = (-9, ""), program_version
+    await node.make_attempts(1)
+    assert len(node.processes) == process_count
 
 
 async def test_a_rejoin_changes_nothing_until_its_admission_is_committed(node):

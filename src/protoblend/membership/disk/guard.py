@@ -11,6 +11,7 @@ import msgspec
 
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.membership.disk.identity import DiskStatus, Progress
+from protoblend.membership.etcd.versions import MinorVersion
 
 
 class DiskReport(msgspec.Struct, frozen=True):
@@ -19,6 +20,9 @@ class DiskReport(msgspec.Struct, frozen=True):
     status: DiskStatus
     progress: Progress
     progress_by_node: dict[str, Progress] = msgspec.field(name="peer_progress")
+    # A node below feature level 3 omits these fields.
+    etcd_cluster_version: MinorVersion = ()
+    etcd_program_version: MinorVersion = ()
 
 
 class Action(enum.Enum):
@@ -47,7 +51,7 @@ def decide_start(
     if name not in aggregator_names:
         return Decision(Action.REJOIN, "this node is not an aggregator yet")
     other_names = [other for other in aggregator_names if other != name]
-    silent_names = [other for other in other_names if other not in reports]
+    unresponsive_names = [other for other in other_names if other not in reports]
     majority_size = get_majority_size(len(aggregator_names))
 
     if own.status == "new":
@@ -65,15 +69,15 @@ def decide_start(
         return Decision(Action.BOOTSTRAP, "every other aggregator confirms that this node is new")
 
     if own.status == "intact":
-        if len(aggregator_names) - len(silent_names) < majority_size:
+        if len(aggregator_names) - len(unresponsive_names) < majority_size:
             return Decision(
                 Action.WAIT,
                 f"waiting for a majority to confirm the disk; no answer from "
-                f"{', '.join(silent_names)}",
+                f"{', '.join(unresponsive_names)}",
             )
         return Decision(Action.START, "a majority confirms the disk")
 
-    if not silent_names:
+    if not unresponsive_names:
         everyone = {other: reports[other] for other in other_names} | {name: own}
         suspects = {other: item for other, item in everyone.items() if item.status != "intact"}
         if len(everyone) - len(suspects) < majority_size and all(

@@ -15,6 +15,7 @@ import msgspec
 
 from protoblend.config.node import ConfigError
 from protoblend.membership.disk.history import has_history
+from protoblend.membership.etcd.versions import MinorVersion
 from protoblend.membership.etcd.wal import WalPosition, find_wal_position, verify_wal_position
 from protoblend.protocol.admin import NodeAddress
 from protoblend.runtime.files import create_directory, sync_path, write_file
@@ -65,6 +66,7 @@ class DiskRecord(_ProgressFile, frozen=True):
     )
     # The last known aggregators, which the guard queries before etcd runs.
     voters: list[NodeAddress] = []
+    etcd_cluster_version: MinorVersion = ()
 
 
 _File = TypeVar("_File", bound=_ProgressFile)

@@ -9,6 +9,7 @@ import msgspec
 from protoblend.commit_log.voters import Membership
 from protoblend.membership.disk.guard import DiskReport
 from protoblend.membership.disk.identity import Disk, DiskRecord, DiskStatus, Progress
+from protoblend.membership.etcd.versions import MinorVersion
 from protoblend.membership.heartbeats import FailureDetector
 from protoblend.replication.follower import LogFollower
 
@@ -27,6 +28,9 @@ class DiskStateRecorder:
         self.is_disk_trusted = False
         # True from the commit of an admission until the disk is read again.
         self._is_admitted = False
+        # Set by the supervisor. The cluster's version is saved with the next progress.
+        self.etcd_program_version: MinorVersion = ()
+        self.etcd_cluster_version: MinorVersion = ()
         self._name = name
         self._heartbeats = heartbeats
         self._follower = follower
@@ -34,7 +38,13 @@ class DiskStateRecorder:
 
     def get_report(self) -> DiskReport | None:
         record = self.disk.record
-        return self.status and DiskReport(self.status, record.progress, record.progress_by_node)
+        return self.status and DiskReport(
+            self.status,
+            record.progress,
+            record.progress_by_node,
+            record.etcd_cluster_version,
+            self.etcd_program_version,
+        )
 
     def get_disk_id(self) -> str | None:
         """Return the identifier under which writes count toward a quorum, if they do."""
@@ -102,7 +112,11 @@ class DiskStateRecorder:
             previous = known.get(name)
             if report.status != "lost" and not (previous and report.progress.is_behind(previous)):
                 known[name] = report.progress
-        record = msgspec.structs.replace(record, progress_by_node=known)
+        record = msgspec.structs.replace(
+            record,
+            progress_by_node=known,
+            etcd_cluster_version=self.etcd_cluster_version or record.etcd_cluster_version,
+        )
         state = self._follower.current_state
         return record if state is None else self._merge_membership(record, state.membership)
 

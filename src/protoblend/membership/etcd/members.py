@@ -1,6 +1,7 @@
 """etcd's membership and maintenance calls. Every method raises `UnavailableError` on failure."""
 
 import re
+import time
 from collections.abc import Collection
 
 import msgspec
@@ -61,11 +62,16 @@ class EtcdMembers:
         self._client = client
         self._own_address = own_address
         self._own_url = own_address.format_url(own_address.etcd_client_port)
+        self._status: MemberStatus | None = None
+        self._status_time = 0.0
 
-    async def get_own_status(self) -> MemberStatus:
-        return await self._client.call_member(
-            self._own_url, "maintenance/status", {}, MemberStatus, _STATUS_TIMEOUT_SECONDS
-        )
+    async def get_own_status(self, max_age_seconds: float = 0.0) -> MemberStatus:
+        if self._status is None or time.monotonic() - self._status_time >= max_age_seconds:
+            self._status = await self._client.call_member(
+                self._own_url, "maintenance/status", {}, MemberStatus, _STATUS_TIMEOUT_SECONDS
+            )
+            self._status_time = time.monotonic()
+        return self._status
 
     async def get_any_status(self) -> MemberStatus:
         return await self._client.call("maintenance/status", {}, MemberStatus)

@@ -3,7 +3,7 @@
 Reads of the commit log fail over to other members, so they prove neither.
 """
 
-import contextlib
+import asyncio
 import logging
 import math
 import time
@@ -15,7 +15,8 @@ from protoblend.replication.checkpointer import Checkpointer
 
 logger = logging.getLogger(__name__)
 
-MONITOR_INTERVAL_SECONDS = 0.5
+_CHECK_INTERVAL_SECONDS = 1.0
+_RETRY_INTERVAL_SECONDS = 0.1
 # Longer than an election.
 _VOTE_TIMEOUT_SECONDS = 3.0
 _MIN_DEFRAGMENT_SIZE_BYTES = 128 << 20
@@ -53,15 +54,26 @@ class MemberMonitor:
             return "this node's etcd member cannot reach a leader; check the etcd peer ports"
         return None
 
+    async def watch_member(self) -> None:
+        """Check the member, and wait until the next check is due."""
+        start_time = time.monotonic()
+        await self.check_member()
+        has_voted = self._vote_time >= start_time
+        await asyncio.sleep(_CHECK_INTERVAL_SECONDS if has_voted else _RETRY_INTERVAL_SECONDS)
+
     async def check_member(self) -> None:
         try:
             self._status = status = await self._members.get_own_status()
         except UnavailableError:
             self._status = None
             return
-        with contextlib.suppress(UnavailableError):
+        try:
             await self._members.verify_own_vote(_VOTE_TIMEOUT_SECONDS)
-            self._vote_time = time.monotonic()
+        except UnavailableError:
+            # The member may be waiting for a snapshot. Before etcd 3.4.38, 3.5.23 and 3.6.5, one
+            # that arrives during a defragmentation can corrupt the database.
+            return
+        self._vote_time = time.monotonic()
         if "NOSPACE" in status.alarms:
             await self._reclaim_space()
         # Compaction frees pages for reuse, so the file is mostly empty only after a long burst.

@@ -20,6 +20,7 @@ import msgspec
 from protoblend.config.generations import read_required_generation
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.etcd.exits import find_exit_message
+from protoblend.membership.etcd.versions import SUPPORTED_VERSIONS, is_supported
 
 logger = logging.getLogger("protoblend.etcd")
 
@@ -32,7 +33,6 @@ sys.exit(1)
 """
 _STOP_TIMEOUT_SECONDS = 2.0
 _POLL_INTERVAL_SECONDS = 0.02
-_MIN_VERSION = (3, 4)
 # The largest that etcd recommends. The log between two checkpoints stays far below it.
 _QUOTA_BYTES = 8 << 30
 # A Go panic prints a stack for each goroutine after its message.
@@ -51,8 +51,8 @@ def find_etcd_program(bundle: NodeBundle) -> EtcdProgram:
     path = shutil.which(bundle.config.etcd_program)
     if path is None:
         raise ConfigError(
-            f"etcd_program {bundle.config.etcd_program!r} was not found; install etcd 3.4 or "
-            "newer (Debian: etcd-server) or set that key in node.toml"
+            f"etcd_program {bundle.config.etcd_program!r} was not found; install etcd "
+            "(Debian: etcd-server) or set that key in node.toml"
         )
     return EtcdProgram(path, _read_version(path, os.stat(path).st_ctime_ns))
 
@@ -62,11 +62,13 @@ def _read_version(path: str, ctime_ns: int) -> tuple[int, int]:
     """`ctime_ns` is part of the cache key, so an upgraded program is asked again."""
     result = subprocess.run([path, "--version"], capture_output=True, env=_ENVIRONMENT)
     output = result.stdout or result.stderr
-    match = re.search(rb"etcd Version: (\d+)\.(\d+)", output)
-    if match is None or (version := (int(match[1]), int(match[2]))) < _MIN_VERSION:
+    match = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
+    if match is None or not is_supported(tuple(map(int, match.groups()))):
         first_line = output.decode(errors="replace").partition("\n")[0]
-        raise ConfigError(f"etcd_program {path} reports {first_line!r}; expected etcd 3.4 or newer")
-    return version
+        raise ConfigError(
+            f"etcd_program {path} reports {first_line!r}; expected {SUPPORTED_VERSIONS}"
+        )
+    return int(match[1]), int(match[2])
 
 
 class EtcdProcess:
@@ -91,7 +93,8 @@ class EtcdProcess:
             "initial-cluster-state": "new" if is_new else "existing",
             "initial-cluster-token": config.cluster_id,
             "election-timeout": election_timeout_ms,
-            "heartbeat-interval": election_timeout_ms // 10,
+            # The longest that etcd accepts. Heartbeats are most of an idle member's work.
+            "heartbeat-interval": election_timeout_ms // 5,
             "pre-vote": "true",
             # It would refuse a learner while any voter is down. A rejoin proves the quorum itself.
             "strict-reconfig-check": "false",

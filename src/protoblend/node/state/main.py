@@ -37,6 +37,7 @@ def run_node(directory: Path) -> NoReturn:
     configure_process()
     aiofastnet.patch_loop(uvloop.new_event_loop()).run_until_complete(_serve_node(bundle))
     # Whatever was acknowledged is on disk, so nothing is gained by waiting for compute threads.
+    logging.shutdown()
     os._exit(0)
 
 

@@ -29,6 +29,7 @@ async def test_a_renamed_flag_follows_the_version(tmp_path, version, prefix):
     assert [flag for flag in flags if "san-verification" in flag] == expected
 
 
-def test_a_version_without_learners_is_refused(tmp_path):
-    with pytest.raises(ConfigError, match=r"3\.3\.25'; expected etcd 3\.4 or newer"):
-        find_etcd_program(create_bundle(tmp_path, "3.3.25"))
+@pytest.mark.parametrize("version", ["3.3.25", "3.4.7", "3.5.0", "3.5.5"])
+def test_a_version_without_learners_or_with_a_corruption_bug_is_refused(tmp_path, version):
+    with pytest.raises(ConfigError, match=rf"{version}'; expected etcd 3\.4\.8 or newer"):
+        find_etcd_program(create_bundle(tmp_path, version))
