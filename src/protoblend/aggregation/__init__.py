@@ -2,14 +2,18 @@
 
 from protoblend.aggregation.arrays import Aggregate, aggregate
 from protoblend.aggregation.golden import verify_golden_digest
-from protoblend.aggregation.rounds import PreparedRound
+from protoblend.aggregation.references import predict_references, select_references
+from protoblend.aggregation.rounds import BlendTile, PreparedRound
 from protoblend.aggregation.strategies import SUPPORTED_ALGORITHM_VERSIONS, validate_parameters
 
 __all__ = [
     "SUPPORTED_ALGORITHM_VERSIONS",
     "Aggregate",
+    "BlendTile",
     "PreparedRound",
     "aggregate",
+    "predict_references",
+    "select_references",
     "validate_parameters",
     "verify_golden_digest",
 ]

@@ -1,5 +1,7 @@
 """Floating-point building blocks that give the same bits on every CPU."""
 
+from typing import TypeVar
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -8,6 +10,7 @@ from protoblend.aggregation.native.jit import compile_subroutine
 Floats = NDArray[np.float64]
 Rows = NDArray[np.float32]
 Integers = NDArray[np.int64]
+Bits = TypeVar("Bits", np.uint64, NDArray[np.uint64])
 
 MAX_DECAY_EXPONENT = 400.0
 MAX_FLOAT32 = float(np.finfo(np.float32).max)
@@ -39,3 +42,11 @@ def compute_decay(exponent: float) -> float:
     for _ in range(10):
         value *= value
     return value
+
+
+@compile_subroutine
+def mix_bits(bits: Bits) -> Bits:
+    """Return the output function of the SplitMix64 generator."""
+    bits = (bits ^ bits >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
+    bits = (bits ^ bits >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
+    return bits ^ bits >> np.uint64(31)

@@ -6,11 +6,15 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from protoblend.aggregation.arithmetic import Integers
 from protoblend.aggregation.native.jit import map_ranges
-from protoblend.aggregation.sites import CLASS_BITS, TILE_SIZE, SiteTable, split_tiles
-from protoblend.aggregation.strategies import create_blender, validate_parameters
+from protoblend.aggregation.references import FIRST_REFERENCE_VERSION, mark_references
+from protoblend.aggregation.sites import CLASS_BITS, TILE_SIZE, Recipients, SiteTable
+from protoblend.aggregation.strategies import prepare_space, validate_parameters
 from protoblend.protocol.limits import CLASS_COUNT, MAX_DIMENSION, MAX_SAMPLE_COUNT
-from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION, Strategy
+from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION, RoundRecord, Strategy
+from protoblend.protocol.sketches import MEAN_ONLY_EVIDENCE, Sketches, compute_sketch
+from protoblend.protocol.uploads import Upload
 from protoblend.runtime.cpus import get_cpu_count
 
 
@@ -44,8 +48,18 @@ def aggregate(
         raise ValueError(f"thread_count is {thread_count}; expected at least 1")
     values = _convert_array("prototypes", prototypes)
     table = _build_table(values, _convert_array("sample_counts", sample_counts), algorithm_version)
-    blender = create_blender(strategy, parameters or {}, table, thread_count)
-    tiles = split_tiles(blender, np.arange(len(values)), TILE_SIZE)
+    record = RoundRecord(
+        round=0,
+        strategy=strategy,
+        parameters=dict(parameters or {}),
+        algorithm_version=algorithm_version,
+    )
+    references, indices = _list_references(record, table, values), np.full(len(values), -1)
+    indices[references] = np.arange(len(references))
+    reference_table = table.select_sites(references)
+    create_blender = prepare_space(strategy, record.parameters, reference_table, thread_count)
+    blender = create_blender(Recipients(table, indices), thread_count)
+    tiles = blender.split_tiles(TILE_SIZE)
     result = Aggregate(np.zeros(values.shape, np.float32), np.zeros(values.shape[:2]))
 
     def blend_tile(index: int, _: int) -> None:
@@ -58,6 +72,26 @@ def aggregate(
 
     map_ranges(blend_tile, len(tiles), 1, thread_count)
     return result
+
+
+def _list_references(
+    record: RoundRecord, table: SiteTable, values: NDArray[np.float64]
+) -> Integers:
+    """Return the reference sites that a cluster would choose for uploads without tags."""
+    if record.algorithm_version < FIRST_REFERENCE_VERSION:
+        return np.arange(len(values))
+
+    def sketch_site(site: int) -> int:
+        classes = np.flatnonzero(table.sample_counts[site])
+        counts = tuple(map(int, table.sample_counts[site, classes]))
+        rows = (values[site, classes].astype("<f4") + np.float32(0)).tobytes()
+        return compute_sketch(Upload("", table.dimension, tuple(classes), counts, rows, {}))
+
+    def compute_sketches(sites: Integers) -> Sketches:
+        return np.fromiter(map(sketch_site, sites.tolist()), np.uint64)
+
+    evidence = (MEAN_ONLY_EVIDENCE + 1) * (table.class_masks != 0)
+    return np.flatnonzero(mark_references(record, evidence, compute_sketches))
 
 
 def _convert_array(name: str, values: ArrayLike) -> NDArray[np.float64]:

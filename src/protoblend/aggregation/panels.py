@@ -6,30 +6,19 @@ import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import compile_kernel, map_ranges
-from protoblend.aggregation.native.simd import LANE_COUNT, allocate_aligned
-from protoblend.aggregation.quantization import (
-    Quantizer,
-    Queries,
-    Words,
-    allocate_queries,
-    quantize_queries,
+from protoblend.aggregation.native.simd import (
+    LANE_COUNT,
+    allocate_aligned,
+    prefetch_row,
+    transpose_words,
 )
+from protoblend.aggregation.quantization import PeerRows, Quantizer, Words
 from protoblend.aggregation.sites import ROW_BITS, ROW_COUNT
 from protoblend.protocol.limits import CLASS_COUNT
 
 # XOR with this adds BYTE_OFFSET to each of the four int8 levels in a word.
 _BYTE_SIGN_BITS = 0x80808080
 _MIN_GROUPS_PER_THREAD = 16
-
-
-class SiteRows(NamedTuple):
-    """Rows to pack. A site has one for each class, and may have one more at MEAN_ROW."""
-
-    # `[site, row]`: both are 0 for an absent row.
-    addresses: Integers
-    weights: Floats
-    # `[site]`: bit r is set if other sites may use the site's row r.
-    masks: Integers
 
 
 class Panels(NamedTuple):
@@ -50,18 +39,10 @@ class Panels(NamedTuple):
     # `[group, row, lane]`: 0 where the lane's site lacks the row.
     weights: Floats
 
-    def scatter_to_sites(self, values: Floats, output: Floats) -> None:
-        """Copy the `[panel, lane]` `values` to the `[site, row]` `output`."""
-        rows = np.repeat(np.arange(ROW_COUNT), self.offsets[:, -1] - self.offsets[:, 0])
-        indices = self.group_sites[self.groups] * ROW_COUNT + rows[:, None]
-        is_site = indices >= 0
-        output.ravel()[indices[is_site]] = values[is_site]
 
-
-def build_panels(
-    rows: SiteRows, peers: Integers, quantizer: Quantizer, thread_count: int = 1
-) -> Panels:
-    """Quantize and pack the `rows` of `peers`."""
+def build_panels(rows: PeerRows, peers: Integers, thread_count: int = 1) -> Panels:
+    """Pack the `rows` of `peers`."""
+    quantizer = rows.quantizer
     peers, masks = peers.copy(), rows.masks[peers]
     _order_peers(masks, peers, np.empty(CLASS_COUNT + 1, np.int64))
     group_count = -(-len(peers) // LANE_COUNT)
@@ -83,8 +64,7 @@ def build_panels(
     )
 
     def pack_range(start: int, stop: int) -> None:
-        scratch = allocate_queries(LANE_COUNT, quantizer)
-        _pack_groups(panels, rows.addresses, rows.weights, start, stop, scratch)
+        _pack_groups(panels, rows, start, stop, *np.empty((2, LANE_COUNT), np.int64))
 
     range_size = max(-(-group_count // thread_count), _MIN_GROUPS_PER_THREAD)
     map_ranges(pack_range, group_count, range_size, thread_count)
@@ -124,27 +104,30 @@ def _order_peers(masks: Integers, peers: Integers, stops: Integers) -> None:
 
 @compile_kernel
 def _pack_groups(
-    panels: Panels, addresses: Integers, weights: Floats, start: int, stop: int, rows: Queries
+    panels: Panels, rows: PeerRows, start: int, stop: int, indices: Integers, addresses: Integers
 ) -> None:
+    """`indices` and `addresses` are scratch space: each lane's next row in `rows.values`."""
     sign_bits = _BYTE_SIGN_BITS if panels.quantizer.uses_bytes else 0
+    base_address, stride = np.int64(rows.values.ctypes.data), rows.values.strides[0]
     for group in range(start, stop):
         sites = panels.group_sites[group]
-        quantize_queries(rows, sites, addresses, panels.quantizer)
+        for lane in range(LANE_COUNT):
+            indices[lane] = rows.starts[sites[lane]]
         for label in range(ROW_COUNT):
             for lane in range(LANE_COUNT):
                 panels.weights[group, label, lane] = 0.0
-            if rows.row_counts[label] == 0:
-                continue
             panel = panels.offsets[label, group]
-            # The values of absent lanes stay uninitialized: their scale of 0 cancels any product.
+            if panel == panels.offsets[label, group + 1]:
+                continue
             for lane in range(LANE_COUNT):
-                panels.scales[panel, lane] = 0.0
-                panels.squared_norms[panel, lane] = 0.0
-            for row in range(rows.row_counts[label]):
-                lane = rows.members[label, row]
-                panels.scales[panel, lane] = rows.scales[label, row]
-                panels.squared_norms[panel, lane] = rows.squared_norms[label, row]
-                panels.weights[group, label, lane] = weights[sites[lane], label]
-                source, target = rows.values[label, row], panels.values[panel, :, lane]
-                for word in range(len(source)):
-                    target[word] = source[word] ^ sign_bits
+                # An absent lane gets the levels of row 0: its scale of 0 cancels any product.
+                site, addresses[lane] = sites[lane], base_address
+                panels.scales[panel, lane] = panels.squared_norms[panel, lane] = 0.0
+                if site >= 0 and rows.masks[site] >> label & 1:
+                    panels.scales[panel, lane] = rows.scales[site, label]
+                    panels.squared_norms[panel, lane] = rows.squared_norms[site, label]
+                    panels.weights[group, label, lane] = rows.weights[site, label]
+                    addresses[lane] += indices[lane] * stride
+                    indices[lane] += 1
+                    prefetch_row(addresses[lane] + stride, rows.values.shape[1])
+            transpose_words(addresses, sign_bits, panels.values[panel])

@@ -11,7 +11,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, get_magnitude_bits
-from protoblend.aggregation.native.jit import compile_inline, compile_subroutine
+from protoblend.aggregation.native.jit import (
+    compile_inline,
+    compile_kernel,
+    compile_subroutine,
+    map_ranges,
+)
 from protoblend.aggregation.native.products import (
     BLOCK_PANEL_COUNT,
     BLOCK_ROW_COUNT,
@@ -19,11 +24,26 @@ from protoblend.aggregation.native.products import (
     has_byte_products,
 )
 from protoblend.aggregation.native.simd import LANE_COUNT, allocate_aligned, prefetch_row, view_row
-from protoblend.aggregation.sites import ROW_COUNT
+from protoblend.aggregation.sites import ROW_BITS, ROW_COUNT
 
 Words = NDArray[np.int32]
 
 _ROUNDING_OFFSET = 1.5 * 2.0**52
+_MIN_SITES_PER_THREAD = 256
+
+
+class SiteRows(NamedTuple):
+    """Rows to compare. A site has one for each class, and may have one more at MEAN_ROW."""
+
+    # `[site, row]`: both are 0 for an absent row.
+    addresses: Integers
+    weights: Floats
+    # `[site]`: bit r is set if other sites may use the site's row r.
+    masks: Integers
+
+    def select_sites(self, sites: Integers) -> "SiteRows":
+        """Return a copy of the rows of `sites`."""
+        return SiteRows(self.addresses[sites], self.weights[sites], self.masks[sites])
 
 
 class Quantizer(NamedTuple):
@@ -38,6 +58,22 @@ class Quantizer(NamedTuple):
     # Only the layout, which does not change any product: int8 instead of int16.
     uses_bytes: bool
     word_count: int
+
+
+class PeerRows(NamedTuple):
+    """The rows that other sites may use, quantized once for all the panels that hold them."""
+
+    quantizer: Quantizer
+    # As in SiteRows.
+    weights: Floats
+    masks: Integers
+    # `[site + 1]`: a site's rows are consecutive in `values`, from this index on.
+    starts: Integers
+    # `[index, word]`
+    values: Words
+    # `[site, row]`: 0 for a row that is not in `masks`.
+    scales: Floats
+    squared_norms: Floats
 
 
 class Queries(NamedTuple):
@@ -86,39 +122,80 @@ def allocate_queries(query_count: int, quantizer: Quantizer) -> Queries:
 def quantize_queries(
     queries: Queries, sites: Integers, addresses: Integers, quantizer: Quantizer
 ) -> None:
-    """Fill `queries` with the rows at `addresses[sites]`. A site of -1 is padding."""
+    """Fill `queries` with the rows at `addresses[sites]`."""
     queries.row_counts[:] = 0
     for query in range(len(sites)):
         for label in range(addresses.shape[1]):
-            if query + 1 < len(sites) and sites[query + 1] >= 0:
+            if query + 1 < len(sites):
                 prefetch_row(addresses[sites[query + 1], label], len(queries.centered_row))
-            if sites[query] >= 0 and addresses[sites[query], label] != 0:
-                _quantize_row(queries, quantizer, addresses[sites[query], label], query, label)
+            if addresses[sites[query], label] != 0:
+                row = queries.row_counts[label]
+                scale, squared_norm, bias = _quantize_row(
+                    quantizer,
+                    addresses[sites[query], label],
+                    label,
+                    queries.centered_row,
+                    queries.values[label, row],
+                )
+                queries.members[label, row] = query
+                queries.biases[label, row] = bias
+                queries.scales[label, row] = scale
+                queries.squared_norms[label, row] = squared_norm
+                queries.row_counts[label] += 1
+
+
+def quantize_peers(rows: SiteRows, quantizer: Quantizer, thread_count: int = 1) -> PeerRows:
+    """Quantize the `rows` that are in their site's mask."""
+    row_counts = np.count_nonzero(rows.masks[:, None] & ROW_BITS, axis=1)
+    starts = np.concatenate([[0], row_counts.cumsum()])
+    values = allocate_aligned((int(starts[-1]), quantizer.word_count), np.int32)
+    scales, squared_norms = np.zeros((2, *rows.addresses.shape))
+    peers = PeerRows(quantizer, rows.weights, rows.masks, starts, values, scales, squared_norms)
+
+    def quantize_range(start: int, stop: int) -> None:
+        centered = allocate_aligned(quantizer.feature_weights.shape, np.float64)
+        _quantize_peers(rows.addresses, start, stop, centered, peers)
+
+    range_size = max(-(-len(rows.masks) // thread_count), _MIN_SITES_PER_THREAD)
+    map_ranges(quantize_range, len(rows.masks), range_size, thread_count)
+    return peers
+
+
+@compile_kernel
+def _quantize_peers(
+    addresses: Integers, start: int, stop: int, centered: Floats, peers: PeerRows
+) -> None:
+    for site in range(start, stop):
+        index = peers.starts[site]
+        for label in range(addresses.shape[1]):
+            if site + 1 < stop:
+                prefetch_row(addresses[site + 1, label], len(centered))
+            if peers.masks[site] >> label & 1:
+                peers.scales[site, label], peers.squared_norms[site, label], _ = _quantize_row(
+                    peers.quantizer, addresses[site, label], label, centered, peers.values[index]
+                )
+                index += 1
 
 
 @compile_inline
 def _quantize_row(
-    queries: Queries, quantizer: Quantizer, address: int, query: int, label: int
-) -> None:
-    center, centered = quantizer.centers[label], queries.centered_row
+    quantizer: Quantizer, address: int, label: int, centered: Floats, words: Words
+) -> tuple[float, float, int]:
+    """Write the levels of the row at `address` to `words`. Return its scale, norm and bias."""
+    center = quantizer.centers[label]
     prototype, max_bits = view_row(address, len(center)), 0
     for index in range(len(center)):
         centered[index] = (prototype[index] - center[index]) * quantizer.feature_weights[index]
         max_bits = max(max_bits, get_magnitude_bits(centered[index]))
     scale = np.int64(max_bits).view(np.float64) / quantizer.max_level
     inverse_scale = 1.0 / scale if scale > 0 else 0.0
-    row = queries.row_counts[label]
-    words = queries.values[label, row]
     words[-1] = 0
     if quantizer.uses_bytes:
         level_sum, squared_norm = _round_levels(centered, inverse_scale, words.view(np.int8))
     else:
         level_sum, squared_norm = _round_levels(centered, inverse_scale, words.view(np.int16))
-    queries.members[label, row] = query
-    queries.biases[label, row] = -BYTE_OFFSET * level_sum if quantizer.uses_bytes else 0
-    queries.scales[label, row] = scale
-    queries.squared_norms[label, row] = scale * scale * squared_norm
-    queries.row_counts[label] += 1
+    bias = -BYTE_OFFSET * level_sum if quantizer.uses_bytes else 0
+    return scale, scale * scale * squared_norm, bias
 
 
 @compile_inline

@@ -4,8 +4,8 @@ import ctypes
 import itertools
 import struct
 from collections.abc import Sequence
-from dataclasses import dataclass
-from typing import NamedTuple, Protocol
+from dataclasses import dataclass, replace
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,17 +25,16 @@ CLASS_BITS = 1 << np.arange(CLASS_COUNT)
 MEAN_ROW = CLASS_COUNT
 ROW_COUNT = CLASS_COUNT + 1
 ROW_BITS = 1 << np.arange(ROW_COUNT)
-# A tile of one cell may have this many times TILE_SIZE sites, which share the packing of its rows.
-_CELL_TILE_FACTOR = 4
 # Bounds the time for which one call into C holds the GIL.
 BATCH_SIZE = 8192
 # The objects of this many uploads stay in the CPU cache and TLB while each field is read in turn.
 _READ_BLOCK_SIZE = 256
+_SITE_ARRAY_NAMES = ("addresses", "sample_counts", "class_masks", "mean_addresses")
 
 
 @dataclass(frozen=True)
 class SiteTable:
-    """One space's sites in site id order. Prototypes are read in place and never copied."""
+    """Some sites of one space. Prototypes are read in place and never copied."""
 
     dimension: int
     # `[site, class]`: the address of a float32 row, or 0 for an absent class.
@@ -57,6 +56,20 @@ class SiteTable:
     def list_holders(self, label: int) -> Integers:
         """Return the sites whose class `label` other sites may use, ascending."""
         return np.flatnonzero(self.class_masks & 1 << label)
+
+    def select_sites(self, sites: Integers) -> "SiteTable":
+        """Return a copy with only `sites`, whose masks still show which of them are excluded."""
+        arrays = {name: getattr(self, name)[sites] for name in _SITE_ARRAY_NAMES}
+        tags = [self.tags[site] for site in sites.tolist()]
+        return replace(self, **arrays, excluded_sites=[], tags=tags)
+
+    def append_sites(self, other: "SiteTable") -> "SiteTable":
+        """Return a copy that ends with the sites of `other`."""
+        arrays: dict[str, Any] = {
+            name: np.concatenate([getattr(self, name), getattr(other, name)])
+            for name in _SITE_ARRAY_NAMES
+        }
+        return replace(self, **arrays, tags=self.tags + other.tags, owner=(self.owner, other.owner))
 
     def find_offset_only(self, sites: Integers) -> NDArray[np.bool_]:
         """Mark the `sites` whose blends are calibrated by an offset alone."""
@@ -80,31 +93,39 @@ class ClassPeers(NamedTuple):
     unfilled_reason: str | None = None
 
 
+class Recipients(NamedTuple):
+    """The sites whose blends are computed. They need not be reference sites."""
+
+    table: SiteTable
+    # `[site]`: the site's index in the table of reference sites, or -1.
+    reference_indices: Integers
+
+
+def list_recipients(references: SiteTable, sites: Integers, others: SiteTable) -> Recipients:
+    """Return the `sites` of `references`, followed by all sites of `others`."""
+    indices = np.concatenate([sites, np.full(len(others.tags), -1)])
+    return Recipients(references.select_sites(sites).append_sites(others), indices)
+
+
 class Blender(Protocol):
-    """One strategy, prepared for one space. Its methods are thread-safe."""
+    """One strategy, prepared for some recipients of one space. Its methods are thread-safe.
 
-    # `[site]`: tiles are cheapest when their sites are in ascending order of this key.
-    sort_keys: Integers
-    # Whether each distinct sort key in a tile has a large fixed cost.
-    uses_cells: bool
+    A site's blend depends on its own rows and on the reference sites, never on other recipients.
+    """
 
-    def compute_tile(self, sites: Integers) -> TileBlends: ...
+    def split_tiles(self, tile_size: int) -> list[Integers]:
+        """Return all recipients, in the tiles that are cheapest to compute."""
 
-    def explain_site(self, site: int) -> list[ClassPeers]: ...
+    def compute_tile(self, sites: Integers) -> TileBlends:
+        """Return the blends of `sites`, which are all or some of one tile."""
+
+    def explain_site(self, site: int) -> list[ClassPeers]:
+        """Return the reference sites behind each class of the blend of `site`."""
 
 
-def split_tiles(blender: Blender, sites: Integers, tile_size: int) -> list[Integers]:
-    """Return `sites` in the tiles that `blender` computes most cheaply."""
-    sites = sites[np.argsort(blender.sort_keys[sites], kind="stable")]
-    groups = [sites]
-    if blender.uses_cells:
-        groups = np.split(sites, np.flatnonzero(np.diff(blender.sort_keys[sites])) + 1)
-        tile_size *= _CELL_TILE_FACTOR
-    return [
-        group[start : start + tile_size]
-        for group in groups
-        for start in range(0, len(group), tile_size)
-    ]
+def split_evenly(sites: Integers, max_size: int) -> list[Integers]:
+    """Return `sites` in as few consecutive parts of up to `max_size` as possible."""
+    return np.array_split(sites, -(-len(sites) // max_size)) if len(sites) else []
 
 
 def build_site_table(

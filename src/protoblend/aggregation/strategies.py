@@ -1,28 +1,43 @@
 """The strategies by name, and their parameters."""
 
+import functools
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
 from protoblend.aggregation.baselines import fedapa, fedproto
-from protoblend.aggregation.peer import blender as peer
 from protoblend.aggregation.peer import rule
-from protoblend.aggregation.sites import Blender, SiteTable
+from protoblend.aggregation.peer.blender import PeerBlender
+from protoblend.aggregation.peer.space import PeerSpace
+from protoblend.aggregation.references import (
+    FIRST_REFERENCE_VERSION,
+    REFERENCE_COUNT_PARAMETER,
+    REFERENCE_COUNT_RANGE,
+)
+from protoblend.aggregation.sites import Blender, Recipients, SiteTable
 from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION
 
 SUPPORTED_ALGORITHM_VERSIONS = frozenset(range(1, NEWEST_ALGORITHM_VERSION + 1))
 
+# Takes the recipients and a thread count.
+BlenderFactory = Callable[[Recipients, int], Blender]
+
 
 class _Strategy(NamedTuple):
-    blender_type: Callable[[SiteTable, Any, int], Blender]
+    space_type: Callable[[SiteTable, Any, int], object]
+    blender_type: Callable[[Any, Recipients, int], Blender]
     parameters_type: Callable[..., object]
     # Inclusive. A parameter with integer bounds must be an integer.
     parameter_ranges: Mapping[str, tuple[float, float]]
 
 
 _STRATEGIES = {
-    "peer": _Strategy(peer.PeerBlender, rule.PeerParameters, rule.PARAMETER_RANGES),
-    "fedapa": _Strategy(fedapa.FedApaBlender, fedapa.FedApaParameters, fedapa.PARAMETER_RANGES),
-    "fedproto": _Strategy(fedproto.FedProtoBlender, fedproto.FedProtoParameters, {}),
+    "peer": _Strategy(PeerSpace, PeerBlender, rule.PeerParameters, rule.PARAMETER_RANGES),
+    "fedapa": _Strategy(
+        fedapa.FedApaSpace, fedapa.FedApaBlender, fedapa.FedApaParameters, fedapa.PARAMETER_RANGES
+    ),
+    "fedproto": _Strategy(
+        fedproto.ClassMeans, fedproto.FedProtoBlender, fedproto.FedProtoParameters, {}
+    ),
 }
 
 
@@ -39,14 +54,16 @@ def validate_parameters(
         )
     if strategy not in _STRATEGIES:
         raise ValueError(f"strategy is {strategy!r}; expected one of {', '.join(_STRATEGIES)}")
-    ranges = _STRATEGIES[strategy].parameter_ranges
+    ranges = dict(_STRATEGIES[strategy].parameter_ranges)
+    ranges[REFERENCE_COUNT_PARAMETER] = REFERENCE_COUNT_RANGE
     for key, value in parameters.items():
         if algorithm_version == 1 and key in rule.VERSION_2_PARAMETERS:
             raise ValueError(f"parameter {key!r} needs algorithm_version 2 or later")
+        if algorithm_version < FIRST_REFERENCE_VERSION and key == REFERENCE_COUNT_PARAMETER:
+            raise ValueError(f"parameter {key!r} needs algorithm_version 3 or later")
         if key not in ranges:
             raise ValueError(
-                f"parameter {key!r} is unknown; strategy {strategy!r} has "
-                f"{', '.join(ranges) or 'no parameters'}"
+                f"parameter {key!r} is unknown; strategy {strategy!r} has {', '.join(ranges)}"
             )
         minimum, maximum = ranges[key]
         is_integer = isinstance(minimum, int)
@@ -57,10 +74,11 @@ def validate_parameters(
             )
 
 
-def create_blender(
-    strategy: str, parameters: Mapping[str, float], table: SiteTable, thread_count: int
-) -> Blender:
-    """Prepare `strategy` for `table`. `parameters` must have passed `validate_parameters`."""
-    blender_type, parameters_type, _ = _STRATEGIES[strategy]
-    values = parameters_type(**{key: float(value) for key, value in parameters.items()})
-    return blender_type(table, values, thread_count)
+def prepare_space(
+    strategy: str, parameters: Mapping[str, float], references: SiteTable, thread_count: int
+) -> BlenderFactory:
+    """Prepare `strategy` for a space. `parameters` must have passed `validate_parameters`."""
+    space_type, blender_type, parameters_type, ranges = _STRATEGIES[strategy]
+    values = {key: float(value) for key, value in parameters.items() if key in ranges}
+    space = space_type(references, parameters_type(**values), thread_count)
+    return functools.partial(blender_type, space)

@@ -26,13 +26,15 @@ class SketchField(NamedTuple):
 
 
 # A hash of the space's name and dimension.
-SPACE = SketchField(50, 14)
+SPACE = SketchField(56, 8)
 # A hash of the room type and the hardware.
-STRATUM = SketchField(40, 10)
+STRATUM = SketchField(45, 11)
 # 0 for tags only, 1 for an unlabelled mean only, and from 2 on the amount of labels.
 EVIDENCE = SketchField(12, 4)
 # A hash of the rows.
 CONTENT = SketchField(0, 12)
+# All fields that depend on the rows alone.
+ROWS = SketchField(0, STRATUM.shift)
 
 MEAN_ONLY_EVIDENCE = 1
 _HALF_WEIGHT_SAMPLE_COUNT = 5

@@ -28,6 +28,7 @@ REPOSITORY_DIRECTORY = Path(__file__).parents[3]
 VARIANTS = {
     "peer": {},
     "cells": {"parameters": {"all_pairs_limit": 0, "candidate_count": 32}},
+    "sampled": {"parameters": {"reference_count": 200}},
     "fedapa": {"strategy": "fedapa"},
     "fedproto": {"strategy": "fedproto"},
 }

@@ -94,7 +94,7 @@ def test_explained_weights_reproduce_the_support(strategy):
     [
         ("median", {}, "strategy is 'median'"),
         ("peer", {"temperature": 1.0}, "'temperature' is unknown"),
-        ("fedproto", {"temperature": 1.0}, "no parameters"),
+        ("fedproto", {"temperature": 1.0}, "has reference_count"),
         ("fedapa", {"temperature": 0.0}, "'temperature' is 0.0"),
         ("peer", {"sharpness": math.nan}, "'sharpness' is nan"),
         ("peer", {"peer_count": 2.5}, "'peer_count' is 2.5; expected an integer"),

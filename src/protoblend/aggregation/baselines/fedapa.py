@@ -1,7 +1,7 @@
 """The `fedapa` strategy (Guo, Mao and Ho, arXiv 2511.21048), implemented from summaries of it.
 
-A class that the site holds is a softmax over the cosine similarity of all holders' prototypes,
-its own included. Any other class is the fleet mean.
+A class that the site holds is a softmax over the cosine similarity of its holders' prototypes
+in the reference set, which may include the site's own. Any other class is the fleet mean.
 """
 
 from typing import NamedTuple
@@ -15,7 +15,11 @@ from protoblend.aggregation.arithmetic import (
     Rows,
     compute_decay,
 )
-from protoblend.aggregation.baselines.fedproto import FedProtoBlender, FedProtoParameters
+from protoblend.aggregation.baselines.fedproto import (
+    ClassMeans,
+    FedProtoBlender,
+    FedProtoParameters,
+)
 from protoblend.aggregation.matrices import pad_to_lanes
 from protoblend.aggregation.native.averaging import define_row_sums
 from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine
@@ -33,14 +37,22 @@ from protoblend.aggregation.native.simd import (
     sum_lanes,
     view_row,
 )
-from protoblend.aggregation.panels import Panels, SiteRows, build_panels
+from protoblend.aggregation.panels import Panels, build_panels
 from protoblend.aggregation.quantization import (
     Queries,
+    SiteRows,
     allocate_queries,
     create_quantizer,
+    quantize_peers,
     quantize_queries,
 )
-from protoblend.aggregation.sites import ClassPeers, SiteTable, TileBlends, invert_counts
+from protoblend.aggregation.sites import (
+    ClassPeers,
+    Recipients,
+    SiteTable,
+    TileBlends,
+    invert_counts,
+)
 from protoblend.protocol.limits import CLASS_COUNT
 
 _BLOCK_SIZE = BLOCK_PANEL_COUNT * LANE_COUNT
@@ -80,37 +92,47 @@ class _Workspace(NamedTuple):
     explained_distances: Floats
 
 
-class FedApaBlender:
-    """Replaces the fleet mean by the softmax blend for each class that a site holds."""
-
-    uses_cells = False
+class FedApaSpace:
+    """The class means and the packed prototypes of the reference sites in `table`."""
 
     def __init__(self, table: SiteTable, parameters: FedApaParameters, thread_count: int) -> None:
-        self._table = table
-        self._temperature = parameters.temperature
-        self._means = FedProtoBlender(table, FedProtoParameters(), thread_count)
-        self.sort_keys = self._means.sort_keys
+        self.table = table
+        self.temperature = parameters.temperature
+        self.means = ClassMeans(table, FedProtoParameters(), thread_count)
         centers = np.zeros((CLASS_COUNT, table.dimension))
         quantizer = create_quantizer(centers, np.ones(table.dimension), is_coarse=False)
         rows = SiteRows(table.addresses, invert_counts(table.sample_counts), table.class_masks)
-        self._panels = build_panels(rows, np.flatnonzero(rows.masks), quantizer, thread_count)
+        peer_rows = quantize_peers(rows, quantizer, thread_count)
+        self.panels = build_panels(peer_rows, np.flatnonzero(rows.masks), thread_count)
+
+
+class FedApaBlender:
+    """Replaces the fleet mean by the softmax blend for each class that a site holds."""
+
+    def __init__(self, space: FedApaSpace, recipients: Recipients, thread_count: int) -> None:
+        self._space = space
+        self._table = recipients.table
+        self._means = FedProtoBlender(space.means, recipients, thread_count)
+
+    def split_tiles(self, tile_size: int) -> list[Integers]:
+        return self._means.split_tiles(tile_size)
 
     def compute_tile(self, sites: Integers) -> TileBlends:
         return self._blend_sites(sites, np.empty((CLASS_COUNT, 0)))
 
     def explain_site(self, site: int) -> list[ClassPeers]:
-        all_distances = np.empty((CLASS_COUNT, len(self._table.addresses)))
+        all_distances = np.empty((CLASS_COUNT, len(self._space.table.addresses)))
         self._blend_sites(np.array([site]), all_distances)
         explanations = self._means.explain_site(site)
         for label, peers in enumerate(explanations):
             if self._table.addresses[site, label] and len(peers.sites):
                 distances = all_distances[label, peers.sites]
-                weights = np.exp(-distances / self._temperature)
+                weights = np.exp(-distances / self._space.temperature)
                 explanations[label] = ClassPeers(peers.sites, weights / weights.sum(), distances)
         return explanations
 
     def _blend_sites(self, sites: Integers, explained_distances: Floats) -> TileBlends:
-        table = self._table
+        table, space = self._table, self._space
         workspace = _Workspace(
             addresses=np.empty(_BLOCK_SIZE, np.int64),
             inverse_norms=np.empty(_BLOCK_SIZE),
@@ -129,9 +151,16 @@ class FedApaBlender:
             explained_distances=explained_distances,
         )
         blends = self._means.compute_tile(sites)
-        queries = allocate_queries(len(sites), self._panels.quantizer)
+        queries = allocate_queries(len(sites), space.panels.quantizer)
         _blend_softmax(
-            self._panels, table.addresses, sites, queries, self._temperature, workspace, blends
+            space.panels,
+            space.table.addresses,
+            table.addresses,
+            sites,
+            queries,
+            space.temperature,
+            workspace,
+            blends,
         )
         return blends
 
@@ -140,13 +169,14 @@ class FedApaBlender:
 def _blend_softmax(
     panels: Panels,
     addresses: Integers,
+    own_addresses: Integers,
     sites: Integers,
     queries: Queries,
     temperature: float,
     work: _Workspace,
     blends: TileBlends,
 ) -> None:
-    quantize_queries(queries, sites, addresses, panels.quantizer)
+    quantize_queries(queries, sites, own_addresses, panels.quantizer)
     row_index = 0
     for label in range(CLASS_COUNT):
         start_panel, stop_panel = panels.offsets[label, 0], panels.offsets[label, -1]

@@ -10,10 +10,12 @@ from protoblend.aggregation.native.simd import view_row
 from protoblend.aggregation.sites import (
     NO_HOLDER_REASON,
     ClassPeers,
+    Recipients,
     SiteTable,
     TileBlends,
     allocate_tile,
     invert_counts,
+    split_evenly,
 )
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -22,14 +24,11 @@ class FedProtoParameters(NamedTuple):
     """`fedproto` has no parameters."""
 
 
-class FedProtoBlender:
-    """Gives every site the same blend, which includes the site's own prototypes."""
-
-    uses_cells = False
+class ClassMeans:
+    """The mean of each class over the reference sites in `table`."""
 
     def __init__(self, table: SiteTable, parameters: FedProtoParameters, thread_count: int) -> None:
         self._holders = [table.list_holders(label) for label in range(CLASS_COUNT)]
-        self.sort_keys = np.zeros(len(table.addresses), np.int64)
         means = np.zeros((CLASS_COUNT, table.dimension))
         self._support = np.zeros(CLASS_COUNT)
 
@@ -46,13 +45,13 @@ class FedProtoBlender:
         map_ranges(average_class, CLASS_COUNT, 1, thread_count)
         self._rows = means[self._support > 0].astype(np.float32)
 
-    def compute_tile(self, sites: Integers) -> TileBlends:
-        blends = allocate_tile(len(sites), self._rows.shape[1])
+    def repeat_blend(self, site_count: int) -> TileBlends:
+        blends = allocate_tile(site_count, self._rows.shape[1])
         blends.rows[:, : len(self._rows)] = self._rows
         blends.support[:] = self._support
         return blends
 
-    def explain_site(self, site: int) -> list[ClassPeers]:
+    def explain_blend(self) -> list[ClassPeers]:
         return [
             ClassPeers(
                 holders,
@@ -62,6 +61,23 @@ class FedProtoBlender:
             )
             for holders in self._holders
         ]
+
+
+class FedProtoBlender:
+    """Gives every recipient the same blend, which includes a reference site's own prototypes."""
+
+    def __init__(self, means: ClassMeans, recipients: Recipients, thread_count: int) -> None:
+        self._means = means
+        self._site_count = len(recipients.reference_indices)
+
+    def split_tiles(self, tile_size: int) -> list[Integers]:
+        return split_evenly(np.arange(self._site_count), tile_size)
+
+    def compute_tile(self, sites: Integers) -> TileBlends:
+        return self._means.repeat_blend(len(sites))
+
+    def explain_site(self, site: int) -> list[ClassPeers]:
+        return self._means.explain_blend()
 
 
 @compile_kernel

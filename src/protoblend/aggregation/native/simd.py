@@ -214,6 +214,45 @@ def multiply_rows(typing_context: Any, first: Any, second: Any) -> Any:
 
 
 @define_intrinsic
+def transpose_words(typing_context: Any, addresses: Any, xor_mask: Any, output: Any) -> Any:
+    """Set `output[word, lane]` to that int32 word of the row at `addresses[lane]`, XOR a mask."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        address_data = emit_data_pointer(context, builder, addresses, arguments[0])
+        rows = [
+            builder.inttoptr(
+                builder.load(builder.gep(address_data, [INT64(lane)])), INT32.as_pointer()
+            )
+            for lane in range(LANE_COUNT)
+        ]
+        target = context.make_array(output)(context, builder, arguments[2])
+        word_count, start = cgutils.unpack_tuple(builder, target.shape)[0], INT64(0)
+        masks = emit_broadcast(builder, builder.trunc(arguments[1], INT32), LANE_COUNT)
+        for width in 4, 1:
+            stop, vector_type = builder.and_(word_count, INT64(-width)), ir.VectorType(INT32, width)
+            with cgutils.for_range_slice(builder, start, stop, INT64(width)) as (word, _):
+                pointers = [emit_element_pointer(builder, row, word, vector_type) for row in rows]
+                block = _emit_concatenation(builder, [builder.load(p, align=4) for p in pointers])
+                for offset in range(width):
+                    lanes = emit_shuffle(builder, block, [*range(offset, block.type.count, width)])
+                    index = builder.mul(builder.add(word, INT64(offset)), INT64(LANE_COUNT))
+                    pointer = emit_element_pointer(builder, target.data, index, lanes.type)
+                    builder.store(builder.xor(lanes, masks), pointer, align=4)
+            start = stop
+
+    return types.void(addresses, types.int64, output), generate
+
+
+def _emit_concatenation(builder: Any, vectors: list[Any]) -> Any:
+    while len(vectors) > 1:
+        size = 2 * vectors[0].type.count
+        indices = ir.VectorType(INT32, size)(list(range(size)))
+        pairs = zip(vectors[::2], vectors[1::2], strict=True)
+        vectors = [builder.shuffle_vector(first, second, indices) for first, second in pairs]
+    return vectors[0]
+
+
+@define_intrinsic
 def count_trailing_zeros(typing_context: Any, value: Any) -> Any:
     """Return the index of the lowest set bit of the int64 `value`."""
 

@@ -8,13 +8,15 @@ import numpy as np
 from protoblend.aggregation.arithmetic import Integers
 from protoblend.aggregation.panels import build_panels
 from protoblend.aggregation.peer import rule
+from protoblend.aggregation.peer.blending.calibration import OwnRows
 from protoblend.aggregation.peer.blending.tiles import Fleet, Reach, Tile, blend_tile
 from protoblend.aggregation.peer.search.distances import SITE_MASK, compute_keys
 from protoblend.aggregation.peer.search.signatures import Centroids, Signatures
 from protoblend.aggregation.peer.search.space_statistics import compute_bandwidths
-from protoblend.aggregation.quantization import Quantizer
+from protoblend.aggregation.quantization import PeerRows
 from protoblend.aggregation.sites import SiteTable, TileBlends, allocate_tile, sample_evenly
 from protoblend.protocol.blends import PEERS_ONLY_TAG
+from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, STATUS_TAG_PREFIX
 
 Tag = tuple[str, str]
@@ -52,11 +54,11 @@ class TagBlender:
     """Gives a site the blend of the median peer that has its tags. Thread-safe."""
 
     def __init__(
-        self, table: SiteTable, signatures: Signatures, quantizer: Quantizer, fleet: Fleet
+        self, table: SiteTable, signatures: Signatures, peer_rows: PeerRows, fleet: Fleet
     ) -> None:
         self._table = table
         self._signatures = signatures
-        self._quantizer = quantizer
+        self._peer_rows = peer_rows
         self._fleet = fleet
         # By required tags. None if too few peers match them.
         self._blends: dict[tuple[Tag, ...], TileBlends | None] = {}
@@ -64,22 +66,22 @@ class TagBlender:
     @functools.cached_property
     def empty_tile(self) -> Tile:
         """A blend with no class."""
-        return self._blend_keys(0, np.empty(0, np.int64), np.empty((1, 0), np.int64), 0.0)
+        return self._blend_keys(np.empty(0, np.int64), np.empty((1, 0), np.int64), 0.0)
 
-    def get_blend(self, site: int, site_tags: dict[str, str]) -> TileBlends:
-        """Return the blend of `site`, which holds no class. Sites with equal tags share it."""
+    def get_blend(self, site_tags: dict[str, str]) -> TileBlends:
+        """Return the blend of a site that holds no class. Sites with equal tags share it."""
         for tags in list_required_tags(site_tags):
             if tags not in self._blends:
-                tile = self._blend_median(site, self._find_peers(tags))
+                tile = self._blend_median(self._find_peers(tags))
                 self._blends[tags] = tile.blends if tile else None
             if blend := self._blends[tags]:
                 return blend
         return self.empty_tile.blends
 
-    def compute_tile(self, site: int, site_tags: dict[str, str]) -> Tile:
+    def compute_tile(self, site_tags: dict[str, str]) -> Tile:
         """Return the blend of `get_blend` with its holders and weights, which are not cached."""
         for tags in list_required_tags(site_tags):
-            if tile := self._blend_median(site, self._find_peers(tags)):
+            if tile := self._blend_median(self._find_peers(tags)):
                 return tile
         return self.empty_tile
 
@@ -101,7 +103,7 @@ class TagBlender:
             peers = peers[others.take(others.searchsorted(peers), mode="clip") == peers]
         return peers
 
-    def _blend_median(self, site: int, peers: Integers) -> Tile | None:
+    def _blend_median(self, peers: Integers) -> Tile | None:
         """Blend the `peers` nearest to their median, which a minority of wrong tags cannot move.
 
         Returns None if fewer than `min_cold_start_peers` sites would be behind the blend.
@@ -113,16 +115,16 @@ class TagBlender:
             max_count = max(parameters.all_pairs_limit, parameters.candidate_count)
             peers = sample_evenly(peers, int(max_count))
         centroid = Centroids(self._signatures, [peers])
-        panels = build_panels(self._signatures.rows, peers, self._quantizer)
-        keys = compute_keys(panels, centroid.rows, np.array([site]), parameters)
+        panels = build_panels(self._peer_rows, peers)
+        keys = compute_keys(panels, centroid.rows, np.array([-1]), parameters)
         scale = max(self._fleet.scale, rule.compute_finite_median(compute_bandwidths(keys)))
-        tile = self._blend_keys(site, panels.group_sites.ravel(), keys, scale)
+        tile = self._blend_keys(panels.group_sites.ravel(), keys, scale)
         contributor_count = count_contributors(tile, np.array([0]))[0]
         return tile if contributor_count >= parameters.min_cold_start_peers else None
 
-    def _blend_keys(self, site: int, peers: Integers, keys: Integers, scale: float) -> Tile:
+    def _blend_keys(self, peers: Integers, keys: Integers, scale: float) -> Tile:
         limits = rule.compute_distance_limits(scale, np.zeros(1), self._fleet.parameters)
         output = allocate_tile(1, self._table.dimension)
-        sites, reach = np.array([site]), Reach(limits, np.ones(1))
-        is_offset_only = self._table.find_offset_only(sites)
-        return blend_tile(self._fleet, sites, peers, keys, reach, is_offset_only, output)
+        own = OwnRows(np.zeros((1, CLASS_COUNT), np.int64), *np.zeros((2, 1, CLASS_COUNT)))
+        reach, is_offset_only = Reach(limits, np.ones(1)), np.ones(1, np.bool_)
+        return blend_tile(self._fleet, own, peers, keys, reach, is_offset_only, output)

@@ -7,7 +7,7 @@ See journal/single-peer-blends.md.
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation.arithmetic import MAX_FLOAT32, Floats, Rows
+from protoblend.aggregation.arithmetic import MAX_FLOAT32, Floats, Rows, mix_bits
 from protoblend.aggregation.native.jit import compile_inline, compile_subroutine
 from protoblend.aggregation.native.simd import view_row
 from protoblend.protocol.limits import CLASS_COUNT
@@ -79,7 +79,7 @@ def mask_class(
     for index in range(dimension):
         counter = seed + np.uint64(index) * _COUNTER_STEP
         if algorithm_version == 1:
-            noise = np.int64(_mix_bits(counter)) * amplitude / feature_weights[index]
+            noise = np.int64(mix_bits(counter)) * amplitude / feature_weights[index]
         else:
             magnitude = abs(np.float64(prototype[index]))
             min_amplitude = strength * min_share * magnitude * 2.0**-63
@@ -98,10 +98,10 @@ def _draw_noise(seed: np.uint64, amplitude: float, magnitude: float) -> float:
     """
     power = np.float64(amplitude).view(np.uint64) & _EXPONENT_BITS
     ratio = amplitude / np.uint64(power).view(np.float64)
-    if ratio * ratio > 1.0 + 3.0 * 2.0**-64 * _mix_bits(seed):
+    if ratio * ratio > 1.0 + 3.0 * 2.0**-64 * mix_bits(seed):
         power += _EXPONENT_STEP
     level = power - (np.float64(magnitude).view(np.uint64) & _EXPONENT_BITS)
-    return float(np.int64(_mix_bits(_mix_bits(~seed) + level)) * np.uint64(power).view(np.float64))
+    return float(np.int64(mix_bits(mix_bits(~seed) + level)) * np.uint64(power).view(np.float64))
 
 
 @compile_subroutine
@@ -135,13 +135,5 @@ def _measure_classes(
 def _hash_row(row: Rows, seed: np.uint64) -> np.uint64:
     for index in range(len(row)):
         bits = np.uint64(np.float32(row[index]).view(np.uint32) & _SIGN_AND_MANTISSA_BITS)
-        seed += _mix_bits((bits | np.uint64(index) << np.uint64(32)) + _COUNTER_STEP)
-    return _mix_bits(seed)
-
-
-@compile_subroutine
-def _mix_bits(bits: np.uint64) -> np.uint64:
-    """Return the output function of the SplitMix64 generator."""
-    bits = (bits ^ bits >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
-    bits = (bits ^ bits >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
-    return bits ^ bits >> np.uint64(31)
+        seed += mix_bits((bits | np.uint64(index) << np.uint64(32)) + _COUNTER_STEP)
+    return mix_bits(seed)

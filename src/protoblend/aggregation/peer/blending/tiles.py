@@ -53,7 +53,7 @@ from protoblend.protocol.limits import CLASS_COUNT
 
 
 class Fleet(NamedTuple):
-    """The kernel's input arrays for the sites of a space."""
+    """The kernel's input arrays for the reference sites of a space."""
 
     algorithm_version: int
     parameters: PeerParameters
@@ -99,51 +99,49 @@ class _Workspace(NamedTuple):
     couplings: Rows
     alignment: Alignment
     blend: Rows
-    own: OwnRows
     calibration: Calibration
 
 
 def blend_tile(
     fleet: Fleet,
-    sites: Integers,
+    own: OwnRows,
     peers: Integers,
     keys: Integers,
     reach: Reach,
     is_offset_only: NDArray[np.bool_],
     blends: TileBlends,
 ) -> Tile:
-    """Write the `blends` of `sites`, given their `keys` to `peers`."""
+    """Write the `blends` of the sites that have the `own` rows, and the `keys` to `peers`."""
     dimension, list_size = len(fleet.feature_weights), int(fleet.parameters.peer_count)
     tile = Tile(
         blends,
-        allocate_selection(len(sites), keys.shape[1], list_size),
-        np.empty((CLASS_COUNT, len(sites), list_size)),
-        np.empty((len(sites), len(Neighborhood._fields))),
+        allocate_selection(len(keys), keys.shape[1], list_size),
+        np.empty((CLASS_COUNT, len(keys), list_size)),
+        np.empty((len(keys), len(Neighborhood._fields))),
     )
     workspace = _Workspace(
         is_offset_only,
         ClassMasks(fleet.class_masks, fleet.class_masks[peers]),
         Holders(*np.empty((len(Holders._fields), list_size))),
         allocate_holder_buffer(len(fleet.summaries), dimension, list_size),
-        np.empty((len(sites), CLASS_COUNT), np.int64),
-        np.empty((len(sites), CLASS_COUNT)),
-        allocate_aligned((len(sites), CLASS_COUNT, CLASS_COLUMN_COUNT), np.float32),
+        np.empty((len(keys), CLASS_COUNT), np.int64),
+        np.empty((len(keys), CLASS_COUNT)),
+        allocate_aligned((len(keys), CLASS_COUNT, CLASS_COLUMN_COUNT), np.float32),
         allocate_alignment(),
         allocate_class_rows(dimension),
-        OwnRows(np.empty(CLASS_COUNT, np.int64), np.empty(CLASS_COUNT), np.empty(CLASS_COUNT)),
         allocate_calibration(dimension),
     )
-    _blend_tile(fleet, sites, keys, reach, tile, workspace)
+    _blend_tile(fleet, own, keys, reach, tile, workspace)
     return tile
 
 
 @compile_kernel
 def _blend_tile(
-    fleet: Fleet, sites: Integers, keys: Integers, reach: Reach, tile: Tile, work: _Workspace
+    fleet: Fleet, own: OwnRows, keys: Integers, reach: Reach, tile: Tile, work: _Workspace
 ) -> None:
     selection, limits = tile.selection, reach.limits
     nearest_keys = selection.sorted_batch[:BANDWIDTH_RANK]
-    for query in range(len(sites)):
+    for query in range(len(keys)):
         count = find_smallest_keys(keys[query], encode_key(limits[query], SITE_MASK), nearest_keys)
         nearest = decode_distance(nearest_keys[0]) if count else 0.0
         bandwidth = decode_distance(nearest_keys[count - 1]) if count else 0.0
@@ -163,16 +161,16 @@ def _blend_tile(
     # Class by class, so that consecutive sites find their common peers' rows in the cache.
     for label in range(CLASS_COUNT):
         start = 0
-        while start < len(sites):
-            start = _sum_class(fleet, sites, label, start, tile, work)
+        while start < len(keys):
+            start = _sum_class(fleet, own, label, start, tile, work)
 
-    for query in range(len(sites)):
-        _finish_blend(fleet, sites[query], query, tile, work)
+    for query in range(len(keys)):
+        _finish_blend(fleet, own, query, tile, work)
 
 
 @compile_subroutine
 def _sum_class(
-    fleet: Fleet, sites: Integers, label: int, start: int, tile: Tile, work: _Workspace
+    fleet: Fleet, own: OwnRows, label: int, start: int, tile: Tile, work: _Workspace
 ) -> int:
     """Weigh and sum one class's holders for some queries from `start` on. Return the next query."""
     keys, counts = tile.selection.keys[label], tile.selection.counts[label]
@@ -197,9 +195,7 @@ def _sum_class(
             )
             sum_holders(work.buffer, weights, rows[query, label], work.couplings[query, label])
             # A site that holds the class may be one of the copies, and must get it back unchanged.
-            merges_copies = (
-                fleet.algorithm_version >= 2 and fleet.holders[label, sites[query]]["address"] == 0
-            )
+            merges_copies = fleet.algorithm_version >= 2 and own.addresses[query, label] == 0
             work.dominant_ranks[query, label], work.dominant_weights[query, label] = (
                 find_dominant_holder(weights, work.holders.squared_norms, merges_copies)
             )
@@ -207,7 +203,7 @@ def _sum_class(
 
 
 @compile_subroutine
-def _finish_blend(fleet: Fleet, site: int, query: int, tile: Tile, work: _Workspace) -> None:
+def _finish_blend(fleet: Fleet, own: OwnRows, query: int, tile: Tile, work: _Workspace) -> None:
     """Align, mask and calibrate one site's blend, and move its filled classes to the front."""
     rows, support = tile.blends.rows[query], tile.blends.support[query]
     align_blend(rows, work.couplings[query], support, work.alignment, work.blend)
@@ -224,13 +220,10 @@ def _finish_blend(fleet: Fleet, site: int, query: int, tile: Tile, work: _Worksp
                 fleet.feature_weights,
                 fleet.algorithm_version,
             )
-        record = fleet.holders[label, site]
-        work.own.addresses[label] = record["address"]
-        work.own.reliabilities[label] = record["reliability"]
-        work.own.inverse_counts[label] = record["inverse_count"]
+    own_rows = OwnRows(own.addresses[query], own.reliabilities[query], own.inverse_counts[query])
     is_offset_only = work.is_offset_only[query]
     calibrate_blend(
-        work.blend, support, work.own, fleet.feature_weights, is_offset_only, work.calibration
+        work.blend, support, own_rows, fleet.feature_weights, is_offset_only, work.calibration
     )
     row_count = 0
     for label in range(CLASS_COUNT):

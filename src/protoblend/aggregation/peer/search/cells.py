@@ -14,14 +14,14 @@ The cell count and every list are bounded, so time and memory are linear in the 
 
 import math
 from collections.abc import Callable
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import compile_kernel, map_ranges
-from protoblend.aggregation.panels import Panels, SiteRows, build_panels
+from protoblend.aggregation.panels import build_panels
 from protoblend.aggregation.peer.rule import PeerParameters, compute_finite_median
 from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
@@ -34,6 +34,7 @@ from protoblend.aggregation.peer.search.distances import (
 )
 from protoblend.aggregation.peer.search.signatures import Centroids, Signatures
 from protoblend.aggregation.peer.search.space_statistics import SpaceStatistics
+from protoblend.aggregation.quantization import SiteRows, quantize_peers
 from protoblend.aggregation.sites import ROW_COUNT, sample_evenly, sample_irregularly
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -64,16 +65,6 @@ _RANK_BIT_COUNT = 16
 _BLOCK_SIZE = 384
 
 
-class Cells(NamedTuple):
-    # `[site]`
-    site_cells: Integers
-    # `[cell]`: the site lists whose union is the cell's candidates.
-    candidate_lists: list[list[Integers]]
-
-    def list_candidates(self, cell: int) -> Integers:
-        return np.unique(np.concatenate(self.candidate_lists[cell]))
-
-
 class CentroidSearch:
     """Compares sites with `centroids`. Keys name a centroid by its index."""
 
@@ -87,7 +78,8 @@ class CentroidSearch:
     ) -> None:
         self.count = len(centroids.masks)
         self.weights = centroids.weights
-        self._panels: Panels = build_panels(centroids, np.arange(self.count), statistics.quantizer)
+        rows = quantize_peers(centroids, statistics.peer_rows.quantizer)
+        self._panels = build_panels(rows, np.arange(self.count))
         # The centroid of each column of keys, or -1 for padding.
         self.columns = self._panels.group_sites.ravel()
         self._signatures = signatures
@@ -97,93 +89,140 @@ class CentroidSearch:
     def map_blocks(
         self, sites: Integers, function: Callable[[Integers, Integers], Result]
     ) -> list[Result]:
-        """Return `function(block, keys)` for consecutive blocks of `sites`."""
+        """Return `function(block, keys)` for consecutive blocks of the reference `sites`."""
 
         def compare_block(start: int, stop: int) -> Result:
             block = sites[start:stop]
-            queries, own_sites = self._signatures.select_queries(block), np.full(len(block), -1)
-            return function(block, compute_keys(self._panels, queries, own_sites, self._parameters))
+            return function(block, self._compare_rows(self._signatures.select_queries(block)))
 
         return map_ranges(compare_block, len(sites), _BLOCK_SIZE, self._thread_count)
 
-    def find_nearest(self, sites: Integers) -> Integers:
-        """Return each site's key to its nearest centroid."""
-        parts = self.map_blocks(sites, lambda _, keys: keys.min(axis=1, initial=NO_PEER_KEY))
-        return np.concatenate(parts) if parts else sites
+    def find_nearest(self, queries: SiteRows, thread_count: int) -> Integers:
+        """Return the key from each site of `queries` to its nearest centroid."""
+        nearest = np.empty(len(queries.masks), np.int64)
+
+        def compare_block(start: int, stop: int) -> None:
+            keys = self._compare_rows(queries.select_sites(np.arange(start, stop)))
+            nearest[start:stop] = keys.min(axis=1, initial=NO_PEER_KEY)
+
+        map_ranges(compare_block, len(nearest), _BLOCK_SIZE, thread_count)
+        return nearest
+
+    def _compare_rows(self, queries: SiteRows) -> Integers:
+        own_sites = np.full(len(queries.masks), -1)
+        return compute_keys(self._panels, queries, own_sites, self._parameters)
 
 
-def partition_space(
-    signatures: Signatures,
-    statistics: SpaceStatistics,
-    relative_noise: Floats,
-    parameters: PeerParameters,
-    thread_count: int,
-) -> Cells:
-    """Return the cells of a space. `relative_noise` is as in `compute_distance_limits`."""
-    peers, candidate_count = signatures.peers, int(parameters.candidate_count)
-    units = statistics.fleet_scale * np.maximum(1.0, (1 + relative_noise) / 2)
+class Cells:
+    """The cells of a space. `relative_noise` is as in `compute_distance_limits`. Thread-safe."""
 
-    def create_search(centroids: SiteRows) -> CentroidSearch:
-        return CentroidSearch(signatures, centroids, statistics, parameters, thread_count)
+    def __init__(
+        self,
+        signatures: Signatures,
+        statistics: SpaceStatistics,
+        relative_noise: Floats,
+        parameters: PeerParameters,
+        thread_count: int,
+    ) -> None:
+        peers, candidate_count = signatures.peers, int(parameters.candidate_count)
+        self._fleet_scale = statistics.fleet_scale
+        units = self._compute_units(relative_noise)
 
-    count = min(math.ceil(len(peers) / (candidate_count * _CELL_SHARE)), _MAX_CENTROID_COUNT)
-    sample = sample_irregularly(peers, count * _TRAINING_SITES_PER_CENTROID)
-    search = create_search(signatures.select_rows(sample_irregularly(peers, count)))
-    for _ in range(_ITERATION_COUNT):
-        keys = search.find_nearest(sample)
-        distances = decode_distances(keys)
-        # The median of remote sites is near every site, and would take over the other cells.
-        is_member = distances <= _compute_remote_radii(units[sample], distances, statistics)
-        groups = _group_sites((keys & SITE_MASK)[is_member], sample[is_member], search.count)
-        if groups := [group for group in groups if len(group)]:
-            centroids = Centroids(signatures, groups, thread_count)
-            search = create_search(centroids.rows)
-    keys, near_peers = _list_near_peers(
-        signatures, search, sample, statistics.fleet_scale, parameters, thread_count
-    )
-    distances = decode_distances(keys)
-    remote_radii = _compute_remote_radii(units, distances[sample], statistics)
-    site_cells = 2 * (keys & SITE_MASK) + (distances > _OUTLIER_RATIO * units)
-    is_listed = distances > _LISTED_OUTLIER_RATIO * units
-    is_listed &= distances <= remote_radii * _REMOTE_OVERLAP
-    outliers = peers[is_listed[peers]]
-    lists = []
-    for near, own_outliers, near_outliers in zip(
-        near_peers,
-        _group_sites(keys[outliers] & SITE_MASK, outliers, search.count),
-        _list_by_rank(search, outliers, candidate_count * _MAX_OUTLIER_SHARE),
-        strict=True,
-    ):
-        own_sample = sample_evenly(own_outliers, int(candidate_count * _CELL_SHARE))
-        lists += [[near, own_sample], [near, near_outliers]]
-    remote_sites = np.flatnonzero(distances > remote_radii)
-    remote_peers = peers[(distances > remote_radii / _REMOTE_OVERLAP)[peers]]
-    max_count = candidate_count * _MAX_REMOTE_SHARE
-    if len(remote_peers) <= max_count or not len(remote_sites):
-        site_cells[remote_sites] = len(lists)
-        return Cells(site_cells, [*lists, [remote_peers]])
-    # Medians of arbitrary groups lie in random directions from their common centre.
-    count = min(_LISTS_PER_REMOTE_SITE * len(remote_peers) // max_count, _MAX_CENTROID_COUNT)
-    sample = sample_irregularly(remote_peers, count * _TRAINING_SITES_PER_CENTROID)
-    groups = np.array_split(sample, min(count, len(sample)))
-    centroids = Centroids(signatures, groups, thread_count)
-    search = create_search(centroids.rows._replace(weights=np.sign(centroids.rows.weights)))
-    site_cells[remote_sites] = len(lists) + (search.find_nearest(remote_sites) & SITE_MASK)
-    lists += [[sites] for sites in _list_by_rank(search, remote_peers, max_count)]
-    return Cells(site_cells, lists)
+        def create_search(centroids: SiteRows) -> CentroidSearch:
+            return CentroidSearch(signatures, centroids, statistics, parameters, thread_count)
+
+        count = min(math.ceil(len(peers) / (candidate_count * _CELL_SHARE)), _MAX_CENTROID_COUNT)
+        sample = sample_irregularly(peers, count * _TRAINING_SITES_PER_CENTROID)
+        search = create_search(signatures.rows.select_sites(sample_irregularly(peers, count)))
+        for _ in range(_ITERATION_COUNT):
+            keys = search.find_nearest(signatures.select_queries(sample), thread_count)
+            distances = decode_distances(keys)
+            min_radius = _compute_min_remote_radius(distances, statistics)
+            # The median of remote sites is near every site, and would take over the other cells.
+            is_member = distances <= _compute_remote_radii(units[sample], min_radius)
+            groups = _group_sites((keys & SITE_MASK)[is_member], sample[is_member], search.count)
+            if groups := [group for group in groups if len(group)]:
+                centroids = Centroids(signatures, groups, thread_count)
+                search = create_search(centroids.rows)
+        keys, near_peers = _list_near_peers(
+            signatures, search, sample, statistics.fleet_scale, parameters, thread_count
+        )
+        self._search, self._reference_keys, distances = search, keys, decode_distances(keys)
+        self._min_remote_radius = _compute_min_remote_radius(distances[sample], statistics)
+        remote_radii = _compute_remote_radii(units, self._min_remote_radius)
+        is_listed = distances > _LISTED_OUTLIER_RATIO * units
+        is_listed &= distances <= remote_radii * _REMOTE_OVERLAP
+        outliers = peers[is_listed[peers]]
+        # `[cell]`: the site lists whose union is the cell's candidates.
+        self._lists: list[list[Integers]] = []
+        for near, own_outliers, near_outliers in zip(
+            near_peers,
+            _group_sites(keys[outliers] & SITE_MASK, outliers, search.count),
+            _list_by_rank(search, outliers, candidate_count * _MAX_OUTLIER_SHARE),
+            strict=True,
+        ):
+            own_sample = sample_evenly(own_outliers, int(candidate_count * _CELL_SHARE))
+            self._lists += [[near, own_sample], [near, near_outliers]]
+        remote_peers = peers[(distances > remote_radii / _REMOTE_OVERLAP)[peers]]
+        max_count = candidate_count * _MAX_REMOTE_SHARE
+        self._remote_search: CentroidSearch | None = None
+        if len(remote_peers) <= max_count:
+            self._lists.append([remote_peers])
+            return
+        # Medians of arbitrary groups lie in random directions from their common centre.
+        count = min(_LISTS_PER_REMOTE_SITE * len(remote_peers) // max_count, _MAX_CENTROID_COUNT)
+        sample = sample_irregularly(remote_peers, count * _TRAINING_SITES_PER_CENTROID)
+        groups = np.array_split(sample, min(count, len(sample)))
+        centroids = Centroids(signatures, groups, thread_count)
+        search = create_search(centroids.rows._replace(weights=np.sign(centroids.rows.weights)))
+        self._remote_search = search
+        self._lists += [[sites] for sites in _list_by_rank(search, remote_peers, max_count)]
+
+    def find_cells(
+        self,
+        queries: SiteRows,
+        reference_indices: Integers,
+        relative_noise: Floats,
+        thread_count: int,
+    ) -> Integers:
+        """Return the cell of each site of `queries`. See `Recipients` for `reference_indices`."""
+        keys, others = (
+            self._reference_keys[reference_indices],
+            np.flatnonzero(reference_indices < 0),
+        )
+        keys[others] = self._search.find_nearest(queries.select_sites(others), thread_count)
+        distances, units = decode_distances(keys), self._compute_units(relative_noise)
+        cells: Integers = 2 * (keys & SITE_MASK) + (distances > _OUTLIER_RATIO * units)
+        remote = np.flatnonzero(distances > _compute_remote_radii(units, self._min_remote_radius))
+        cells[remote] = 2 * self._search.count
+        if self._remote_search:
+            keys = self._remote_search.find_nearest(queries.select_sites(remote), thread_count)
+            cells[remote] += keys & SITE_MASK
+        return cells
+
+    def list_candidates(self, cell: int) -> Integers:
+        """Return the peers with which the sites of `cell` are compared, ascending."""
+        sites = np.sort(np.concatenate(self._lists[cell]))
+        candidates: Integers = sites[np.diff(sites, prepend=-1) > 0]
+        return candidates
+
+    def _compute_units(self, relative_noise: Floats) -> Floats:
+        return self._fleet_scale * np.maximum(1.0, (1 + relative_noise) / 2)
 
 
-def _compute_remote_radii(
-    units: Floats, sample_distances: Floats, statistics: SpaceStatistics
-) -> Floats:
-    """Return the distance to the nearest centroid beyond which each site is remote.
+def _compute_min_remote_radius(sample_distances: Floats, statistics: SpaceStatistics) -> float:
+    """Return the distance to the nearest centroid within which no site is remote.
 
     If sites vary in few dimensions, a typical site is much farther from its centroid than from its
     peers, and still has peers among the centroid's candidates.
     """
     cell_radius = _REMOTE_RATIO * compute_finite_median(sample_distances)
-    max_radius = _MAX_REMOTE_RADIUS_SHARE * statistics.typical_distance
-    return np.maximum(_REMOTE_RATIO * units, min(cell_radius, max_radius))
+    return min(cell_radius, _MAX_REMOTE_RADIUS_SHARE * statistics.typical_distance)
+
+
+def _compute_remote_radii(units: Floats, min_radius: float) -> Floats:
+    """Return the distance to the nearest centroid beyond which each site is remote."""
+    return np.maximum(_REMOTE_RATIO * units, min_radius)
 
 
 def _group_sites(

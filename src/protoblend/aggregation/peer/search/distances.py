@@ -22,9 +22,14 @@ from protoblend.aggregation.native.simd import (
     load_lanes,
     store_lanes,
 )
-from protoblend.aggregation.panels import Panels, SiteRows
+from protoblend.aggregation.panels import Panels
 from protoblend.aggregation.peer.rule import PeerParameters, pool_distance
-from protoblend.aggregation.quantization import Queries, allocate_queries, quantize_queries
+from protoblend.aggregation.quantization import (
+    Queries,
+    SiteRows,
+    allocate_queries,
+    quantize_queries,
+)
 from protoblend.aggregation.sites import ROW_COUNT
 
 SITE_BIT_COUNT = 24

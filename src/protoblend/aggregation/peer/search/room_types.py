@@ -6,7 +6,6 @@ a ridge classifier learns the types from the fleet's own means and tags, of whic
 """
 
 import math
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,7 +17,7 @@ from protoblend.aggregation.native.simd import view_row
 from protoblend.aggregation.peer.rule import Preferences
 from protoblend.aggregation.peer.search.distances import SITE_MASK, decode_distance, encode_key
 from protoblend.aggregation.peer.search.selection import Selection
-from protoblend.aggregation.sites import MEAN_ROW, SiteTable, sample_irregularly
+from protoblend.aggregation.sites import MEAN_ROW, Recipients, SiteTable, sample_irregularly
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.uploads import ROOM_TYPE_TAG
 
@@ -48,77 +47,102 @@ _MIN_RANGE_EVIDENCE = 10
 _BLOCK_SIZE = 1024
 
 
-class RoomTypes(NamedTuple):
-    names: list[str]
-    # `[site]`: an index into `names`, or -1.
-    indices: Integers
-    # Whether the means confirm the tags. If not, `indices` are the tags as they were uploaded.
-    is_verified: bool
+class RoomTypes:
+    """The room types of a space, learned from the reference sites in `table`. Thread-safe.
 
-    def correct_tags(self, site: int, tags: dict[str, str]) -> dict[str, str]:
-        """Return the `tags` of `site`, or only its inferred room type if they name another."""
-        if self.indices[site] == _NO_TYPE:
+    A type is an index, or -1 for none. A site without a mean keeps its tag.
+    """
+
+    def __init__(self, table: SiteTable, thread_count: int) -> None:
+        names = dict.fromkeys(tags.get(ROOM_TYPE_TAG) for tags in table.tags)
+        self._names = [name for name in names if name is not None]
+        self._indices_by_name: dict[str | None, int] = {None: _NO_TYPE}
+        self._indices_by_name |= {name: index for index, name in enumerate(self._names)}
+        # Whether the means confirm the tags. If not, types are the tags as they were uploaded.
+        self.is_verified = False
+        # `[reference site]`
+        self.indices = tagged = self._read_tags(table, np.arange(len(table.tags)))
+        is_eligible = (table.mean_addresses != 0) & (tagged != _NO_TYPE)
+        is_eligible[table.excluded_sites] = False
+        sample = sample_irregularly(np.flatnonzero(is_eligible), _SAMPLE_SIZE)
+        values, counts = np.unique(tagged[sample], return_counts=True)
+        self._learned_types = types = values[counts >= _MIN_TYPE_SIZE]
+        if len(types) < 2:
+            return
+        sample = sample[np.isin(tagged[sample], types)]
+        self._classifier = _Classifier(_read_means(table, sample), tagged[sample, None] == types)
+        if not self._classifier.is_significant:
+            return
+        # A rare type keeps its sites if it has peers. Otherwise it is like a missing tag or a typo.
+        peer_types = tagged[(table.class_masks != 0) & (tagged >= 0)]
+        values, counts = np.unique(peer_types, return_counts=True)
+        self._rare_types = np.setdiff1d(values[counts >= _MIN_PEER_COUNT], types)
+        labels = self._classify_sites(table, np.arange(len(tagged)), tagged, thread_count)
+        held_out_labels = self._classifier.held_out_labels
+        labels[sample] = np.where(labels[sample] == _NO_TYPE, _NO_TYPE, held_out_labels)
+        self.indices = np.where(labels == _NO_TYPE, tagged, types[labels])
+        self.is_verified = True
+
+    def infer_types(self, recipients: Recipients, thread_count: int) -> Integers:
+        """Return the type of each recipient."""
+        table, reference_indices = recipients
+        types, others = self.indices[reference_indices], np.flatnonzero(reference_indices < 0)
+        types[others] = tagged = self._read_tags(table, others)
+        if self.is_verified and len(others):
+            labels = self._classify_sites(table, others, tagged, thread_count)
+            types[others] = np.where(labels == _NO_TYPE, tagged, self._learned_types[labels])
+        return types
+
+    def correct_tags(self, room_type: int, tags: dict[str, str]) -> dict[str, str]:
+        """Return a site's `tags`, or only its inferred `room_type` if they name another."""
+        if not 0 <= room_type < len(self._names):
             return tags
-        name = self.names[self.indices[site]]
+        name = self._names[room_type]
         return tags if tags.get(ROOM_TYPE_TAG) == name else {ROOM_TYPE_TAG: name}
 
     def penalize_keys(
         self,
         keys: Integers,
-        sites: Integers,
+        types: Integers,
         peers: Integers,
         limits: Floats,
         preferences: Preferences,
     ) -> None:
-        """Multiply the distances from `sites` to `peers` by the factors in `preferences`.
+        """Multiply the distances from sites of `types` to `peers` by the `preferences`.
 
         A site with too few peers of its room type within its limit does not penalize other types.
         """
-        _penalize_keys(keys, self.indices[sites], self.indices[peers], limits, preferences)
+        _penalize_keys(keys, types, self.indices[peers], limits, preferences)
 
     def limit_classes(
-        self, sites: Integers, own_addresses: Integers, selection: Selection, support: Floats
+        self, types: Integers, own_addresses: Integers, selection: Selection, support: Floats
     ) -> None:
         """Leave out each site's classes above those that it or a holder of its room type has.
 
         A blend's highest class limits the site's counts, and a small room may be near large ones.
         """
-        _limit_classes(self.indices, sites, own_addresses, selection, support)
+        _limit_classes(types, self.indices, own_addresses, selection, support)
 
+    def _read_tags(self, table: SiteTable, sites: Integers) -> Integers:
+        """Return the tagged types of `sites`. Names that no reference site has share one type."""
+        names = (table.tags[site].get(ROOM_TYPE_TAG) for site in sites.tolist())
+        types = (self._indices_by_name.get(name, len(self._names)) for name in names)
+        return np.fromiter(types, np.int64, len(sites))
 
-def infer_room_types(table: SiteTable, thread_count: int) -> RoomTypes:
-    """Return the room types of a space's sites. A site without a mean keeps its tag."""
-    known: dict[str | None, int] = {None: _NO_TYPE}
-    indices = (known.setdefault(tags.get(ROOM_TYPE_TAG), len(known) - 1) for tags in table.tags)
-    tagged = np.fromiter(indices, np.int64, len(table.tags))
-    names = [name for name in known if name is not None]
-    is_eligible = (table.mean_addresses != 0) & (tagged != _NO_TYPE)
-    is_eligible[table.excluded_sites] = False
-    sample = sample_irregularly(np.flatnonzero(is_eligible), _SAMPLE_SIZE)
-    values, counts = np.unique(tagged[sample], return_counts=True)
-    types = values[counts >= _MIN_TYPE_SIZE]
-    if len(types) < 2:
-        return RoomTypes(names, tagged, is_verified=False)
-    sample = sample[np.isin(tagged[sample], types)]
-    classifier = _Classifier(_read_means(table, sample), tagged[sample, None] == types)
-    if not classifier.is_significant:
-        return RoomTypes(names, tagged, is_verified=False)
-    # A rare type keeps its sites if it has peers. Otherwise it is like a missing tag, as a typo is.
-    values, counts = np.unique(tagged[(table.class_masks != 0) & (tagged >= 0)], return_counts=True)
-    rare_types = np.setdiff1d(values[counts >= _MIN_PEER_COUNT], types)
-    sites = np.flatnonzero((table.mean_addresses != 0) & ~np.isin(tagged, rare_types))
+    def _classify_sites(
+        self, table: SiteTable, sites: Integers, tagged: Integers, thread_count: int
+    ) -> Integers:
+        """Return an index into `_learned_types` for each of `sites`, or -1 if it keeps its tag."""
+        labels, has_mean = np.full(len(sites), _NO_TYPE), table.mean_addresses[sites] != 0
+        positions = np.flatnonzero(has_mean & ~np.isin(tagged, self._rare_types))
 
-    def classify_range(start: int, stop: int) -> Integers:
-        block = sites[start:stop]
-        return classifier.predict(_read_means(table, block), tagged[block, None] == types)
+        def classify_range(start: int, stop: int) -> None:
+            block = positions[start:stop]
+            is_tagged = tagged[block, None] == self._learned_types
+            labels[block] = self._classifier.predict(_read_means(table, sites[block]), is_tagged)
 
-    labels = np.full(len(tagged), _NO_TYPE)
-    labels[sites] = np.concatenate(
-        map_ranges(classify_range, len(sites), _BLOCK_SIZE, thread_count)
-    )
-    labels[sample] = np.where(labels[sample] == _NO_TYPE, _NO_TYPE, classifier.held_out_labels)
-    inferred = np.where(labels == _NO_TYPE, tagged, types[labels])
-    return RoomTypes(names, inferred, is_verified=True)
+        map_ranges(classify_range, len(positions), _BLOCK_SIZE, thread_count)
+        return labels
 
 
 class _Classifier:
@@ -232,16 +256,20 @@ def _penalize_keys(
 
 @compile_kernel
 def _limit_classes(
-    types: Integers, sites: Integers, own_addresses: Integers, selection: Selection, support: Floats
+    types: Integers,
+    peer_types: Integers,
+    own_addresses: Integers,
+    selection: Selection,
+    support: Floats,
 ) -> None:
     """A site without a mean in `own_addresses` is skipped. A peer without a type matches all."""
-    for query in range(len(sites)):
-        own_type, max_label, evidence = types[sites[query]], -1, 0
+    for query in range(len(types)):
+        own_type, max_label, evidence = types[query], -1, 0
         if own_type == _NO_TYPE or own_addresses[query, MEAN_ROW] == 0:
             continue
         for label in range(CLASS_COUNT - 1, 0, -1):
             for rank in range(selection.counts[label, query]):
-                peer_type = types[selection.keys[label, query, rank] & SITE_MASK]
+                peer_type = peer_types[selection.keys[label, query, rank] & SITE_MASK]
                 evidence += peer_type in (own_type, _NO_TYPE)
             if evidence > 0 or own_addresses[query, label] != 0:
                 max_label = max(max_label, label)

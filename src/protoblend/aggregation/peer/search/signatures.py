@@ -13,16 +13,26 @@ from protoblend.aggregation.arithmetic import Floats, Integers, Rows
 from protoblend.aggregation.native.averaging import sum_rows
 from protoblend.aggregation.native.jit import compile_kernel, map_ranges
 from protoblend.aggregation.native.simd import view_row
-from protoblend.aggregation.panels import SiteRows
 from protoblend.aggregation.peer import rule
+from protoblend.aggregation.quantization import SiteRows
 from protoblend.aggregation.sites import BATCH_SIZE, MEAN_ROW, ROW_BITS, ROW_COUNT, SiteTable
 from protoblend.protocol.limits import CLASS_COUNT
 
 _MEDIAN_SAMPLE_SIZE = 31
 
 
+def list_uploaded_rows(table: SiteTable, parameters: rule.PeerParameters) -> SiteRows:
+    """Return the rows with which the sites of `table` search, weighted by their reliability."""
+    reliabilities = rule.compute_reliabilities(table.sample_counts, parameters)
+    return SiteRows(
+        np.column_stack([table.addresses, table.mean_addresses]),
+        np.column_stack([reliabilities, table.mean_addresses != 0]),
+        table.class_masks,
+    )
+
+
 class Signatures:
-    """The rows of one space's sites, weighted by their reliability.
+    """The rows of one space's reference sites, weighted by their reliability.
 
     If any site has an unlabelled mean, every peer needs one to be compared with it. A peer that
     uploaded none gets the mean of its labelled samples, which its own search does not use.
@@ -37,36 +47,23 @@ class Signatures:
         has_means = bool(table.mean_addresses.any())
         is_peer = table.class_masks != 0
         self._is_mean_derived = has_means & is_peer & (table.mean_addresses == 0)
-        mean_addresses = table.mean_addresses.copy()
         derived_sites = np.flatnonzero(self._is_mean_derived)
         # `self.rows` holds raw addresses into this array, so the attribute keeps it allocated.
         self._derived_means = means = np.empty((len(derived_sites), self.dimension), np.float32)
-        mean_addresses[derived_sites] = _list_row_addresses(means)
-        shape = len(is_peer), ROW_COUNT
         masks = table.class_masks | has_means * is_peer * ROW_BITS[MEAN_ROW]
-        self.rows = rows = SiteRows(np.empty(shape, np.int64), np.empty(shape), masks)
+        self.rows = rows = list_uploaded_rows(table, parameters)._replace(masks=masks)
+        rows.addresses[derived_sites, MEAN_ROW] = _list_row_addresses(means)
+        rows.weights[derived_sites, MEAN_ROW] = 1
 
-        def fill_range(start: int, stop: int) -> None:
-            sites, counts = slice(start, stop), table.sample_counts[start:stop]
-            rows.addresses[sites, :MEAN_ROW] = table.addresses[sites]
-            rows.addresses[sites, MEAN_ROW] = mean_addresses[sites]
-            rows.weights[sites, :MEAN_ROW] = rule.compute_reliabilities(counts, parameters)
-            rows.weights[sites, MEAN_ROW] = mean_addresses[sites] != 0
-            derived = slice(*np.searchsorted(derived_sites, [start, stop]))
-            shares = np.empty(CLASS_COUNT, np.float32)
-            _average_classes(
-                table.addresses, table.sample_counts, derived_sites[derived], shares, means[derived]
-            )
+        def average_range(start: int, stop: int) -> None:
+            sites, shares = derived_sites[start:stop], np.empty(CLASS_COUNT, np.float32)
+            _average_classes(table.addresses, table.sample_counts, sites, shares, means[start:stop])
 
-        map_ranges(fill_range, len(is_peer), BATCH_SIZE, thread_count)
-
-    def select_rows(self, sites: Integers) -> SiteRows:
-        """Return a copy of the rows by which other sites see `sites`."""
-        return SiteRows._make(array[sites] for array in self.rows)
+        map_ranges(average_range, len(means), BATCH_SIZE, thread_count)
 
     def select_queries(self, sites: Integers) -> SiteRows:
         """Return a copy of the rows with which `sites` search."""
-        queries, is_derived = self.select_rows(sites), self._is_mean_derived[sites]
+        queries, is_derived = self.rows.select_sites(sites), self._is_mean_derived[sites]
         queries.addresses[is_derived, MEAN_ROW] = queries.weights[is_derived, MEAN_ROW] = 0
         return queries
 

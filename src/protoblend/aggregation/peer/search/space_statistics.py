@@ -7,7 +7,7 @@ import numpy as np
 from protoblend.aggregation.arithmetic import Floats, Integers, compute_lower_median
 from protoblend.aggregation.native.jit import compile_kernel, map_ranges
 from protoblend.aggregation.native.simd import view_row
-from protoblend.aggregation.panels import Panels, SiteRows, build_panels
+from protoblend.aggregation.panels import Panels, build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
@@ -16,7 +16,13 @@ from protoblend.aggregation.peer.search.distances import (
     decode_distances,
 )
 from protoblend.aggregation.peer.search.signatures import Signatures
-from protoblend.aggregation.quantization import Quantizer, create_quantizer
+from protoblend.aggregation.quantization import (
+    PeerRows,
+    Quantizer,
+    SiteRows,
+    create_quantizer,
+    quantize_peers,
+)
 from protoblend.aggregation.sites import ROW_COUNT, sample_evenly
 
 _SAMPLE_SIZE = 96
@@ -33,11 +39,9 @@ _BLOCK_SIZE = 2048
 class SpaceStatistics(NamedTuple):
     # Evenly spaced peers, in an order that keeps similar ones together.
     sample: Integers
-    quantizer: Quantizer
+    peer_rows: PeerRows
     # Every peer's rows, if they were requested.
     panels: Panels | None
-    # `[site, row]`: of each shared row after quantization.
-    squared_norms: Floats
     fleet_scale: float
     # The median distance between sampled sites.
     typical_distance: float
@@ -55,21 +59,18 @@ def estimate_space_statistics(
     def build_statistics(is_coarse: bool) -> tuple[SpaceStatistics, bool]:
         """Return the statistics, and whether its levels resolve the sample's distances."""
         quantizer = create_quantizer(centers, feature_weights, is_coarse)
-        panels, squared_norms, bandwidths = _scan_peers(
-            signatures, sample, quantizer, parameters, keeps_panels, thread_count
+        peer_rows = quantize_peers(signatures.rows, quantizer, thread_count)
+        panels, bandwidths = _scan_peers(
+            signatures, sample, peer_rows, parameters, keeps_panels, thread_count
         )
-        sample_panels, pair_keys = _compare_pairs(signatures, sample, quantizer, parameters)
+        pair_keys = _compare_pairs(signatures, sample, quantizer, parameters)
         fleet_scale, typical_distance = map(
             rule.compute_finite_median, (bandwidths, decode_distances(pair_keys.ravel()))
         )
-        scales = np.zeros((len(sample), ROW_COUNT))
-        sample_panels.scatter_to_sites(sample_panels.scales, scales)
         # Rounding to a step of `scale` has variance scale^2 / 12 in each coordinate.
-        errors = np.square(scales.max(axis=1)) * (signatures.dimension / 12)
+        errors = np.square(peer_rows.scales[sample].max(axis=1)) * (signatures.dimension / 12)
         resolved_count = np.count_nonzero(errors <= _MAX_COARSE_ERROR * bandwidths)
-        statistics = SpaceStatistics(
-            sample, quantizer, panels, squared_norms, fleet_scale, typical_distance
-        )
+        statistics = SpaceStatistics(sample, peer_rows, panels, fleet_scale, typical_distance)
         return statistics, bool(resolved_count >= _COARSE_SITE_SHARE * len(sample))
 
     if len(signatures.peers) >= _MIN_COARSE_PEER_COUNT:
@@ -97,25 +98,20 @@ def _select_nearest(keys: Integers) -> Integers:
 def _scan_peers(
     signatures: Signatures,
     sample: Integers,
-    quantizer: Quantizer,
+    peer_rows: PeerRows,
     parameters: rule.PeerParameters,
     keeps_panels: bool,
     thread_count: int,
-) -> tuple[Panels | None, Floats, Floats]:
-    """Return the panels if `keeps_panels`, the squared norms, and the bandwidths of `sample`."""
-    peers, squared_norms = signatures.peers, np.zeros(signatures.rows.addresses.shape)
+) -> tuple[Panels | None, Floats]:
+    """Return the panels if `keeps_panels`, and the bandwidths of `sample`."""
+    peers = signatures.peers
 
     def find_nearest(panels: Panels, sites: Integers) -> Integers:
         queries = signatures.select_queries(sites)
         return _select_nearest(compute_keys(panels, queries, sites, parameters))
 
-    def pack_peers(start: int, stop: int, thread_count: int = 1) -> Panels:
-        panels = build_panels(signatures.rows, peers[start:stop], quantizer, thread_count)
-        panels.scatter_to_sites(panels.squared_norms, squared_norms)
-        return panels
-
     if keeps_panels:
-        panels = pack_peers(0, len(peers), thread_count)
+        panels = build_panels(peer_rows, peers, thread_count)
         parts = map_ranges(
             lambda start, stop: find_nearest(panels, sample[start:stop]),
             len(sample),
@@ -123,23 +119,24 @@ def _scan_peers(
             thread_count,
         )
         keys = np.concatenate(parts) if parts else np.empty((0, 0), np.int64)
-        return panels, squared_norms, compute_bandwidths(keys)
+        return panels, compute_bandwidths(keys)
     parts = map_ranges(
-        lambda start, stop: find_nearest(pack_peers(start, stop), sample),
+        lambda start, stop: find_nearest(build_panels(peer_rows, peers[start:stop]), sample),
         len(peers),
         _BLOCK_SIZE,
         thread_count,
     )
-    return None, squared_norms, compute_bandwidths(np.concatenate(parts, axis=1))
+    return None, compute_bandwidths(np.concatenate(parts, axis=1))
 
 
 def _compare_pairs(
     signatures: Signatures, sample: Integers, quantizer: Quantizer, parameters: rule.PeerParameters
-) -> tuple[Panels, Integers]:
-    """Return the panels of `sample` and the keys within it. Both name a site by its position."""
+) -> Integers:
+    """Return the keys within `sample`, which name a site by its position."""
     positions = np.arange(len(sample))
-    panels = build_panels(signatures.select_rows(sample), positions, quantizer)
-    return panels, compute_keys(panels, signatures.select_queries(sample), positions, parameters)
+    rows = quantize_peers(signatures.rows.select_sites(sample), quantizer)
+    queries = signatures.select_queries(sample)
+    return compute_keys(build_panels(rows, positions), queries, positions, parameters)
 
 
 def _compare_sample(
@@ -147,10 +144,11 @@ def _compare_sample(
 ) -> tuple[Floats, Integers]:
     """Return the feature weights and the sites' ranks, from the distances within `sample`."""
     quantizer = create_quantizer(centers, np.ones(signatures.dimension), False)
-    _, keys = _compare_pairs(signatures, sample, quantizer, parameters)
+    keys = _compare_pairs(signatures, sample, quantizer, parameters)
     ranks = np.full(len(keys), -1)
     _rank_sites(keys, np.full(len(keys), NO_PEER_KEY), ranks)
-    return _weigh_features(signatures.select_rows(sample), signatures.dimension, keys), ranks
+    rows = signatures.rows.select_sites(sample)
+    return _weigh_features(rows, signatures.dimension, keys), ranks
 
 
 @compile_kernel

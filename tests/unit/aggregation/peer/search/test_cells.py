@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from protoblend.aggregation import aggregate
-from protoblend.aggregation.peer import blender
+from protoblend.aggregation.peer import blender, space
 from tests.unit.aggregation.fleets import (
     build_uploads,
     format_site_id,
@@ -109,8 +109,8 @@ def test_tiles_cover_the_sites_and_pack_one_cell_each(monkeypatch):
     prepared = prepare_round(uploads, parameters=CELLS)
     tiles = prepared.split_tiles(list(uploads)[::3])
     assert sorted(site_id for tile in tiles for site_id in tile) == list(uploads)[::3]
-    calls, build_panels = [], blender.build_panels
-    monkeypatch.setattr(blender, "build_panels", lambda *a: calls.append(a) or build_panels(*a))
+    calls, build_panels = [], space.build_panels
+    monkeypatch.setattr(space, "build_panels", lambda *a: calls.append(a) or build_panels(*a))
     for tile in tiles:
         prepared.compute_blends(tile)
     assert len(calls) == len(tiles) < 70

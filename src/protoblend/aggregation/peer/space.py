@@ -1,0 +1,125 @@
+"""Everything that `peer` derives from the reference sites of one space."""
+
+import functools
+
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.aggregation.arithmetic import MAX_FLOAT32, Floats, Integers, compute_lower_median
+from protoblend.aggregation.native.jit import compile_kernel, map_ranges
+from protoblend.aggregation.panels import Panels, build_panels
+from protoblend.aggregation.peer import rule
+from protoblend.aggregation.peer.blending.alignment import summarize_sites
+from protoblend.aggregation.peer.blending.targets import HOLDER_DTYPE
+from protoblend.aggregation.peer.blending.tiles import Fleet
+from protoblend.aggregation.peer.cold_start import TagBlender
+from protoblend.aggregation.peer.search.cells import Cells, CentroidSearch
+from protoblend.aggregation.peer.search.room_types import RoomTypes
+from protoblend.aggregation.peer.search.signatures import Signatures
+from protoblend.aggregation.peer.search.space_statistics import (
+    SpaceStatistics,
+    estimate_space_statistics,
+)
+from protoblend.aggregation.sites import BATCH_SIZE, SiteTable, invert_counts
+from protoblend.protocol.limits import CLASS_COUNT
+
+
+class PeerSpace:
+    """The reference sites in `table`, which are in site id order. Thread-safe."""
+
+    def __init__(
+        self, table: SiteTable, parameters: rule.PeerParameters, thread_count: int
+    ) -> None:
+        self._table = table
+        signatures = Signatures(table, parameters, thread_count)
+        uses_cells = (
+            table.algorithm_version >= 2
+            and len(table.addresses) > parameters.all_pairs_limit
+            and len(signatures.peers) > parameters.candidate_count
+        )
+        self._statistics = statistics = estimate_space_statistics(
+            signatures, parameters, not uses_cells, thread_count
+        )
+        inverse_counts = invert_counts(table.sample_counts)
+        self.fleet = _describe_fleet(table, inverse_counts, statistics, parameters, thread_count)
+        noise = compute_noise(signatures.rows.weights, inverse_counts)
+        self.typical_noise = float(compute_lower_median(noise[statistics.sample], default=1.0))
+        # Without a mean, a site has no signal against which its tags could be checked.
+        self.room_types = RoomTypes(table, thread_count) if table.mean_addresses.any() else None
+        self.tag_blender = TagBlender(table, signatures, statistics.peer_rows, self.fleet)
+        self.cells: Cells | None = None
+        if uses_cells:
+            relative_noise = noise / self.typical_noise
+            self.cells = Cells(signatures, statistics, relative_noise, parameters, thread_count)
+        # Sites that are nearest to the same sampled site have peers in common.
+        sample = signatures.rows.select_sites(statistics.sample)
+        self.sample_search = CentroidSearch(signatures, sample, statistics, parameters, 1)
+
+    @functools.cached_property
+    def holder_counts(self) -> list[int]:
+        return [len(self._table.list_holders(label)) for label in range(CLASS_COUNT)]
+
+    def pack_candidates(self, cell: int) -> Panels:
+        """Return the peers with which the sites of `cell` are compared."""
+        if self.cells:
+            return build_panels(self._statistics.peer_rows, self.cells.list_candidates(cell))
+        assert self._statistics.panels is not None
+        return self._statistics.panels
+
+
+def compute_noise(reliabilities: Floats, inverse_counts: Floats) -> Floats:
+    """Return each site's mean inverse sample count, which is 0 without classes."""
+    noise = np.empty(len(reliabilities))
+    _average_inverse_counts(reliabilities, inverse_counts, noise)
+    return noise
+
+
+@compile_kernel
+def _average_inverse_counts(reliabilities: Floats, inverse_counts: Floats, noise: Floats) -> None:
+    for site in range(len(noise)):
+        evidence = total = 0.0
+        for label in range(CLASS_COUNT):
+            evidence += reliabilities[site, label]
+            total += reliabilities[site, label] * inverse_counts[site, label]
+        noise[site] = total / evidence if evidence > 0 else 0.0
+
+
+def _describe_fleet(
+    table: SiteTable,
+    inverse_counts: Floats,
+    statistics: SpaceStatistics,
+    parameters: rule.PeerParameters,
+    thread_count: int,
+) -> Fleet:
+    site_count, rows = len(table.addresses), statistics.peer_rows
+    holders = np.empty((CLASS_COUNT, site_count), HOLDER_DTYPE)
+    arrays = table.addresses, rows.weights, inverse_counts, rows.squared_norms, holders
+    map_ranges(functools.partial(_fill_holders, *arrays), site_count, BATCH_SIZE, thread_count)
+    return Fleet(
+        table.algorithm_version,
+        rule.widen_cutoff(parameters, statistics.fleet_scale, statistics.typical_distance),
+        statistics.fleet_scale,
+        np.minimum(rows.quantizer.feature_weights, MAX_FLOAT32).astype(np.float32),
+        table.class_masks.astype(np.int32),
+        holders,
+        summarize_sites(table, rows.weights, rows.quantizer, parameters.alignment, thread_count),
+    )
+
+
+@compile_kernel
+def _fill_holders(
+    addresses: Integers,
+    reliabilities: Floats,
+    inverse_counts: Floats,
+    squared_norms: Floats,
+    holders: NDArray[np.void],
+    start: int,
+    stop: int,
+) -> None:
+    for site in range(start, stop):
+        for label in range(CLASS_COUNT):
+            record = holders[label, site]
+            record["address"] = addresses[site, label]
+            record["reliability"] = reliabilities[site, label]
+            record["inverse_count"] = inverse_counts[site, label]
+            record["squared_norm"] = squared_norms[site, label]
