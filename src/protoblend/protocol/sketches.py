@@ -3,6 +3,7 @@
 The layout is part of algorithm version 3, because it decides which sites can be peers.
 """
 
+import functools
 import zlib
 from typing import NamedTuple
 
@@ -29,10 +30,12 @@ class SketchField(NamedTuple):
 SPACE = SketchField(56, 8)
 # A hash of the room type and the hardware.
 STRATUM = SketchField(45, 11)
+# Each bit compares two adjacent features of the first row, so similar sites differ in few bits.
+SHAPE = SketchField(17, 28)
 # 0 for tags only, 1 for an unlabelled mean only, and from 2 on the amount of labels.
-EVIDENCE = SketchField(12, 4)
+EVIDENCE = SketchField(14, 3)
 # A hash of the rows.
-CONTENT = SketchField(0, 12)
+CONTENT = SketchField(0, 14)
 # All fields that depend on the rows alone.
 ROWS = SketchField(0, STRATUM.shift)
 
@@ -43,11 +46,13 @@ _HALF_WEIGHT_SAMPLE_COUNT = 5
 def compute_sketch(upload: Upload) -> int:
     """Return the unsigned 64-bit sketch of `upload`, which is the same on every machine."""
     stratum = f"{upload.tags.get(ROOM_TYPE_TAG)}\0{upload.tags.get(HARDWARE_TAG)}"
+    row = (upload.prototypes or upload.unlabelled_mean)[: 4 * upload.dimension]
     return (
         SPACE.pack_value(zlib.crc32(upload.space.encode(), upload.dimension))
         | STRATUM.pack_value(zlib.crc32(stratum.encode()))
+        | SHAPE.pack_value(_compare_features(row) if row else 0)
         | EVIDENCE.pack_value(_compute_evidence(upload))
-        | CONTENT.pack_value(zlib.crc32((upload.prototypes or upload.unlabelled_mean)[:1024]))
+        | CONTENT.pack_value(zlib.crc32(row))
     )
 
 
@@ -55,4 +60,16 @@ def _compute_evidence(upload: Upload) -> int:
     if not upload.classes:
         return MEAN_ONLY_EVIDENCE if upload.unlabelled_count else 0
     total = sum([16 * n // (n + _HALF_WEIGHT_SAMPLE_COUNT) for n in upload.sample_counts])
-    return MEAN_ONLY_EVIDENCE + 1 + min(total // 16, 13)
+    return MEAN_ONLY_EVIDENCE + 1 + min(total // 32, 5)
+
+
+def _compare_features(row: bytes) -> int:
+    values = np.frombuffer(row, "<f4")
+    first, second = _list_feature_pairs(len(values))
+    return int.from_bytes(np.packbits(values[first] > values[second], bitorder="little"), "little")
+
+
+@functools.cache
+def _list_feature_pairs(dimension: int) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    first = np.arange(SHAPE.bit_count) * dimension // SHAPE.bit_count
+    return first, (first + 1) % dimension
