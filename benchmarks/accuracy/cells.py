@@ -35,7 +35,7 @@ def build_uploads(fleet, runner, scored_sites, indices):
     for index in indices:
         site = fleet.load_site(index)
         if index in scored_sites:
-            uploads.append(runner.train_model(site)[1])
+            uploads.append(runner.build_upload(site))
             continue
         counts = np.bincount(site.train_labels)
         classes = np.flatnonzero(counts >= MIN_SAMPLE_COUNT)
@@ -73,7 +73,9 @@ def compare_searches(fleet, scored_count, process_count):
         batches = [indices[i : i + BATCH_SIZE] for i in range(0, len(indices), BATCH_SIZE)]
         return list(itertools.chain(*map_batches(function, batches, process_count)))
 
-    runner = SiteRunner(create_encoder(fleet.load_site(0).test_features.shape[1]), True, True)
+    runner = SiteRunner(
+        create_encoder(fleet.load_site(0).test_features.shape[1]), True, True, False
+    )
     sites = range(fleet.site_count)
     scored = sites[:: fleet.site_count // scored_count]
     site_ids = [f"{index:07d}" for index in sites]
