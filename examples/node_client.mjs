@@ -55,7 +55,8 @@ export function computeDigest(upload) {
 
 class SiteClient {
   constructor(siteId, token, urls, ca) {
-    Object.assign(this, { siteId, token, urls, nodeIndex: 0 });
+    Object.assign(this, { siteId, token, urls });
+    this.nodeIndex = Math.floor(Math.random() * urls.length);
     this.agent = new https.Agent({ ca, keepAlive: true });
   }
 
@@ -84,7 +85,9 @@ class SiteClient {
       const failure = `${path}: ${status ?? "no response"} ${problem.detail ?? ""}`;
       if (problem.code && status < 500 && status !== 408 && status !== 429) throw Error(failure);
       console.error(`retrying ${failure}`);
-      this.nodeIndex = (this.nodeIndex + 1) % this.urls.length;
+      if (!response.headers["protoblend-retry-here"]) {
+        this.nodeIndex = (this.nodeIndex + 1) % this.urls.length;
+      }
       const backoffSeconds = Math.random() * Math.min(15, 0.2 * 2 ** retryCount);
       await sleep(((Number(response.headers["retry-after"]) || 0) + backoffSeconds) * 1000);
     }

@@ -115,7 +115,8 @@ class MockCluster:
         self.bodies = []
         # None for a cluster that lacks the route.
         self.space_definitions = {}
-        self.expected_blend_seconds = 0.0
+        # A watch of one of these nodes is held.
+        self.computing_nodes = []
         self.extra_round_headers = {}
         self._closed = asyncio.Event()
 
@@ -156,10 +157,13 @@ class MockCluster:
         return Blend(SITE_ID, round_number, upload.space, "0", upload.classes, prototypes, support)
 
     async def get_current_round(self, request):
+        deadline = time.monotonic() + float(request.query.get("wait", 0))
+        while time.monotonic() < deadline and any(
+            node.url == request.query["watch"] for node in self.computing_nodes
+        ):
+            await asyncio.sleep(0.02)
         remaining_seconds = max(0.0, self.close_time - time.monotonic())
-        current = CurrentRound(
-            self.round, 1.8e9 + remaining_seconds, remaining_seconds, 1, self.expected_blend_seconds
-        )
+        current = CurrentRound(self.round, 1.8e9 + remaining_seconds, remaining_seconds, 1)
         owners = ", ".join(node.url for node in self.owners)
         headers = {OWNERS_HEADER: owners} | self.extra_round_headers
         return build_message_response(current, headers=headers, request=request)

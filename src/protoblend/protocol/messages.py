@@ -10,6 +10,8 @@ HIGHEST_SEQUENCE_HEADER = "Protoblend-Highest-Sequence"
 # On `GET /v1/rounds/current` and blend responses: base URLs, separated by ", ", of the live
 # nodes that rank first (the owner) and second (the standby) for the site's shard.
 OWNERS_HEADER = "Protoblend-Owners"
+# On a 503 whose cause other nodes probably share, so that a new connection would gain nothing.
+RETRY_HERE_HEADER = "Protoblend-Retry-Here"
 
 
 class CurrentRound(msgspec.Struct, frozen=True):

@@ -68,10 +68,10 @@ async def create_client(cluster, attempts, tmp_path):
 
 
 @pytest.fixture
-async def client(create_client):
-    """A client that knows the open round and its owner, `cluster.nodes[0]`."""
+async def client(create_client, cluster):
+    """A client that knows the open round, and is connected to its owner, `cluster.nodes[0]`."""
     client = create_client()
-    await client.get_current_round()
+    await client.schedule.probe_current_round(cluster.urls[0])
     return client
 
 

@@ -13,7 +13,8 @@ import msgspec
 
 from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, encode_delta
 from protoblend.protocol.errors import ErrorCode, decode_problem
-from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
+from protoblend.protocol.limits import MAX_HANDSHAKE_DELAY_SECONDS
+from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE, RETRY_HERE_HEADER
 from protoblend.site.client.transport import Attempt, Observer
 
 _Answer = TypeVar("_Answer")
@@ -21,6 +22,8 @@ _Answer = TypeVar("_Answer")
 # How long a node is left out after an attempt on it got no answer.
 _EXCLUSION_SECONDS = 5.0
 _MAX_RETRY_DELAY_SECONDS = 1.0
+# The backoff after a sign of overload: a slow failure, or the advice to retry on the same node.
+_MIN_OVERLOAD_DELAY_SECONDS, _MAX_OVERLOAD_DELAY_SECONDS = 0.4, 15.0
 # A node holds a request for up to 30 s while it computes the blend.
 _MAX_TIMEOUT_SECONDS = 35.0
 
@@ -63,16 +66,27 @@ class RoundRobinSession:
     ) -> Attempt:
         """GET `path`, or PUT `body`, until a node answers with success or one of `final_codes`."""
         delay_seconds, timeout_seconds = 0.02, self._initial_timeout_seconds
+        overload_delay_seconds, url = _MIN_OVERLOAD_DELAY_SECONDS, None
         while True:
-            attempt = await self.send_request(site_id, token, path, body, timeout_seconds, base)
+            attempt = await self.send_request(
+                site_id, token, path, body, timeout_seconds, base, url
+            )
             if attempt.status in (200, 201, 204) or read_problem_code(attempt) in final_codes:
                 return attempt
             if base and read_problem_code(attempt) == ErrorCode.BASE_UPLOAD_MISSING:
                 base = None
             if attempt.error == "timeout":
                 timeout_seconds = min(2 * timeout_seconds, _MAX_TIMEOUT_SECONDS)
-            await asyncio.sleep(random.uniform(0, delay_seconds))
-            delay_seconds = min(2 * delay_seconds, _MAX_RETRY_DELAY_SECONDS)
+            url = attempt.node_url if RETRY_HERE_HEADER in attempt.headers else None
+            if url or (attempt.error and attempt.duration_seconds >= MAX_HANDSHAKE_DELAY_SECONDS):
+                retry_after_seconds = int(attempt.headers.get("Retry-After", 0))
+                await asyncio.sleep(retry_after_seconds + random.uniform(0, overload_delay_seconds))
+                overload_delay_seconds = min(
+                    2 * overload_delay_seconds, _MAX_OVERLOAD_DELAY_SECONDS
+                )
+            else:
+                await asyncio.sleep(random.uniform(0, delay_seconds))
+                delay_seconds = min(2 * delay_seconds, _MAX_RETRY_DELAY_SECONDS)
 
     async def send_request(
         self,
@@ -82,12 +96,13 @@ class RoundRobinSession:
         body: bytes | None,
         timeout_seconds: float,
         base: DeltaBase | None = None,
+        url: str | None = None,
     ) -> Attempt:
         """Make one attempt and report it to the observer, also if it is cancelled.
 
         With `base`, a delta is sent, and the attempt still holds the whole `body`.
         """
-        url = self._choose_url()
+        url = url or self._choose_url()
         method = "PUT" if body else "GET"
         request_headers = {"Authorization": f"Bearer {token}", "Accept": self.media_type}
         if body:

@@ -12,6 +12,7 @@ from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.messages import CurrentRound, Receipt
 from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import Upload
+from protoblend.site.client.connections import ConnectionOpener
 from protoblend.site.client.failover import Dispatcher
 from protoblend.site.client.outcomes import Acknowledged, Discarded, RoundResult
 from protoblend.site.client.polling import BlendPoll
@@ -74,6 +75,7 @@ class AsyncSiteClient:
         self._uploader = Uploader(
             site_id, self._dispatcher, self.schedule, self._state, sends_deltas=sends_deltas
         )
+        self._opener = ConnectionOpener(self._dispatcher.ranking, self.schedule)
         self._blend_latency = LatencyEstimate()
 
     @property
@@ -143,10 +145,14 @@ class AsyncSiteClient:
             async with self._dispatcher.limit_duration(subject, BLEND_TIMEOUT_SECONDS):
                 close_time = await self.schedule.get_close_time(receipt.round)
             timeout_seconds = max(0, close_time - time.monotonic()) + BLEND_TIMEOUT_SECONDS
-        poll = BlendPoll(self._dispatcher, self.schedule, self._blend_latency, receipt.round)
+        poll = BlendPoll(
+            self._dispatcher, self.schedule, self._opener, self._blend_latency, receipt.round
+        )
         async with self._dispatcher.limit_duration(subject, timeout_seconds):
             blend = await poll.wait_for_blend(self.site_id)
-        return await self._state.save_blend(blend)
+        blend = await self._state.save_blend(blend)
+        self._opener.start_opening()
+        return blend
 
     async def run_round(
         self, upload: UploadSource, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
@@ -157,11 +163,13 @@ class AsyncSiteClient:
 
     async def disconnect(self) -> None:
         """Close every connection, as after a change of network. Calls reconnect by themselves."""
+        self._opener.stop_opening()
         self.schedule.forget_round()
         await self._dispatcher.disconnect()
 
     async def close(self) -> None:
         """Cancel the requests in flight and close every connection."""
+        self._opener.stop_opening()
         await self._dispatcher.cancel_attempts()
         await self.disconnect()
 

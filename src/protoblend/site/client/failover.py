@@ -1,7 +1,8 @@
 """Repeats a request across nodes until one answers: failover, hedging and backoff.
 
-An attempt that loses a hedge runs to its end, because cancelling it would close a TLS connection,
-and new handshakes are the last thing that a slow cluster needs. See journal/hedging.md.
+A handshake costs a node as much as ten uploads, so a site avoids one while the cluster is slow: an
+attempt that loses a hedge keeps its connection and runs to its end, unless it is still connecting.
+See journal/hedging.md and journal/recovery.md.
 """
 
 import asyncio
@@ -14,7 +15,8 @@ from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Sequ
 from typing import Any
 
 from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, DELTA_UPLOADS_HEADER
-from protoblend.protocol.messages import OWNERS_HEADER
+from protoblend.protocol.limits import MAX_HANDSHAKE_DELAY_SECONDS
+from protoblend.protocol.messages import OWNERS_HEADER, RETRY_HERE_HEADER
 from protoblend.site.client import timing
 from protoblend.site.client.requests import (
     Answer,
@@ -24,7 +26,7 @@ from protoblend.site.client.requests import (
     is_delta_refused,
 )
 from protoblend.site.client.routing import NodeRanking
-from protoblend.site.client.transport import Attempt, Transport
+from protoblend.site.client.transport import Attempt, Transport, enable_keepalive, is_request_sent
 from protoblend.site.errors import ClusterUnavailableError
 
 # Given the nodes that have an attempt in flight, returns when another attempt should start.
@@ -37,7 +39,12 @@ HANDSHAKE_ALLOWANCE_SECONDS = 1.0
 MIN_SECOND_HEDGE_DELAY_SECONDS = 8.0
 # Both the attempts in flight for one request, and the failures between two backoff delays.
 MAX_PARALLEL_ATTEMPTS = 3
+# For how long a request follows a node's advice to open no other connection.
+MAX_RETRY_HERE_SECONDS = 30.0
+# A node ends a watch this soon after a failure, which frees the connection for the next request.
+_WATCH_END_TIMEOUT_SECONDS = 3.0
 _HEDGE_DELAY_STEP_COUNT = 10
+_TIMER_RESOLUTION_SECONDS = 0.02
 
 
 async def _wait_in_steps(delay_seconds: float) -> None:
@@ -49,50 +56,59 @@ async def _wait_in_steps(delay_seconds: float) -> None:
 class RetryPlan:
     """One request's failures, and from them which node to try next and when. No I/O."""
 
-    def __init__(self, ranking: NodeRanking, reuse_seconds: float = 0.0) -> None:
-        """For `reuse_seconds` after the first failure, retry only on open connections, if any."""
+    def __init__(self, ranking: NodeRanking) -> None:
         self._ranking = ranking
-        self._reuse_seconds = reuse_seconds
-        self._first_failure_time = math.inf
         self._retry_at: dict[str, float] = {}
+        self._tried_urls: set[str] = set()
+        self._retry_here_deadline = math.inf
+        # Since the last backoff delay.
         self._failure_count = 0
-        self._backoff_count = 0
+        # Backoff delays so far, by their cap. A long outage must not lengthen the first delays of
+        # the overload that follows it.
+        self._backoff_counts: dict[float, int] = {}
+
+    @property
+    def has_backed_off(self) -> bool:
+        return bool(self._backoff_counts)
 
     def choose_node(self, busy_urls: Collection[str]) -> str | None:
         """Return the best node whose Retry-After has passed, preferring idle and untried ones."""
         now = time.monotonic()
-        urls = self._ranking.rank_nodes()
-        if not busy_urls and 0 <= now - self._first_failure_time < self._reuse_seconds:
-            urls = [url for url in urls if self._ranking.is_connected(url)] or urls
-        urls = [url for url in urls if self._retry_at.get(url, 0) <= now]
-        idle_urls = [url for url in urls if url not in busy_urls]
-        return min(idle_urls or urls, key=lambda url: self._retry_at.get(url, 0), default=None)
+        urls = [url for url in self._ranking.rank_nodes() if self._retry_at.get(url, 0) <= now]
+        return min(urls, key=lambda url: (url in busy_urls, url in self._tried_urls), default=None)
 
-    def get_blocked_seconds(self) -> float:
-        """Return the time until the first node may be tried again."""
-        retry_at = min(self._retry_at.get(url, 0) for url in self._ranking.rank_nodes())
-        return max(0, retry_at - time.monotonic())
-
-    def record_failure(self, attempt: Attempt) -> float:
+    def record_failure(self, attempt: Attempt, *, is_sent: bool) -> float:
         """Return the delay before the next attempt."""
+        now, urls = time.monotonic(), self._ranking.rank_nodes()
         retry_after_seconds = get_integer_header(attempt, "Retry-After")
-        self._retry_at[attempt.node_url] = time.monotonic() + retry_after_seconds
-        self._first_failure_time = min(self._first_failure_time, time.monotonic())
+        self._retry_at[attempt.node_url] = now + retry_after_seconds
+        self._tried_urls.add(attempt.node_url)
         self._failure_count += 1
-        # A 429 applies to the site, so failing over would not help.
-        site_delay_seconds = retry_after_seconds if attempt.status == 429 else 0
-        node_count = min(MAX_PARALLEL_ATTEMPTS, len(self._ranking.rank_nodes()))
-        if self._failure_count < node_count and attempt.status != 429:
+        next_urls = [url for url in urls if url not in self._tried_urls]
+        blocked_seconds = max(0, min(self._retry_at.get(url, 0) for url in urls) - now)
+        is_shed = not is_sent and attempt.duration_seconds >= MAX_HANDSHAKE_DELAY_SECONDS
+        if attempt.status == 429:
+            # It applies to the site, so failing over would not help.
+            next_urls, blocked_seconds = [], retry_after_seconds
+        elif RETRY_HERE_HEADER in attempt.headers and now < self._retry_here_deadline:
+            self._retry_here_deadline = min(self._retry_here_deadline, now + MAX_RETRY_HERE_SECONDS)
+            next_urls = list(filter(self._ranking.is_connected, next_urls))
+            blocked_seconds = retry_after_seconds
+        elif is_shed and attempt.error != "timeout":
+            next_urls = []
+        if next_urls and self._failure_count < MAX_PARALLEL_ATTEMPTS and attempt.error != "timeout":
             return 0
-        self._failure_count = 0
-        self._backoff_count += 1
-        cap_seconds = (
-            timing.REFUSED_BACKOFF_CAP_SECONDS
-            if attempt.status
-            else timing.OFFLINE_BACKOFF_CAP_SECONDS
+        if self._tried_urls.issuperset(urls) or not (next_urls or attempt.status == 429):
+            self._tried_urls.clear()
+        is_costly = attempt.status is not None or is_shed or attempt.error == "timeout"
+        return blocked_seconds + self._draw_backoff_seconds(
+            timing.REFUSED_BACKOFF_CAP_SECONDS if is_costly else timing.OFFLINE_BACKOFF_CAP_SECONDS
         )
-        backoff_seconds = timing.draw_backoff_seconds(self._backoff_count, cap_seconds)
-        return max(site_delay_seconds, self.get_blocked_seconds()) + backoff_seconds
+
+    def _draw_backoff_seconds(self, cap_seconds: float) -> float:
+        self._failure_count = 0
+        count = self._backoff_counts[cap_seconds] = self._backoff_counts.get(cap_seconds, 0) + 1
+        return _TIMER_RESOLUTION_SECONDS + timing.draw_backoff_seconds(count, cap_seconds)
 
 
 class Dispatcher:
@@ -100,6 +116,7 @@ class Dispatcher:
         self.ranking = ranking
         self._transport = transport
         self._attempts: dict[asyncio.Task[Attempt], str] = {}
+        self._watches: dict[str, asyncio.Task[Attempt]] = {}
         self._latencies = defaultdict[str, timing.LatencyEstimate](timing.LatencyEstimate)
         self._last_failure: str | None = None
         self._accepts_deltas = False
@@ -119,24 +136,20 @@ class Dispatcher:
         self,
         request: Request[Answer],
         *,
-        avoided_urls: Sequence[str] = (),
         wait_for_hedge: HedgeTrigger | None = None,
-        reuse_seconds: float = 0.0,
     ) -> Answer:
         """Return the first valid answer. Retries until cancelled or permanently refused."""
-        plan = RetryPlan(self.ranking, reuse_seconds)
+        plan = RetryPlan(self.ranking)
         running: dict[asyncio.Task[Attempt], str] = {}
         timer: asyncio.Task[None] | None = None
         try:
             while True:
                 if timer is None:
-                    url = plan.choose_node([*running.values(), *avoided_urls])
+                    url = plan.choose_node(running.values())
                     if url and len(running) < MAX_PARALLEL_ATTEMPTS:
                         running[self._start_attempt(request, url)] = url
                     timer = asyncio.create_task(
-                        wait_for_hedge(list(running.values()))
-                        if wait_for_hedge and url
-                        else _wait_in_steps(self._get_hedge_delay(request, [*running.values()]))
+                        self._wait_for_hedge(request, plan, dict(running), wait_for_hedge)
                     )
                 await asyncio.wait([timer, *running], return_when=asyncio.FIRST_COMPLETED)
                 for task in [task for task in running if task.done()]:
@@ -146,8 +159,12 @@ class Dispatcher:
                         return self._accept_answer(request, task.result(), overtaken_urls)
                     except AttemptFailedError as error:
                         self._last_failure = f"{task.result().node_url}: {error}"
-                    timer.cancel()
-                    timer = asyncio.create_task(asyncio.sleep(plan.record_failure(task.result())))
+                    is_sent = is_request_sent(task)
+                    delay_seconds = plan.record_failure(task.result(), is_sent=is_sent)
+                    # An attempt that has already been hedged needs no replacement.
+                    if len(overtaken_urls) == len(running):
+                        timer.cancel()
+                        timer = asyncio.create_task(asyncio.sleep(delay_seconds))
                 if timer.done():
                     timer.result()
                     timer = None
@@ -160,6 +177,9 @@ class Dispatcher:
         finally:
             if timer:
                 timer.cancel()
+            for task in running:
+                if not is_request_sent(task):
+                    task.cancel()
 
     async def send_once(self, request: Request[Answer], url: str) -> Answer | None:
         """Return None if the attempt fails. Cancelling the call keeps the connection open."""
@@ -168,6 +188,11 @@ class Dispatcher:
             return self._accept_answer(request, attempt, ())
         except AttemptFailedError:
             return None
+
+    def enable_keepalive(self) -> None:
+        """Probe the connections of the attempts in flight."""
+        for task in self._attempts:
+            enable_keepalive(task)
 
     async def close_spare_connections(self) -> None:
         """Keep only the connections to the two best nodes, and those that are in use."""
@@ -184,22 +209,41 @@ class Dispatcher:
         self.ranking.forget_connections()
         await self._transport.close_connections()
 
-    def _get_hedge_delay(self, request: Request[Any], urls: Sequence[str]) -> float:
+    async def _wait_for_hedge(
+        self,
+        request: Request[Any],
+        plan: RetryPlan,
+        running: dict[asyncio.Task[Attempt], str],
+        trigger: HedgeTrigger | None,
+    ) -> None:
+        urls = list(running.values())
+        if not (trigger and urls and self.ranking.is_connected(urls[-1])):
+            await _wait_in_steps(self._get_hedge_delay(request, plan, urls))
+            if not (trigger and urls and is_request_sent(list(running)[-1])):
+                return
+            self.ranking.record_connection(urls[-1])
+        await trigger(urls)
+
+    def _get_hedge_delay(self, request: Request[Any], plan: RetryPlan, urls: list[str]) -> float:
         usual_seconds = 0 if request.is_long_poll else self._latencies[request.kind].get_seconds()
         delay_seconds = max(MIN_HEDGE_DELAY_SECONDS, 2 * (usual_seconds or 0))
-        if len(urls) > 1:
+        involved_urls = [*urls[-1:], plan.choose_node(urls)]
+        needs_handshake = not all(map(self.ranking.is_connected, filter(None, involved_urls)))
+        if len(urls) > 1 or (urls and needs_handshake and plan.has_backed_off):
             delay_seconds = max(MIN_SECOND_HEDGE_DELAY_SECONDS, len(urls) * delay_seconds)
-        is_connecting = bool(urls) and not self.ranking.is_connected(urls[-1])
-        return delay_seconds + HANDSHAKE_ALLOWANCE_SECONDS * is_connecting
+        return delay_seconds + HANDSHAKE_ALLOWANCE_SECONDS * needs_handshake
 
     def _start_attempt(self, request: Request[Any], url: str) -> asyncio.Task[Attempt]:
         task = asyncio.create_task(self._run_attempt(request, url))
         self._attempts[task] = url
+        if request.kind == "watch":
+            self._watches[url] = task
         task.add_done_callback(self._finish_attempt)
         return task
 
     def _finish_attempt(self, task: asyncio.Task[Attempt]) -> None:
-        del self._attempts[task]
+        if self._watches.get(url := self._attempts.pop(task)) is task:
+            del self._watches[url]
         # Nothing awaits an attempt that lost a hedge, and asyncio would log its exception.
         if not task.cancelled():
             task.exception()
@@ -207,13 +251,15 @@ class Dispatcher:
     async def _run_attempt(self, request: Request[Any], url: str) -> Attempt:
         method, timeout_seconds = "PUT" if request.body else "GET", request.timeout_seconds
         send_request = functools.partial(self._transport.send_request, url, method, request.path)
+        if request.kind != "watch" and url in self._watches:
+            await asyncio.wait([self._watches[url]], timeout=_WATCH_END_TIMEOUT_SECONDS)
         attempt = None
         if request.delta and self._accepts_deltas:
             headers = {BASE_UPLOAD_HEADER: request.delta.base_key}
             attempt = await send_request(request.delta.body, timeout_seconds, headers)
         if attempt is None or is_delta_refused(attempt):
             attempt = await send_request(request.body, timeout_seconds)
-        if request.kind == "round" and attempt.status == 200:
+        if request.kind in ("round", "watch") and attempt.status == 200:
             self._accepts_deltas = DELTA_UPLOADS_HEADER in attempt.headers
         if attempt.status is None:
             self.ranking.record_failure(url)

@@ -1,8 +1,8 @@
-"""Waits for a round's blend on the owner node, and decides when to ask a second node.
+"""Waits for a round's blend on one node, and decides when to ask a second one.
 
 Silence after a close can mean a paused node or a large fleet. Hedging a large fleet's polls would
-double its compute, so the site first asks the standby whether the owner is alive. That answer is
-small, and also names the next round. See journal/hedging.md.
+double its compute, so the site first sends a watch: a request for the open round, which another
+node holds while the polled one is alive and computing. See journal/hedging.md and recovery.md.
 """
 
 import asyncio
@@ -12,9 +12,9 @@ import time
 from collections.abc import Sequence
 
 from protoblend.protocol.blends import Blend
-from protoblend.protocol.messages import CurrentRound
+from protoblend.site.client.connections import WINDOW_FRACTION, ConnectionOpener
 from protoblend.site.client.failover import MIN_HEDGE_DELAY_SECONDS, Dispatcher
-from protoblend.site.client.requests import build_blend_request
+from protoblend.site.client.requests import Watch, build_blend_request
 from protoblend.site.client.schedule import RoundSchedule
 from protoblend.site.client.timing import LatencyEstimate
 
@@ -22,17 +22,26 @@ from protoblend.site.client.timing import LatencyEstimate
 MAX_POLL_SECONDS = 210
 # A poll outlasts the scheduled close by this much, so that it does not expire just then.
 POLL_MARGIN_SECONDS = 30
-# The standby connection is tested at a random time in this window before the close. A new one is
-# opened within this time of the poll's start, so a fleet's handshakes spread like its uploads.
+# Nearer to the close, a handshake would compete with other sites' uploads.
+MIN_CONNECTION_LEAD_SECONDS = 5.0
+# An idle standby connection is tested at a random time in this window before the close.
 STANDBY_WINDOW_SECONDS = 30.0
 MAX_STANDBY_IDLE_SECONDS = 60.0
-# An owner that the cluster considers alive may still be unreachable from this site.
-MIN_SILENCE_LIMIT_SECONDS = 2.0
-MAX_SILENCE_LIMIT_SECONDS = 30.0
-# A fleet is large if the cluster expects its blends to take longer than this.
-LARGE_FLEET_BLEND_SECONDS = 2.0
-# Still within the 60 s promise, if the standby holds the blend.
-MAX_LARGE_FLEET_SILENCE_SECONDS = 55.0
+# The first watch is sent at most this long after the close.
+MAX_WATCH_DELAY_SECONDS = 2.5
+MIN_WATCH_SECONDS, MAX_WATCH_SECONDS = 5.0, 20.0
+# A node that has not answered a check this long after its `wait` counts as failed.
+CHECK_TIMEOUT_SECONDS = 4.0
+# A node that the cluster considers alive may still be unreachable from this site.
+MIN_SILENCE_LIMIT_SECONDS, MAX_SILENCE_LIMIT_SECONDS = 2.0, 30.0
+# The limit while the node is reported to compute. A second node can still answer within 60 s.
+COMPUTE_LIMIT_SECONDS = 45.0
+# Without a second connection, a hedge costs a handshake, and waits one to two times this range.
+MIN_UNWATCHED_SECONDS, MAX_UNWATCHED_SECONDS = 5.0, 20.0
+
+
+def _clamp(value: float, minimum: float, maximum: float) -> float:
+    return min(max(value, minimum), maximum)
 
 
 class BlendPoll:
@@ -42,114 +51,126 @@ class BlendPoll:
         self,
         dispatcher: Dispatcher,
         schedule: RoundSchedule,
+        opener: ConnectionOpener,
         latency: LatencyEstimate,
         round_number: int,
     ) -> None:
         self._dispatcher = dispatcher
+        self._ranking = dispatcher.ranking
         self._schedule = schedule
+        self._opener = opener
         self._latency = latency
         self._round = round_number
         self._close_time = 0.0
         usual_seconds = latency.get_seconds()
-        self._next_check_seconds = max(MIN_HEDGE_DELAY_SECONDS, 1.25 * (usual_seconds or 0))
-        self._silence_limit_seconds = MAX_SILENCE_LIMIT_SECONDS
-        if usual_seconds is not None:
-            limit_seconds = max(MIN_SILENCE_LIMIT_SECONDS, 3 * usual_seconds)
-            self._silence_limit_seconds = min(limit_seconds, MAX_SILENCE_LIMIT_SECONDS)
+        self._usual_seconds = math.inf if usual_seconds is None else usual_seconds
 
     async def wait_for_blend(self, site_id: str) -> Blend:
         self._close_time = await self._schedule.get_close_time(self._round)
-        is_before_close = self._get_silence_seconds() < 0
-        # Checks and second polls by a whole large fleet would delay the blends that they ask for.
-        expected_seconds = min(self._schedule.expected_blend_seconds, MAX_SILENCE_LIMIT_SECONDS)
-        spread_seconds = expected_seconds * random.uniform(1, 1.5)
-        self._next_check_seconds = max(self._next_check_seconds, spread_seconds)
-        limit_seconds = min(3 * spread_seconds, MAX_LARGE_FLEET_SILENCE_SECONDS)
-        self._silence_limit_seconds = max(self._silence_limit_seconds, limit_seconds)
-        await self._dispatcher.close_spare_connections()
-        margin_seconds = max(POLL_MARGIN_SECONDS, math.ceil(3 * expected_seconds))
-        # A node of a large fleet may refuse polls for a moment. Moving them all would overload it.
-        is_large = expected_seconds > LARGE_FLEET_BLEND_SECONDS
-        reuse_seconds = (
-            min(2 * spread_seconds, MAX_LARGE_FLEET_SILENCE_SECONDS) if is_large else 0.0
-        )
+        is_before_close = self._get_seconds_until_close() > 0
         blend = None
         while blend is None:
-            wait_seconds = max(0, math.ceil(-self._get_silence_seconds())) + margin_seconds
-            if wait_seconds > MAX_POLL_SECONDS:
-                # The last poll starts before the standby window, never at the close.
-                lead_seconds = random.randint(POLL_MARGIN_SECONDS, 3 * POLL_MARGIN_SECONDS)
-                wait_seconds = min(MAX_POLL_SECONDS, wait_seconds - margin_seconds - lead_seconds)
-            request = build_blend_request(site_id, self._round - 1, wait_seconds)
+            await self._dispatcher.close_spare_connections()
+            request = build_blend_request(site_id, self._round - 1, self._choose_wait_seconds())
             blend = await self._dispatcher.send_request(
-                request, wait_for_hedge=self._wait_for_hedge, reuse_seconds=reuse_seconds
+                request, wait_for_hedge=self._wait_for_hedge
             )
         # A round that an operator closed early has no known latency.
-        if is_before_close and self._get_silence_seconds() > -1:
-            self._latency.add_sample(max(0, self._get_silence_seconds()))
+        if is_before_close and self._get_seconds_until_close() < 1:
+            self._latency.add_sample(max(0, -self._get_seconds_until_close()))
         return blend
 
-    def _get_silence_seconds(self) -> float:
-        """Return the time since the close, which is negative before it."""
-        return time.monotonic() - self._close_time
+    def _get_seconds_until_close(self) -> float:
+        """The result is negative after the close."""
+        return self._close_time - time.monotonic()
+
+    def _choose_wait_seconds(self) -> int:
+        remaining_seconds = max(0, math.ceil(self._get_seconds_until_close()))
+        wait_seconds = remaining_seconds + POLL_MARGIN_SECONDS
+        if wait_seconds > MAX_POLL_SECONDS:
+            # The last poll starts before the standby window, never at the close.
+            lead_seconds = random.randint(POLL_MARGIN_SECONDS, 3 * POLL_MARGIN_SECONDS)
+            wait_seconds = min(MAX_POLL_SECONDS, remaining_seconds - lead_seconds)
+        is_on_owner = self._ranking.owner_urls[:1] in ([], self._ranking.rank_nodes()[:1])
+        if not is_on_owner and remaining_seconds > MIN_CONNECTION_LEAD_SECONDS:
+            # The next poll can use the connection to the owner.
+            return min(wait_seconds, math.ceil(WINDOW_FRACTION * remaining_seconds) + 1)
+        return wait_seconds
 
     async def _wait_for_hedge(self, polled_urls: Sequence[str]) -> None:
-        ranking = self._dispatcher.ranking
-        standby_url = next((url for url in ranking.rank_nodes() if url not in polled_urls), None)
-        seconds_until_close = -self._get_silence_seconds()
-        if standby_url is None:
-            await asyncio.sleep(max(0, seconds_until_close) + MAX_SILENCE_LIMIT_SECONDS)
-            return
-        if seconds_until_close > 1 and not ranking.is_connected(standby_url):
-            await asyncio.sleep(
-                random.uniform(0, min(STANDBY_WINDOW_SECONDS, seconds_until_close / 4))
+        start_time = time.monotonic()
+        if self._get_seconds_until_close() > MIN_CONNECTION_LEAD_SECONDS:
+            self._opener.start_opening()
+        if await self._test_idle_standby(polled_urls):
+            delay_seconds = random.uniform(
+                MIN_HEDGE_DELAY_SECONDS,
+                _clamp(self._usual_seconds, MIN_HEDGE_DELAY_SECONDS, MAX_WATCH_DELAY_SECONDS),
             )
-            if not await self._check_owner(polled_urls):
-                return
-            seconds_until_close = -self._get_silence_seconds()
-        idle_seconds = ranking.get_idle_seconds(standby_url) + seconds_until_close
-        if seconds_until_close > 1 and idle_seconds > MAX_STANDBY_IDLE_SECONDS:
-            lead_seconds = random.uniform(1, min(STANDBY_WINDOW_SECONDS, seconds_until_close))
-            await asyncio.sleep(seconds_until_close - lead_seconds)
-            if not await self._check_owner(polled_urls):
-                return
-        while True:
-            # A poll that has just replaced another gets time to answer too.
-            delay_seconds = self._next_check_seconds - self._get_silence_seconds()
-            await asyncio.sleep(max(delay_seconds, MIN_HEDGE_DELAY_SECONDS / 2))
-            if self._get_silence_seconds() >= self._silence_limit_seconds:
-                self._silence_limit_seconds *= 3
-                self._postpone_check()
-                return
-            is_owner_alive = await self._check_owner(polled_urls)
-            self._postpone_check()
-            if not is_owner_alive:
-                return
+            await asyncio.sleep(max(0, self._get_seconds_until_close()) + delay_seconds)
+            await self._watch_polled_node(polled_urls, start_time)
 
-    def _postpone_check(self) -> None:
-        silence_seconds = max(0, self._get_silence_seconds())
-        next_seconds = silence_seconds + max(MIN_HEDGE_DELAY_SECONDS, silence_seconds / 2)
-        self._next_check_seconds = min(next_seconds, self._silence_limit_seconds)
+    async def _test_idle_standby(self, polled_urls: Sequence[str]) -> bool:
+        """Replace a connection that a gateway has dropped. Return as `_check_polled_nodes` does."""
+        if (remaining_seconds := self._get_seconds_until_close()) <= 1:
+            return True
+        lead_seconds = random.uniform(1, min(STANDBY_WINDOW_SECONDS, remaining_seconds))
+        await asyncio.sleep(remaining_seconds - lead_seconds)
+        url = self._find_standby(polled_urls)
+        if not url or self._ranking.get_idle_seconds(url) + lead_seconds < MAX_STANDBY_IDLE_SECONDS:
+            return True
+        is_alive = await self._check_polled_nodes(url, polled_urls)
+        if self._ranking.is_connected(url):
+            return is_alive
+        return await self._check_polled_nodes(url, polled_urls)
 
-    async def _check_owner(self, polled_urls: Sequence[str]) -> bool:
-        """Return whether another node still ranks a polled node as owner or standby."""
-        current = await self._fetch_current_round(polled_urls)
+    async def _watch_polled_node(self, polled_urls: Sequence[str], start_time: float) -> None:
+        """Return when the node has failed, or the poll of `start_time` is silent for too long."""
+
+        def get_silence_seconds() -> float:
+            return time.monotonic() - max(start_time, self._close_time)
+
+        late_seconds = 3 * self._usual_seconds * len(polled_urls)
+        limit_seconds = _clamp(late_seconds, MIN_SILENCE_LIMIT_SECONDS, MAX_SILENCE_LIMIT_SECONDS)
+        wait_seconds = _clamp(late_seconds, MIN_WATCH_SECONDS, MAX_WATCH_SECONDS)
+        while url := self._find_standby(polled_urls):
+            check_time = time.monotonic()
+            watch = Watch(polled_urls[-1], round(wait_seconds * random.uniform(1, 1.1)))
+            if not await self._check_polled_nodes(url, polled_urls, watch):
+                return
+            if not self._ranking.is_connected(url):
+                continue
+            silence_seconds, held_seconds = get_silence_seconds(), time.monotonic() - check_time
+            if held_seconds > MIN_HEDGE_DELAY_SECONDS / 2:
+                # The node has computed until now, and may need as long again to send the blends.
+                limit_seconds = _clamp(2 * silence_seconds, limit_seconds, COMPUTE_LIMIT_SECONDS)
+            if silence_seconds >= limit_seconds:
+                return
+            interval_seconds = max(MIN_HEDGE_DELAY_SECONDS, silence_seconds / 2) - held_seconds
+            await asyncio.sleep(min(interval_seconds, limit_seconds - silence_seconds + 0.01))
+        self._dispatcher.enable_keepalive()
+        limit_seconds = _clamp(late_seconds, MIN_UNWATCHED_SECONDS, MAX_UNWATCHED_SECONDS)
+        delay_seconds = max(0, limit_seconds - get_silence_seconds())
+        await asyncio.sleep(delay_seconds + random.uniform(0, limit_seconds))
+
+    def _find_standby(self, polled_urls: Sequence[str]) -> str | None:
+        urls = filter(self._ranking.is_connected, self._ranking.rank_nodes())
+        return next((url for url in urls if url not in polled_urls), None)
+
+    async def _check_polled_nodes(
+        self, url: str, polled_urls: Sequence[str], watch: Watch | None = None
+    ) -> bool:
+        """Return False if the node at `url` ranks no polled node as owner or standby."""
+        try:
+            async with asyncio.timeout(
+                CHECK_TIMEOUT_SECONDS + (watch.wait_seconds if watch else 0)
+            ):
+                current = await self._schedule.probe_current_round(url, watch)
+        except TimeoutError:
+            self._ranking.record_failure(url)
+            return True
         if current is None:
             return True
         if current.round == self._round:
             # Nothing is late while the round is open, as during a leader election.
             self._close_time = time.monotonic() + current.seconds_until_close
-        return any(url in polled_urls for url in self._dispatcher.ranking.owner_urls)
-
-    async def _fetch_current_round(self, polled_urls: Sequence[str]) -> CurrentRound | None:
-        """In a large fleet, never hedge, and after the close ask only on an open connection.
-
-        Otherwise the loss of a node starts a handshake for most sites while blends are computed.
-        """
-        if self._schedule.expected_blend_seconds <= LARGE_FLEET_BLEND_SECONDS:
-            return await self._schedule.fetch_current_round(polled_urls)
-        ranking = self._dispatcher.ranking
-        urls = [url for url in ranking.rank_nodes() if url not in polled_urls]
-        if self._get_silence_seconds() > 0:
-            urls = [url for url in urls if ranking.is_connected(url)]
-        return await self._schedule.probe_current_round(urls[0]) if urls else None
+        return any(url in polled_urls for url in self._ranking.owner_urls)

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Generic, NamedTuple, TypeVar
+from urllib.parse import quote
 
 import msgspec
 
@@ -70,7 +71,16 @@ class ReceiptAnswer(NamedTuple):
     highest_sequence: int
 
 
-def build_round_request(blend_version: int) -> Request[tuple[CurrentRound, int]]:
+class Watch(NamedTuple):
+    """Asks a node to hold a request while the node at `url` is alive and computing."""
+
+    url: str
+    wait_seconds: int
+
+
+def build_round_request(
+    blend_version: int, watch: Watch | None = None
+) -> Request[tuple[CurrentRound, int]]:
     """Return the request for the open round and the site's highest sequence in it."""
 
     def parse_response(attempt: Attempt) -> tuple[CurrentRound, int]:
@@ -83,7 +93,10 @@ def build_round_request(blend_version: int) -> Request[tuple[CurrentRound, int]]
             )
         return current, get_integer_header(attempt, HIGHEST_SEQUENCE_HEADER)
 
-    return Request("round", "/v1/rounds/current", 15.0, parse_response)
+    if watch is None:
+        return Request("round", "/v1/rounds/current", 15.0, parse_response)
+    path = f"/v1/rounds/current?watch={quote(watch.url, ':/')}&wait={watch.wait_seconds}"
+    return Request("watch", path, watch.wait_seconds + 30.0, parse_response)
 
 
 def build_receipt_request(

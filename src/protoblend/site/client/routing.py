@@ -23,7 +23,7 @@ def parse_node_url(url: str) -> str:
 
 
 class NodeRanking:
-    """Ranks the site's owner and standby first, then the configured nodes, then suspect nodes."""
+    """Ranks connected nodes first and suspect ones last, and then the owner and standby first."""
 
     def __init__(self, urls: str | Sequence[str]) -> None:
         entries = urls.split(",") if isinstance(urls, str) else urls
@@ -34,12 +34,26 @@ class NodeRanking:
         random.shuffle(self._configured_urls)
         self.owner_urls: list[str] = []
         self._failed_at: dict[str, float] = {}
+        self._latest_failure_time = -math.inf
         self._answered_at: dict[str, float] = {}
 
     def rank_nodes(self) -> list[str]:
         horizon = time.monotonic() - SUSPECT_SECONDS
         urls = dict.fromkeys(self.owner_urls + self._configured_urls)
-        return sorted(urls, key=lambda url: max(self._failed_at.get(url, horizon), horizon))
+        return sorted(
+            urls,
+            key=lambda url: (
+                self._failed_at.get(url, horizon) > horizon,
+                not self.is_connected(url),
+            ),
+        )
+
+    def list_unconnected_owners(self) -> list[str]:
+        return [url for url in self.owner_urls if not self.is_connected(url)]
+
+    def get_suspect_seconds(self) -> float:
+        """Return the time until the latest failure of any node is `SUSPECT_SECONDS` old."""
+        return max(0, self._latest_failure_time + SUSPECT_SECONDS - time.monotonic())
 
     def get_idle_seconds(self, url: str) -> float:
         """Return the time since the node last answered on a connection that is still open."""
@@ -48,15 +62,18 @@ class NodeRanking:
     def is_connected(self, url: str) -> bool:
         return url in self._answered_at
 
-    def record_answer(self, url: str, owners_header: str | None) -> None:
+    def record_connection(self, url: str) -> None:
         self._failed_at.pop(url, None)
         self._answered_at[url] = time.monotonic()
+
+    def record_answer(self, url: str, owners_header: str | None) -> None:
+        self.record_connection(url)
         if owners_header:
             with contextlib.suppress(ValueError):
                 self.owner_urls = [parse_node_url(entry) for entry in owners_header.split(",")]
 
     def record_failure(self, url: str) -> None:
-        self._failed_at[url] = time.monotonic()
+        self._failed_at[url] = self._latest_failure_time = time.monotonic()
         self._answered_at.pop(url, None)
 
     def forget_connections(self, kept_urls: Sequence[str] = ()) -> None:

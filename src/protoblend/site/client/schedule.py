@@ -1,22 +1,25 @@
 """The open round and its close, as the nodes report them, on the site's monotonic clock."""
 
 import time
-from collections.abc import Sequence
 
 from protoblend.protocol.messages import CurrentRound
 from protoblend.site.client.failover import Dispatcher
-from protoblend.site.client.requests import build_round_request
+from protoblend.site.client.requests import Watch, build_round_request
 from protoblend.site.client.state import SiteState
 
 
 class RoundSchedule:
     def __init__(self, dispatcher: Dispatcher, state: SiteState) -> None:
-        self.expected_blend_seconds = 0.0
         self._dispatcher = dispatcher
         self._state = state
         self._round = 0
         self._close_time = 0.0
         self._algorithm_version = 1
+
+    @property
+    def is_round_open(self) -> bool:
+        """Whether the latest known round is still open, as far as the site knows."""
+        return self._round > self._state.blend_version and time.monotonic() < self._close_time
 
     @property
     def seconds_until_close(self) -> float:
@@ -28,14 +31,16 @@ class RoundSchedule:
         """Whether another sender has used the site id in the latest known round."""
         return self._state.foreign_key[0] == self._round > 0
 
-    async def fetch_current_round(self, avoided_urls: Sequence[str] = ()) -> CurrentRound:
+    async def fetch_current_round(self) -> CurrentRound:
         request = build_round_request(self._state.blend_version)
-        answer = await self._dispatcher.send_request(request, avoided_urls=avoided_urls)
+        answer = await self._dispatcher.send_request(request)
         return self._record_answer(*answer)
 
-    async def probe_current_round(self, url: str) -> CurrentRound | None:
+    async def probe_current_round(
+        self, url: str, watch: Watch | None = None
+    ) -> CurrentRound | None:
         """Request the open round once. Return None if the attempt fails."""
-        request = build_round_request(self._state.blend_version)
+        request = build_round_request(self._state.blend_version, watch)
         answer = await self._dispatcher.send_once(request, url)
         return None if answer is None else self._record_answer(*answer)
 
@@ -46,12 +51,11 @@ class RoundSchedule:
         if current.round >= self._round:
             self._round, self._algorithm_version = current.round, current.algorithm_version
             self._close_time = time.monotonic() + current.seconds_until_close
-            self.expected_blend_seconds = current.expected_blend_seconds
         return current
 
     async def get_open_round(self) -> tuple[int, int]:
         """Return the open round and its algorithm version. Both are cached until its close."""
-        if self._round > self._state.blend_version and time.monotonic() < self._close_time:
+        if self.is_round_open:
             return self._round, self._algorithm_version
         current = await self.fetch_current_round()
         return current.round, current.algorithm_version

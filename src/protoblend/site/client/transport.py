@@ -5,9 +5,13 @@ URLs must be HTTPS, the context must verify, and neither redirects nor proxy var
 An explicit proxy only tunnels that connection.
 """
 
+import asyncio
 import contextlib
+import socket
 import time
+import weakref
 from collections.abc import Callable, Collection, Mapping
+from typing import Any
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -22,6 +26,11 @@ CONNECT_TIMEOUT_SECONDS = 10.0
 # Longer than a default round, so that the standby connection is opened only once, and shorter than
 # a node's idle timeout.
 KEEPALIVE_SECONDS = 1500.0
+# Probes for `enable_keepalive`. Not every system has each option.
+_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 4, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 4}
+
+# The socket of each task whose request has been sent.
+_request_sockets = weakref.WeakKeyDictionary[asyncio.Task[Any], socket.socket]()
 
 
 class Attempt(msgspec.Struct, frozen=True, kw_only=True):
@@ -50,6 +59,36 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True):
 
 
 Observer = Callable[[Attempt], None]
+
+
+class _Response(aiohttp.ClientResponse):
+    """aiohttp shows a request's connection only here, until the response arrives."""
+
+    async def start(self, connection: aiohttp.connector.Connection) -> aiohttp.ClientResponse:
+        if connection.transport and (task := asyncio.current_task()):
+            _request_sockets[task] = connection.transport.get_extra_info("socket")
+        return await super().start(connection)
+
+
+def is_request_sent(task: asyncio.Task[Attempt]) -> bool:
+    """Return False while the request of `task` waits for its connection."""
+    return task in _request_sockets
+
+
+def enable_keepalive(task: asyncio.Task[Attempt]) -> None:
+    """Make the request of `task` fail if its host is down, or has restarted without a reset."""
+
+    def set_options(_: object = None) -> None:
+        with contextlib.suppress(OSError):
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, not task.done())
+            for name, value in _KEEPALIVE_OPTIONS.items():
+                if option := getattr(socket, name, None):
+                    connection.setsockopt(socket.IPPROTO_TCP, option, value)
+
+    if _request_sockets.get(task) is not None:
+        connection = _request_sockets[task]
+        set_options()
+        task.add_done_callback(set_options)
 
 
 def _parse_proxy_url(url: str) -> str:
@@ -155,6 +194,7 @@ class Transport:
                     ssl=self._ssl_context, keepalive_timeout=KEEPALIVE_SECONDS
                 ),
                 skip_auto_headers=("User-Agent", "Accept-Encoding"),
+                response_class=_Response,
                 cookie_jar=aiohttp.DummyCookieJar(),
             )
         return self._sessions[node_url]

@@ -2,11 +2,14 @@ import asyncio
 import itertools
 import random
 import time
+from types import SimpleNamespace
 
 import pytest
 
 from protoblend import ClusterUnavailableError
 from protoblend.protocol.errors import ErrorCode
+from protoblend.site.client.failover import RetryPlan
+from protoblend.site.client.routing import NodeRanking
 from protoblend.site.client.timing import LatencyEstimate, draw_backoff_seconds
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import (
@@ -53,7 +56,7 @@ async def test_silent_connection_to_the_only_url_is_hedged(cluster, create_clien
 
 
 async def test_slow_link_is_hedged_once_and_keeps_connections(cluster, client, uploads, attempts):
-    await client.fetch_blend()
+    await client.schedule.probe_current_round(cluster.urls[1])
     cluster.set_fault(delay_responses(1.6))
     for upload in uploads[:2]:
         await client.send_upload(upload)
@@ -132,6 +135,32 @@ async def test_observer_sees_every_attempt_but_no_token(cluster, client, uploads
     assert (cancelled.node_url, cancelled.error) == (cluster.urls[1], "cancelled")
     assert cancelled.started_monotonic < accepted.started_monotonic < cancelled.finished_monotonic
     assert TOKEN not in repr(attempts)
+
+
+def fail_attempts(monkeypatch, failures):
+    """Return the node index and the longest next delay, for each (error, duration_seconds)."""
+    monkeypatch.setattr(random, "uniform", max)
+    urls = [f"https://node{index}" for index in range(3)]
+    ranking = NodeRanking(urls)
+    ranking.record_answer(urls[0], ",".join(urls[:2]))
+    plan, results = RetryPlan(ranking), []
+    for error, seconds in failures:
+        ranking.record_failure(url := plan.choose_node(()))
+        attempt = SimpleNamespace(
+            node_url=url, status=None, headers={}, error=error, duration_seconds=seconds
+        )
+        results.append((urls.index(url), round(plan.record_failure(attempt, is_sent=False), 1)))
+    return results
+
+
+def test_every_timeout_is_followed_by_a_growing_backoff(monkeypatch):
+    results = fail_attempts(monkeypatch, 7 * [("timeout", 10)])
+    assert results == [(0, 0.4), (1, 0.8), (2, 1.6), (0, 3.2), (1, 6.4), (2, 12.8), (0, 15)]
+
+
+def test_shed_handshake_after_an_outage_backs_off_anew_and_stays_with_the_owner(monkeypatch):
+    results = fail_attempts(monkeypatch, 15 * [("refused", 0.01)] + 3 * [("reset", 1.1)])
+    assert results[12:] == [(0, 0), (1, 0), (2, 3), (0, 0.4), (0, 0.8), (0, 1.6)]
 
 
 @pytest.mark.parametrize(("retry_count", "limit_seconds"), [(1, 0.4), (3, 1.6), (10_000, 3.0)])

@@ -1,4 +1,5 @@
 import asyncio
+import socket
 
 import msgspec
 import pytest
@@ -6,7 +7,8 @@ from aiohttp import web
 
 from protoblend import BlendExpiredError, ClusterUnavailableError
 from protoblend.protocol.errors import ErrorCode
-from protoblend.site.client import polling
+from protoblend.protocol.messages import RETRY_HERE_HEADER
+from protoblend.site.client import polling, transport
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import (
     answer_with,
@@ -26,6 +28,13 @@ async def run_round(cluster, client, upload, fault=None, round_seconds=0.5):
     return await client.wait_for_blend(timeout_seconds=20)
 
 
+@pytest.fixture
+async def connected_client(cluster, client):
+    """A client that has connections to its owner and its standby."""
+    await client.schedule.probe_current_round(cluster.urls[1])
+    return client
+
+
 def count_polls(cluster):
     return [node.count_requests("GET", "/blend") for node in cluster.nodes]
 
@@ -40,67 +49,80 @@ async def test_blend_comes_from_the_owner_and_survives_a_restart(
     assert count_polls(cluster) == [1, 0, 0]
 
 
-async def test_standby_connection_is_open_before_the_close(cluster, create_client, uploads):
-    client = create_client(urls=cluster.urls[0])
-    task = asyncio.create_task(run_round(cluster, client, uploads[0], round_seconds=2.5))
-    await wait_until(lambda: cluster.nodes[1].client_ports, interval_seconds=0.01)
-    assert cluster.round == 1
-    await task
-    assert count_polls(cluster) == [1, 0, 0]
+def count_handshakes(cluster):
+    return [len(node.client_ports) for node in cluster.nodes]
 
 
-async def test_a_site_of_a_large_fleet_opens_its_standby_early_and_waits_quietly(
+async def test_first_blend_needs_one_handshake_and_the_others_precede_the_next_close(
     cluster, create_client, uploads
 ):
-    cluster.expected_blend_seconds = 20.0
-    client = create_client(urls=cluster.urls[0])
-    task = asyncio.create_task(run_round(cluster, client, uploads[0], never_answer, 1.5))
-    await wait_until(lambda: cluster.round == 2)
-    await asyncio.sleep(1.5)
-    task.cancel()
-    assert [node.count_requests("GET", "/current") for node in cluster.nodes] == [1, 1, 0]
+    client = create_client(urls=cluster.urls[2])
+    await run_round(cluster, client, uploads[0])
+    assert count_handshakes(cluster) == [0, 0, 1]
+    cluster.close_time -= 596
+    await wait_until(lambda: cluster.count_requests("GET", "/current") == 4, 20, 0.05)
+    await run_round(cluster, client, uploads[1])
+    assert (count_handshakes(cluster), count_polls(cluster)) == ([1, 1, 1], [1, 0, 1])
+    await wait_until(lambda: cluster.nodes[2].connection_count == 0, timeout_seconds=5)
 
 
-async def test_a_site_of_a_large_fleet_opens_no_connection_to_check_its_owner(
-    cluster, create_client, uploads, monkeypatch
-):
-    monkeypatch.setattr(polling, "LARGE_FLEET_BLEND_SECONDS", 0.5)
-    cluster.expected_blend_seconds = 0.9
-    client = create_client(urls=cluster.urls[0])
-    await run_round(cluster, client, uploads[0], delay_responses(2.0))
-    assert [len(node.client_ports) for node in cluster.nodes] == [1, 0, 0]
-
-
-async def test_a_site_of_a_large_fleet_repeats_a_refused_poll_on_its_open_connection(
+async def test_early_poll_moves_to_the_owner_before_the_first_close(
     cluster, create_client, uploads
+):
+    await run_round(cluster, create_client(urls=cluster.urls[2]), uploads[0], round_seconds=7)
+    assert (count_handshakes(cluster), count_polls(cluster)) == ([1, 1, 1], [1, 0, 1])
+
+
+async def test_site_without_a_standby_probes_its_connection_and_opens_no_other(
+    cluster, create_client, uploads
+):
+    def is_probing():
+        return connection.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+
+    async def answer_once_probed(request, handler):
+        nonlocal connection
+        (connection,) = (
+            value for task, value in transport._request_sockets.items() if not task.done()
+        )
+        await wait_until(is_probing, 10, 0.05)
+        return await handler(request)
+
+    connection = None
+    await run_round(cluster, create_client(urls=cluster.urls[0]), uploads[0], answer_once_probed)
+    assert (count_handshakes(cluster), is_probing()) == ([1, 0, 0], False)
+
+
+@pytest.mark.parametrize(
+    ("headers", "expected"), [({RETRY_HERE_HEADER: "1"}, [2, 0, 0]), ({}, [1, 1, 0])]
+)
+async def test_refused_poll_stays_on_its_connection_if_the_node_says_so(
+    cluster, client, uploads, headers, expected
 ):
     async def refuse_once(request, handler):
         cluster.nodes[0].fault = None
-        return build_problem_response(ErrorCode.UNAVAILABLE)
+        return build_problem_response(ErrorCode.UNAVAILABLE, headers | {"Retry-After": "1"})
 
-    cluster.expected_blend_seconds = 20.0
-    await run_round(cluster, create_client(urls=cluster.urls[0]), uploads[0], refuse_once)
-    assert count_polls(cluster) == [2, 0, 0]
-
-
-async def test_connection_to_a_third_node_is_closed(cluster, create_client, uploads):
-    client = create_client(urls=cluster.urls[2])
-    await run_round(cluster, client, uploads[0])
-    await wait_until(lambda: cluster.nodes[2].connection_count == 0, timeout_seconds=5)
-    assert [len(node.client_ports) for node in cluster.nodes] == [1, 0, 1]
+    await run_round(cluster, client, uploads[0], refuse_once)
+    assert count_polls(cluster) == expected
 
 
-async def test_paused_owner_is_hedged_once_the_cluster_drops_it(cluster, client, uploads):
-    task = asyncio.create_task(run_round(cluster, client, uploads[0], never_answer))
-    await wait_until(lambda: cluster.round == 2)
-    cluster.owners = cluster.nodes[1:]
+@pytest.mark.parametrize("is_killed", [False, True])
+async def test_owner_that_fails_while_it_computes_is_replaced_without_a_handshake(
+    cluster, connected_client, uploads, is_killed
+):
+    cluster.computing_nodes = cluster.nodes
+    task = asyncio.create_task(run_round(cluster, connected_client, uploads[0], never_answer))
+    await wait_until(lambda: len(cluster.nodes[1].requests) == 2, 20, 0.05)
+    if is_killed:
+        await cluster.nodes[0].stop()
+    cluster.owners = cluster.computing_nodes = cluster.nodes[1:]
     assert (await task).round == 1
-    assert count_polls(cluster) == [1, 1, 0]
+    assert (count_polls(cluster), count_handshakes(cluster)) == ([1, 1, 0], [1, 1, 0])
 
 
-async def test_owner_that_only_this_site_cannot_reach_is_hedged(cluster, client, uploads):
-    await run_round(cluster, client, uploads[0])
-    assert (await run_round(cluster, client, uploads[1], never_answer)).round == 2
+async def test_owner_that_only_this_site_cannot_reach_is_hedged(cluster, connected_client, uploads):
+    await run_round(cluster, connected_client, uploads[0])
+    assert (await run_round(cluster, connected_client, uploads[1], never_answer)).round == 2
     assert count_polls(cluster) == [2, 1, 0]
 
 
@@ -112,18 +134,19 @@ async def test_killed_owner_fails_over(cluster, client, uploads):
     assert count_polls(cluster)[1:] == [1, 0]
 
 
-async def test_slow_healthy_owner_is_never_hedged(cluster, client, uploads):
-    fault = delay_responses(2.5, "/blend")
-    await run_round(cluster, client, uploads[0], fault)
-    check_count = len(cluster.nodes[1].requests)
-    assert check_count >= 1
-    await run_round(cluster, client, uploads[1], fault)
-    assert len(cluster.nodes[1].requests) == check_count
-    assert count_polls(cluster) == [2, 0, 0]
-    assert [len(node.client_ports) for node in cluster.nodes[:2]] == [1, 1]
+async def test_owner_that_computes_far_longer_than_usual_costs_one_watch(
+    cluster, connected_client, uploads
+):
+    await run_round(cluster, connected_client, uploads[0])
+    cluster.computing_nodes = cluster.nodes
+    cluster.nodes[1].requests.clear()
+    await run_round(cluster, connected_client, uploads[1], delay_responses(4.5, "/blend"))
+    assert cluster.nodes[1].requests == [("GET", "/v1/rounds/current")]
+    assert (count_polls(cluster), count_handshakes(cluster)) == ([2, 0, 0], [1, 1, 0])
 
 
-async def test_overdue_close_is_not_hedged(cluster, client, uploads):
+async def test_overdue_close_is_not_hedged(cluster, connected_client, uploads):
+    client = connected_client
     await run_round(cluster, client, uploads[0])
     cluster.close_time = 0
     await client.send_upload(uploads[1])

@@ -9,8 +9,15 @@ from aiohttp import web
 
 from protoblend import ClusterUnavailableError, create_ssl_context
 from protoblend.admin.provisioning import certificates
+from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.messages import OWNERS_HEADER
-from tests.support.mock_cluster import MockCluster, answer_with, write_server_certificates
+from tests.support.cluster import wait_until
+from tests.support.mock_cluster import (
+    MockCluster,
+    answer_with,
+    build_problem_response,
+    write_server_certificates,
+)
 
 
 @pytest.fixture
@@ -24,8 +31,13 @@ async def test_advertised_node_of_another_ca_gets_no_request(
     cluster, foreign_cluster, create_client, uploads, attempts
 ):
     cluster.owners = [foreign_cluster.nodes[0], cluster.nodes[0]]
-    await create_client().send_upload(uploads[0])
-    assert "certificate verify failed" in attempts[1].error
+    client = create_client()
+    await client.get_current_round()
+    cluster.set_fault(answer_with(lambda: build_problem_response(ErrorCode.UNAVAILABLE)))
+    task = asyncio.create_task(client.send_upload(uploads[0]))
+    await wait_until(lambda: len(attempts) > 2, 20, 0.01)
+    task.cancel()
+    assert "certificate verify failed" in attempts[2].error
     assert foreign_cluster.nodes[0].requests == []
 
 
