@@ -18,7 +18,9 @@ _Received = TypeVar("_Received")
 _FRAME_HEADER = struct.Struct("<I")
 # The receiver starts on a full frame while the sender's iteration goes on.
 _MAX_FRAME_MESSAGE_COUNT = 32
-# Grows to the largest frame. It also bounds what one read adds to an iteration of the loop.
+# Further frames wait for the next iteration of the loop.
+_MAX_MESSAGES_PER_ITERATION = 256
+# Grows to the largest frame.
 _INITIAL_BUFFER_SIZE_BYTES = 256 << 10
 _SOCKET_BUFFER_SIZE_BYTES = 2 << 20
 
@@ -62,7 +64,8 @@ class Channel(asyncio.BufferedProtocol, Generic[_Sent, _Received]):
 
     def buffer_updated(self, nbytes: int) -> None:
         buffer, offset, end = self._buffer, 0, self._filled_size_bytes + nbytes
-        while end - offset >= _FRAME_HEADER.size:
+        message_count = 0
+        while end - offset >= _FRAME_HEADER.size and message_count < _MAX_MESSAGES_PER_ITERATION:
             frame_size_bytes = _FRAME_HEADER.size + _FRAME_HEADER.unpack_from(buffer, offset)[0]
             if end - offset < frame_size_bytes:
                 if frame_size_bytes > len(buffer):
@@ -71,10 +74,19 @@ class Channel(asyncio.BufferedProtocol, Generic[_Sent, _Received]):
             frame = buffer[offset + _FRAME_HEADER.size : offset + frame_size_bytes]
             offset += frame_size_bytes
             for message in self._decode(frame):
+                message_count += 1
                 self._handle_message(message)
         self._filled_size_bytes = end - offset
         if offset or buffer is not self._buffer:
             self._buffer[: end - offset] = buffer[offset:end]
+        if message_count >= _MAX_MESSAGES_PER_ITERATION and self._transport is not None:
+            self._transport.pause_reading()
+            self._loop.call_soon(self._resume_reading)
+
+    def _resume_reading(self) -> None:
+        if self._transport is not None and not self._transport.is_closing():
+            self._transport.resume_reading()
+            self.buffer_updated(0)
 
     def _flush_outbox(self) -> None:
         messages, self._outbox = self._outbox, []

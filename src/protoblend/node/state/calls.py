@@ -4,6 +4,8 @@ A task for each call would cost more than the call's own work. So each step is a
 and the calls that wait for the same result share one task.
 """
 
+import asyncio
+import collections
 import logging
 from collections.abc import Awaitable, Callable, Hashable
 from typing import Any, Protocol, TypeVar, TypeVarTuple
@@ -18,6 +20,8 @@ logger = logging.getLogger(__name__)
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
 
+MAX_STEPS_PER_ITERATION = 256
+
 
 class Caller(Protocol):
     def send_reply(self, call_id: int, reply: Reply) -> None: ...
@@ -30,7 +34,7 @@ class SiteCall:
         self.site_id = site_id
         # None until the token is accepted.
         self.credential: Credential | None = None
-        # False after the reply, and once the client or its front end has gone.
+        # False after the reply, and once the client has disconnected or its front end has exited.
         self.is_pending = True
         # Called once, when `is_pending` becomes false.
         self.on_end: Callable[[], None] | None = None
@@ -63,8 +67,45 @@ class SiteCall:
                 self.fail(error)
 
 
+class StepQueue:
+    """Runs steps in order, and lets heartbeats and other work run after each group of them."""
+
+    def __init__(self) -> None:
+        self._steps: collections.deque[tuple[SiteCall, Callable[..., None], tuple[Any, ...]]] = (
+            collections.deque()
+        )
+        # In this iteration of the event loop.
+        self._step_count = 0
+
+    def __len__(self) -> int:
+        return len(self._steps)
+
+    def submit_step(
+        self, call: SiteCall, step: Callable[[*_Arguments], None], *arguments: *_Arguments
+    ) -> None:
+        """Like `call.run_step`, but in a later iteration if this one has had its share."""
+        if self._steps or self._step_count >= MAX_STEPS_PER_ITERATION:
+            self._steps.append((call, step, arguments))
+        else:
+            self._run_step(call, step, arguments)
+
+    def _run_step(
+        self, call: SiteCall, step: Callable[..., None], arguments: tuple[Any, ...]
+    ) -> None:
+        if not self._step_count:
+            asyncio.get_running_loop().call_soon(self._start_iteration)
+        self._step_count += 1
+        call.run_step(step, *arguments)
+
+    def _start_iteration(self) -> None:
+        self._step_count = 0
+        while self._steps and self._step_count < MAX_STEPS_PER_ITERATION:
+            self._run_step(*self._steps.popleft())
+
+
 class SharedWaits:
     def __init__(self) -> None:
+        self._steps = StepQueue()
         self._groups: dict[Hashable, list[tuple[SiteCall, Callable[[Any], None]]]] = {}
 
     def run_after(
@@ -89,7 +130,7 @@ class SharedWaits:
             result = await get_result(*arguments)
         except Exception as error:
             for call, _ in group:
-                call.fail(error)
+                self._steps.submit_step(call, call.fail, error)
         else:
             for call, step in group:
-                call.run_step(step, result)
+                self._steps.submit_step(call, step, result)

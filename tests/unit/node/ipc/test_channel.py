@@ -22,3 +22,19 @@ async def test_messages_of_any_size_arrive_whole_and_in_order():
     await receiver.closed
     receiver.send_message(b"dropped")
     await asyncio.sleep(0)
+
+
+async def test_one_iteration_handles_a_bounded_part_of_a_backlog():
+    received, counts = [], [0]
+    sender, receiver = Channel(int, print), Channel(int, received.append)
+    for channel, end in zip((sender, receiver), socket.socketpair(), strict=True):
+        await channel.connect(end)
+    for message in range(100_000):
+        sender.send_message(message)
+    while counts[-1] < 100_000:
+        await asyncio.sleep(0)
+        counts.append(len(received))
+        assert counts[-1] - counts[-2] <= 600
+    assert received == list(range(100_000))
+    sender.close()
+    await receiver.closed

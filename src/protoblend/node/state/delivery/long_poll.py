@@ -6,13 +6,14 @@ below a version that any node had served before.
 
 import asyncio
 import functools
+import itertools
 import math
 import time
 
 from protoblend.commit_log.state import ClusterState
 from protoblend.node.ipc import messages
 from protoblend.node.state.access.authentication import Authenticator
-from protoblend.node.state.calls import SharedWaits, SiteCall
+from protoblend.node.state.calls import MAX_STEPS_PER_ITERATION, SharedWaits, SiteCall, StepQueue
 from protoblend.node.state.delivery.blend_source import BlendSource
 from protoblend.node.state.metrics import Metrics
 from protoblend.node.state.rounds.clock import RoundClock
@@ -24,8 +25,6 @@ from protoblend.replication.follower import LogFollower
 
 # A blend that exists is awaited for at least this long, whatever `wait_seconds` is.
 _COMPUTE_TIMEOUT_SECONDS = 30.0
-# Heartbeats run between these groups, however many sites wait.
-_POLLS_PER_ITERATION = 512
 _IDLE_SECONDS = 1.0
 
 
@@ -79,11 +78,17 @@ class Delivery:
         self._metrics = metrics
         self._poll_limit_seconds = poll_limit_seconds
         self._waits = SharedWaits()
+        self._steps = StepQueue()
         # The polls that wait for a close, oldest first.
         self._waiting: dict[_Poll, None] = {}
         self._released_round = 0
         # The last delivered round, and the monotonic time of its close.
         self._close_time = 0, 0.0
+
+    @property
+    def has_backlog(self) -> bool:
+        """Whether blends are ready faster than they can be sent."""
+        return bool(self._steps)
 
     def start_poll(self, call: SiteCall, query: messages.GetBlend) -> None:
         """Answer with the blend of the site's latest closed round, once that is above `after`."""
@@ -112,12 +117,12 @@ class Delivery:
         for index, poll in enumerate(list(self._waiting), 1):
             if poll in self._waiting:
                 poll.call.run_step(self._check_poll, poll)
-            if index % _POLLS_PER_ITERATION == 0:
+            if index % MAX_STEPS_PER_ITERATION == 0:
                 await asyncio.sleep(0)
 
     def refuse_waiting_polls(self, fraction: float, reason: str) -> None:
         """Send that `fraction` of the waiting sites to other nodes."""
-        for poll in list(self._waiting)[: math.ceil(fraction * len(self._waiting))]:
+        for poll in list(itertools.islice(self._waiting, math.ceil(fraction * len(self._waiting)))):
             poll.call.fail(UnavailableError(reason))
 
     def _check_poll(self, poll: _Poll, lost_error: ProblemError | None = None) -> None:
@@ -147,10 +152,12 @@ class Delivery:
             poll.timer = asyncio.get_running_loop().call_later(seconds, self._expire_poll, poll)
 
     def _expire_poll(self, poll: _Poll) -> None:
-        poll.timer = None
+        poll.timer, poll.deadline = None, 0.0
+        self._steps.submit_step(poll.call, self._check_expired_poll, poll)
+
+    def _check_expired_poll(self, poll: _Poll) -> None:
         if poll.blend is None:
-            poll.deadline = 0.0
-            poll.call.run_step(self._check_poll, poll)
+            self._check_poll(poll)
         elif time.monotonic() < poll.compute_deadline:
             self._start_timer(poll, poll.compute_deadline)
         else:
@@ -168,15 +175,19 @@ class Delivery:
             self._start_timer(poll, max(poll.deadline, poll.compute_deadline))
 
     def _finish_request(self, poll: _Poll, blend: asyncio.Future[Blend]) -> None:
+        if not blend.cancelled():
+            self._steps.submit_step(poll.call, self._send_outcome, poll, blend, blend.exception())
+
+    def _send_outcome(
+        self, poll: _Poll, blend: asyncio.Future[Blend], error: BaseException | None
+    ) -> None:
         poll.blend = None
-        if blend.cancelled():
-            return
-        if (error := blend.exception()) is None:
-            poll.call.run_step(self._send_blend, poll, blend.result())
+        if error is None:
+            self._send_blend(poll, blend.result())
         elif isinstance(error, ProblemError) and error.code is ErrorCode.BLEND_EXPIRED:
             self._stop_waiting(poll)
             poll.lost_round = poll.round
-            poll.call.run_step(self._check_poll, poll, error)
+            self._check_poll(poll, error)
         elif isinstance(error, Exception):
             poll.call.fail(error)
 

@@ -2,13 +2,14 @@
 
 import asyncio
 import collections
+import itertools
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 
 from protoblend.node.ipc import messages
-from protoblend.node.state.calls import SiteCall
+from protoblend.node.state.calls import MAX_STEPS_PER_ITERATION, SiteCall
 from protoblend.node.state.delivery import long_poll
 from protoblend.protocol.blends import Blend, decode_blend
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
@@ -211,3 +212,27 @@ async def test_a_handover_during_a_release_answers_each_poll_once(node):
         site_id: [1 if (1, site_id) in node.blends else ErrorCode.UNAVAILABLE]
         for site_id in site_ids
     }
+
+
+@pytest.mark.parametrize("is_log_stalled", [False, True])
+async def test_no_iteration_of_the_loop_serves_a_whole_fleet(node, is_log_stalled):
+    async def get_largest_step(results):
+        counts = [0]
+        while counts[-1] < len(site_ids):
+            await run_iterations(1)
+            counts.append(len(results))
+        return max(later - earlier for earlier, later in itertools.pairwise(counts))
+
+    site_ids = [f"site-{index}" for index in range(3000)]
+    if is_log_stalled:
+        node.is_log_readable.clear()
+    for site_id in site_ids:
+        node.start_poll(site_id)
+        await run_iterations(1)
+    await run_iterations()
+    node.close_round(site_ids)
+    node.is_log_readable.set()
+    assert await get_largest_step(node.blends) <= 2 * MAX_STEPS_PER_ITERATION
+    for key in node.blends:
+        node.finish_blend(*key)
+    assert await get_largest_step(node.replies) <= 2 * MAX_STEPS_PER_ITERATION
