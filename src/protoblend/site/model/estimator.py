@@ -43,7 +43,7 @@ from protoblend.site.model.fitting import (
 )
 from protoblend.site.model.history import BlendHistory, decay_support
 from protoblend.site.model.sample_statistics import SampleSet
-from protoblend.site.model.samples import WINDOW_SIZE, SampleWindow
+from protoblend.site.model.samples import NO_LABEL, WINDOW_SIZE, SampleWindow
 from protoblend.site.model.shared_mean import update_shared_mean
 from protoblend.site.model.state import (
     FORMAT_NAME,
@@ -149,7 +149,7 @@ class SiteModel:
     def can_predict(self) -> bool:
         """Whether the site has a labelled sample or a blend to count with."""
         has_blend = self.mode == "sharing" and self._state.history is not None
-        return has_blend or len(self._state.window.samples) > 0
+        return has_blend or bool((self._state.window.samples["label"] != NO_LABEL).any())
 
     @property
     def is_moved(self) -> bool:
@@ -171,16 +171,35 @@ class SiteModel:
         if new is old:
             return 0
         self._state, self._samples = self._state._replace(window=new), None
-        old_count, new_count = len(old.digests), len(new.digests)
+        old_count, new_count = old.log.length, new.log.length
         interval = (1 << min(old_count, WINDOW_SIZE).bit_length()) // (2 * _FITS_PER_DOUBLING) or 1
         has_new_class = not np.isin(new.samples["label"], old.samples["label"]).all()
         if has_new_class or new_count // interval > old_count // interval:
             self._set_state(self._state)
         return new_count - old_count
 
+    def set_labels(
+        self, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None = None
+    ) -> int:
+        """Add, correct or withdraw samples, and return how many changed. Label -1 withdraws one.
+
+        Unlike in `add_samples`, the latest label of a row always holds. A row that has left the
+        window no longer affects the model, and is ignored.
+        """
+        window, change_count = self._state.window.set_labels(features, labels, times)
+        if change_count:
+            self._samples = None
+            self._set_state(self._state._replace(window=window))
+        return change_count
+
+    def forget_blends(self) -> None:
+        """Drop the blends and the published unlabelled mean, as when a space changes meaning."""
+        self._set_state(self._state._replace(history=None, shared_mean=None))
+
     def get_samples(self) -> tuple[NDArray[np.float32], Integers, Floats | None]:
         """Return the retained samples' features, labels and, if all have one, times."""
-        samples = self._state.window.samples.copy()
+        samples = self._state.window.samples
+        samples = samples[samples["label"] != NO_LABEL]
         times = None if np.isnan(samples["time"]).any() else samples["time"]
         return samples["features"], samples["label"], times
 
@@ -220,7 +239,9 @@ class SiteModel:
         if history and not _is_invertible(encoder):
             history = history.convert_coordinates(encoder.encode)
         self._set_state(
-            self._state._replace(encoder=encoder, history=history, training_round_count=0)
+            self._state._replace(
+                encoder=encoder, history=history, shared_mean=None, training_round_count=0
+            )
         )
 
     def select_features(self, indices: ArrayLike) -> "SiteModel":
@@ -372,10 +393,10 @@ class SiteModel:
     def _set_state(self, state: ModelState) -> None:
         if state.encoder is not self._state.encoder:
             self._samples = None
-        self._state, self._fit = state, _Fit(len(state.window.digests))
+        self._state, self._fit = state, _Fit(state.window.log.length)
 
     def _drop_outdated_fit(self) -> None:
-        if self._fit.sample_count != len(self._state.window.digests):
+        if self._fit.sample_count != self._state.window.log.length:
             self._set_state(self._state)
 
     def _validate_blends(self) -> Validation:

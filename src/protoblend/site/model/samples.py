@@ -6,6 +6,7 @@ linear combination of uploads therefore weighs the samples of a block equally, a
 sample. The state depends only on the sequence of samples, not on how calls split it, so this also
 holds when a site restores an older state and reads the same samples again. A reset keeps the
 digests of the blocks: a row that is added again is published only in the block that it had before.
+`set_labels` never moves a sample to another block.
 """
 
 import hashlib
@@ -24,6 +25,7 @@ from protoblend.site.model.arrays import (
     concatenate_selected,
     sort_columns,
 )
+from protoblend.site.model.digests import LABEL_BITS, LABEL_MASK, DigestLog
 
 BLOCK_SIZE = MIN_SAMPLE_COUNT
 WINDOW_SIZE = 2048
@@ -32,14 +34,14 @@ WINDOW_SIZE = 2048
 _MAX_EXTENSION_RATIO = 4
 # A sample's status. A correction repeats an earlier row with another label, and supersedes it.
 _ORIGINAL, _CORRECTION, _SUPERSEDED = range(3)
-# A digest is the hash of a row, with the label in these low bits.
-_LABEL_BITS = 5
+# In `set_labels`, this label withdraws a sample.
+NO_LABEL = -1
 # A value is corrupt beyond this multiple of its feature's robust range.
 _CORRUPTION_RATIO = 12.0
 
 
 def create_sample_dtype(feature_count: int) -> np.dtype[np.void]:
-    """`index` is the sample's index in `SampleWindow.digests`. `time` is NaN if it has none."""
+    """`index` is the sample's index in `SampleWindow.log`. `time` is NaN if it has none."""
     fields = [("index", "<i8"), ("label", "<i8"), ("status", "<i8"), ("time", "<f8")]
     return np.dtype([*fields, ("features", "<f4", (feature_count,))])
 
@@ -48,20 +50,23 @@ class SampleWindow(NamedTuple):
     """The retained samples in order of arrival, and the digest of every sample ever added."""
 
     samples: NDArray[np.void]
+    # Of each retained sample, with the label that it arrived with. That label decides its block.
     digests: Integers
+    log: DigestLog
     # The blocks that were complete before a reset, as `BLOCK_SIZE` consecutive digests each.
     retired_digests: Integers
 
     @classmethod
     def create_empty(cls, feature_count: int) -> "SampleWindow":
         digests = np.empty(0, np.int64)
-        return cls(np.empty(0, create_sample_dtype(feature_count)), digests, digests)
+        return cls(np.empty(0, create_sample_dtype(feature_count)), digests, DigestLog(), digests)
 
     def retire_blocks(self, feature_count: int) -> "SampleWindow":
         """Return an empty window that remembers every block that may have been published."""
-        blocks = _find_blocks(self._compute_queues(self.digests))
-        is_original = _mark_first_occurrences(self.digests >> _LABEL_BITS, self.digests[:0])
-        digests = self.digests[blocks[is_original[blocks].all(axis=1)]]
+        digests = self.log.to_array()
+        blocks = _find_blocks(self._compute_queues(digests))
+        is_original = _mark_first_occurrences(digests >> LABEL_BITS, digests[:0])
+        digests = digests[blocks[is_original[blocks].all(axis=1)]]
         return self.create_empty(feature_count)._replace(
             retired_digests=np.append(self.retired_digests, digests)
         )
@@ -73,14 +78,36 @@ class SampleWindow(NamedTuple):
         rows = convert_features(features, self.samples["features"].shape[1])
         new = _create_samples(rows, labels, times)
         digests = _compute_digests(new)
-        related = self.digests[np.isin(self.digests >> _LABEL_BITS, digests >> _LABEL_BITS)]
+        related = self.log.find_same_rows(digests)
         is_new = _mark_first_occurrences(digests, related)
         if not is_new.any():
             return self
         new, digests = new[is_new], digests[is_new]
-        is_original = _mark_first_occurrences(digests >> _LABEL_BITS, related >> _LABEL_BITS)
+        is_original = _mark_first_occurrences(digests >> LABEL_BITS, related >> LABEL_BITS)
         new["status"] = np.where(is_original, _ORIGINAL, _CORRECTION)
         return self._append_samples(new, digests)
+
+    def set_labels(
+        self, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None
+    ) -> "tuple[SampleWindow, int]":
+        """Return the window in which these rows have `labels`, and how many samples changed."""
+        rows = convert_features(features, self.samples["features"].shape[1])
+        new = _create_samples(rows, labels, times, NO_LABEL)
+        digests = _compute_digests(new)
+        is_last = _mark_first_occurrences(digests[::-1] >> LABEL_BITS, digests[:0])[::-1]
+        new, digests = new[is_last], digests[is_last]
+        current = np.flatnonzero(self.samples["status"] != _SUPERSEDED)
+        _, old_indices, new_indices = np.intersect1d(
+            self.digests[current] >> LABEL_BITS, digests >> LABEL_BITS, return_indices=True
+        )
+        window, indices, corrected = self, current[old_indices], new["label"][new_indices]
+        if change_count := int((self.samples["label"][indices] != corrected).sum()):
+            window = self._replace(samples=self.samples.copy())
+            window.samples["label"][indices] = corrected
+        is_known = np.isin(digests >> LABEL_BITS, self.log.find_same_rows(digests) >> LABEL_BITS)
+        if (is_new := ~is_known & (new["label"] != NO_LABEL)).any():
+            window = window._append_samples(new[is_new], digests[is_new])
+        return window, change_count + int(is_new.sum())
 
     @classmethod
     def import_samples(
@@ -90,7 +117,7 @@ class SampleWindow(NamedTuple):
         samples = _create_samples(features, labels, times)
         digests = _compute_digests(samples)
         # A repeat keeps its position, so that later blocks stay the same, but is not published.
-        is_original = _mark_first_occurrences(digests >> _LABEL_BITS, digests[:0])
+        is_original = _mark_first_occurrences(digests >> LABEL_BITS, digests[:0])
         samples["status"] = np.where(is_original, _ORIGINAL, _CORRECTION)
         return cls.create_empty(features.shape[1])._append_samples(samples, digests)
 
@@ -100,50 +127,57 @@ class SampleWindow(NamedTuple):
         for name in ("index", "label", "status", "time"):
             samples[name] = self.samples[name]
         samples["features"] = self.samples["features"][:, indices]
-        digests = self.digests.copy()
-        digests[samples["index"]] = _compute_digests(samples)
+        digests = _compute_digests(samples) & ~LABEL_MASK | self.digests & LABEL_MASK
+        logged = self.log.to_array()
+        logged[samples["index"]] = digests
         renamed = dict(zip(self.digests.tolist(), digests.tolist(), strict=True))
         retired = [renamed.get(digest, digest) for digest in self.retired_digests.tolist()]
-        return SampleWindow(samples, digests, np.array(retired, np.int64))
+        log = DigestLog().append_digests(logged)
+        return SampleWindow(samples, digests, log, np.array(retired, np.int64))
 
     def find_valid_indices(self) -> Integers:
-        """Index the samples that are neither superseded nor corrupt, in time order if known."""
-        is_valid: Booleans = (self.samples["status"] != _SUPERSEDED) & ~self._find_corrupt()
+        """Index the samples that have a label and are not corrupt, in time order if known."""
+        is_valid: Booleans = (self.samples["status"] != _SUPERSEDED) & ~self._find_unusable()
         indices = np.flatnonzero(is_valid)
         if not np.isnan(times := self.samples["time"][indices]).any():
             indices = indices[np.argsort(times, kind="stable")]
         return indices
 
     def select_published(self) -> NDArray[np.void]:
-        """Return the complete blocks of valid original samples. Prototypes depend on no others."""
-        is_valid = (self.samples["status"] == _ORIGINAL) & ~self._find_corrupt()
-        digests = self.digests[self.samples["index"]]
-        retired = self.retired_digests.reshape(-1, BLOCK_SIZE)
-        is_restored = np.isin(retired, digests[is_valid]).all(axis=1)
-        is_published: Booleans = np.isin(digests, retired[is_restored]) & is_valid
-        blocks = _find_blocks(self._compute_queues(digests))
-        is_published[blocks[is_valid[blocks].all(axis=1)]] = True
+        """Return the complete blocks of valid original samples that have one label."""
+        is_valid = (self.samples["status"] == _ORIGINAL) & ~self._find_unusable()
+        labels, retired = self.samples["label"], self.retired_digests.reshape(-1, BLOCK_SIZE)
+        is_unchanged = is_valid & (labels == self.digests & LABEL_MASK)
+        is_restored = np.isin(retired, self.digests[is_unchanged]).all(axis=1)
+        is_published: Booleans = np.isin(self.digests, retired[is_restored]) & is_unchanged
+        blocks = _find_blocks(self._compute_queues(self.digests))
+        is_agreed = is_valid[blocks] & (labels[blocks] == labels[blocks[:, :1]])
+        is_published[blocks[is_agreed.all(axis=1)]] = True
         return self.samples[is_published]
 
     def _compute_queues(self, digests: Integers) -> Integers:
         """Return each sample's label, plus `CLASS_COUNT` if its row is in a retired block."""
-        is_retired = np.isin(digests >> _LABEL_BITS, self.retired_digests >> _LABEL_BITS)
-        return np.asarray(digests % (1 << _LABEL_BITS) + CLASS_COUNT * is_retired)
+        is_retired = np.isin(digests >> LABEL_BITS, self.retired_digests >> LABEL_BITS)
+        return np.asarray((digests & LABEL_MASK) + CLASS_COUNT * is_retired)
 
     def _append_samples(self, new: NDArray[np.void], new_digests: Integers) -> "SampleWindow":
-        new["index"] = len(self.digests) + np.arange(len(new))
+        new["index"] = self.log.length + np.arange(len(new))
         indices = np.concatenate([self.samples["index"], new["index"]])
         digests = np.concatenate([self.digests, new_digests])
-        row_hashes = digests[indices] >> _LABEL_BITS
+        row_hashes = digests >> LABEL_BITS
         is_retained = np.ones(len(indices), bool)
         if len(indices) > WINDOW_SIZE:
             expiries = indices + row_hashes % (_MAX_EXTENSION_RATIO * WINDOW_SIZE)
-            is_retained = _select_retained(self._compute_queues(digests[indices]), expiries)
+            is_retained = _select_retained(self._compute_queues(digests), expiries)
         samples = concatenate_selected(self.samples, new, is_retained)
         if (new["status"] == _CORRECTION).any():
             is_latest = _mark_first_occurrences(row_hashes[::-1], row_hashes[:0])[::-1]
             samples["status"][~is_latest[is_retained]] = _SUPERSEDED
-        return SampleWindow(samples, digests, self.retired_digests)
+        log = self.log.append_digests(new_digests)
+        return SampleWindow(samples, digests[is_retained], log, self.retired_digests)
+
+    def _find_unusable(self) -> Booleans:
+        return np.asarray(self._find_corrupt() | (self.samples["label"] == NO_LABEL))
 
     def _find_corrupt(self) -> Booleans:
         """Mark the samples with a value far outside the range of its feature in every class."""
@@ -151,7 +185,7 @@ class SampleWindow(NamedTuple):
         if len(labels) < BLOCK_SIZE:
             return np.zeros(len(labels), bool)
         center, ranges = _compute_median_and_deviation(features)
-        for label in np.flatnonzero(np.bincount(labels) >= BLOCK_SIZE):
+        for label in np.flatnonzero(np.bincount(labels[labels != NO_LABEL]) >= BLOCK_SIZE):
             median, deviation = _compute_median_and_deviation(features[labels == label])
             ranges = np.maximum(ranges, np.abs(median - center) + deviation)
         if not ranges.any():
@@ -205,7 +239,7 @@ def _compute_digests(samples: NDArray[np.void]) -> Integers:
     # Adding zero turns -0.0 into 0.0.
     rows = samples["features"] + np.float32(0)
     hashes = b"".join(hashlib.blake2b(row.tobytes(), digest_size=8).digest() for row in rows)
-    return np.asarray(np.frombuffer(hashes, "<i8") >> _LABEL_BITS << _LABEL_BITS | samples["label"])
+    return np.asarray(np.frombuffer(hashes, "<i8") & ~LABEL_MASK | samples["label"] & LABEL_MASK)
 
 
 def _mark_first_occurrences(values: Integers, earlier_values: Integers) -> Booleans:
@@ -215,21 +249,22 @@ def _mark_first_occurrences(values: Integers, earlier_values: Integers) -> Boole
 
 
 def _create_samples(
-    rows: NDArray[np.float32], labels: ArrayLike, times: ArrayLike | None
+    rows: NDArray[np.float32], labels: ArrayLike, times: ArrayLike | None, min_label: int = 0
 ) -> NDArray[Any]:
     samples = np.zeros(len(rows), create_sample_dtype(rows.shape[1]))
-    samples["features"], samples["label"] = rows, _convert_labels(labels, len(rows))
+    samples["features"], samples["label"] = rows, _convert_labels(labels, len(rows), min_label)
     samples["time"] = np.nan if times is None else _convert_times(times, len(rows))
     return samples
 
 
-def _convert_labels(labels: ArrayLike, row_count: int) -> Integers:
+def _convert_labels(labels: ArrayLike, row_count: int, min_label: int) -> Integers:
     values = _convert_column("labels", labels, row_count)
-    invalid_indices = np.flatnonzero(~np.isin(values, np.arange(CLASS_COUNT)))
+    invalid_indices = np.flatnonzero(~np.isin(values, np.arange(min_label, CLASS_COUNT)))
     if len(invalid_indices):
         index = invalid_indices[0]
         raise ValueError(
-            f"labels[{index}] is {values[index]:g}; expected an integer from 0 to {CLASS_COUNT - 1}"
+            f"labels[{index}] is {values[index]:g}; "
+            f"expected an integer from {min_label} to {CLASS_COUNT - 1}"
         )
     return values.astype(np.int64)
 

@@ -2,7 +2,6 @@
 
 import hashlib
 import io
-import itertools
 import weakref
 import zipfile
 from collections.abc import Iterator, Mapping
@@ -14,6 +13,7 @@ from numpy.typing import NDArray
 from protoblend.site.archive import Arrays, add_prefix, select_prefix
 from protoblend.site.encoder import Encoder, FeatureEncoder
 from protoblend.site.model.arrays import ClassMeans
+from protoblend.site.model.digests import DigestChunk, DigestLog
 from protoblend.site.model.history import BlendHistory
 from protoblend.site.model.samples import SampleWindow, create_sample_dtype
 from protoblend.site.model.shared_mean import SharedMean
@@ -21,8 +21,7 @@ from protoblend.site.model.unlabelled import UnlabelledRows, create_row_dtype
 
 Mode = Literal["sharing", "shadow", "none"]
 FORMAT_NAME = "protoblend-site-model"
-FORMAT_VERSION = 2
-_DIGESTS_PER_RECORD = 128
+FORMAT_VERSION = 3
 # An encoder is immutable and can be large, so its record is built once.
 _ENCODER_RECORDS: weakref.WeakKeyDictionary[Encoder, tuple[str, bytes]] = (
     weakref.WeakKeyDictionary()
@@ -59,10 +58,12 @@ def export_arrays(state: ModelState) -> Arrays:
     encoder = state.encoder.to_arrays() if isinstance(state.encoder, Encoder) else {}
     return (
         _export_header(state)
+        | _export_lengths(state.window)
+        | _export_stream(state)
         | add_prefix("encoder", encoder)
         | _export_history(state.history)
         | _export_mean(state.shared_mean)
-        | {"samples": state.window.samples, "digests": state.window.digests}
+        | {"samples": state.window.samples, "digests": state.window.log.to_array()}
         | {"retired": state.window.retired_digests, "rows": state.unlabelled.rows}
     )
 
@@ -71,7 +72,11 @@ def import_arrays(arrays: Arrays, encoder: FeatureEncoder | None) -> ModelState:
     """Invert `export_arrays`, or read version 1. `encoder` replaces one that is not stored."""
     if int(arrays["format_version"]) == 1:
         return _import_version_1(arrays)
-    space, feature_count = str(arrays["space"]), len(arrays["last_row"])
+    if int(arrays["format_version"]) == 2:
+        lengths, row_count = np.split(arrays["lengths"], [3])
+        width = np.array(len(arrays["last_row"]))
+        arrays = arrays | {"feature_count": width, "lengths": lengths, "row_count": row_count}
+    space, feature_count = str(arrays["space"]), int(arrays["feature_count"])
     if stored := select_prefix("encoder", arrays):
         encoder = Encoder.from_arrays(stored)
     elif encoder is None:
@@ -79,18 +84,12 @@ def import_arrays(arrays: Arrays, encoder: FeatureEncoder | None) -> ModelState:
     elif (encoder.space, encoder.feature_count) != (space, feature_count):
         # The caller switches to `encoder` at once, which never encodes with the old one.
         encoder = cast(FeatureEncoder, _OpaqueEncoder(space, feature_count, 0))
-    samples = arrays["samples"].view(create_sample_dtype(feature_count))
-    rows = arrays["rows"].view(create_row_dtype(feature_count))
-    window = SampleWindow(samples, arrays["digests"].view("<i8"), arrays["retired"].view("<i8"))
-    if [*map(len, window), len(rows)] != arrays["lengths"].tolist():
-        raise ValueError("samples or rows are missing")
-    row_counts = int(arrays["total_row_count"]), int(arrays["repeat_count"])
     history, mean = select_prefix("history", arrays), select_prefix("mean", arrays)
     scalars = {name: array.item() for name, array in mean.items() if array.ndim == 0}
     return ModelState(
         encoder,
-        window,
-        UnlabelledRows(rows, row_counts[0], arrays["last_row"], row_counts[1]),
+        _import_window(arrays, feature_count),
+        _import_stream(arrays, feature_count),
         _import_history(history) if history else None,
         SharedMean(**scalars, embedding=mean["embedding"]) if mean else None,
         cast(Mode, str(arrays["mode"])),
@@ -105,11 +104,15 @@ class StateRecords(Mapping[str, bytes]):
     """`state` as small records, for a store that writes only what changed.
 
     A key never maps to other bytes in a later state of the same model. Values are built on access.
+    The keys that start with `unlabelled/` form a group, and so do those with `history/`. A store
+    may keep an older version of a whole group, or none.
     """
 
     def __init__(self, state: ModelState) -> None:
         parts = [
             _encode_part("header", _export_header(state)),
+            _encode_part("lengths", _export_lengths(state.window)),
+            _encode_part("unlabelled/header", _export_stream(state)),
             _encode_part("history", _export_history(state.history)),
             _encode_part("mean", _export_mean(state.shared_mean)),
         ]
@@ -118,49 +121,36 @@ class StateRecords(Mapping[str, bytes]):
                 arrays = add_prefix("encoder", encoder.to_arrays())
                 _ENCODER_RECORDS[encoder] = _encode_part("encoder", arrays, zipfile.ZIP_DEFLATED)
             parts.append(_ENCODER_RECORDS[encoder])
-        self._parts = dict(parts)
-        # Each table with its rows for one record, and the first row of each record.
-        self._tables: dict[str, tuple[NDArray[np.generic], int]] = {}
-        self._starts: dict[str, int] = {}
-        samples, digests, retired_digests = state.window
+        self._values: dict[str, bytes | DigestChunk | NDArray[np.generic]] = dict(parts)
+        samples, digests, log, retired = state.window
         rows = state.unlabelled.rows
-        versions = digests[samples["index"]] ^ samples["status"] << 32
-        self._add_table("samples", samples, samples["index"], versions)
-        row_hashes = rows["features"].view("<u4").sum(axis=1, dtype=np.int64)
-        self._add_table("rows", rows, rows["index"], row_hashes)
-        for name, table in ("digests", digests), ("retired", retired_digests):
-            starts = np.arange(0, len(table), _DIGESTS_PER_RECORD)
-            sums = np.add.reduceat(table, starts)
-            self._add_table(name, table, starts, sums, _DIGESTS_PER_RECORD)
+        self._add_table(
+            "samples", samples, digests ^ samples["status"] << 32 ^ samples["label"] << 40
+        )
+        self._add_table("unlabelled/rows", rows, rows["features"].view("<u4").sum(1, np.int64))
+        for chunk in log.chunks:
+            self._values[f"digests/{chunk.start:012x}-{chunk.checksum:x}"] = chunk
+        self._values[f"retired/{retired.view(np.uint64).sum():x}"] = retired
 
-    def _add_table(
-        self,
-        name: str,
-        table: NDArray[np.generic],
-        indices: NDArray[np.int64],
-        versions: NDArray[np.int64],
-        step: int = 1,
-    ) -> None:
-        keys = [
-            f"{name}/{index:012x}-{version:x}"
-            for index, version in zip(
-                indices.tolist(), versions.view(np.uint64).tolist(), strict=True
-            )
-        ]
-        self._tables[name] = table, step
-        self._starts.update(zip(keys, range(0, len(table), step), strict=True))
+    def _add_table(self, name: str, table: NDArray[np.void], versions: NDArray[np.int64]) -> None:
+        """Add a record for each row of `table`."""
+        keys = zip(table["index"].tolist(), versions.view(np.uint64).tolist(), strict=True)
+        for (index, version), row in zip(keys, table[:, None], strict=True):
+            self._values[f"{name}/{index:012x}-{version:x}"] = row
 
     def __getitem__(self, key: str) -> bytes:
-        if key in self._parts:
-            return self._parts[key]
-        start, (table, step) = self._starts[key], self._tables[key.partition("/")[0]]
-        return table[start : start + step].tobytes()
+        value = self._values[key]
+        value = value.to_array() if isinstance(value, DigestChunk) else value
+        return value if isinstance(value, bytes) else value.tobytes()
+
+    def __contains__(self, key: object) -> bool:
+        return key in self._values
 
     def __iter__(self) -> Iterator[str]:
-        return itertools.chain(self._parts, self._starts)
+        return iter(self._values)
 
     def __len__(self) -> int:
-        return len(self._parts) + len(self._starts)
+        return len(self._values)
 
 
 def import_records(records: Mapping[str, bytes], encoder: FeatureEncoder | None) -> ModelState:
@@ -169,12 +159,14 @@ def import_records(records: Mapping[str, bytes], encoder: FeatureEncoder | None)
     arrays: Arrays = {}
     try:
         for key in sorted(records):
-            if (name := key.partition("/")[0]) in tables:
+            if (name := key.removeprefix("unlabelled/").partition("/")[0]) in tables:
                 tables[name] += records[key]
             else:
                 arrays |= np.lib.npyio.NpzFile(io.BytesIO(records[key]), allow_pickle=False)
-        if int(arrays["version"]) != FORMAT_VERSION:
-            raise ValueError(f"their version is {arrays['version']}; expected {FORMAT_VERSION}")
+        if not 2 <= int(arrays["version"]) <= FORMAT_VERSION:
+            raise ValueError(
+                f"their version is {arrays['version']}; expected 2 to {FORMAT_VERSION}"
+            )
         arrays |= {name: np.frombuffer(table, np.uint8) for name, table in tables.items()}
         return import_arrays(arrays | {"format_version": arrays["version"]}, encoder)
     except (KeyError, ValueError, TypeError, EOFError, zipfile.BadZipFile) as error:
@@ -205,12 +197,44 @@ def _export_header(state: ModelState) -> Arrays:
         "shares_unlabelled_mean": state.shares_unlabelled_mean,
         "tags_digest": state.tags_digest,
         "training_round_count": state.training_round_count,
-        "lengths": [*map(len, state.window), len(state.unlabelled.rows)],
+        "feature_count": state.encoder.feature_count,
+    }
+    return {name: np.asarray(value) for name, value in values.items()}
+
+
+def _export_lengths(window: SampleWindow) -> Arrays:
+    lengths = len(window.samples), window.log.length, len(window.retired_digests)
+    return {"lengths": np.array(lengths, np.int64)}
+
+
+def _import_window(arrays: Arrays, feature_count: int) -> SampleWindow:
+    samples = arrays["samples"].view(create_sample_dtype(feature_count))
+    digests, retired = arrays["digests"].view("<i8"), arrays["retired"].view("<i8")
+    is_complete = [len(samples), len(digests), len(retired)] == arrays["lengths"].tolist()
+    if not is_complete or (samples["index"].view("<u8") >= len(digests)).any():
+        raise ValueError("samples are missing")
+    log = DigestLog().append_digests(digests)
+    return SampleWindow(samples, digests[samples["index"]], log, retired)
+
+
+def _export_stream(state: ModelState) -> Arrays:
+    values = {
+        "row_count": len(state.unlabelled.rows),
         "total_row_count": state.unlabelled.total_row_count,
         "last_row": state.unlabelled.last_row,
         "repeat_count": state.unlabelled.repeat_count,
     }
     return {name: np.asarray(value) for name, value in values.items()}
+
+
+def _import_stream(arrays: Arrays, feature_count: int) -> UnlabelledRows:
+    if "row_count" not in arrays:
+        return UnlabelledRows.create_empty(feature_count)
+    rows = arrays["rows"].view(create_row_dtype(feature_count))
+    if len(rows) != arrays["row_count"].item():
+        raise ValueError("unlabelled rows are missing")
+    row_counts = int(arrays["total_row_count"]), int(arrays["repeat_count"])
+    return UnlabelledRows(rows, row_counts[0], arrays["last_row"], row_counts[1])
 
 
 def _export_mean(mean: SharedMean | None) -> Arrays:

@@ -127,7 +127,7 @@ def test_other_files_are_refused(model, tmp_path):
         with pytest.raises(ValueError, match="is not a protoblend-site-model file"):
             SiteModel.load(path)
     for change, message in (
-        ({"format_version": 3}, "format_version is 3"),
+        ({"format_version": 4}, "format_version is 4"),
         ({"format": "protoblend-encoder"}, "its format is 'protoblend-encoder'"),
         ({"mode": np.array([{}])}, "allow_pickle"),
     ):

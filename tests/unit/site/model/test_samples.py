@@ -137,3 +137,52 @@ def test_window_is_bounded_keeps_a_rare_class_and_ignores_batch_size():
     assert len(kept_labels) <= samples.WINDOW_SIZE
     assert (kept_labels == 20).sum() == 5
     assert np.median(kept_features) > 8000
+
+
+def test_set_labels_corrects_withdraws_and_restores():
+    model = SiteModel(create_encoder(SAMPLE_COUNT))
+    for labels, change_count, classes in (
+        ([1, 1, 1, 2, 2, 2], 6, (1, 2)),
+        ([4, 4, 4, 2, 2, 3], 4, (4,)),
+        ([-1, -1, -1, -1, -1, -1], 6, ()),
+        ([1, 1, 1, 2, 2, 2], 6, (1, 2)),
+    ):
+        records = dict(model.export_records())
+        assert model.set_labels(ONE_HOT[:6], labels) == change_count
+        # A store writes only the records whose keys are new.
+        new_records = model.export_records()
+        model = SiteModel.from_records(
+            {key: records.get(key) or new_records[key] for key in new_records}
+        )
+        assert model.set_labels(ONE_HOT[:6], labels) == 0
+        assert model.get_samples()[1].tolist() == [label for label in labels if label >= 0]
+        assert (model.build_upload().classes, model.can_predict) == (classes, bool(classes))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_sequence_of_corrections_isolates_a_sample(seed, monkeypatch):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 40)
+    rng, model, prototypes = (
+        np.random.default_rng(seed),
+        SiteModel(create_encoder(SAMPLE_COUNT)),
+        [],
+    )
+    for start in rng.integers(70, size=60):
+        rows = ONE_HOT[start : start + rng.integers(1, 12)]
+        model.set_labels(rows, np.full(len(rows), rng.integers(-1, 3)))
+        prototypes += list(model.build_upload().get_prototypes())
+    assert len(prototypes) > 40
+    assert count_recoverable_samples(prototypes) == 0
+
+
+def test_records_load_with_older_unlabelled_rows_or_none():
+    model = SiteModel(create_encoder(SAMPLE_COUNT))
+    model.add_unlabelled_rows(ONE_HOT[:40])
+    older = {key: value for key, value in model.export_records().items() if "unlabelled/" in key}
+    model.add_unlabelled_rows(ONE_HOT[40:])
+    model.add_samples(ONE_HOT[:3], [2, 2, 2])
+    newer = {k: value for k, value in model.export_records().items() if "unlabelled/" not in k}
+    for records, row_count in (newer | older, 24), (newer, 32):
+        restored = SiteModel.from_records(records)
+        assert len(restored.get_samples()[1]) == 3
+        assert restored.count_rows_until_adaptation() == row_count
