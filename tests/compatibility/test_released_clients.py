@@ -10,7 +10,11 @@ import pytest
 from tests.compatibility import released_files
 from tests.compatibility.released_files import run_released_cli
 from tests.support.cluster import run_cli, run_cli_json
-from tests.support.released import create_released_environment, extract_released_source
+from tests.support.released import (
+    RELEASED_COMMITS,
+    create_released_environment,
+    extract_released_source,
+)
 
 SDK_PROGRAM = """
 import json, sys, protoblend
@@ -27,26 +31,29 @@ def cluster(three_node_cluster):
     return three_node_cluster.cluster
 
 
-def test_released_agents_and_sdk_share_their_prototypes(cluster, tmp_path):
+@pytest.mark.parametrize("version", RELEASED_COMMITS)
+def test_released_agents_and_sdk_share_their_prototypes(cluster, tmp_path, version):
     site_ids = ["low", "high", "unlabelled"]
     tokens = run_cli_json("sites", "enroll", "--cluster", cluster.directory, *site_ids)
 
     def run_agent(site_id, rows):
         arguments = released_files.list_agent_arguments(cluster, site_id, tmp_path / site_id)
-        return run_released_cli(*arguments, token=tokens[site_id], input=rows).stdout
+        return run_released_cli(version, *arguments, token=tokens[site_id], input=rows).stdout
 
+    # The open round may hold an upload of the previous test.
+    run_cli("rounds", "close", "--cluster", cluster.directory)
     for site_id in site_ids:
         run_agent(site_id, released_files.format_labelled_rows(site_id))
-    run_cli("rounds", "close", "--cluster", cluster.directory)
+    run_released_cli(version, "rounds", "close", "--cluster", cluster.directory)
     counts = [0, 1, 2, 3, 4]
     output = run_agent("unlabelled", released_files.format_rows(counts, 9, is_labelled=False))
     assert [int(row["count"]) for row in csv.DictReader(output.splitlines())] == counts
 
     command = [sys.executable, "-c", SDK_PROGRAM, "low", tokens["low"], cluster.ca_path]
     output = subprocess.check_output(
-        command + cluster.urls, env=create_released_environment("0.1.0")
+        command + cluster.urls, env=create_released_environment(version)
     )
     module_path, blend_round, classes, receipt_round = json.loads(output)
-    assert module_path.startswith(str(extract_released_source("0.1.0")))
+    assert module_path.startswith(str(extract_released_source(version)))
     assert set(counts) <= set(classes)
     assert receipt_round == blend_round + 1

@@ -1,4 +1,4 @@
-"""What the released version stored opens whole, and its rounds give the same blends."""
+"""What each released version stored opens whole, and its rounds give the same blends."""
 
 import contextlib
 import csv
@@ -19,15 +19,21 @@ from tests.compatibility import released_files
 from tests.compatibility.released_files import AGENTS, FEATURE_COUNT, STRATEGIES
 from tests.support.cluster import print_node_logs, run_cli, run_cli_json
 from tests.support.operations import assert_receipts_exist, call_until_answered, run_round
+from tests.support.released import RELEASED_COMMITS
+
+
+@pytest.fixture(scope="module", params=RELEASED_COMMITS)
+def version(request):
+    return request.param
 
 
 @pytest.fixture(scope="module")
-def directory(tmp_path_factory):
+def directory(version, tmp_path_factory):
     directory = tmp_path_factory.mktemp("released")
     # The clusters' ports are fixed, so concurrent test runs take turns.
-    with Path(tempfile.gettempdir(), "protoblend-released-ports").open("w") as lock_file:
+    with Path(tempfile.gettempdir(), f"protoblend-{version}-ports").open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
-        with tarfile.open(released_files.ARCHIVE_PATH) as archive:
+        with tarfile.open(released_files.get_archive_path(version)) as archive:
             archive.extractall(directory, filter="data")
         yield directory
 
@@ -65,6 +71,16 @@ def assert_history_is_whole(cluster, record):
     assert excluded_sites == {f"{strategy}-0" for strategy in STRATEGIES}
     settings = run_cli_json("settings", "show", "--cluster", cluster.directory)
     assert settings["strategy"] == STRATEGIES[-1]
+    if operator_tokens := record.get("operator_tokens"):
+        assert_operators_are_whole(cluster, operator_tokens, tokens)
+
+
+def assert_operators_are_whole(cluster, operator_tokens, tokens):
+    request = "POST", "/v1/admin/sites", {"site_ids": list(tokens)}
+    assert call_until_answered(cluster, operator_tokens["ana"], *request) == (200, tokens)
+    assert call_until_answered(cluster, operator_tokens["bo"], *request)[0] == 403
+    entries = run_cli_json("audit", "--cluster", cluster.directory)
+    assert ("sites revoke", "revoked") in [(entry["action"], entry["detail"]) for entry in entries]
 
 
 def assert_disks_are_whole(cluster, record):
@@ -115,6 +131,13 @@ def test_export_gives_the_same_blend_bytes(directory, strategy):
     assert run_cli_json("rounds", "verify", path)["checked_site_count"] == 6
 
 
+def test_round_of_agents_gives_the_same_blend_bytes(tmp_path):
+    with tarfile.open(released_files.get_archive_path("0.2.0")) as archive:
+        archive.extract("./agents.zip", tmp_path, filter="data")
+    result = run_cli_json("rounds", "verify", tmp_path / "agents.zip")
+    assert result["checked_site_count"] == len(AGENTS)
+
+
 def test_encoder_opens(directory):
     encoder = Encoder.load(directory / "encoder.npz")
     features = released_files.generate_features([0, 3], seed=0)
@@ -123,8 +146,8 @@ def test_encoder_opens(directory):
     np.testing.assert_allclose(encoder.encode(features), features @ weights + 1, atol=1e-3)
 
 
-def test_model_file_opens(directory):
-    model = SiteModel.load(directory / "sites/low/model.npz")
+def test_model_file_opens(directory, version):
+    model = SiteModel.load(directory / ("sites/low" if version == "0.1.0" else "") / "model.npz")
     upload = model.build_upload()
     assert (upload.classes, upload.sample_counts) == ((0, 1, 2, 3, 4), (6,) * 5)
     assert model.predict(released_files.generate_features([0, 2, 4], seed=9)).tolist() == [0, 2, 4]
