@@ -16,8 +16,12 @@ class KeyPairContext:
         self._loaded_contents: list[bytes] = []
         self.reload_changed_files()
 
-    def reload_changed_files(self) -> None:
-        """Raises `ConfigError`, and keeps the old certificate, if a new one is unusable."""
+    def reload_changed_files(self) -> bool:
+        """Return whether the key has changed.
+
+        Raises `ConfigError`, and keeps the old certificate, if a new one is unusable.
+        """
+        old_key = self._loaded_contents[1:2]
         certificate_path, key_path, ca_path = self._paths
         try:
             contents = [path.read_bytes() for path in self._paths]
@@ -29,6 +33,7 @@ class KeyPairContext:
                 self._loaded_contents = contents
         except OSError as error:
             raise ConfigError(f"cannot load {', '.join(map(str, self._paths))}: {error}") from None
+        return self._loaded_contents[1:2] != old_key
 
 
 def load_public_key_pair(bundle: NodeBundle) -> KeyPairContext:

@@ -173,6 +173,7 @@ class HttpConnection(asyncio.Protocol):
         "_url",
         "is_authenticated",
         "is_draining",
+        "is_reusable",
         "is_trusted",
         "is_writing_paused",
         "on_writable",
@@ -210,6 +211,8 @@ class HttpConnection(asyncio.Protocol):
         self._probe_size_bytes = 0
         self._is_reading_paused = False
         self._is_advancing = False
+        # If false, the next request is the last.
+        self.is_reusable = True
 
     def get_client_host(self) -> str:
         address = self._transport.get_extra_info("peername")
@@ -341,7 +344,9 @@ class HttpConnection(asyncio.Protocol):
             self._head_without_upgrade = encode_head(method, url, version, headers)
             return
         request = self._incoming = Request(self, method, url, version, headers)
-        request.keeps_alive = self._parser.should_keep_alive() and version == "1.1"
+        request.keeps_alive = (
+            self.is_reusable and self._parser.should_keep_alive() and version == "1.1"
+        )
         self._queue.append(request)
 
     def on_body(self, chunk: bytes) -> None:

@@ -76,7 +76,13 @@ class FrontEndServer:
                 self._close_stalled_connections(now)
                 # The state process logs an unusable file.
                 with contextlib.suppress(ConfigError):
-                    self._tls.reload_changed_files()
+                    self._reload_certificate()
+
+    def _reload_certificate(self) -> None:
+        """A client learns of a rotation from the new certificate, so it must connect again."""
+        if self._tls.reload_changed_files():
+            for connection in self._connections:
+                connection.is_reusable = False
 
     def _handle_request(self, request: Request) -> None:
         self._state.run_step(request, self._route_request, request)
