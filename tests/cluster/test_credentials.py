@@ -1,15 +1,23 @@
 """Operators, the audit log, the inventory, and the access that a stolen bundle gives."""
 
+import contextlib
 import os
+import shutil
 import time
 
 import pytest
 
 from protoblend.config.cluster import TOKEN_VARIABLE, load_cluster
 from tests.support.api_client import MSGPACK, ApiClient
-from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json
+from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json, wait_until
 from tests.support.credentials import copy_bundle, find_exposed_tokens, list_open_ports
-from tests.support.operations import call_until_answered, enroll_sites, run_round, send_uploads
+from tests.support.operations import (
+    call_node,
+    call_until_answered,
+    enroll_sites,
+    run_round,
+    send_uploads,
+)
 
 
 @pytest.fixture(scope="module")
@@ -123,3 +131,26 @@ def test_a_stolen_bundle_holds_no_token_and_is_refused_after_the_rotations(local
         cluster, cluster.admin_token, "PUT", "/v1/admin/secrets/node", keys
     )
     assert (status, "older than" in problem["detail"]) == (422, True)
+
+
+async def test_without_a_quorum_no_revoked_operator_sees_sites(start_cluster):
+    local = start_cluster()
+    old_cluster, option = local.cluster, ["--cluster", local.directory]
+    enroll_sites(old_cluster)
+    # A bundle on another machine keeps the verifier that it was copied with.
+    verifier_path = local.directory / "node1" / "admin.verifier"
+    old_verifier = verifier_path.read_bytes()
+    local.stop(["node2"])
+    run_cli("secrets", "rotate", "admin", *option)
+    local.stop()
+    verifier_path.write_bytes(old_verifier)
+    shutil.rmtree(local.directory / "node1" / "data")
+
+    def get_status(name, path):
+        with contextlib.suppress(OSError):
+            return call_node(old_cluster, old_cluster.admin_token, "GET", path, None, name)[0]
+
+    for name, paths in (("node1", ["status", "secrets/node"]), ("node2", ["sites", "report"])):
+        local.start_node(name)
+        await wait_until(lambda name=name: get_status(name, "/metrics") == 200)
+        assert [get_status(name, f"/v1/admin/{path}") for path in paths] == [503, 503]

@@ -90,7 +90,11 @@ def test_tags_stay_text_in_terminals_spreadsheets_and_metrics(local, api):
         output = run_cli("report", "--cluster", local.directory, *options).stdout
         room_types = {row["room_type"] for row in csv.DictReader(io.StringIO(output))}
         assert {"bus", "'=1+1;'@A1 \"x\\n\\x1b[2J\\n"} <= room_types
-    families = text_string_to_metric_families(api.send_request("GET", "/metrics").body.decode())
+    public_text = api.send_request("GET", "/metrics").body.decode()
+    assert "protoblend_summarized_round" in public_text
+    assert not [word for word in ("ap1", "hotel", "_gain") if word in public_text]
+    response = api.send_request("GET", "/metrics", token=api.cluster.admin_token)
+    families = text_string_to_metric_families(response.body.decode())
     values = {(s.name, *sorted(s.labels.values())): s.value for f in families for s in f.samples}
     assert values["protoblend_cohort_gain", "ap1", "bus"] == pytest.approx(0.6)
     assert values["protoblend_cohort_sites", "ap1", "hotel", "hurt"] == 2

@@ -13,7 +13,7 @@ from protoblend.node.state.routes.openapi import OPERATIONS
 from tests.support.api_client import JSON, ApiClient, create_upload_body
 
 # A new route is for admins alone until it is listed here.
-PUBLIC_OPERATIONS = {"get_liveness", "get_readiness", "get_metrics", "get_openapi_document"}
+PUBLIC_OPERATIONS = {"get_liveness", "get_readiness", "get_openapi_document"}
 SITE_OPERATIONS = {"put_upload", "get_receipt", "get_blend"}
 VIEWER_OPERATIONS = {
     *("get_status", "get_settings", "get_versions", "list_sites", "get_explanation"),
@@ -72,6 +72,8 @@ def get_expected_access(name):
     """Return the operation's `token` field, and the valid callers that it admits."""
     if name in PUBLIC_OPERATIONS:
         return "none", VALID_CALLERS
+    if name == "get_metrics":
+        return "optional", {"anonymous", *OPERATORS}
     if name == "get_current_round":
         return "any", VALID_CALLERS
     if name in SITE_OPERATIONS:

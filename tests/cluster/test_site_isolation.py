@@ -55,6 +55,6 @@ def test_every_registered_route_refuses_the_token_of_another_site(api):
             response = api.send_request(method, path.format(**values), token=api.tokens["bus-1"])
             if response.status != 403:
                 open_paths.add(path)
-    assert open_paths == {"/v1/rounds/current", "/healthz", "/readyz", "/metrics", "/openapi.json"}
+    assert open_paths == {"/v1/rounds/current", "/healthz", "/readyz", "/openapi.json"}
     for path in open_paths:
         assert OTHER_SITE.encode() not in api.send_request("GET", path).body

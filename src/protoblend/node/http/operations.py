@@ -23,8 +23,9 @@ class Operation:
     summary: str
     # The type of the body for each successful status, or None if there is no body.
     responses: Mapping[int, object]
-    token: Literal["site", "viewer", "admin", "any", "none"] = "admin"
-    # Whether an admin's token must be valid at the head of the commit log.
+    # With "optional", anyone gets an answer, and an operator gets more.
+    token: Literal["site", "viewer", "admin", "any", "optional", "none"] = "admin"
+    # Whether an operator's token must be valid at the head of the commit log.
     needs_quorum: bool = True
     request: object = None
     query: tuple[str, ...] = ()

@@ -45,7 +45,6 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
         )
     )
     registry.register(RoundCollector(follower, heartbeats, node.clock, node.scheduler))
-    registry.register(OutcomeCollector(follower))
     live_nodes = LiveNodes(node.client, heartbeats.list_live_nodes)
     activity = Activity(
         status, live_nodes, follower, node.clock, node.scheduler, node.store, node.metrics
@@ -60,7 +59,9 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     serve_protocol(node_socket, server, tls.node_server, _NODE_BUFFER_SIZE_BYTES)
 
     api_routes = Router(node.authenticator, follower).create_routes(
-        HealthRoutes(node.get_unready_reason, registry, encode_openapi_document),
+        HealthRoutes(
+            node.get_unready_reason, registry, OutcomeCollector(follower), encode_openapi_document
+        ),
         ClusterRoutes(follower, status, node.upgrader, node.owners, node.reader),
         AccessRoutes(node.bundle, tls, follower, node.issuer, node.checkpointer),
         InventoryRoutes(follower, node.issuer, node.checkpointer, explainer),

@@ -62,10 +62,13 @@ class Authenticator:
         self._path = bundle.data_directory / _OPERATORS_FILE
         try:
             self._operators = msgspec.msgpack.decode(self._path.read_bytes(), type=_KnownOperators)
+            self._saved_operators: _KnownOperators | None = self._operators
         except (OSError, ValueError):
+            self._saved_operators = None
             admin: tuple[str, OperatorRole] = (tokens.ADMIN_NAME, "admin")
             self._operators = _KnownOperators(0, {bundle_secrets.admin_verifier: admin})
-        self._saved_operators = self._operators.by_verifier
+        # The bundle's verifier may be that of a rotated token, until the commit log confirms it.
+        self._has_confirmed_operators = self._saved_operators is not None
 
     def try_authenticate(self, authorization: str, *, is_counted: bool = True) -> Credential | None:
         """Decide from the applied state, or return None if the token may be newer than it.
@@ -92,8 +95,11 @@ class Authenticator:
         try:
             await self._follower.synchronize()
         except UnavailableError:
-            if not is_known:
+            if not self._has_confirmed_operators and (reason := self._get_waiting_reason()):
+                raise UnavailableError(reason) from None
+            if not is_known or not self._has_confirmed_operators:
                 raise
+        self._has_confirmed_operators = True
         credential = self.try_authenticate(authorization, is_counted=not is_known)
         if credential is None:
             raise create_token_error()
@@ -109,10 +115,11 @@ class Authenticator:
             raise create_token_error()
 
     async def save_operators(self) -> None:
-        operators = self._get_operators()
-        if operators.by_verifier != self._saved_operators:
+        """Call this only while the node follows the commit log."""
+        operators, self._has_confirmed_operators = self._get_operators(), True
+        if operators is not self._saved_operators:
             await asyncio.to_thread(write_file, self._path, msgspec.msgpack.encode(operators))
-            self._saved_operators = operators.by_verifier
+            self._saved_operators = operators
 
     def _authenticate_site(self, token: bytes) -> SiteCredential | None:
         try:

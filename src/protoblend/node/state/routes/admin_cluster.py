@@ -59,6 +59,7 @@ class ClusterRoutes:
         "Get this node's view of the cluster",
         {200: NodeStatus},
         token="viewer",
+        needs_quorum=False,
     )
     async def get_status(self, request: web.Request) -> web.Response:
         return context.create_response(request, self._status.read_status())

@@ -81,6 +81,7 @@ class DashboardRoutes:
         "Get nodes, rounds, latencies and the last hour's counts for the whole cluster",
         {200: Overview},
         token="viewer",
+        needs_quorum=False,
     )
     async def get_overview(self, request: web.Request) -> web.Response:
         overview = await self._activity.create_overview()

@@ -3,8 +3,9 @@
 from collections.abc import Callable
 
 from aiohttp import hdrs, web
-from prometheus_client import CollectorRegistry
+from prometheus_client import CollectorRegistry, Metric
 from prometheus_client.exposition import CONTENT_TYPE_PLAIN_0_0_4, generate_latest
+from prometheus_client.registry import Collector
 
 from protoblend.node.http.operations import Operation
 from protoblend.node.state.routes import context
@@ -13,16 +14,34 @@ from protoblend.protocol.messages import (
     JSON_MEDIA_TYPE,
 )
 
+_PUBLIC_OUTCOME_METRICS = (
+    "protoblend_summarized_round",
+    "protoblend_device_faults",
+    "protoblend_fleet_sites",
+)
+
+
+class _PublicOutcomes(Collector):
+    """The report's metrics that hold neither a tag nor a gain."""
+
+    def __init__(self, outcomes: Collector) -> None:
+        self._outcomes = outcomes
+
+    def collect(self) -> list[Metric]:
+        return [item for item in self._outcomes.collect() if item.name in _PUBLIC_OUTCOME_METRICS]
+
 
 class HealthRoutes:
     def __init__(
         self,
         get_unready_reason: Callable[[], str | None],
         registry: CollectorRegistry,
+        outcomes: Collector,
         encode_openapi_document: Callable[[], bytes],
     ) -> None:
         self._get_unready_reason = get_unready_reason
         self._registry = registry
+        self._outcomes = outcomes
         self._encode_openapi_document = encode_openapi_document
 
     @Operation("GET /healthz", "Check that the process runs", {200: dict[str, str]}, token="none")
@@ -43,13 +62,16 @@ class HealthRoutes:
 
     @Operation(
         "GET /metrics",
-        "Get Prometheus metrics",
+        "Get Prometheus metrics; cohorts and gains need an operator's token",
         {200: str},
-        token="none",
+        token="optional",
         media_types=("text/plain",),
     )
     async def get_metrics(self, request: web.Request) -> web.Response:
-        body = generate_latest(self._registry)
+        outcomes = (
+            self._outcomes if context.OPERATOR in request else _PublicOutcomes(self._outcomes)
+        )
+        body = generate_latest(self._registry) + generate_latest(outcomes)
         return web.Response(body=body, headers={hdrs.CONTENT_TYPE: CONTENT_TYPE_PLAIN_0_0_4})
 
     @Operation(

@@ -52,6 +52,7 @@ _SCHEMES_BY_TOKEN = {
     "admin": ["admin_token"],
     "viewer": ["viewer_token", "admin_token"],
     "any": ["site_token", "viewer_token", "admin_token"],
+    "optional": ["viewer_token", "admin_token"],
     "none": [],
 }
 _TAGS_BY_TOKEN = {
@@ -59,6 +60,7 @@ _TAGS_BY_TOKEN = {
     "any": "site",
     "viewer": "admin",
     "admin": "admin",
+    "optional": "health",
     "none": "health",
 }
 _HEADERS: dict[str, Schema] = {
@@ -152,7 +154,8 @@ def _describe_operation(name: str, operation: Operation, schemas: dict[object, S
         "operationId": name,
         "summary": operation.summary,
         "tags": [_TAGS_BY_TOKEN[operation.token]],
-        "security": [{scheme: []} for scheme in _SCHEMES_BY_TOKEN[operation.token]],
+        "security": [{scheme: []} for scheme in _SCHEMES_BY_TOKEN[operation.token]]
+        + ([{}] if operation.token == "optional" else []),
         "parameters": [
             *(_describe_parameter(parameter, "path") for parameter in path_names),
             *(_describe_parameter(parameter, "query") for parameter in operation.query),

@@ -1,5 +1,7 @@
 """Turns declared operations into aiohttp routes that check the caller's token first."""
 
+import contextlib
+
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
@@ -10,7 +12,7 @@ from protoblend.node.state.access.authentication import (
     SiteCredential,
 )
 from protoblend.node.state.routes.context import OPERATOR
-from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.follower import LogFollower
 
 
@@ -30,6 +32,11 @@ class Router:
         async def handle_request(request: web.Request) -> web.StreamResponse:
             if operation.token == "site":
                 await self._authorize_site(request)
+            elif operation.token == "optional":
+                # Without a quorum, the token cannot be checked and the caller is anonymous.
+                with contextlib.suppress(UnavailableError):
+                    if hdrs.AUTHORIZATION in request.headers:
+                        request[OPERATOR] = await self._authorize_operator(request, operation)
             elif operation.token != "none":
                 request[OPERATOR] = await self._authorize_operator(request, operation)
             return await handler(request)
@@ -50,9 +57,7 @@ class Router:
         operator = await self._authenticator.authenticate(authorization)
         if not isinstance(operator, OperatorCredential):
             raise ProblemError(ErrorCode.FORBIDDEN, "this path needs an operator's token")
-        if operation.token == "viewer":
-            return operator
-        if operator.role != "admin":
+        if operation.token != "viewer" and operator.role != "admin":
             raise ProblemError(
                 ErrorCode.FORBIDDEN,
                 f"this path needs an admin; {operator.name} is a {operator.role}",
