@@ -16,7 +16,7 @@ from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, cre
 # By algorithm version. The digest of a released version never changes.
 GOLDEN_DIGESTS = {
     1: "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2",
-    2: "3aa0e644dd53f6737378485492bfcb636123bcdc5213896094b0ac8291797f8b",
+    2: "f77b45d35d2b643758a424a781c0d1e75d8563f7a379ad9a4841331934866e15",
     3: "3aa0e644dd53f6737378485492bfcb636123bcdc5213896094b0ac8291797f8b",
 }
 _COHORT_COUNT = 5
