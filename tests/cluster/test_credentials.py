@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from protoblend.admin.client.saved_registry import load_saved_registry
 from protoblend.config.cluster import TOKEN_VARIABLE, load_cluster
 from tests.support.api_client import MSGPACK, ApiClient
 from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json, wait_until
@@ -59,6 +60,34 @@ def test_operators_have_roles_and_their_changes_are_audited(local, option):
         ("admin", "sites enroll", "a"),
         ("admin", "operators remove", "ana"),
     ]
+
+
+def test_a_removal_names_the_tokens_that_the_admin_may_have(local, option, tmp_path):
+    def run_as(name, *arguments):
+        return run_cli(*arguments, *option, env=os.environ | {TOKEN_VARIABLE: admin_tokens[name]})
+
+    site_ids = [f"shown-{index:03}" for index in range(201)]
+    tokens = run_cli_json("sites", "enroll", *site_ids, *option)
+    admin_tokens = {
+        name: run_cli_json("operators", "add", name, "--role", "admin", *option)["token"]
+        for name in ("cy", "di")
+    }
+    run_as("cy", "sites", "enroll", *site_ids[:200])
+    run_as("cy", "operators", "add", "ed", "--role", "viewer")
+    assert not load_saved_registry(local.directory).operators["cy"].sealed_site_keys
+    run_cli("sites", "rotate", site_ids[0], *option)
+    removal = run_cli_json("operators", "remove", "cy", *option)
+    assert removal == {"removed": "cy", "site_ids": site_ids[1:200], "operators": ["ed"]}
+
+    # A backup gives an admin the site keys, from which every token so far is derived.
+    run_as("di", "backup", tmp_path / "backup.zip")
+    assert set(site_ids) <= set(run_cli("operators", "remove", "di", *option).stdout.split())
+    new_tokens = run_cli_json("sites", "rotate", "--shown-to", "cy", *option)
+    assert list(new_tokens) == site_ids[1:200]
+    assert not set(new_tokens.values()) & set(tokens.values())
+    sites = run_cli_json("sites", "list", "--shown-to", "di", "--prefix", "shown-", *option)
+    assert [site["site_id"] for site in sites] == [site_ids[0], site_ids[200]]
+    assert run_cli("audit", *option).stdout.rstrip().endswith(", ".join(new_tokens))
 
 
 def test_the_inventory_keeps_tags_and_forgets_deleted_sites(local, option, tmp_path):

@@ -1,4 +1,4 @@
-"""An operator's correction takes effect in the next round, and a quiet round erases nothing."""
+"""An operator's correction takes effect at the next close, and a quiet round erases nothing."""
 
 import contextlib
 
@@ -8,6 +8,7 @@ import pytest
 from protoblend import Site, create_encoder
 from protoblend.admin.client.api import AdminClient
 from tests.support.agent_rows import FEATURE_COUNT, draw_features
+from tests.support.cluster import run_cli, run_cli_json
 
 LABELS = np.tile(np.arange(8), 12)
 # One person changes the features of a bus four times as much as those of a classroom.
@@ -26,12 +27,14 @@ class Fleet:
         options |= {"encoder": create_encoder(FEATURE_COUNT), "tags": {"room_type": room_type}}
         return self._stack.enter_context(Site(site_id, token, self._cluster.urls, **options))
 
-    async def open_peers(self, prefix, room_type, slope):
+    async def open_peers(self, prefix, room_type, slope, site_count=6, label_offset=0):
         sites = {}
-        for site_id in map(f"{prefix}-{{}}".format, range(6)):
+        for site_id in map(f"{prefix}-{{}}".format, range(site_count)):
             self._seed += 1
             sites[site_id] = await self.open_site(site_id, room_type)
-            sites[site_id].add_samples(draw_features(LABELS, self._seed, slope=slope), LABELS)
+            sites[site_id].add_samples(
+                draw_features(LABELS, self._seed, slope=slope), LABELS + label_offset
+            )
         return sites
 
     async def run_round(self, site, *groups):
@@ -48,10 +51,10 @@ def compute_bus_error(site):
 
 
 @pytest.fixture
-async def fleet(embedded_cluster, tmp_path):
-    async with AdminClient(embedded_cluster.cluster) as admin:
+async def fleet(three_node_cluster, tmp_path):
+    async with AdminClient(three_node_cluster.cluster) as admin:
         with contextlib.ExitStack() as stack:
-            yield Fleet(embedded_cluster.cluster, admin, stack, tmp_path)
+            yield Fleet(three_node_cluster.cluster, admin, stack, tmp_path)
 
 
 @pytest.mark.parametrize("correction", ["tag", "exclude", "revoke"])
@@ -69,8 +72,6 @@ async def test_correction_replaces_the_earlier_blend(fleet, correction):
         site = await fleet.open_site(site_id, "bus")
     else:
         await fleet.admin.change_sites(classrooms, correction)
-        # A round's exclusions are fixed when it opens.
-        await fleet.admin.close_round()
     # Fewer buses than classrooms, so the newer blend has less support.
     buses = dict(list(buses.items())[:4])
     await fleet.run_round(site, buses, {} if correction == "revoke" else classrooms)
@@ -78,3 +79,23 @@ async def test_correction_replaces_the_earlier_blend(fleet, correction):
     for _ in range(3):
         await fleet.run_round(site)
     assert compute_bus_error(site) < 0.5
+
+
+@pytest.mark.parametrize("action", ["revoke", "exclude", "delete", "rotate"])
+async def test_withdrawn_peers_leave_the_counts_at_the_next_close(fleet, action):
+    option = "--cluster", fleet.admin.cluster.directory
+    correct = await fleet.open_peers(f"{action}-correct", "bus", SLOPES["bus"], site_count=2)
+    wrong = await fleet.open_peers(f"{action}-wrong", "bus", SLOPES["bus"], label_offset=4)
+    online, offline = [await fleet.open_site(f"{action}-{name}", "bus") for name in ("on", "off")]
+    for site in (offline, online):
+        await fleet.run_round(site, correct, wrong)
+        assert compute_bus_error(site) > 2
+    # Three upload before the withdrawal. An excluded site can also upload afterwards.
+    for peer in list(wrong.values())[:3]:
+        peer.send_upload()
+    run_cli("sites", action, *wrong, *option)
+    await fleet.run_round(online, correct, wrong if action == "exclude" else {})
+    assert compute_bus_error(online) < 0.5
+    assert run_cli_json("rounds", "verify", *option)["checked_site_count"] >= 6
+    await fleet.run_round(offline, correct)
+    assert compute_bus_error(offline) < 0.5

@@ -5,7 +5,8 @@ from typing import Annotated, Literal
 import typer
 
 from protoblend.cli.options import ClusterOption, JsonOption, call_cluster, create_group
-from protoblend.cli.output import format_time, print_json, print_line, print_table
+from protoblend.cli.output import format_count, format_time, print_json, print_line, print_table
+from protoblend.protocol.tokens import ADMIN_NAME
 
 app = create_group("Give people and programs their own tokens.")
 
@@ -38,16 +39,37 @@ def list_operators(cluster: ClusterOption, as_json: JsonOption = False) -> None:
         print_json(operators)
         return
     print_table(
-        ["NAME", "ROLE", "TOKEN_ISSUED_AT"],
-        ([item.name, item.role, format_time(item.created_at)] for item in operators),
+        ["NAME", "ROLE", "TOKEN_ISSUED_AT", "ISSUED_BY"],
+        (
+            [item.name, item.role, format_time(item.created_at), item.issued_by]
+            for item in operators
+        ),
     )
 
 
 @app.command("remove")
-def remove_operator(name: NameArgument, cluster: ClusterOption) -> None:
-    """Remove an operator. Its token stops working."""
-    call_cluster(cluster, lambda client: client.remove_operator(name))
+def remove_operator(
+    name: NameArgument, cluster: ClusterOption, as_json: JsonOption = False
+) -> None:
+    """Remove an operator, and name the sites and operators whose tokens it may still have."""
+    from protoblend.admin.provisioning import rotation
+
+    removal = call_cluster(cluster, lambda client: rotation.remove_operator(client, name))
+    if as_json:
+        print_json(removal)
+        return
     print_line(f"Removed {name}.")
+    if removal.site_ids:
+        print_line(
+            f"{name} may still have the tokens of {format_count(len(removal.site_ids), 'site')}:"
+        )
+        print("\n".join(removal.site_ids))
+        print_line(f"Replace them with `protoblend sites rotate --shown-to {name}`.")
+    for other in removal.operators:
+        command = "secrets rotate admin" if other == ADMIN_NAME else f"operators remove {other}"
+        print_line(
+            f"{name} may still have the token of operator {other}: run `protoblend {command}`."
+        )
 
 
 def show_audit_log(cluster: ClusterOption, as_json: JsonOption = False) -> None:

@@ -16,6 +16,7 @@ def rotate_admin_token(cluster: ClusterOption) -> None:
     call_cluster(cluster, rotation.rotate_admin_token)
     print_line(f"{cluster / 'admin.token'} holds the new token, and the old one is refused.")
     print_line("Check `protoblend operators list` for operators that you did not add.")
+    print_line("The old token gave access to every site's token. `protoblend audit` shows its use.")
 
 
 @rotate_app.command("sites")

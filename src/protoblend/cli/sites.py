@@ -26,11 +26,10 @@ FileOption = Annotated[
     Path | None, typer.Option(metavar="SITES.csv", help="A CSV file with a site_id column.")
 ]
 
-# The help text of each action and, if it returns no tokens, its past participle.
-_ACTIONS: "dict[SiteAction, tuple[str, str | None]]" = {
-    "rotate": ("Print new tokens for sites. Their old tokens stop working.", None),
-    "revoke": ("Make sites' tokens stop working. `enroll` gives them new ones.", "revoked"),
-    "exclude": ("From the next round on, make sites nobody's peer.", "excluded"),
+# The help text of each action and its past participle.
+_ACTIONS: "dict[SiteAction, tuple[str, str]]" = {
+    "revoke": ("Withdraw sites' tokens and uploads. `enroll` gives them new tokens.", "revoked"),
+    "exclude": ("From the open round on, make sites nobody's peer.", "excluded"),
     "include": ("From the next round on, undo `exclude`.", "included"),
 }
 
@@ -46,6 +45,9 @@ def list_sites(
     silent: Annotated[
         bool | None, typer.Option(help="It is in neither the open nor the newest closed round.")
     ] = None,
+    shown_to: Annotated[
+        str | None, typer.Option(metavar="OPERATOR", help="That operator may have its token.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """List the enrolled sites that match every given filter."""
@@ -58,6 +60,7 @@ def list_sites(
         revoked=revoked,
         excluded=excluded,
         silent=silent,
+        shown_to=shown_to,
     )
     sites = call_cluster(cluster, lambda client: client.list_sites(site_filter))
     if as_json:
@@ -126,7 +129,34 @@ def delete_sites(
     print_line("Earlier backups and exports keep what they hold.")
 
 
-def _register_action(action: "SiteAction", help_text: str, participle: str | None) -> None:
+@app.command("rotate")
+def rotate_tokens(
+    cluster: ClusterOption,
+    site_ids: SitesArgument = None,
+    file: FileOption = None,
+    shown_to: Annotated[
+        str | None,
+        typer.Option(metavar="OPERATOR", help="Every site whose token that operator may have."),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Print new tokens for sites, and withdraw their old tokens and uploads."""
+    from protoblend.protocol.admin import SiteFilter
+
+    if shown_to is None:
+        all_ids = list(_collect_sites(site_ids, file))
+    elif site_ids or file:
+        raise AdminError("--shown-to selects the sites, so it takes no SITE_ID or --file")
+    else:
+        site_filter = SiteFilter(shown_to=shown_to)
+        sites = call_cluster(cluster, lambda client: client.list_sites(site_filter))
+        if not (all_ids := [site.site_id for site in sites]):
+            raise AdminError(f"no valid site token was shown to operator {shown_to!r}")
+    tokens = call_cluster(cluster, lambda client: client.change_sites(all_ids, "rotate"))
+    _print_tokens(tokens, as_json)
+
+
+def _register_action(action: "SiteAction", help_text: str, participle: str) -> None:
     @app.command(action, help=help_text)
     def change_sites(
         cluster: ClusterOption,
@@ -135,10 +165,8 @@ def _register_action(action: "SiteAction", help_text: str, participle: str | Non
         as_json: JsonOption = False,
     ) -> None:
         all_ids = list(_collect_sites(site_ids, file))
-        tokens = call_cluster(cluster, lambda client: client.change_sites(all_ids, action))
-        if participle is None:
-            _print_tokens(tokens, as_json)
-        elif as_json:
+        call_cluster(cluster, lambda client: client.change_sites(all_ids, action))
+        if as_json:
             print_json({participle: all_ids})
         else:
             print_line(f"{participle.capitalize()} {format_count(len(all_ids), 'site')}.")

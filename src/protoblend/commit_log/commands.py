@@ -5,6 +5,7 @@ round or membership epoch that it applies to, or is deduplicated by its `request
 """
 
 import secrets
+import zlib
 from typing import Annotated, Any, ClassVar
 
 import msgspec
@@ -25,7 +26,7 @@ from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, NEWEST_ALGORITHM_VERSI
 # The newest feature level that this release supports.
 FEATURE_LEVEL = 3
 NEWEST_VERSIONS = Versions(FEATURE_LEVEL, NEWEST_ALGORITHM_VERSION)
-# Level 1 has no field for a pinned algorithm version, but its state retains request identifiers.
+# A `ChangeSettings` pins or unpins the algorithm version by the prefix of its `request_id`.
 PIN_REQUEST_PREFIX = b"pin-algorithm:"
 UNPIN_REQUEST_PREFIX = b"unpin-algorithm:"
 
@@ -40,9 +41,21 @@ class _Command(msgspec.Struct, frozen=True, kw_only=True):
     request_id: bytes = msgspec.field(default_factory=create_request_id)
 
 
+class AuditRecord(AuditEntry, frozen=True, omit_defaults=True):
+    """An audit entry as it is stored."""
+
+    # Level 3: a long `detail` in zlib format, in place of that field.
+    compressed_detail: bytes = b""
+
+    def decode_entry(self) -> AuditEntry:
+        data = self.compressed_detail
+        detail = zlib.decompress(data).decode() if data else self.detail
+        return AuditEntry(self.time, self.operator, self.action, detail)
+
+
 class _AdminCommand(_Command, frozen=True, kw_only=True):
     # From level 2 on, it enters the audit log if the command takes effect.
-    audit: AuditEntry | None = None
+    audit: AuditRecord | None = None
 
 
 class TokenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -59,6 +72,8 @@ class Operator(msgspec.Struct, frozen=True):
     public_key: bytes
     # For an admin: every site key, encrypted to `public_key`.
     sealed_site_keys: bytes = b""
+    # Level 3: the operator who chose or was shown this operator's token.
+    issued_by: str | None = None
 
 
 Sequence = Annotated[int, msgspec.Meta(ge=0, le=MAX_INTEGER)]
@@ -169,6 +184,8 @@ class IssueTokens(_RegistryCommand, frozen=True, tag="issue/1"):
     key_index: int
     tokens: list[TokenRecord]
     cohorts: dict[str, Cohort]
+    # Level 3: the sites whose tokens, new or not, are shown to the operator in `audit`.
+    shown_site_ids: list[str] = []
 
 
 class ImportTokens(_RegistryCommand, frozen=True, tag="import/1"):
@@ -197,6 +214,13 @@ class RecordAudit(_RegistryCommand, frozen=True, tag="audit/1"):
     """Record a change that an operator made outside the log."""
 
 
+class RecordKeyDisclosure(_RegistryCommand, frozen=True, tag="disclosure/1"):
+    """The operator gets a snapshot, from which its token derives every site's token."""
+
+    feature_level: ClassVar[int] = 3
+    operator_name: str
+
+
 # Deduplicated by `request_id`.
 AdminChange = (
     ChangeSites
@@ -207,6 +231,7 @@ AdminChange = (
     | ChangeOperators
     | RemoveWorker
     | RecordAudit
+    | RecordKeyDisclosure
 )
 Command = (
     CommitUploads

@@ -39,5 +39,7 @@ def create_initial_state(
         state.min_token_generation = first_round
         state.checkpoint_digests = {}
         state.raise_versions(NEWEST_VERSIONS)
+        # The snapshot knows neither the later withdrawals nor the sites behind later blends.
+        state.first_valid_round = first_round
     state.start_round(first_round, now, now + state.settings.round_interval_seconds)
     return state

@@ -3,17 +3,20 @@
 It holds no secret in the clear. See journal/credentials.md.
 """
 
+import functools
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from protoblend.commit_log import commands
-from protoblend.commit_log.commands import Operator
-from protoblend.protocol.admin import AuditEntry, Cohort
+from protoblend.commit_log.commands import AuditRecord, Operator
+from protoblend.protocol.admin import Cohort
 from protoblend.protocol.tokens import ADMIN_NAME
 
 MAX_AUDIT_ENTRY_COUNT = 20_000
+MAX_COMPRESSED_AUDIT_BYTES = 32 << 20
 MAX_OPERATOR_COUNT = 1000
 
 
@@ -35,6 +38,8 @@ class SiteRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # The site key that the token is derived from.
     key_index: int = 0
     cohort_index: int = 0
+    # Level 3: the operators that were shown this token.
+    recipient_set_index: int = 0
 
     @property
     def needs_import(self) -> bool:
@@ -56,13 +61,30 @@ class Registry(msgspec.Struct, kw_only=True):
     operators: dict[str, Operator] = {}
     operators_revision: int = 0
     site_key_count: int = 0
-    audit_log: list[AuditEntry] = []
+    audit_log: list[AuditRecord] = []
+    # Level 3. The distinct sets of operators that were shown a token, without `admin`.
+    recipient_sets: list[tuple[str, ...]] = msgspec.field(default_factory=lambda: [()])
+    # By operator, also a removed one: how many of the site keys it may have.
+    disclosed_key_counts: dict[str, int] = {}
 
     def get_cohort(self, site_id: str) -> Cohort:
         return self.cohorts[self.sites.get(site_id, _UNKNOWN_SITE).cohort_index]
 
     def has_token(self, site_id: str) -> bool:
         return not self.sites.get(site_id, _UNKNOWN_SITE).revoked
+
+    def is_shared(self, site_id: str) -> bool:
+        """Return whether the site's next upload could enter other sites' blends."""
+        return self.has_token(site_id) and site_id not in self.excluded_sites
+
+    def is_token_known_to(self, site_id: str, operator_name: str) -> bool:
+        """Return whether the operator was shown the site's valid token, or its site key."""
+        site = self.sites.get(site_id, _UNKNOWN_SITE)
+        return not site.revoked and (
+            operator_name == ADMIN_NAME
+            or operator_name in self.recipient_sets[site.recipient_set_index]
+            or site.key_index < self.disclosed_key_counts.get(operator_name, 0)
+        )
 
     def is_token_current(self, site_id: str, generation: int) -> bool:
         site = self.sites.get(site_id, _UNKNOWN_SITE)
@@ -83,10 +105,14 @@ class Registry(msgspec.Struct, kw_only=True):
         for name in Registry.__struct_fields__:
             setattr(self, name, getattr(other, name))
 
-    def _append_audit_entry(self, entry: AuditEntry) -> None:
+    def _append_audit_entry(self, entry: AuditRecord) -> None:
         self.revision += 1
         self.audit_log.append(entry)
         del self.audit_log[:-MAX_AUDIT_ENTRY_COUNT]
+        if entry.compressed_detail:
+            size_bytes = sum(len(item.compressed_detail) for item in self.audit_log)
+            while size_bytes > MAX_COMPRESSED_AUDIT_BYTES:
+                size_bytes -= len(self.audit_log.pop(0).compressed_detail)
 
     def refuse_unknown_sites(self, site_ids: list[str]) -> Refusal | None:
         unknown_id = next((site_id for site_id in site_ids if site_id not in self.sites), None)
@@ -127,7 +153,25 @@ class Registry(msgspec.Struct, kw_only=True):
                 if index == len(self.cohorts):
                     self.cohorts.append(cohort)
                 self.sites[site_id] = replace(site, cohort_index=index)
+        if command.audit is not None:
+            self._add_recipient(command.audit.operator, command.shown_site_ids)
         return None
+
+    def _add_recipient(self, operator_name: str, site_ids: list[str]) -> None:
+        @functools.cache
+        def extend_set(index: int) -> int:
+            names = tuple(sorted({*self.recipient_sets[index], operator_name}))
+            if names not in self.recipient_sets:
+                self.recipient_sets.append(names)
+            return self.recipient_sets.index(names)
+
+        for site_id in filter(self.has_token, site_ids):
+            site = self.sites[site_id]
+            index = extend_set(site.recipient_set_index)
+            self.sites[site_id] = replace(site, recipient_set_index=index)
+
+    def _disclose_site_keys(self, operator_names: Iterable[str]) -> None:
+        self.disclosed_key_counts |= dict.fromkeys(operator_names, self.site_key_count)
 
     def _import_tokens(self, command: commands.ImportTokens) -> None:
         for token in command.tokens:

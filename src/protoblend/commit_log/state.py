@@ -6,6 +6,7 @@ conflicts, limits, closes, retention and membership.
 
 import itertools
 import math
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
@@ -15,7 +16,7 @@ from protoblend.commit_log.outcomes import OutcomeHistory
 from protoblend.commit_log.receipts import RoundReceipts, UploadOutcome
 from protoblend.commit_log.registry import CONCURRENT_CHANGE, Refusal, Registry
 from protoblend.commit_log.voters import Membership
-from protoblend.protocol.admin import AuditEntry, Versions
+from protoblend.protocol.admin import Versions
 from protoblend.protocol.rounds import RoundRecord, RoundSettings, Strategy
 
 MIN_VOTER_COUNT = 2
@@ -58,6 +59,8 @@ class ClusterState(Registry, kw_only=True):
     # Level 2.
     has_algorithm_pin: bool = False
     outcomes: OutcomeHistory = msgspec.field(default_factory=OutcomeHistory)
+    # Level 3: the blends of earlier rounds may contain a site that has been withdrawn.
+    first_valid_round: int = 0
 
     @property
     def round(self) -> int:
@@ -68,12 +71,11 @@ class ClusterState(Registry, kw_only=True):
     def newest_closed_round(self) -> int | None:
         return next(reversed(self.closed_rounds), None)
 
-    @property
-    def is_algorithm_pinned(self) -> bool:
-        if self.feature_level > 1:
-            return self.has_algorithm_pin
-        pins = (_parse_pin(request_id) for request_id in reversed(self.admin_request_ids))
-        return next((pin for pin in pins if pin is not None), False)
+    def is_token_known_to(self, site_id: str, operator_name: str) -> bool:
+        # Below level 3, nothing records who was shown a token.
+        if self.feature_level < 3:
+            return self.has_token(site_id)
+        return super().is_token_known_to(site_id, operator_name)
 
     def get_unsealed_receipts(self, round_number: int) -> RoundReceipts | None:
         if round_number == self.round:
@@ -110,7 +112,11 @@ class ClusterState(Registry, kw_only=True):
         return None
 
     def raise_versions(self, versions: Versions) -> None:
-        self.has_algorithm_pin = self.is_algorithm_pinned
+        if self.feature_level == 1:
+            pins = (_parse_pin(request_id) for request_id in reversed(self.admin_request_ids))
+            self.has_algorithm_pin = next((pin for pin in pins if pin is not None), False)
+        if self.feature_level < 3 <= versions.feature_level:
+            self._upgrade_registry()
         if versions.feature_level > self.feature_level:
             self.feature_level = 2 if versions.feature_level == 2 else 3
         if (
@@ -121,7 +127,20 @@ class ClusterState(Registry, kw_only=True):
                 self.settings, algorithm_version=versions.algorithm_version
             )
 
+    def _upgrade_registry(self) -> None:
+        """Assume the worst case for the disclosures and withdrawals that level 2 did not record."""
+        admin_names = [name for name, item in self.operators.items() if item.role == "admin"]
+        self._disclose_site_keys([*admin_names, *(entry.operator for entry in self.audit_log)])
+        if (
+            self.excluded_sites
+            or self.min_token_generation > 1
+            or any(site.revoked or site.token_generation > 1 for site in self.sites.values())
+        ):
+            self.first_valid_round = self.round
+
     def start_round(self, round_number: int, now: float, closes_at: float) -> None:
+        # The `settings_digest` of algorithm version 2 is a hash of every excluded site.
+        excluded_sites = self.excluded_sites if self.settings.algorithm_version < 3 else ()
         self.open_round = RoundReceipts(
             RoundRecord(
                 round=round_number,
@@ -130,7 +149,7 @@ class ClusterState(Registry, kw_only=True):
                 strategy=self.settings.strategy,
                 parameters=self.settings.parameters,
                 algorithm_version=self.settings.algorithm_version,
-                excluded_sites=tuple(sorted(self.excluded_sites)),
+                excluded_sites=tuple(sorted(excluded_sites)),
             )
         )
 
@@ -146,6 +165,8 @@ class ClusterState(Registry, kw_only=True):
         ]
 
     def _close_round(self, command: commands.CloseRound) -> None:
+        if self.feature_level >= 3:
+            self._record_withdrawals()
         receipts, record = self.open_round, self.open_round.record
         self.unsealed_rounds[record.round] = receipts
         self.closed_rounds[record.round] = ClosedRound(
@@ -198,23 +219,31 @@ class ClusterState(Registry, kw_only=True):
             case commands.ChangeSites(action="enroll" | "rotate") if self.feature_level > 1:
                 return CONCURRENT_CHANGE
             case commands.ChangeSites():
-                return self._change_sites(command)
+                return self._apply_site_change(command)
             case commands.IssueTokens():
-                return self._issue_tokens(command)
+                rotated_ids = [t.site_id for t in command.tokens if self.is_shared(t.site_id)]
+                if refusal := self._issue_tokens(command):
+                    return refusal
+                self._withdraw_sites(rotated_ids)
+            case commands.RecordKeyDisclosure():
+                self._disclose_site_keys([command.operator_name])
             case commands.ImportTokens():
                 self._import_tokens(command)
             case commands.DeleteSites():
                 if refusal := self.refuse_unknown_sites(command.site_ids):
                     return refusal
+                self._withdraw_sites(list(filter(self.is_shared, command.site_ids)))
+                self._exclude_from_open_round(command.site_ids)
                 self._delete_sites(command.site_ids)
-                self._withdraw_from_rounds(command.site_ids)
+                for site_id in command.site_ids:
+                    self.latest_rounds.pop(site_id, None)
             case commands.ChangeOperators():
                 return self._change_operators(command)
             case commands.RemoveWorker():
                 return self._remove_worker(command.name)
         return None
 
-    def _audit_change(self, entry: AuditEntry | None) -> None:
+    def _audit_change(self, entry: commands.AuditRecord | None) -> None:
         if self.feature_level > 1 and entry is not None:
             self._append_audit_entry(entry)
 
@@ -223,19 +252,52 @@ class ClusterState(Registry, kw_only=True):
             self.settings = merge_settings(self.settings, command.changes)
         except msgspec.ValidationError as error:
             return Refusal(str(error))
-        if self.feature_level > 1 and (pin := _parse_pin(command.request_id)) is not None:
+        if (pin := _parse_pin(command.request_id)) is not None:
             self.has_algorithm_pin = pin
         return None
 
-    def _withdraw_from_rounds(self, site_ids: list[str]) -> None:
+    def _apply_site_change(self, command: commands.ChangeSites) -> Refusal | None:
+        shared_ids = list(filter(self.is_shared, command.site_ids))
+        excluded_ids = self.excluded_sites.intersection(command.site_ids)
+        if refusal := self._change_sites(command):
+            return refusal
+        if command.action in ("revoke", "exclude"):
+            self._withdraw_sites(shared_ids)
+        elif command.action == "include" and self.feature_level >= 3:
+            # An upload in the open round may predate the site's repair.
+            self._exclude_from_open_round(excluded_ids)
+        return None
+
+    def _withdraw_sites(self, site_ids: list[str]) -> None:
+        """Keep the sites' uploads so far out of later blends, and void the blends that hold one.
+
+        See journal/withdrawals.md.
+        """
+        if self.feature_level < 3:
+            return
+        self._exclude_from_open_round(filter(self.open_round.get_site_receipts, site_ids))
+        latest_rounds = (self.latest_rounds.get(site_id, -1) for site_id in site_ids)
+        if max(latest_rounds, default=-1) >= self.first_valid_round:
+            self.first_valid_round = self.round
+
+    def _exclude_from_open_round(self, site_ids: Iterable[str]) -> None:
         """An acknowledged upload stays in the open round, but no other blend will contain it."""
-        for site_id in site_ids:
-            self.latest_rounds.pop(site_id, None)
         record = self.open_round.record
-        excluded_sites = tuple(
-            sorted([*record.excluded_sites, *set(site_ids).difference(record.excluded_sites)])
+        if new_ids := set(site_ids).difference(record.excluded_sites):
+            excluded_sites = tuple(sorted([*record.excluded_sites, *new_ids]))
+            self.open_round.record = msgspec.structs.replace(record, excluded_sites=excluded_sites)
+
+    def _record_withdrawals(self) -> None:
+        """Complete the open round's record, which alone decides who is a peer in that round."""
+        record, site_ids = self.open_round.record, self.open_round.site_ids
+        excluded_ids = self.excluded_sites.union(record.excluded_sites)
+        if record.algorithm_version >= 3:
+            excluded_ids = {site_id for site_id in excluded_ids if site_id in site_ids}
+        self.open_round.record = msgspec.structs.replace(
+            record,
+            excluded_sites=tuple(sorted(excluded_ids)),
+            first_valid_round=self.first_valid_round or msgspec.UNSET,
         )
-        self.open_round.record = msgspec.structs.replace(record, excluded_sites=excluded_sites)
 
     def _remove_worker(self, name: str) -> Refusal | None:
         if name in self.membership.all_voters:

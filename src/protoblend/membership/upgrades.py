@@ -40,7 +40,7 @@ class Upgrader:
         names |= state.membership.all_voters.keys()
         return ClusterVersions(
             current=Versions(state.feature_level, state.settings.algorithm_version),
-            is_algorithm_pinned=state.is_algorithm_pinned,
+            is_algorithm_pinned=state.has_algorithm_pin,
             nodes={
                 name: heartbeats[name].versions if name in heartbeats else None
                 for name in sorted(names)
@@ -68,5 +68,5 @@ class Upgrader:
         state = self._follower.state
         return versions.feature_level > state.feature_level or (
             versions.algorithm_version > state.settings.algorithm_version
-            and not state.is_algorithm_pinned
+            and not state.has_algorithm_pin
         )

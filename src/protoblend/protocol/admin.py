@@ -117,6 +117,8 @@ class SiteFilter(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True,
     excluded: bool | None = None
     # In neither the open round nor the newest closed one.
     silent: bool | None = None
+    # An operator, also a removed one, who was shown the site's valid token or can derive it.
+    shown_to: str | None = None
 
 
 class SiteDeletion(msgspec.Struct):
@@ -152,6 +154,8 @@ class OperatorSummary(msgspec.Struct):
     role: OperatorRole
     # When its token was issued, in Unix seconds.
     created_at: float | None = None
+    # The operator who issued that token, and so may know it.
+    issued_by: str | None = None
 
 
 class KeyPair(msgspec.Struct, forbid_unknown_fields=True):

@@ -5,7 +5,7 @@ import pytest
 from protoblend.commit_log import commands, registry
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.registry import CONCURRENT_CHANGE, Refusal
-from protoblend.protocol.admin import AuditEntry, Cohort, Versions
+from protoblend.protocol.admin import Cohort, Versions
 from tests.unit.commit_log.test_state import (
     create_close,
     create_commit,
@@ -24,7 +24,7 @@ def create_operator_change(previous_revision=0, site_key_count=1, **operators):
 
 
 def create_revocation(site_id, operator_name="ana"):
-    entry = AuditEntry(0.0, operator_name, "sites revoke", site_id)
+    entry = commands.AuditRecord(0.0, operator_name, "sites revoke", site_id)
     return commands.ChangeSites(action="revoke", site_ids=[site_id], audit=entry)
 
 
@@ -45,7 +45,7 @@ def test_operator_change_against_removal():
     assert list(state.operators) == ["admin"]
 
 
-def test_level_1_ignores_what_its_nodes_cannot_store():
+def test_a_log_of_level_1_replays_without_audit_entries():
     state = create_level_1_state()
     state.apply(commands.ChangeSites(action="enroll", site_ids=["s"]))
     state.apply(create_revocation("s"))
@@ -100,3 +100,21 @@ def test_the_audit_log_has_each_effective_change_once_up_to_its_limit(monkeypatc
         for command in (revocation, revocation, create_revocation("unknown")):
             state.apply(command)
     assert [entry.operator for entry in state.audit_log] == list("abc")[-limit:]
+
+
+def test_compressed_audit_entries_have_a_size_limit(monkeypatch):
+    monkeypatch.setattr(registry, "MAX_COMPRESSED_AUDIT_BYTES", 25)
+    state = create_state()
+    for name in "abc":
+        state.apply(commands.RecordAudit(audit=commands.AuditRecord(0.0, name, "", "", bytes(10))))
+    assert [entry.operator for entry in state.audit_log] == ["b", "c"]
+
+
+def test_an_admin_of_level_2_is_assumed_to_know_the_tokens_of_its_site_keys():
+    state = create_state()
+    state.feature_level = 2
+    state.apply(create_operator_change(admin=ADMIN, ana=ADMIN))
+    state.sites = {"old": registry.SiteRecord(1), "new": registry.SiteRecord(1, key_index=1)}
+    state.apply(commands.RaiseVersions(epoch=0, versions=Versions(3)))
+    assert [state.is_token_known_to(site_id, "ana") for site_id in state.sites] == [True, False]
+    assert not state.is_token_known_to("old", "bo")

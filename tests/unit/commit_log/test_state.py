@@ -123,15 +123,12 @@ def test_longer_retention_does_not_revive_expired_uploads():
     assert state.oldest_upload_round == 3
 
 
-def test_settings_and_exclusions_apply_from_the_next_round():
+def test_settings_apply_from_the_next_round():
     state = create_state()
-    state.apply(create_enrollment("s"))
-    state.apply(commands.ChangeSites(action="exclude", site_ids=["s"]))
     state.apply(commands.ChangeSettings(changes={"strategy": "fedapa"}))
     state.apply(create_close(1))
     closed, opened = state.unsealed_rounds[1].record, state.open_round.record
-    assert (closed.strategy, closed.excluded_sites) == ("peer", ())
-    assert (opened.strategy, opened.excluded_sites) == ("fedapa", ("s",))
+    assert (closed.strategy, opened.strategy) == ("peer", "fedapa")
 
 
 @pytest.mark.parametrize(

@@ -27,7 +27,7 @@ def create_pin(prefix=commands.PIN_REQUEST_PREFIX):
 def test_a_new_cluster_starts_at_the_newest_versions():
     state = create_state()
     assert Versions(state.feature_level, state.settings.algorithm_version) == NEWEST_VERSIONS
-    assert not state.is_algorithm_pinned
+    assert not state.has_algorithm_pin
     assert msgspec.msgpack.decode(encode_state(state))["format_version"] == commands.FEATURE_LEVEL
 
 
@@ -44,7 +44,6 @@ def test_versions_rise_from_the_next_round_and_never_fall():
 def test_a_pin_made_at_level_1_holds_until_it_is_released():
     state = create_level_1_state()
     state.apply(create_pin())
-    assert not state.has_algorithm_pin
     state.apply(commands.RaiseVersions(epoch=0, versions=Versions(2, 7)))
     assert (state.feature_level, state.settings.algorithm_version) == (2, 1)
     state.apply(create_pin(commands.UNPIN_REQUEST_PREFIX))

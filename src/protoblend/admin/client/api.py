@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Iterable, Iterator, Mapping
-from typing import TYPE_CHECKING, Self, TypeVar
+from typing import TYPE_CHECKING, Literal, Self, TypeVar
 from urllib.parse import urlencode
 
 import msgspec
@@ -135,7 +135,7 @@ class AdminClient:
         tokens: dict[str, str] = {}
         for batch in _split_site_ids(site_ids):
             tokens |= await change_batch(batch)
-        if action in ("revoke", "rotate"):
+        if action in ("revoke", "rotate", "exclude"):
             await self.save_registry()
         return tokens
 
@@ -190,9 +190,8 @@ class AdminClient:
         A failure is only logged, because the caller must still deliver the tokens of its change.
         """
         try:
-            await asyncio.to_thread(
-                save_registry, self.cluster.directory, await self.get_snapshot()
-            )
+            snapshot = await self.get_snapshot(site_keys="admin")
+            await asyncio.to_thread(save_registry, self.cluster.directory, snapshot)
         except (ProblemError, OSError) as error:
             logger.warning("The change is made, but %s is out of date: %s", REGISTRY_FILE, error)
 
@@ -262,9 +261,9 @@ class AdminClient:
             digests |= msgspec.json.decode(body, type=dict[str, str])
         return digests
 
-    async def get_snapshot(self) -> bytes:
+    async def get_snapshot(self, site_keys: Literal["all", "admin"] = "all") -> bytes:
         """Return the sites, settings and list of retained rounds, in an opaque format."""
-        return await self._transport.request("GET", "/v1/admin/snapshot")
+        return await self._transport.request("GET", f"/v1/admin/snapshot?site_keys={site_keys}")
 
     async def get_upload_records(self, round_number: int, digests: list[bytes]) -> list[bytes]:
         """Return canonical uploads by digest, including superseded ones, but not lost ones."""

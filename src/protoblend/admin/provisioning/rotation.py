@@ -1,15 +1,25 @@
-"""Replaces the admin token and the site key of a running cluster."""
+"""Replaces the admin token and the site key of a running cluster, and removes operators."""
 
 import dataclasses
+
+import msgspec
 
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.provisioning.bundles import delete_bundle_secrets
 from protoblend.config.cluster import DEFAULT_FILES, read_token
+from protoblend.protocol.admin import SiteFilter
 from protoblend.protocol.errors import ErrorCode, ProblemError
-from protoblend.protocol.tokens import create_operator_token
+from protoblend.protocol.tokens import ADMIN_NAME, create_operator_token
 from protoblend.runtime.files import write_file
 
 _NEXT_TOKEN_FILE = f"{DEFAULT_FILES.admin_token}.next"
+
+
+class OperatorRemoval(msgspec.Struct):
+    removed: str
+    # Those whose valid tokens the removed operator may still have.
+    site_ids: list[str] = []
+    operators: list[str] = []
 
 
 async def rotate_admin_token(client: AdminClient) -> None:
@@ -36,3 +46,37 @@ async def rotate_admin_token(client: AdminClient) -> None:
 async def rotate_site_key(client: AdminClient) -> None:
     await client.rotate_site_key()
     delete_bundle_secrets(client.cluster)
+
+
+async def remove_operator(client: AdminClient, name: str) -> OperatorRemoval:
+    """An admin who removes itself cannot ask afterwards, so the tokens are also listed before."""
+    is_admin = any(
+        (item.name, item.role) == (name, "admin") for item in await client.list_operators()
+    )
+    removal = await _find_known_tokens(client, name) if is_admin else OperatorRemoval(name)
+    await client.remove_operator(name)
+    try:
+        return await _find_known_tokens(client, name) if is_admin else removal
+    except ProblemError as error:
+        if error.code != ErrorCode.UNAUTHORIZED:
+            raise
+        return removal
+
+
+async def _find_known_tokens(client: AdminClient, name: str) -> OperatorRemoval:
+    """Before feature level 3, only the audit log records who issued an operator's token."""
+    has_record = (await client.get_versions()).current.feature_level >= 3
+    sites = await client.list_sites(
+        SiteFilter(shown_to=name) if has_record else SiteFilter(revoked=False)
+    )
+    issuers = {
+        entry.detail.partition(" ")[0] or ADMIN_NAME: entry.operator
+        for entry in await client.list_audit_entries()
+        if entry.action in ("operators add", "secrets rotate admin")
+    }
+    operators = await client.list_operators()
+    return OperatorRemoval(
+        name,
+        [site.site_id for site in sites],
+        [item.name for item in operators if (item.issued_by or issuers.get(item.name)) == name],
+    )

@@ -6,15 +6,17 @@ import secrets
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from protoblend.commit_log import commands
-from protoblend.commit_log.commands import Operator, TokenRecord
+from protoblend.commit_log.commands import AuditRecord, Operator, TokenRecord
 from protoblend.commit_log.registry import CONCURRENT_CHANGE, Refusal
 from protoblend.commit_log.state import ClusterState
 from protoblend.node.state.access import sealing
 from protoblend.node.state.access.authentication import Authenticator, OperatorCredential
 from protoblend.node.state.access.bundle_secrets import BundleSecrets
 from protoblend.protocol import tokens
-from protoblend.protocol.admin import AuditEntry, OperatorRole, SiteChange
+from protoblend.protocol.admin import OperatorRole, SiteChange
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST
 from protoblend.replication.follower import LogFollower
@@ -35,7 +37,7 @@ class Issuer:
         self._has_secrets = bool(bundle_secrets.site_key or bundle_secrets.list_secret_paths())
 
     async def issue_site_tokens(
-        self, caller: OperatorCredential, change: SiteChange, audit: AuditEntry
+        self, caller: OperatorCredential, change: SiteChange, audit: AuditRecord
     ) -> dict[str, str]:
         """Enroll or rotate sites, and return the current token of each that has one."""
         site_ids = list(dict.fromkeys(change.site_ids))
@@ -49,13 +51,23 @@ class Issuer:
                 for site_id in site_ids
                 if change.action == "rotate" or not state.has_token(site_id)
             ]
+            is_recorded = state.feature_level >= 3 and caller.name != tokens.ADMIN_NAME
             return commands.IssueTokens(
-                key_index=len(keys) - 1, tokens=records, cohorts=change.cohorts, audit=audit
+                key_index=len(keys) - 1,
+                tokens=records,
+                cohorts=change.cohorts,
+                shown_site_ids=site_ids if is_recorded else [],
+                audit=audit,
             )
 
         await self._commit_change(caller, prepare_command)
         state, keys = self._follower.state, self._get_site_keys(caller)
-        sites = {site_id: state.sites[site_id] for site_id in filter(state.has_token, site_ids)}
+        # A token that another operator has issued meanwhile is not recorded as shown to `caller`.
+        sites = {
+            site_id: state.sites[site_id]
+            for site_id in site_ids
+            if state.is_token_known_to(site_id, caller.name)
+        }
         return {
             site_id: tokens.create_site_token(
                 keys[site.key_index], site_id, site.token_generation
@@ -69,12 +81,14 @@ class Issuer:
         name: str,
         role: OperatorRole,
         token: str,
-        audit: AuditEntry,
+        audit: AuditRecord,
         *,
         is_new: bool,
     ) -> None:
         """Add the operator `name`, or replace its token. A repeated request changes nothing."""
         operator = sealing.create_operator(token.encode(), role, audit.time)
+        if self._follower.state.feature_level >= 3:
+            operator = replace(operator, issued_by=caller.name)
 
         def change_operators(operators: dict[str, Operator], _: list[bytes]) -> None:
             for other_name, other in operators.items():
@@ -87,7 +101,7 @@ class Issuer:
         await self._change_operators(caller, change_operators, audit)
 
     async def remove_operator(
-        self, caller: OperatorCredential, name: str, audit: AuditEntry
+        self, caller: OperatorCredential, name: str, audit: AuditRecord
     ) -> None:
         def change_operators(operators: dict[str, Operator], _: list[bytes]) -> None:
             if operators.pop(name, None) is None:
@@ -95,7 +109,7 @@ class Issuer:
 
         await self._change_operators(caller, change_operators, audit)
 
-    async def rotate_site_key(self, caller: OperatorCredential, audit: AuditEntry) -> None:
+    async def rotate_site_key(self, caller: OperatorCredential, audit: AuditRecord) -> None:
         """Derive later tokens from a new key. Earlier tokens stay valid."""
         await self._change_operators(caller, lambda _, keys: keys.append(_create_site_key()), audit)
 
@@ -128,7 +142,7 @@ class Issuer:
         self,
         caller: OperatorCredential,
         change: Callable[[dict[str, Operator], list[bytes]], None],
-        audit: AuditEntry,
+        audit: AuditRecord,
     ) -> None:
         """`change` edits copies of the operators and of the site keys."""
         # After a rotation the caller deletes level 1's secrets, so the import must be complete.
@@ -138,6 +152,9 @@ class Issuer:
         def prepare_command(state: ClusterState) -> commands.Command:
             operators, keys = dict(state.operators), self._get_site_keys(caller)
             change(operators, keys)
+            # A former admin token may have unsealed the present keys, so later tokens need another.
+            if _get_admin_verifiers(state.operators) - _get_admin_verifiers(operators):
+                keys.append(_create_site_key())
             return _create_operator_change(state, operators, keys, audit)
 
         await self._commit_change(caller, prepare_command)
@@ -173,12 +190,23 @@ class Issuer:
 
     def _get_site_keys(self, caller: OperatorCredential) -> list[bytes]:
         self._authenticator.require_current(caller)
-        return sealing.unseal_site_keys(self._follower.state.operators[caller.name], caller.token)
+        operator = self._follower.state.operators[caller.name]
+        if not operator.sealed_site_keys:
+            raise ProblemError(
+                ErrorCode.CHANGE_REFUSED,
+                f"operator {caller.name!r} was restored without the site keys; run `protoblend "
+                "secrets rotate sites` with admin.token",
+            )
+        return sealing.unseal_site_keys(operator, caller.token)
 
     def _get_level_1_key(self) -> bytes:
         if self._secrets.site_key is None:
             raise UnavailableError("this node's bundle lacks token.secret, which the cluster needs")
         return self._secrets.site_key
+
+
+def _get_admin_verifiers(operators: dict[str, Operator]) -> set[bytes]:
+    return {operator.verifier for operator in operators.values() if operator.role == "admin"}
 
 
 def _create_site_key() -> bytes:
@@ -191,7 +219,10 @@ def _create_token_record(key: bytes, site_id: str, generation: int) -> TokenReco
 
 
 def _create_operator_change(
-    state: ClusterState, operators: dict[str, Operator], keys: list[bytes], audit: AuditEntry | None
+    state: ClusterState,
+    operators: dict[str, Operator],
+    keys: list[bytes],
+    audit: AuditRecord | None,
 ) -> commands.ChangeOperators:
     return commands.ChangeOperators(
         previous_revision=state.operators_revision,

@@ -6,10 +6,9 @@ failover stands between a deadline and its close.
 
 import time
 
-from protoblend.commit_log.commands import CloseRound
+from protoblend.commit_log.commands import AuditRecord, CloseRound
 from protoblend.commit_log.state import ClusterState
 from protoblend.membership.heartbeats import FailureDetector
-from protoblend.protocol.admin import AuditEntry
 from protoblend.protocol.messages import CurrentRound
 from protoblend.replication.follower import LogFollower
 
@@ -73,7 +72,7 @@ class RoundClock:
             await self.close_round(self._follower.state.round, is_scheduled=True)
 
     async def close_round(
-        self, round_number: int, *, is_scheduled: bool, audit: AuditEntry | None = None
+        self, round_number: int, *, is_scheduled: bool, audit: AuditRecord | None = None
     ) -> None:
         now = self._heartbeats.get_cluster_time()
         if is_scheduled:

@@ -27,10 +27,12 @@ from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.tokens import ADMIN_NAME, create_operator_token
 from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
+from protoblend.runtime.tasks import iterate_batches
 from protoblend.storage.key_pairs import install_keys
 
 # By then the supervisor has seen a new generation, and the node is unready until etcd enforces it.
 _SUPERVISION_DELAY_SECONDS = 0.2
+_AUDIT_BATCH_SIZE = 16
 
 
 class AccessRoutes:
@@ -51,7 +53,7 @@ class AccessRoutes:
     @Operation("GET /v1/admin/operators", "List the operators", {200: list[OperatorSummary]})
     async def list_operators(self, request: web.Request) -> web.Response:
         summaries = [
-            OperatorSummary(name, operator.role, operator.created_at)
+            OperatorSummary(name, operator.role, operator.created_at, operator.issued_by)
             for name, operator in sorted(self._follower.state.operators.items())
         ]
         return context.create_response(request, summaries or [OperatorSummary(ADMIN_NAME, "admin")])
@@ -157,5 +159,7 @@ class AccessRoutes:
         return web.Response(status=204)
 
     @Operation("GET /v1/admin/audit", "List who changed what and when", {200: list[AuditEntry]})
-    async def list_audit_entries(self, request: web.Request) -> web.Response:
-        return context.create_response(request, self._follower.state.audit_log)
+    async def list_audit_entries(self, request: web.Request) -> web.StreamResponse:
+        batches = iterate_batches(self._follower.state.audit_log.copy(), _AUDIT_BATCH_SIZE)
+        entries = ([record.decode_entry() for record in batch] async for batch in batches)
+        return await context.send_list(request, entries)

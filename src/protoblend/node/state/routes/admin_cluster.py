@@ -11,12 +11,13 @@ from protoblend.commit_log.commands import (
     PIN_REQUEST_PREFIX,
     UNPIN_REQUEST_PREFIX,
     ChangeSettings,
+    RecordKeyDisclosure,
     RemoveVoter,
     RemoveWorker,
     create_request_id,
 )
 from protoblend.commit_log.snapshots import iterate_state_chunks
-from protoblend.commit_log.state import merge_settings
+from protoblend.commit_log.state import ClusterState, merge_settings
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.membership.upgrades import Upgrader
 from protoblend.node.http.operations import MSGPACK_ONLY, Operation
@@ -33,6 +34,7 @@ from protoblend.protocol.messages import (
     MSGPACK_MEDIA_TYPE,
 )
 from protoblend.protocol.rounds import RoundSettings
+from protoblend.protocol.tokens import ADMIN_NAME
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.reader import RecordReader
 from protoblend.replication.replica import ReadRequest
@@ -142,10 +144,23 @@ class ClusterRoutes:
         "GET /v1/admin/snapshot",
         "Get the cluster's state, for a backup",
         {200: dict},
+        query=("site_keys",),
         media_types=MSGPACK_ONLY,
     )
     async def get_snapshot(self, request: web.Request) -> web.Response:
-        chunks = iterate_state_chunks(await self._follower.synchronize())
+        """With its own copy of the site keys, an admin can derive every site's token."""
+        site_keys, name = request.query.get("site_keys", "all"), request[context.OPERATOR].name
+        if site_keys not in ("all", "admin"):
+            detail = f"site_keys is {site_keys[:80]!r}; expected all or admin"
+            raise ProblemError(ErrorCode.INVALID_PARAMETER, detail)
+        state = await self._follower.synchronize()
+        while site_keys == "all" and _has_undisclosed_keys(state, name):
+            audit = context.create_audit_entry(request, "backup")
+            await self._follower.submit_or_raise(
+                RecordKeyDisclosure(operator_name=name, audit=audit)
+            )
+            state = self._follower.state
+        chunks = iterate_state_chunks(state if site_keys == "all" else _omit_site_keys(state))
         parts = [chunk async for batch in iterate_batches(chunks, 1) for chunk in batch]
         body = await asyncio.to_thread(b"".join, parts)
         return web.Response(body=body, content_type=MSGPACK_MEDIA_TYPE)
@@ -163,6 +178,23 @@ class ClusterRoutes:
         return context.create_msgpack_response(
             [records[key] for key in message.digests if key in records]
         )
+
+
+def _has_undisclosed_keys(state: ClusterState, operator_name: str) -> bool:
+    return (
+        operator_name != ADMIN_NAME
+        and state.feature_level >= RecordKeyDisclosure.feature_level
+        and state.disclosed_key_counts.get(operator_name, 0) < state.site_key_count
+    )
+
+
+def _omit_site_keys(state: ClusterState) -> ClusterState:
+    """Return a shallow copy in which only the operator `admin` has the site keys."""
+    operators = {
+        name: item if name == ADMIN_NAME else msgspec.structs.replace(item, sealed_site_keys=b"")
+        for name, item in state.operators.items()
+    }
+    return msgspec.structs.replace(state, operators=operators)
 
 
 def _require_algorithm_version(versions: ClusterVersions, version: int) -> None:

@@ -1,16 +1,22 @@
 """Admin routes for sites."""
 
+import zlib
+
 import msgspec
 from aiohttp import web
 
-from protoblend.commit_log.commands import ChangeSites, DeleteSites
+from protoblend.commit_log.commands import (
+    AuditRecord,
+    ChangeSites,
+    DeleteSites,
+    RecordKeyDisclosure,
+)
 from protoblend.node.http.operations import CLOSED_ROUND_ERRORS, Operation
 from protoblend.node.state.access.issuer import Issuer
 from protoblend.node.state.routes import context
 from protoblend.node.state.views import inventory
 from protoblend.node.state.views.explanation import SiteExplainer
 from protoblend.protocol.admin import (
-    AuditEntry,
     SiteChange,
     SiteDeletion,
     SiteExplanation,
@@ -23,7 +29,7 @@ from protoblend.protocol.identifiers import validate_identifier
 from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
 
-_MAX_AUDITED_SITE_COUNT = 50
+_MAX_UNCOMPRESSED_DETAIL_LENGTH = 256
 
 
 class InventoryRoutes:
@@ -52,6 +58,8 @@ class InventoryRoutes:
             site_filter = msgspec.convert(dict(request.query), SiteFilter, strict=False)
         except msgspec.ValidationError as error:
             raise ProblemError(ErrorCode.INVALID_PARAMETER, str(error)[:300]) from None
+        if site_filter.shown_to is not None:
+            self._follower.require_feature_level(RecordKeyDisclosure.feature_level)
         batches = inventory.iterate_sites(await self._follower.synchronize(), site_filter)
         return await context.send_list(request, batches)
 
@@ -64,7 +72,7 @@ class InventoryRoutes:
     )
     async def change_sites(self, request: web.Request) -> web.Response:
         change = await context.read_message(request, SiteChange)
-        audit = _create_audit_entry(request, change.action, change.site_ids)
+        audit = self._create_audit_entry(request, change.action, change.site_ids)
         tokens = {}
         if change.action in ("enroll", "rotate"):
             tokens = await self._issuer.issue_site_tokens(request[context.OPERATOR], change, audit)
@@ -72,7 +80,7 @@ class InventoryRoutes:
             await self._follower.submit_or_raise(
                 ChangeSites(action=change.action, site_ids=change.site_ids, audit=audit)
             )
-        if change.action in ("revoke", "rotate"):
+        if change.action in ("revoke", "rotate", "exclude"):
             await context.confirm_revocation(self._follower, self._checkpointer)
         return context.create_response(request, tokens)
 
@@ -85,7 +93,7 @@ class InventoryRoutes:
     )
     async def delete_sites(self, request: web.Request) -> web.Response:
         site_ids = (await context.read_message(request, SiteSelection)).site_ids
-        audit = _create_audit_entry(request, "delete", site_ids)
+        audit = self._create_audit_entry(request, "delete", site_ids)
         deletion = inventory.forecast_expiry(self._follower.state, site_ids)
         await self._follower.submit_or_raise(DeleteSites(site_ids=site_ids, audit=audit))
         await context.confirm_revocation(self._follower, self._checkpointer)
@@ -107,12 +115,15 @@ class InventoryRoutes:
         )
         return context.create_response(request, explanation)
 
-
-def _create_audit_entry(request: web.Request, action: str, site_ids: list[str]) -> AuditEntry:
-    """Raises `ProblemError` for an invalid identifier."""
-    for site_id in site_ids:
-        validate_identifier("site_id", site_id)
-    detail = ", ".join(site_ids[:_MAX_AUDITED_SITE_COUNT])
-    if len(site_ids) > _MAX_AUDITED_SITE_COUNT:
-        detail += f" and {len(site_ids) - _MAX_AUDITED_SITE_COUNT} more"
-    return context.create_audit_entry(request, f"sites {action}", detail)
+    def _create_audit_entry(
+        self, request: web.Request, action: str, site_ids: list[str]
+    ) -> AuditRecord:
+        """Raises `ProblemError` for an invalid identifier."""
+        for site_id in site_ids:
+            validate_identifier("site_id", site_id)
+        entry = context.create_audit_entry(request, f"sites {action}", ", ".join(site_ids))
+        is_long = len(entry.detail) > _MAX_UNCOMPRESSED_DETAIL_LENGTH
+        if is_long and self._follower.state.feature_level >= 3:
+            data = zlib.compress(entry.detail.encode(), level=1)
+            return msgspec.structs.replace(entry, detail="", compressed_detail=data)
+        return entry

@@ -10,11 +10,11 @@ import msgspec
 from aiohttp import StreamReader, hdrs, web
 from aiohttp.http import HttpProcessingError
 
+from protoblend.commit_log.commands import AuditRecord
 from protoblend.node.http import inputs
 from protoblend.node.http.inputs import parse_integer as parse_integer
 from protoblend.node.http.responses import choose_media_type, encode_message
 from protoblend.node.state.access.authentication import OperatorCredential
-from protoblend.protocol.admin import AuditEntry
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.limits import BODY_TIMEOUT_SECONDS, MAX_BODY_SIZE_BYTES
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
@@ -26,8 +26,8 @@ _Message = TypeVar("_Message")
 OPERATOR = web.RequestKey("operator", OperatorCredential)
 
 
-def create_audit_entry(request: web.Request, action: str, detail: str = "") -> AuditEntry:
-    return AuditEntry(time.time(), request[OPERATOR].name, action, detail)
+def create_audit_entry(request: web.Request, action: str, detail: str = "") -> AuditRecord:
+    return AuditRecord(time.time(), request[OPERATOR].name, action, detail)
 
 
 async def confirm_revocation(follower: LogFollower, checkpointer: Checkpointer) -> None:

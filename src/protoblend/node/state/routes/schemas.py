@@ -1,7 +1,7 @@
 """JSON Schemas of the API's messages and parameters, generated from their types and limits."""
 
 from collections.abc import Sequence
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
@@ -52,6 +52,11 @@ PARAMETERS: dict[str, tuple[object, str]] = {
     "revoked": (bool, "Whether the site's token is revoked."),
     "excluded": (bool, "Whether the site is nobody's peer."),
     "silent": (bool, "Whether the site is in neither the open nor the newest closed round."),
+    "shown_to": (str, "An operator who was shown the site's valid token, or can derive it."),
+    "site_keys": (
+        Literal["all", "admin"],
+        "With `admin`, only that operator's copy of the site keys is included. Default: `all`.",
+    ),
     "category": (SiteCategory, "Why the sites need attention."),
     "offset": (_Integer, "Rows to skip. Default: 0."),
     "limit": (

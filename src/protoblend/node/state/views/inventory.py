@@ -60,6 +60,7 @@ def _create_predicate(state: ClusterState, expected: SiteFilter) -> Callable[[st
             and is_cohort_match(site.cohort_index)
             and expected.revoked in (None, site.revoked)
             and expected.excluded in (None, site_id in state.excluded_sites)
+            and (expected.shown_to is None or state.is_token_known_to(site_id, expected.shown_to))
             and (expected.silent is None or expected.silent == _is_silent(state, site_id))
         )
 
