@@ -7,7 +7,8 @@ import pytest
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.commit_log.snapshots import decode_state
 from protoblend.config.cluster import load_cluster
-from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
+from protoblend.storage.parts import find_newest_checkpoint
+from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
 from tests.support.cluster import run_cli, run_cli_json, wait_until
 from tests.support.operations import (
     assert_receipts_exist,
@@ -21,11 +22,8 @@ from tests.support.operations import (
 def get_checkpoint_round(bundle_directory):
     """Return the open round in the node's newest checkpoint."""
     store = SegmentStore(bundle_directory / "data" / SEGMENT_DIRECTORY)
-    for number in store.list_numbers("checkpoint")[-1:]:
-        key = SegmentKey("checkpoint", number)
-        for payload in store.read(key, store.list_digests(key)).values():
-            return decode_state(payload).round
-    return None
+    found = find_newest_checkpoint(store)
+    return found and decode_state(found[1]).round
 
 
 def assert_cluster_continues(cluster, tokens, receipts, highest_old_round):

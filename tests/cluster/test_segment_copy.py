@@ -23,4 +23,4 @@ async def test_a_round_is_copied_from_a_running_node(embedded_cluster, tmp_path)
         peers = NodeClient(session, cluster.config.cluster_id)
         copier = SegmentCopier(create_replica("copy", store), peers, lambda: cluster.nodes)
         await copier.copy_segment(key, set(digests), len(digests))
-    assert store.list_digests(key, rescan=True) == digests
+    assert store.list_digests(key) == digests

@@ -109,7 +109,7 @@ class ScriptedNode:
         self.is_reachable = True
         self._cluster = cluster
         self.store, self.buffer = SegmentStore(directory), UploadBuffer()
-        self.replica = Replica(address.name, self.store, 0, self.buffer, lambda: address.name)
+        self.replica = Replica(address.name, self.store, 0, lambda: address.name)
         self.replicator = Replicator(self.replica, cluster, self._list_live_nodes)
         self.follower = LogFollower(cluster.log, self.replicator, lambda: 0, AsyncMock())
         self.reader = RecordReader(self.follower, self.replicator)

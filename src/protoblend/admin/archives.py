@@ -1,9 +1,11 @@
 """The ZIP container of round exports and backups.
 
-    header.json                 ArchiveHeader
-    rounds/R/manifest           Manifest, as MessagePack
-    rounds/R/uploads/K          a MessagePack array of the next 256 distinct canonical uploads
-    rounds/R/intact-uploads/K   in its place, if some of those 256 are lost: the others
+    header.json           ArchiveHeader
+    segments/N.KIND/K     a MessagePack array of up to 256 records of that segment
+    rounds/R/manifest     in an export: the Manifest, as MessagePack
+
+Format version 1 has `rounds/R/manifest` in a backup too, and the uploads of round R in the arrays
+`rounds/R/uploads/K` and `rounds/R/intact-uploads/K`.
 
 Exports and backups add their own members. Archives are written with mode 0600.
 """
@@ -13,7 +15,7 @@ import re
 import time
 import zipfile
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Literal
@@ -23,15 +25,16 @@ import msgspec
 from protoblend.admin.client.api import AdminClient, split_batches
 from protoblend.admin.errors import AdminError
 from protoblend.config.cluster import Cluster
-from protoblend.protocol.rounds import Manifest
+from protoblend.protocol.rounds import Manifest, PayloadKey
 from protoblend.protocol.uploads import compute_digest
 from protoblend.runtime.files import open_atomically
+from protoblend.storage.segments import SegmentKey
+from protoblend.storage.uploads import get_upload_segment, split_by_segment
 
 ArchiveKind = Literal["round export", "backup"]
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 DAMAGE_ERRORS = (zipfile.BadZipFile, zlib.error, msgspec.DecodeError, KeyError, EOFError)
 _HEADER_MEMBER = "header.json"
-# Part of the format.
 _UPLOADS_PER_MEMBER = 256
 _CONCURRENT_REQUEST_COUNT = 4
 
@@ -68,10 +71,10 @@ def open_archive(path: Path, kind: ArchiveKind) -> Iterator[tuple[zipfile.ZipFil
     try:
         with zipfile.ZipFile(path) as archive:
             header = msgspec.json.decode(archive.read(_HEADER_MEMBER), type=ArchiveHeader)
-            if (header.kind, header.format_version) != (kind, FORMAT_VERSION):
+            if header.kind != kind or not 1 <= header.format_version <= FORMAT_VERSION:
                 raise AdminError(
                     f"{path} is a {header.kind} of format version {header.format_version}; "
-                    f"expected a {kind} of version {FORMAT_VERSION}"
+                    f"expected a {kind} of version 1 to {FORMAT_VERSION}"
                 )
             yield archive, header
     except DAMAGE_ERRORS as error:
@@ -91,41 +94,36 @@ def list_archived_rounds(archive: zipfile.ZipFile) -> list[int]:
     return sorted(int(parts[1]) for parts in paths if parts[1].isdecimal())
 
 
-async def download_uploads(
-    client: AdminClient, archive: zipfile.ZipFile, manifest: Manifest
-) -> set[bytes]:
-    """Copy the acknowledged uploads of a closed round into `archive`. Return the lost digests."""
-    round_number, lost_digests = manifest.record.round, set()
-    for members in split_batches(list(_list_upload_members(manifest)), _CONCURRENT_REQUEST_COUNT):
-        requests = (client.get_upload_records(round_number, digests) for _, digests in members)
-        for (name, digests), payloads in zip(members, await asyncio.gather(*requests), strict=True):
-            if lost := set(digests).difference(map(compute_digest, payloads)):
-                lost_digests |= lost
-                name = name.replace("/uploads/", "/intact-uploads/")
-            archive.writestr(name, msgspec.msgpack.encode(payloads))
-    return lost_digests
+def write_records(archive: zipfile.ZipFile, key: SegmentKey, payloads: list[bytes]) -> None:
+    name = f"segments/{key.number}.{key.kind}/{len(archive.infolist())}"
+    archive.writestr(name, msgspec.msgpack.encode(payloads))
 
 
-def read_uploads(archive: zipfile.ZipFile, manifest: Manifest) -> Iterator[dict[bytes, bytes]]:
-    """Yield a round's canonical uploads by digest, in batches."""
-    for member_name, digests in _list_upload_members(manifest):
-        payloads = msgspec.msgpack.decode(archive.read(member_name), type=list[bytes])
-        if list(map(compute_digest, payloads)) != digests:
-            raise AdminError(
-                f"the uploads of {member_name} in {archive.filename} do not match the digests of "
-                "their receipts"
-            )
-        yield dict(zip(digests, payloads, strict=True))
+def read_records(archive: zipfile.ZipFile, name: str) -> dict[bytes, bytes]:
+    """Return the records of the member `name` by digest."""
+    payloads = msgspec.msgpack.decode(archive.read(name), type=list[bytes])
+    return {compute_digest(payload): payload for payload in payloads}
 
 
-def list_payload_members(archive: zipfile.ZipFile) -> Iterator[tuple[int, str]]:
-    """Yield the round and name of each member that holds a manifest or uploads."""
+def list_record_members(archive: zipfile.ZipFile) -> Iterator[tuple[SegmentKey, str]]:
+    """Yield the segment and the name of each member that holds records."""
     for name in archive.namelist():
-        if match := re.fullmatch(r"rounds/([0-9]+)/(manifest|(intact-)?uploads/[0-9]+)", name):
-            yield int(match[1]), name
+        if match := re.fullmatch(r"segments/([0-9]+)\.([a-z-]+)/[0-9]+", name):
+            yield msgspec.convert((match[2], int(match[1])), SegmentKey), name
+        elif match := re.fullmatch(r"rounds/([0-9]+)/(intact-)?uploads/[0-9]+", name):
+            yield get_upload_segment(int(match[1])), name
 
 
-def _list_upload_members(manifest: Manifest) -> Iterator[tuple[str, list[bytes]]]:
-    digests = list(dict.fromkeys(manifest.get_all_digests()))
-    for index, batch in enumerate(split_batches(digests, _UPLOADS_PER_MEMBER)):
-        yield f"rounds/{manifest.record.round}/uploads/{index}", batch
+async def download_uploads(
+    client: AdminClient, archive: zipfile.ZipFile, keys: Iterable[PayloadKey]
+) -> set[PayloadKey]:
+    """Copy the payloads of `keys` into `archive`, and return the keys of those that are lost."""
+    lost_keys: set[PayloadKey] = set()
+    members = split_by_segment(keys, _UPLOADS_PER_MEMBER)
+    for batch in split_batches(members, _CONCURRENT_REQUEST_COUNT):
+        requests = (client.get_records(key, digests) for key, digests in batch)
+        for (key, digests), payloads in zip(batch, await asyncio.gather(*requests), strict=True):
+            lost_digests = set(digests).difference(map(compute_digest, payloads))
+            lost_keys.update((key.number, digest) for digest in lost_digests)
+            write_records(archive, key, payloads)
+    return lost_keys

@@ -1,5 +1,8 @@
 """A closed round with everything that determines its blends, from a cluster or a file."""
 
+import functools
+import zipfile
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -8,7 +11,7 @@ import msgspec
 from protoblend.admin import archives
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
-from protoblend.protocol.rounds import Manifest
+from protoblend.protocol.rounds import MAX_PAYLOAD_AGE_ROUNDS, Manifest
 from protoblend.protocol.uploads import Upload, decode_canonical
 
 _BLEND_DIGESTS_MEMBER = "blend_digests.json"
@@ -17,10 +20,32 @@ _BLEND_DIGESTS_MEMBER = "blend_digests.json"
 @dataclass(frozen=True)
 class RoundExport:
     manifest: Manifest
-    # Each site's effective upload.
-    uploads: dict[str, Upload]
+    # Each site's effective upload, which is read from the file on access.
+    uploads: Mapping[str, Upload]
     # The hex SHA-256 of each site's MessagePack blend, as the cluster served it.
     blend_digests: dict[str, str]
+
+
+class _ArchivedUploads(Mapping[str, Upload]):
+    def __init__(
+        self, path: Path, digests: dict[str, bytes], member_names: dict[bytes, str]
+    ) -> None:
+        self._digests = digests
+        self._member_names = member_names
+        # A pass in the order of the sites works through one member of each segment at a time.
+        self._read_member = functools.lru_cache(2 * MAX_PAYLOAD_AGE_ROUNDS)(
+            functools.partial(archives.read_records, zipfile.ZipFile(path))
+        )
+
+    def __getitem__(self, site_id: str) -> Upload:
+        digest = self._digests[site_id]
+        return decode_canonical(self._read_member(self._member_names[digest])[digest])
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._digests)
+
+    def __len__(self) -> int:
+        return len(self._digests)
 
 
 async def find_latest_round(client: AdminClient) -> int:
@@ -36,9 +61,10 @@ async def export_round(client: AdminClient, round_number: int, path: Path) -> Ma
     manifest = await client.get_manifest(round_number)
     with archives.create_archive(path, "round export", client.cluster) as archive:
         archives.write_manifest(archive, manifest)
-        if lost_digests := await archives.download_uploads(client, archive, manifest):
+        keys = manifest.iterate_payload_keys()
+        if lost_keys := await archives.download_uploads(client, archive, keys):
             raise AdminError(
-                f"{len(lost_digests)} uploads of round {round_number} are lost or have expired"
+                f"{len(lost_keys)} uploads of round {round_number} are lost or have expired"
             )
         digests = await client.get_blend_digests(round_number, manifest.get_effective_digests())
         archive.writestr(_BLEND_DIGESTS_MEMBER, msgspec.json.encode(digests))
@@ -52,13 +78,15 @@ def load_export(path: Path) -> RoundExport:
         if len(round_numbers) != 1:
             raise AdminError(f"{path} holds {len(round_numbers)} rounds; expected 1")
         manifest = archives.read_manifest(archive, round_numbers[0])
-        uploads = {
-            digest: decode_canonical(payload)
-            for records in archives.read_uploads(archive, manifest)
-            for digest, payload in records.items()
+        member_names = {
+            digest: name
+            for _, name in archives.list_record_members(archive)
+            for digest in archives.read_records(archive, name)
         }
+        if not all(map(member_names.__contains__, manifest.iterate_digests())):
+            raise AdminError(f"the uploads in {path} do not match the digests of their receipts")
         return RoundExport(
             manifest,
-            {site_id: uploads[key] for site_id, key in manifest.get_effective_digests().items()},
+            _ArchivedUploads(path, manifest.get_effective_digests(), member_names),
             msgspec.json.decode(archive.read(_BLEND_DIGESTS_MEMBER), type=dict[str, str]),
         )

@@ -21,7 +21,7 @@ from protoblend.protocol.admin import (
 )
 from protoblend.protocol.limits import MAX_INTEGER
 from protoblend.protocol.reports import LabellingVisit
-from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, NEWEST_ALGORITHM_VERSION
+from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, NEWEST_ALGORITHM_VERSION, DeltaBase
 
 # The newest feature level that this release supports.
 FEATURE_LEVEL = 3
@@ -89,7 +89,10 @@ class UploadReference(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class CommitUploads(_Command, frozen=True, tag="uploads/1"):
-    """These uploads are on the disks of a quorum of the membership at `epoch`."""
+    """These uploads are on the disks of a quorum of the membership at `epoch`.
+
+    From level 3 on, `CommitReceipts` replaces it.
+    """
 
     round: int
     epoch: int
@@ -97,6 +100,41 @@ class CommitUploads(_Command, frozen=True, tag="uploads/1"):
     # Level 2: the generation of each upload's token. The sender may not have applied its revocation
     # yet.
     token_generations: list[int] = []
+
+
+class NewReceipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An upload whose payload is in the segment of the command's round."""
+
+    site_id: str
+    sequence: Sequence
+    token_generation: int
+    digest: Digest
+    space_key: str
+    sketch: Annotated[int, msgspec.Meta(ge=0)]
+
+
+class UnchangedReceipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An upload that equals its site's latest one."""
+
+    site_id: str
+    sequence: Sequence
+    token_generation: int
+    # The receipt with which the payload was stored: this many rounds ago, with this sequence.
+    payload_age: int
+    payload_sequence: int
+
+
+class CommitReceipts(_Command, frozen=True, tag="uploads/2"):
+    """A quorum of the membership at `epoch` has stored or confirmed each of these payloads.
+
+    The outcomes are those of `new`, and then those of `unchanged`.
+    """
+
+    feature_level: ClassVar[int] = 3
+    round: int
+    epoch: int
+    new: list[NewReceipt]
+    unchanged: list[UnchangedReceipt]
 
 
 class CloseRound(_AdminCommand, frozen=True, tag="close/1"):
@@ -114,6 +152,8 @@ class SealRound(_Command, frozen=True, tag="seal/1"):
     round: int
     epoch: int
     manifest_digest: bytes
+    # Level 3: set if the manifest is a delta.
+    base: DeltaBase | None = None
 
 
 class RecordCheckpoint(_Command, frozen=True, tag="checkpoint/1"):
@@ -123,6 +163,8 @@ class RecordCheckpoint(_Command, frozen=True, tag="checkpoint/1"):
     epoch: int
     digest: bytes
     oldest_index: int
+    # Level 3: set if the checkpoint is a delta.
+    base: DeltaBase | None = None
 
 
 class ChangeSites(_AdminCommand, frozen=True, tag="sites/1"):
@@ -235,6 +277,7 @@ AdminChange = (
 )
 Command = (
     CommitUploads
+    | CommitReceipts
     | CloseRound
     | SealRound
     | RecordCheckpoint

@@ -7,14 +7,26 @@ appended, so a reader that works through them in steps needs no copy.
 import array
 import collections
 import enum
-from collections.abc import Iterable, Iterator, KeysView
+import itertools
+import sys
+from collections.abc import Iterator, KeysView
 
 import msgspec
 import numpy as np
 
 from protoblend.commit_log.commands import Digest, Sequence, UploadReference
 from protoblend.protocol.limits import MAX_SPACES_PER_ROUND, MAX_UPLOADS_PER_SITE_AND_ROUND
-from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, Manifest, RoundRecord
+from protoblend.protocol.rounds import (
+    DIGEST_SIZE_BYTES,
+    Manifest,
+    PayloadKey,
+    ReceiptColumns,
+    RoundRecord,
+    decode_column,
+    encode_column,
+    select_columns,
+    select_stored_digests,
+)
 
 _NO_ROW = -1
 # A call on this many rows holds the GIL for about a millisecond.
@@ -29,6 +41,8 @@ class UploadOutcome(enum.Enum):
     TOKEN_REVOKED = enum.auto()
     TOO_MANY_UPLOADS = enum.auto()
     TOO_MANY_SPACES = enum.auto()
+    # An unchanged upload cannot refer to the earlier payload, and must be stored again.
+    PAYLOAD_REQUIRED = enum.auto()
 
 
 def classify_resend(committed_digest: bytes, digest: bytes) -> UploadOutcome:
@@ -39,21 +53,20 @@ def classify_resend(committed_digest: bytes, digest: bytes) -> UploadOutcome:
 class RoundReceipts:
     """Has the read methods of `Manifest`. Immutable once its round has closed."""
 
-    def __init__(self, record: RoundRecord, uploads: Iterable[UploadReference] = ()) -> None:
-        """`uploads` are stored receipts, to which no limit applies."""
+    def __init__(self, record: RoundRecord) -> None:
         self.record = record
         self._site_ids: list[str] = []
-        self._sequences = array.array("q")
+        self._sequences = array.array("Q")
         self._digests = bytearray()
         self._space_keys: list[str] = []
+        self._sketches = array.array("Q")
+        self._payload_ages = bytearray()
+        self._effective_flags = bytearray()
         # A site's rows form a list that begins with its highest sequence, the effective upload.
         self._effective_rows: dict[str, int] = {}
         self._next_rows = array.array("i")
         # A site occupies one space at a time, so it cannot use up the round's limit.
         self._site_counts_by_space: collections.Counter[str] = collections.Counter()
-        self._interned_space_keys: dict[str, str] = {}
-        for upload in uploads:
-            self._append_row(upload)
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, RoundReceipts) and self.build_manifest() == other.build_manifest()
@@ -66,6 +79,10 @@ class RoundReceipts:
     def site_ids(self) -> KeysView[str]:
         return self._effective_rows.keys()
 
+    @property
+    def max_payload_age(self) -> int:
+        return int(np.frombuffer(bytes(self._payload_ages), np.uint8).max(initial=0))
+
     def get_site_receipts(self, site_id: str) -> dict[int, bytes]:
         """Return the site's upload digests by sequence."""
         receipts, row = {}, self._effective_rows.get(site_id, _NO_ROW)
@@ -77,6 +94,29 @@ class RoundReceipts:
     def get_effective_digest(self, site_id: str) -> bytes:
         return self._get_digest(self._effective_rows[site_id])
 
+    def get_payload_key(self, site_id: str, sequence: int | None = None) -> PayloadKey | None:
+        """Return where the site's upload with `sequence` is, by default its effective one."""
+        row = self._effective_rows.get(site_id, _NO_ROW)
+        while row != _NO_ROW:
+            if sequence in (None, self._sequences[row]):
+                return self.record.round - self._payload_ages[row], self._get_digest(row)
+            row = self._next_rows[row]
+        return None
+
+    def get_effective_columns(self, start: int = 0, stop: int | None = None) -> ReceiptColumns:
+        """Return the rows from `start` to `stop` that have their site's highest sequence now."""
+        rows = range(self.upload_count)[start:stop]
+        rows_used = list(itertools.compress(rows, self._effective_flags[start:stop]))
+        return select_columns(
+            self.record.round,
+            rows_used,
+            (self._site_ids, self._digests, self._sketches, self._payload_ages),
+        )
+
+    def list_stored_digests(self) -> list[bytes]:
+        """Return the digests of the payloads in this round's segment. A thread can call this."""
+        return select_stored_digests(self._digests, bytes(self._payload_ages))
+
     def iterate_uploads(self, rows: range) -> Iterator[UploadReference]:
         for row in rows:
             yield UploadReference(
@@ -86,29 +126,50 @@ class RoundReceipts:
                 self._space_keys[row],
             )
 
-    def iterate_digests(self) -> Iterator[bytes]:
-        """Yield the digests of the receipts that exist at the time of the call."""
-        return map(self._get_digest, range(self.upload_count))
-
-    def classify_upload(self, upload: UploadReference) -> UploadOutcome:
-        """Return what `add_upload` would, and change nothing."""
-        row, receipt_count = self._effective_rows.get(upload.site_id, _NO_ROW), 0
+    def classify_upload(
+        self, site_id: str, sequence: int, digest: bytes, space_key: str
+    ) -> UploadOutcome:
+        """Return the outcome of a commit of this upload, and change nothing."""
+        row, receipt_count = self._effective_rows.get(site_id, _NO_ROW), 0
         while row != _NO_ROW:
-            if self._sequences[row] == upload.sequence:
-                return classify_resend(self._get_digest(row), upload.digest)
+            if self._sequences[row] == sequence:
+                return classify_resend(self._get_digest(row), digest)
             row, receipt_count = self._next_rows[row], receipt_count + 1
         if receipt_count >= MAX_UPLOADS_PER_SITE_AND_ROUND:
             return UploadOutcome.TOO_MANY_UPLOADS
         spaces = self._site_counts_by_space
-        if upload.space_key not in spaces and len(spaces) >= MAX_SPACES_PER_ROUND:
+        if space_key not in spaces and len(spaces) >= MAX_SPACES_PER_ROUND:
             return UploadOutcome.TOO_MANY_SPACES
         return UploadOutcome.CREATED
 
-    def add_upload(self, upload: UploadReference) -> UploadOutcome:
-        outcome = self.classify_upload(upload)
+    def add_upload(
+        self, upload: UploadReference, sketch: int = 0, payload_age: int = 0
+    ) -> UploadOutcome:
+        outcome = self.classify_upload(
+            upload.site_id, upload.sequence, upload.digest, upload.space_key
+        )
         if outcome is UploadOutcome.CREATED:
-            self._append_row(upload)
+            self._append_row(upload, sketch, payload_age)
         return outcome
+
+    def copy_columns(self) -> "StoredReceipts":
+        return StoredReceipts(
+            self.record,
+            site_ids=self._site_ids.copy(),
+            sequences=encode_column(self._sequences),
+            row_digests=bytes(self._digests),
+            row_space_keys=self._space_keys.copy(),
+            sketches=encode_column(self._sketches),
+            payload_ages=bytes(self._payload_ages),
+        )
+
+    @classmethod
+    def from_stored(cls, stored: "StoredReceipts") -> "RoundReceipts":
+        """No limit applies to stored receipts. Raises `ValueError`."""
+        receipts = cls(stored.record)
+        for row in stored.iterate_rows():
+            receipts._append_row(*row)
+        return receipts
 
     def build_manifest(self) -> Manifest:
         """The round must be closed. No step holds the GIL for long, so a thread can call this."""
@@ -118,24 +179,31 @@ class RoundReceipts:
         sequences = np.frombuffer(self._sequences, np.int64)
         order = np.lexsort((sequences, np.concatenate(names or [np.empty(0, "S1")])))
         digests = np.frombuffer(self._digests, np.uint8).reshape(-1, DIGEST_SIZE_BYTES)
+        sketches, ages = np.asarray(self._sketches, "<u8"), np.asarray(self._payload_ages)
         return Manifest(
             record=self.record,
             site_ids=[self._site_ids[row] for step in steps for row in order[step].tolist()],
             sequences=[number for step in steps for number in sequences[order[step]].tolist()],
             digests=b"".join([digests[order[step]].tobytes() for step in steps]),
+            sketches=sketches[order].tobytes() if sketches.any() else msgspec.UNSET,
+            payload_ages=ages[order].tobytes() if ages.any() else msgspec.UNSET,
         )
 
     def _get_digest(self, row: int) -> bytes:
         return bytes(self._digests[row * DIGEST_SIZE_BYTES : (row + 1) * DIGEST_SIZE_BYTES])
 
-    def _append_row(self, upload: UploadReference) -> None:
+    def _append_row(self, upload: UploadReference, sketch: int, payload_age: int) -> None:
         row, first_row = len(self._site_ids), self._effective_rows.get(upload.site_id, _NO_ROW)
-        space_key = self._interned_space_keys.setdefault(upload.space_key, upload.space_key)
+        space_key = sys.intern(upload.space_key)
         self._site_ids.append(upload.site_id if first_row == _NO_ROW else self._site_ids[first_row])
         self._sequences.append(upload.sequence)
         self._digests += upload.digest
         self._space_keys.append(space_key)
-        if first_row != _NO_ROW and upload.sequence < self._sequences[first_row]:
+        self._sketches.append(sketch)
+        self._payload_ages.append(payload_age)
+        is_effective = first_row == _NO_ROW or upload.sequence >= self._sequences[first_row]
+        self._effective_flags.append(is_effective)
+        if not is_effective:
             self._next_rows.append(self._next_rows[first_row])
             self._next_rows[first_row] = row
             return
@@ -144,6 +212,7 @@ class RoundReceipts:
         counts = self._site_counts_by_space
         counts[space_key] += 1
         if first_row != _NO_ROW:
+            self._effective_flags[first_row] = False
             counts[previous_key := self._space_keys[first_row]] -= 1
             if not counts[previous_key]:
                 del counts[previous_key]
@@ -153,31 +222,28 @@ class StoredReceipts(msgspec.Struct):
     """`RoundReceipts` in a checkpoint."""
 
     record: RoundRecord
+    # Feature level 3: the columns. Sequences and sketches are little-endian u64.
+    site_ids: list[str] = []
+    sequences: bytes = b""
+    row_digests: bytes = b""
+    row_space_keys: list[str] = []
+    sketches: bytes = b""
+    payload_ages: bytes = b""
     # Feature level 2.
     uploads: list[UploadReference] = []
     # Feature level 1.
     digests: dict[str, dict[Sequence, Digest]] = {}
-    upload_count: int = 0
-    effective_digests: dict[str, bytes] = {}
     space_keys: dict[str, str] = {}
-    site_counts_by_space: dict[str, int] = {}
 
-    @classmethod
-    def convert_to_level_1(cls, receipts: RoundReceipts) -> "StoredReceipts":
-        stored = cls(receipts.record, upload_count=receipts.upload_count)
-        for upload in receipts.iterate_uploads(range(receipts.upload_count)):
-            site_receipts = stored.digests.setdefault(upload.site_id, {})
-            site_receipts[upload.sequence] = upload.digest
-            if upload.sequence == max(site_receipts):
-                stored.effective_digests[upload.site_id] = upload.digest
-                stored.space_keys[upload.site_id] = upload.space_key
-        stored.site_counts_by_space = dict(collections.Counter(stored.space_keys.values()))
-        return stored
-
-    def load_receipts(self) -> RoundReceipts:
-        uploads = self.uploads or [
-            UploadReference(site_id, sequence, digest, self.space_keys.get(site_id, ""))
-            for site_id, site_receipts in self.digests.items()
-            for sequence, digest in site_receipts.items()
-        ]
-        return RoundReceipts(self.record, uploads)
+    def iterate_rows(self) -> Iterator[tuple[UploadReference, int, int]]:
+        """Yield each receipt with its sketch and its payload's age. Raises `ValueError`."""
+        for site_id, site_receipts in self.digests.items():
+            space_key = self.space_keys.get(site_id, "")
+            for sequence, digest in site_receipts.items():
+                yield UploadReference(site_id, sequence, digest, space_key), 0, 0
+        for upload in self.uploads:
+            yield upload, 0, 0
+        digests = np.frombuffer(self.row_digests, f"V{DIGEST_SIZE_BYTES}").tolist()
+        columns = self.site_ids, decode_column(self.sequences), digests, self.row_space_keys
+        uploads = itertools.starmap(UploadReference, zip(*columns, strict=True))
+        yield from zip(uploads, decode_column(self.sketches), self.payload_ages, strict=True)

@@ -6,11 +6,13 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
 
+from protoblend.commit_log.latest_uploads import LatestUploads, StoredLatestUploads
 from protoblend.commit_log.receipts import RoundReceipts, StoredReceipts
 from protoblend.commit_log.state import ClusterState
 
 # A chunk takes a few milliseconds to encode.
 _ITEMS_PER_CHUNK = 4096
+_COLUMN_FEATURE_LEVEL = 3
 _HEADER = struct.Struct(">BI")
 _ARRAY_32, _MAP_32 = 0xDD, 0xDF
 
@@ -25,6 +27,7 @@ def iterate_state_chunks(state: ClusterState) -> Iterator[bytes]:
     large_values = {
         "sites": _iterate_map(state.sites.copy()),
         "latest_rounds": _iterate_map(state.latest_rounds.copy()),
+        "latest_uploads": _iterate_columns(state.latest_uploads.copy_columns()),
         "open_round": _iterate_receipts(state.open_round, level),
         "unsealed_rounds": _iterate_nested_map(
             {key: _iterate_receipts(item, level) for key, item in state.unsealed_rounds.items()}
@@ -41,20 +44,39 @@ def encode_state(state: ClusterState) -> bytes:
 
 def decode_state(payload: bytes) -> ClusterState:
     """Raises `msgspec.DecodeError`."""
-    return msgspec.msgpack.decode(payload, type=ClusterState, dec_hook=_decode_receipts)
+    return msgspec.msgpack.decode(payload, type=ClusterState, dec_hook=_decode_table)
 
 
-def _decode_receipts(receipts_type: type, fields: object) -> RoundReceipts:
-    return msgspec.convert(fields, StoredReceipts, builtin_types=(bytes,)).load_receipts()
+def _decode_table(table_type: type, fields: object) -> RoundReceipts | LatestUploads:
+    if table_type is LatestUploads:
+        return LatestUploads(msgspec.convert(fields, StoredLatestUploads, builtin_types=(bytes,)))
+    return RoundReceipts.from_stored(
+        msgspec.convert(fields, StoredReceipts, builtin_types=(bytes,))
+    )
 
 
-def _iterate_receipts(receipts: RoundReceipts, feature_level: int) -> Iterable[bytes]:
-    if feature_level == 1:
-        return [_encode(StoredReceipts.convert_to_level_1(receipts))]
+def _iterate_receipts(receipts: RoundReceipts, feature_level: int) -> Iterator[bytes]:
+    if feature_level >= _COLUMN_FEATURE_LEVEL:
+        return _iterate_columns(receipts.copy_columns())
     uploads = receipts.iterate_uploads(range(receipts.upload_count))
-    header = _HEADER.pack(_ARRAY_32, receipts.upload_count)
-    rows = itertools.chain([header], _encode_items(uploads))
+    rows = _iterate_array(uploads, receipts.upload_count)
     return _iterate_nested_map({"record": [_encode(receipts.record)], "uploads": rows})
+
+
+def _iterate_columns(table: msgspec.Struct) -> Iterator[bytes]:
+    return _iterate_nested_map(
+        {
+            name: _iterate_array(iter(value), len(value))
+            if isinstance(value, list)
+            else map(_encode, [value])
+            for name, value in msgspec.structs.asdict(table).items()
+        }
+    )
+
+
+def _iterate_array(items: Iterator[object], item_count: int) -> Iterator[bytes]:
+    yield _HEADER.pack(_ARRAY_32, item_count)
+    yield from _encode_items(items)
 
 
 def _iterate_map(items: Mapping[str, object]) -> Iterator[bytes]:

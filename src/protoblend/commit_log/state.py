@@ -12,21 +12,31 @@ from typing import Literal
 import msgspec
 
 from protoblend.commit_log import commands
+from protoblend.commit_log.latest_uploads import LatestUpload, LatestUploads
 from protoblend.commit_log.outcomes import OutcomeHistory
 from protoblend.commit_log.receipts import RoundReceipts, UploadOutcome
 from protoblend.commit_log.registry import CONCURRENT_CHANGE, Refusal, Registry
 from protoblend.commit_log.voters import Membership
 from protoblend.protocol.admin import Versions
-from protoblend.protocol.rounds import RoundRecord, RoundSettings, Strategy
+from protoblend.protocol.rounds import (
+    MAX_PAYLOAD_AGE_ROUNDS,
+    DeltaBase,
+    RoundRecord,
+    RoundSettings,
+    Strategy,
+)
 
 MIN_VOTER_COUNT = 2
 MAX_VOTER_COUNT = 7
 _REMEMBERED_REQUEST_COUNT = 1024
 # After a late close, a deadline nearer than this fraction of the interval is skipped.
 _MIN_ROUND_FRACTION = 0.25
+# Later versions need the sketches that only `CommitReceipts` carries.
+_MAX_VERSION_WITHOUT_SKETCHES = 2
 
 
 STALE_EPOCH = Refusal("the membership changed meanwhile")
+_EXPIRED_BASE = Refusal("the base of the delta expired meanwhile")
 Outcome = list[UploadOutcome] | Refusal | None
 
 
@@ -38,6 +48,9 @@ class ClosedRound(msgspec.Struct, kw_only=True):
     upload_count: int
     # None until the round is sealed.
     manifest_digest: bytes | None = None
+    # Level 3: the base, if the manifest is a delta, and the highest age of a payload in rounds.
+    manifest_base: DeltaBase | None = None
+    max_payload_age: int = 0
 
 
 class ClusterState(Registry, kw_only=True):
@@ -61,6 +74,11 @@ class ClusterState(Registry, kw_only=True):
     outcomes: OutcomeHistory = msgspec.field(default_factory=OutcomeHistory)
     # Level 3: the blends of earlier rounds may contain a site that has been withdrawn.
     first_valid_round: int = 0
+    latest_uploads: LatestUploads = msgspec.field(default_factory=LatestUploads)
+    # Rounds whose receipts have expired, but whose segments hold payloads of retained rounds.
+    referenced_rounds: dict[int, ClosedRound] = msgspec.field(default_factory=dict)
+    # The base of each checkpoint in `checkpoint_digests` that is a delta.
+    checkpoint_bases: dict[int, DeltaBase] = msgspec.field(default_factory=dict)
 
     @property
     def round(self) -> int:
@@ -76,6 +94,28 @@ class ClusterState(Registry, kw_only=True):
         if self.feature_level < 3:
             return self.has_token(site_id)
         return super().is_token_known_to(site_id, operator_name)
+
+    @property
+    def oldest_payload_round(self) -> int:
+        """The oldest round whose segment a retained receipt can refer to. It never falls."""
+        first = self.oldest_upload_round
+        retained = (item for item in self.closed_rounds.items() if item[0] >= first)
+        oldest = itertools.islice(retained, MAX_PAYLOAD_AGE_ROUNDS)
+        return min([first, *(number - closed.max_payload_age for number, closed in oldest)])
+
+    def is_payload_referable(self, payload_round: int) -> bool:
+        """Return whether a new receipt may refer to the segment of `payload_round`."""
+        return (
+            payload_round >= self.oldest_upload_round
+            and 0 <= self.round - payload_round <= MAX_PAYLOAD_AGE_ROUNDS
+        )
+
+    def get_stored_round(self, round_number: int) -> ClosedRound | None:
+        return self.closed_rounds.get(round_number) or self.referenced_rounds.get(round_number)
+
+    def list_stored_rounds(self) -> list[tuple[int, ClosedRound]]:
+        """Return the rounds whose manifests the aggregators keep, in ascending order."""
+        return [*self.referenced_rounds.items(), *self.closed_rounds.items()]
 
     def get_unsealed_receipts(self, round_number: int) -> RoundReceipts | None:
         if round_number == self.round:
@@ -96,11 +136,12 @@ class ClusterState(Registry, kw_only=True):
                 return STALE_EPOCH
             case commands.CommitUploads():
                 return self._commit_uploads(command)
+            case commands.CommitReceipts():
+                return self._commit_receipts(command)
             case commands.SealRound():
-                if self.unsealed_rounds.pop(command.round, None) is not None:
-                    self.closed_rounds[command.round].manifest_digest = command.manifest_digest
+                return self._seal_round(command)
             case commands.RecordCheckpoint():
-                self._record_checkpoint(command)
+                return self._record_checkpoint(command)
             case commands.AdmitDisk():
                 return self._admit_disk(command)
             case commands.RemoveVoter():
@@ -139,8 +180,14 @@ class ClusterState(Registry, kw_only=True):
             self.first_valid_round = self.round
 
     def start_round(self, round_number: int, now: float, closes_at: float) -> None:
+        version = self.settings.algorithm_version
+        if self.feature_level < commands.CommitReceipts.feature_level:
+            version = min(version, _MAX_VERSION_WITHOUT_SKETCHES)
+        # Another version may refuse an earlier upload, and a restore drops the open round's.
+        if version != self.open_round.record.algorithm_version or round_number != self.round + 1:
+            self.latest_uploads = LatestUploads()
         # The `settings_digest` of algorithm version 2 is a hash of every excluded site.
-        excluded_sites = self.excluded_sites if self.settings.algorithm_version < 3 else ()
+        excluded_sites = self.excluded_sites if version < 3 else ()
         self.open_round = RoundReceipts(
             RoundRecord(
                 round=round_number,
@@ -148,8 +195,8 @@ class ClusterState(Registry, kw_only=True):
                 duration_seconds=closes_at - now,
                 strategy=self.settings.strategy,
                 parameters=self.settings.parameters,
-                algorithm_version=self.settings.algorithm_version,
                 excluded_sites=tuple(sorted(excluded_sites)),
+                algorithm_version=version,
             )
         )
 
@@ -164,6 +211,56 @@ class ClusterState(Registry, kw_only=True):
             for upload, generation in itertools.zip_longest(command.uploads, generations)
         ]
 
+    def _commit_receipts(self, command: commands.CommitReceipts) -> list[UploadOutcome]:
+        if command.round != self.round:
+            return [UploadOutcome.ROUND_CLOSED] * (len(command.new) + len(command.unchanged))
+        return [self._commit_new(command.round, receipt) for receipt in command.new] + [
+            self._commit_unchanged(command.round, receipt) for receipt in command.unchanged
+        ]
+
+    def _commit_new(self, round_number: int, receipt: commands.NewReceipt) -> UploadOutcome:
+        site_id, sequence = receipt.site_id, receipt.sequence
+        if not self.is_token_current(site_id, receipt.token_generation):
+            return UploadOutcome.TOKEN_REVOKED
+        site_id = self.latest_uploads.intern_site_id(site_id)
+        upload = commands.UploadReference(site_id, sequence, receipt.digest, receipt.space_key)
+        if (outcome := self.open_round.add_upload(upload, receipt.sketch)) is UploadOutcome.CREATED:
+            key = round_number, sequence
+            self.latest_uploads.set_upload(
+                LatestUpload(site_id, upload.digest, upload.space_key, receipt.sketch, *key, *key)
+            )
+        return outcome
+
+    def _commit_unchanged(
+        self, round_number: int, receipt: commands.UnchangedReceipt
+    ) -> UploadOutcome:
+        if not self.is_token_current(receipt.site_id, receipt.token_generation):
+            return UploadOutcome.TOKEN_REVOKED
+        latest, sequence = self.latest_uploads.get_upload(receipt.site_id), receipt.sequence
+        if (
+            latest is None
+            or latest.payload_round != round_number - receipt.payload_age
+            or latest.payload_sequence != receipt.payload_sequence
+            or not self.is_payload_referable(latest.payload_round)
+        ):
+            return UploadOutcome.PAYLOAD_REQUIRED
+        upload = commands.UploadReference(latest.site_id, sequence, latest.digest, latest.space_key)
+        outcome = self.open_round.add_upload(upload, latest.sketch, receipt.payload_age)
+        if outcome is UploadOutcome.CREATED:
+            self.latest_uploads.set_receipt(latest.site_id, round_number, sequence)
+        return outcome
+
+    def _seal_round(self, command: commands.SealRound) -> Refusal | None:
+        closed = self.get_stored_round(command.round)
+        if closed is None or command.round not in self.unsealed_rounds:
+            return None
+        # The round before keeps the base from being deleted.
+        if command.base and self.get_stored_round(command.round - 1) is None:
+            return _EXPIRED_BASE
+        del self.unsealed_rounds[command.round]
+        closed.manifest_digest, closed.manifest_base = command.manifest_digest, command.base
+        return None
+
     def _close_round(self, command: commands.CloseRound) -> None:
         if self.feature_level >= 3:
             self._record_withdrawals()
@@ -175,6 +272,7 @@ class ClusterState(Registry, kw_only=True):
             closed_at=command.closed_at,
             site_count=len(receipts.site_ids),
             upload_count=receipts.upload_count,
+            max_payload_age=receipts.max_payload_age,
         )
         self.latest_rounds.update(zip(receipts.site_ids, itertools.repeat(record.round)))
         for site_id in record.excluded_sites:
@@ -191,16 +289,26 @@ class ClusterState(Registry, kw_only=True):
         oldest_retained = rounds[-self.settings.upload_retention_rounds :][0]
         self.oldest_upload_round = max(self.oldest_upload_round, oldest_retained)
         for round_number in rounds[: -self.settings.receipt_retention_rounds]:
-            del self.closed_rounds[round_number]
+            self.referenced_rounds[round_number] = self.closed_rounds.pop(round_number)
+        oldest_payload_round = self.oldest_payload_round
+        for round_number in [n for n in self.referenced_rounds if n < oldest_payload_round]:
+            del self.referenced_rounds[round_number]
             self.unsealed_rounds.pop(round_number, None)
 
-    def _record_checkpoint(self, command: commands.RecordCheckpoint) -> None:
+    def _record_checkpoint(self, command: commands.RecordCheckpoint) -> Refusal | None:
         # A node that loaded this very checkpoint already lists it, and must prune like the others.
-        if command.log_index >= max(self.checkpoint_digests, default=0):
-            digests = {command.log_index: command.digest} | self.checkpoint_digests
-            self.checkpoint_digests = {
-                index: digest for index, digest in digests.items() if index >= command.oldest_index
-            }
+        if command.log_index < max(self.checkpoint_digests, default=0):
+            return None
+        digests = {command.log_index: command.digest} | self.checkpoint_digests
+        if (base := command.base) and digests[command.log_index] == command.digest:
+            if base not in (*digests.items(), *self.checkpoint_bases.values()):
+                return _EXPIRED_BASE
+            self.checkpoint_bases[command.log_index] = base
+        self.checkpoint_digests = digests
+        for index in [index for index in digests if index < command.oldest_index]:
+            del digests[index]
+            self.checkpoint_bases.pop(index, None)
+        return None
 
     def _apply_once(self, command: commands.AdminChange) -> Outcome:
         if command.request_id in self.admin_request_ids:
@@ -237,6 +345,7 @@ class ClusterState(Registry, kw_only=True):
                 self._delete_sites(command.site_ids)
                 for site_id in command.site_ids:
                     self.latest_rounds.pop(site_id, None)
+                self.latest_uploads.remove_sites(command.site_ids)
             case commands.ChangeOperators():
                 return self._change_operators(command)
             case commands.RemoveWorker():

@@ -1,8 +1,8 @@
 """An upload's body, compressed against an earlier upload of the same site.
 
 Most rounds change no prototype, so the delta is a few hundred bytes. The format is a zlib stream
-(RFC 1950) whose preset dictionary is the canonical form of the base upload. It carries checksums
-of both, so a wrong base is detected. See journal/site-traffic.md.
+(RFC 1950) whose preset dictionary is the canonical form of the base upload. It checks both with
+Adler-32 only, so a sender also names the SHA-256 of the result. See journal/site-traffic.md.
 """
 
 import zlib
@@ -12,6 +12,8 @@ from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES
 
 # On a PUT: `ROUND/SEQUENCE` of the base upload. The body is then a delta.
 BASE_UPLOAD_HEADER = "Protoblend-Base-Upload"
+# On a PUT: the digest that the receipt must have. An upload with another one is refused.
+UPLOAD_DIGEST_HEADER = "Protoblend-Upload-Digest"
 # On `GET /v1/rounds/current`, with the value "1": the cluster accepts deltas.
 DELTA_UPLOADS_HEADER = "Protoblend-Delta-Uploads"
 

@@ -1,10 +1,12 @@
 """Round records, and the manifest that lists a closed round's receipts."""
 
+import array
 import bisect
 import hashlib
 import itertools
-from collections.abc import Iterable, Iterator
-from typing import Annotated, Literal
+import sys
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
@@ -12,6 +14,27 @@ Strategy = Literal["peer", "fedapa", "fedproto"]
 DIGEST_SIZE_BYTES = 32
 # Any change to the bytes of a blend needs a new version.
 NEWEST_ALGORITHM_VERSION = 3
+# A receipt may refer to a payload that was stored up to this many rounds before its own.
+MAX_PAYLOAD_AGE_ROUNDS = 144
+
+# The round whose segment holds an upload's payload, and the payload's digest.
+PayloadKey = tuple[int, bytes]
+
+
+class DeltaBase(NamedTuple):
+    """The whole manifest or checkpoint that a later one is stored as a delta of."""
+
+    # Its round or log index.
+    number: int
+    digest: bytes
+
+
+class ReceiptColumns(NamedTuple):
+    site_ids: list[str]
+    digests: list[bytes]
+    # Unsigned 64-bit. Zero in a receipt that was committed before feature level 3.
+    sketches: "array.array[int]"
+    payload_rounds: list[int]
 
 
 class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -61,10 +84,52 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     site_ids: list[str]
     sequences: list[int]
     digests: bytes
+    # Feature level 3, and absent if all are zero. Sketches are little-endian u64. An age is the
+    # number of rounds, as u8, from the round whose segment holds the payload to this one.
+    sketches: bytes | msgspec.UnsetType = msgspec.UNSET
+    payload_ages: bytes | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if not len(self.site_ids) == len(self.sequences) == len(self.digests) / DIGEST_SIZE_BYTES:
             raise ValueError("manifest columns site_ids, sequences and digests differ in length")
+        for column, item_size in (self.sketches, 8), (self.payload_ages, 1):
+            if column is not msgspec.UNSET and len(column) != item_size * self.upload_count:
+                raise ValueError("manifest column sketches or payload_ages has the wrong length")
+
+    @property
+    def upload_count(self) -> int:
+        return len(self.site_ids)
+
+    def get_payload_key(self, site_id: str, sequence: int | None = None) -> PayloadKey | None:
+        """Return where the site's upload with `sequence` is, by default its effective one."""
+        for row in reversed(self._find_rows(site_id)):
+            if sequence in (None, self.sequences[row]):
+                age = 0 if self.payload_ages is msgspec.UNSET else self.payload_ages[row]
+                return self.record.round - age, self.get_digest(row)
+        return None
+
+    def iterate_payload_keys(self) -> Iterator[PayloadKey]:
+        for row, age in enumerate(self._get_payload_ages()):
+            yield self.record.round - age, self.get_digest(row)
+
+    def list_stored_digests(self) -> list[bytes]:
+        """Return the digests of the payloads in this round's segment."""
+        return select_stored_digests(self.digests, self._get_payload_ages())
+
+    def get_effective_columns(self, start: int = 0, stop: int | None = None) -> ReceiptColumns:
+        """Return the rows from `start` to `stop` that have their site's highest sequence."""
+        start, stop, _ = slice(start, stop).indices(self.upload_count)
+        site_ids = self.site_ids[start:stop]
+        next_ids = [*self.site_ids[start + 1 : stop + 1], None]
+        rows = [row for row, site_id in enumerate(site_ids) if site_id != next_ids[row]]
+        digests = self.digests[start * DIGEST_SIZE_BYTES : stop * DIGEST_SIZE_BYTES]
+        sketches = decode_column(
+            bytes(8 * len(site_ids))
+            if self.sketches is msgspec.UNSET
+            else self.sketches[8 * start : 8 * stop]
+        )
+        ages = self._get_payload_ages()[start:stop]
+        return select_columns(self.record.round, rows, (site_ids, digests, sketches, ages))
 
     def get_digest(self, index: int) -> bytes:
         return self.digests[index * DIGEST_SIZE_BYTES : (index + 1) * DIGEST_SIZE_BYTES]
@@ -77,9 +142,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
     def get_site_receipts(self, site_id: str) -> dict[int, bytes]:
         """Return the site's upload digests by sequence."""
-        start = bisect.bisect_left(self.site_ids, site_id)
-        stop = bisect.bisect_right(self.site_ids, site_id, start)
-        return {self.sequences[index]: self.get_digest(index) for index in range(start, stop)}
+        return {self.sequences[row]: self.get_digest(row) for row in self._find_rows(site_id)}
 
     def get_effective_digests(self) -> dict[str, bytes]:
         """Return the digest of each site's highest sequence, sorted by site."""
@@ -90,6 +153,48 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
         for index, (site_id, next_id) in enumerate(itertools.zip_longest(self.site_ids, next_ids)):
             if site_id != next_id:
                 yield site_id, self.get_digest(index)
+
+    def _find_rows(self, site_id: str) -> range:
+        start = bisect.bisect_left(self.site_ids, site_id)
+        return range(start, bisect.bisect_right(self.site_ids, site_id, start))
+
+    def _get_payload_ages(self) -> bytes:
+        return bytes(self.upload_count) if self.payload_ages is msgspec.UNSET else self.payload_ages
+
+
+def select_columns(
+    round_number: int,
+    rows: list[int],
+    columns: tuple[list[str], bytes | bytearray, Sequence[int], Sequence[int]],
+) -> ReceiptColumns:
+    """Return `rows` of a round's site identifiers, digests, sketches and payload ages."""
+    (site_ids, digests, sketches, payload_ages), size = columns, DIGEST_SIZE_BYTES
+    return ReceiptColumns(
+        [site_ids[row] for row in rows],
+        [bytes(digests[row * size : (row + 1) * size]) for row in rows],
+        array.array("Q", [sketches[row] for row in rows]),
+        [round_number - payload_ages[row] for row in rows],
+    )
+
+
+def select_stored_digests(digests: bytes | bytearray, payload_ages: bytes) -> list[bytes]:
+    """Return the digests of the rows whose payload age is zero."""
+    starts = (row * DIGEST_SIZE_BYTES for row, age in enumerate(payload_ages) if not age)
+    return [bytes(digests[start : start + DIGEST_SIZE_BYTES]) for start in starts]
+
+
+def encode_column(values: "array.array[int]") -> bytes:
+    """Return unsigned 64-bit `values` in little-endian order."""
+    # On a big-endian machine, `decode_column` swaps the bytes.
+    return decode_column(values.tobytes()).tobytes()
+
+
+def decode_column(content: bytes) -> "array.array[int]":
+    """Invert `encode_column`. Raises `ValueError`."""
+    values = array.array("Q", content)
+    if sys.byteorder == "big":
+        values.byteswap()
+    return values
 
 
 def compute_input_digest(effective_digests: Iterable[tuple[str, bytes]]) -> str:

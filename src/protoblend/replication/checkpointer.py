@@ -9,8 +9,10 @@ from protoblend.commit_log.commands import RecordCheckpoint, SealRound
 from protoblend.commit_log.interface import Checkpoint
 from protoblend.commit_log.snapshots import iterate_state_chunks
 from protoblend.commit_log.state import ClusterState
+from protoblend.protocol.rounds import DeltaBase
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
+from protoblend.replication.payload_writer import write_compressed_payload
 from protoblend.replication.replicator import Replicator
 from protoblend.storage.segments import SegmentKey
 
@@ -23,6 +25,8 @@ _MAX_UNSEALED_ROUND_COUNT = 2
 _MAX_ENTRIES_BETWEEN_CHECKPOINTS = 5000
 # The pause after a checkpoint, which keeps checkpoints at about 2% of the event loop's time.
 _CHECKPOINT_PAUSE_SECONDS_PER_ROW = 5e-5
+# Deltas grow with the age of their base, so a new base is stored after this many rounds.
+_ROUNDS_PER_BASE = 36
 
 
 class Checkpointer:
@@ -77,17 +81,24 @@ class Checkpointer:
         state = self._follower.state
         epoch = state.membership.epoch
         key = SegmentKey("manifest", round_number)
-        digest = await self._replicator.write_payload(key, [payload], state)
+        digest, base = await write_compressed_payload(
+            self._replicator, key, [payload], state, _choose_manifest_base(state, round_number)
+        )
         await self._follower.submit_or_raise(
-            SealRound(round=round_number, epoch=epoch, manifest_digest=digest)
+            SealRound(round=round_number, epoch=epoch, manifest_digest=digest, base=base)
         )
 
     async def store_checkpoint(self) -> Checkpoint:
         """Put the applied state on a quorum of disks, where a restore or a recovery finds it."""
+        return (await self._store_state(None))[0]
+
+    async def _store_state(self, base: DeltaBase | None) -> tuple[Checkpoint, DeltaBase | None]:
         state, index = self._follower.state, self._follower.applied_index
         key = SegmentKey("checkpoint", index)
-        digest = await self._replicator.write_payload(key, iterate_state_chunks(state), state)
-        return Checkpoint(index, digest)
+        digest, base = await write_compressed_payload(
+            self._replicator, key, iterate_state_chunks(state), state, base
+        )
+        return Checkpoint(index, digest), base
 
     async def write_checkpoint(self) -> None:
         """Store a checkpoint, make it the one that nodes load, and compact the log."""
@@ -96,16 +107,36 @@ class Checkpointer:
         if previous is None or self._follower.applied_index <= previous.log_index:
             return
         epoch = self._follower.state.membership.epoch
-        index, digest = await self.store_checkpoint()
+        (index, digest), base = await self._store_state(
+            _choose_checkpoint_base(self._follower.state)
+        )
         await self._follower.submit_or_raise(
             RecordCheckpoint(
-                log_index=index, epoch=epoch, digest=digest, oldest_index=previous.log_index
+                log_index=index,
+                epoch=epoch,
+                digest=digest,
+                oldest_index=previous.log_index,
+                base=base,
             )
         )
         if self._follower.state.checkpoint_digests.get(index) == digest:
             await log.set_checkpoint(Checkpoint(index, digest))
             # One checkpoint behind, so that a slightly lagging node need not reload.
             await log.compact(previous.log_index)
+
+
+def _choose_manifest_base(state: ClusterState, round_number: int) -> DeltaBase | None:
+    previous = state.get_stored_round(round_number - 1)
+    if round_number % _ROUNDS_PER_BASE == 0 or previous is None or not previous.manifest_digest:
+        return None
+    return previous.manifest_base or DeltaBase(round_number - 1, previous.manifest_digest)
+
+
+def _choose_checkpoint_base(state: ClusterState) -> DeltaBase | None:
+    if state.round % _ROUNDS_PER_BASE == 0:
+        return None
+    index, digest = max(state.checkpoint_digests.items())
+    return state.checkpoint_bases.get(index) or DeltaBase(index, digest)
 
 
 def _summarize_state(state: ClusterState) -> object:

@@ -4,15 +4,28 @@ A record is lost if this node and every aggregator have read their disks and lac
 decided again for each read, so a copy that reappears is used.
 """
 
-from collections.abc import Awaitable, Collection
+import asyncio
+import itertools
+from collections.abc import Awaitable, Collection, Iterable
 from typing import TypeVar
 
 from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.rounds import PayloadKey
 from protoblend.replication.follower import LogFollower
-from protoblend.replication.replicator import MissingRecordsError, Replicator, split_digests
+from protoblend.replication.replicator import (
+    MAX_RECORDS_PER_READ,
+    MissingRecordsError,
+    Replicator,
+    split_digests,
+)
 from protoblend.storage.segments import SegmentKey
+from protoblend.storage.uploads import split_by_segment
 
 _Result = TypeVar("_Result")
+
+_CONCURRENT_READ_COUNT = 4
+# Grouping this many keys takes about 20 ms, and fills one batch for each of 256 segments.
+_KEYS_PER_STEP = 65536
 
 
 class LostRecordsError(ProblemError):
@@ -22,7 +35,7 @@ class LostRecordsError(ProblemError):
         super().__init__(
             ErrorCode.BLEND_EXPIRED if key.kind == "uploads" else ErrorCode.RECEIPT_EXPIRED,
             f"round {key.number} is lost: no aggregator holds an intact copy of one of its "
-            "records; other rounds are not affected",
+            "records; new rounds are not affected",
         )
         self.digests = digests
 
@@ -31,6 +44,31 @@ class RecordReader:
     def __init__(self, follower: LogFollower, replicator: Replicator) -> None:
         self._follower = follower
         self._replicator = replicator
+
+    async def read_uploads(self, keys: Iterable[PayloadKey]) -> dict[bytes, bytes]:
+        """Return the payload of each of `keys` by digest, from memory, the disk or other nodes.
+
+        Raises `LostRecordsError` or `UnavailableError`.
+        """
+        remaining = iter(keys)
+        steps = iter(lambda: list(itertools.islice(remaining, _KEYS_PER_STEP)), [])
+        batches = (item for step in steps for item in split_by_segment(step, MAX_RECORDS_PER_READ))
+        payloads: dict[bytes, bytes] = {}
+
+        async def read_batches() -> None:
+            for key, digests in batches:
+                read = self._replicator.read(key, digests, uses_cache=True)
+                payloads.update(await self._classify_failure(key, read))
+                # A read from the cache does not suspend.
+                await asyncio.sleep(0)
+
+        readers = [asyncio.create_task(read_batches()) for _ in range(_CONCURRENT_READ_COUNT)]
+        try:
+            await asyncio.gather(*readers)
+        finally:
+            for reader in readers:
+                reader.cancel()
+        return payloads
 
     async def read_records(self, key: SegmentKey, digests: Collection[bytes]) -> dict[bytes, bytes]:
         """Return all of `digests`, or raise `LostRecordsError` or `UnavailableError`."""

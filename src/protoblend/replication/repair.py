@@ -1,14 +1,16 @@
-"""Makes the local disk hold every retained record, and deletes what retention has released."""
+"""Makes the local disk hold every retained record."""
 
 import asyncio
 import errno
 import itertools
 import logging
+import random
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
-from protoblend.commit_log.state import ClusterState
+from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.protocol.errors import ProblemError, UnavailableError
+from protoblend.protocol.rounds import Manifest
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.reader import LostRecordsError, RecordReader
@@ -19,11 +21,14 @@ from protoblend.replication.replicator import (
     Replicator,
     split_digests,
 )
+from protoblend.replication.retention import list_retained_segments
 from protoblend.replication.segment_copy import SegmentCopier
 from protoblend.runtime.files import create_directory
-from protoblend.runtime.tasks import iterate_batches
+from protoblend.runtime.threads import run_disk_call
+from protoblend.storage.index import FileVersion
 from protoblend.storage.parts import list_part_digests
-from protoblend.storage.segments import FileVersion, SegmentKey, SegmentStore
+from protoblend.storage.segments import SegmentKey
+from protoblend.storage.uploads import get_upload_segment
 
 logger = logging.getLogger(__name__)
 
@@ -34,7 +39,6 @@ _LOST_RETRY_SECONDS = 60.0
 _UNREADABLE_TIMEOUT_SECONDS = 60.0
 # One fewer than the replica's writer threads, which leaves one for live uploads.
 _CONCURRENT_ROUND_COUNT = 3
-_DIGESTS_PER_STEP = 8192
 
 
 class Repairer:
@@ -57,6 +61,7 @@ class Repairer:
         self._store = replicator.replica.store
         # The version at which each segment was verified, and when to verify it again.
         self._verified: dict[SegmentKey, tuple[FileVersion | None, float]] = {}
+        self._root_digests: dict[SegmentKey, bytes | None] = {}
         # Since when each segment has failed to read.
         self._unreadable_times: dict[SegmentKey, float] = {}
         self._lock = asyncio.Lock()
@@ -67,20 +72,24 @@ class Repairer:
         """Repair every retained segment, newest first. Raises `ProblemError` if any is left."""
         async with self._lock:
             state = await self._follower.synchronize()
-            await asyncio.to_thread(create_directory, self._store.directory)
-            keys = _list_retained_segments(state)
+            await run_disk_call(create_directory, self._store.directory)
+            self._root_digests = list_retained_segments(state)
+            keys = list(self._root_digests)
             if include_open_round:
-                keys.insert(0, SegmentKey("uploads", state.round))
-            versions = await asyncio.to_thread(lambda: list(map(self._store.get_version, keys)))
-            now = time.monotonic()
-            self._verified = {
-                key: entry
-                for key, version in zip(keys, versions, strict=True)
-                if (entry := self._verified.get(key)) and entry[0] == version
-                if entry[1] > now
-            }
+                keys.insert(0, get_upload_segment(state.round))
+            versions = await run_disk_call(lambda: list(map(self._store.get_version, keys)))
+            self._verified = {key: self._verified[key] for key in keys if key in self._verified}
             self.lost_segments.intersection_update(keys)
-            await self._repair_segments([key for key in keys if key not in self._verified])
+            pairs = zip(keys, versions, strict=True)
+            await self._repair_segments([pair[0] for pair in pairs if self._needs_repair(*pair)])
+
+    def _needs_repair(self, key: SegmentKey, version: FileVersion | None) -> bool:
+        if key not in self._verified or key in self._store.damaged_keys:
+            return True
+        return self._verified[key][0] != version or self._is_scrub_due(key)
+
+    def _is_scrub_due(self, key: SegmentKey) -> bool:
+        return key in self._verified and self._verified[key][1] <= time.monotonic()
 
     async def _repair_segments(self, keys: list[SegmentKey]) -> None:
         """Continue past a segment that is unavailable, but not past a failure of the local disk."""
@@ -106,17 +115,10 @@ class Repairer:
     async def _repair_segment(self, key: SegmentKey) -> None:
         is_final = key.kind != "uploads" or key.number < self._follower.state.round
         try:
-            expected = await self._iterate_expected_digests(key)
-            # The index of a round that has just closed was built from verified writes.
-            rescan = key.number != self._follower.state.newest_closed_round and is_final
-            present = await self._scan_segment(key, rescan=rescan, is_final=is_final)
-            missing: set[bytes] = set()
-            expected_count = 0
-            async for batch in iterate_batches(expected, _DIGESTS_PER_STEP):
-                missing.update(itertools.filterfalse(present.__contains__, batch))
-                expected_count += len(batch)
+            expected = await self._list_expected_digests(key)
+            missing = await self._find_missing(key, expected, is_final=is_final)
             if key.kind == "uploads":
-                await self._copy_segment(key, missing, expected_count)
+                await self._copy_segment(key, missing, len(expected))
             await self._fetch_records(key, list(missing))
         except LostRecordsError:
             # The manifest is lost, so the uploads are unknown. Its own repair reports that.
@@ -125,14 +127,25 @@ class Repairer:
             await self._handle_missing_records(key, error)
             return
         if is_final:
-            seconds = _LOST_RETRY_SECONDS if key in self.lost_segments else _SCRUB_INTERVAL_SECONDS
-            self._verified[key] = (self._store.get_version(key), time.monotonic() + seconds)
+            await run_disk_call(self._store.save_index, key)
+            version = await run_disk_call(self._store.get_version, key)
+            self._verified[key] = version, time.monotonic() + self._draw_scrub_delay_seconds(key)
 
-    async def _scan_segment(self, key: SegmentKey, *, rescan: bool, is_final: bool) -> set[bytes]:
+    def _draw_scrub_delay_seconds(self, key: SegmentKey) -> float:
+        """The first scrubs after a start are spread over the interval."""
+        if key in self.lost_segments:
+            return _LOST_RETRY_SECONDS
+        return _SCRUB_INTERVAL_SECONDS * (1 if key in self._verified else random.random())
+
+    async def _find_missing(
+        self, key: SegmentKey, expected: list[bytes], *, is_final: bool
+    ) -> set[bytes]:
         """Delete a file that keeps failing with EIO, once others are known to hold its records."""
         try:
             async with self._scan_lock:
-                present = await asyncio.to_thread(self._store.list_digests, key, rescan=rescan)
+                if is_final:
+                    await run_disk_call(self._store.verify_segment, key, self._is_scrub_due(key))
+                missing = await run_disk_call(self._store.find_missing, key, expected)
         except OSError as error:
             failure = UnavailableError(f"cannot read {key.kind} {key.number}: {error.strerror}")
             first_time = self._unreadable_times.setdefault(key, time.monotonic())
@@ -140,15 +153,15 @@ class Repairer:
             if not (error.errno == errno.EIO and is_final and is_persistent):
                 raise failure from None
             try:
-                for batch in _split_batches(key, list(await self._iterate_expected_digests(key))):
+                for batch in _split_batches(key, expected):
                     await self._replicator.fetch(key, batch)
             except MissingRecordsError:
                 raise failure from None
             logger.warning("replacing a segment: %s", failure.detail)
-            await asyncio.to_thread(self._store.delete_segment, key)
-            present = set()
+            await run_disk_call(self._store.delete_segment, key)
+            missing = set(expected)
         self._unreadable_times.pop(key, None)
-        return present
+        return missing
 
     async def _copy_segment(
         self, key: SegmentKey, missing: set[bytes], expected_count: int
@@ -164,8 +177,7 @@ class Repairer:
                 records = await self._replicator.fetch(key, batch)
             except MissingRecordsError as error:
                 await self._handle_missing_records(key, error)
-                is_lost = True
-                continue
+                is_lost, records = True, error.found_records
             await self._replicator.replica.store_records(StoreRequest(key, records))
             self.repaired_record_count += len(records)
         if not is_lost:
@@ -174,7 +186,7 @@ class Repairer:
     async def _handle_missing_records(self, key: SegmentKey, error: MissingRecordsError) -> None:
         """Raise `error`, unless the records have expired or no aggregator can supply them."""
         state = await self._follower.synchronize()
-        if key not in _list_retained_segments(state) and key.number != state.round:
+        if key not in list_retained_segments(state) and key.number != state.round:
             return
         if not await self._reader.is_lost(error):
             raise error
@@ -182,46 +194,19 @@ class Repairer:
             logger.error("data is lost: %s", error.detail)
             self.lost_segments.add(key)
 
-    async def _iterate_expected_digests(self, key: SegmentKey) -> Iterable[bytes]:
+    async def _list_expected_digests(self, key: SegmentKey) -> list[bytes]:
+        if (digest := self._root_digests.get(key)) is not None:
+            root = (await self._replicator.read(key, [digest]))[digest]
+            return [digest, *list_part_digests(root)]
         state = self._follower.state
-        if key.kind == "uploads" and (receipts := state.get_unsealed_receipts(key.number)):
-            return receipts.iterate_digests()
-        if key.kind == "checkpoint":
-            digest = state.checkpoint_digests.get(key.number)
-        else:
-            closed_round = state.closed_rounds.get(key.number)
-            digest = closed_round.manifest_digest if closed_round else None
-        if digest is None:
-            return []
-        if key.kind == "uploads":
-            return (await self._archive.load_manifest(key.number, digest)).iterate_digests()
-        root = (await self._replicator.read(key, [digest]))[digest]
-        return [digest, *list_part_digests(root)]
+        receipts: RoundReceipts | Manifest | None = state.get_unsealed_receipts(key.number)
+        if receipts is None:
+            closed_round = state.get_stored_round(key.number)
+            if closed_round is None or closed_round.manifest_digest is None:
+                return []
+            receipts = await self._archive.load_manifest(key.number, closed_round.manifest_digest)
+        return await asyncio.to_thread(receipts.list_stored_digests)
 
 
 def _split_batches(key: SegmentKey, digests: list[bytes]) -> list[Sequence[bytes]]:
     return split_digests(digests, MAX_RECORDS_PER_READ if key.kind == "uploads" else 1)
-
-
-def _list_retained_segments(state: ClusterState) -> list[SegmentKey]:
-    keys = [SegmentKey("checkpoint", index) for index in state.checkpoint_digests]
-    for round_number, closed_round in reversed(state.closed_rounds.items()):
-        if closed_round.manifest_digest is not None:
-            keys.append(SegmentKey("manifest", round_number))
-        if round_number >= state.oldest_upload_round:
-            keys.append(SegmentKey("uploads", round_number))
-    return keys
-
-
-async def delete_expired_segments(
-    store: SegmentStore, state: ClusterState, *, is_worker: bool
-) -> None:
-    """An aggregator follows retention. A worker keeps the open and the newest closed round."""
-    if is_worker:
-        oldest_upload_round = oldest_manifest_round = state.newest_closed_round or 0
-    else:
-        oldest_upload_round = state.oldest_upload_round
-        oldest_manifest_round = next(iter(state.closed_rounds), 0)
-    await asyncio.to_thread(store.delete_below, "checkpoint", min(state.checkpoint_digests))
-    await asyncio.to_thread(store.delete_below, "uploads", oldest_upload_round)
-    await asyncio.to_thread(store.delete_below, "manifest", oldest_manifest_round)

@@ -10,34 +10,41 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
-from protoblend.replication.upload_buffer import UploadBuffer
 from protoblend.runtime.tasks import spawn_task
+from protoblend.runtime.threads import run_disk_call
 from protoblend.storage.parts import find_newest_checkpoint
 from protoblend.storage.records import Records
 from protoblend.storage.segments import SegmentKey, SegmentStore
+from protoblend.storage.uploads import PayloadReference, UploadStore
 
 _Result = TypeVar("_Result")
 
 _MAX_QUEUED_BYTES = 128 << 20
 _MAX_QUEUED_WRITE_COUNT = 256
 _WRITER_THREAD_COUNT = 4
-_SERVED_READ_COUNT = 2
+_SERVED_READ_COUNT = 4
 _STALL_SECONDS = 1.0
 
 
 class StoreRequest(msgspec.Struct):
     key: SegmentKey
     records: dict[bytes, bytes]
+    # Level 3: earlier payloads that the sender expects this disk to hold.
+    references: list[PayloadReference] = []
 
 
 class StoreResponse(msgspec.Struct):
     # None if this disk must not count toward a quorum.
     disk_id: str | None
+    # Level 3: the references that this disk does not confirm.
+    absent_references: list[PayloadReference] = []
 
 
 class ReadRequest(msgspec.Struct):
     key: SegmentKey
     digests: list[bytes]
+    # Whether an upload may come from memory instead of the disk.
+    uses_cache: bool = False
 
 
 class _Write(NamedTuple):
@@ -51,13 +58,12 @@ class Replica:
         node_name: str,
         store: SegmentStore,
         min_free_bytes: int,
-        buffer: UploadBuffer,
         get_disk_id: Callable[[], str | None],
     ) -> None:
         """`get_disk_id` returns None while the disk must not count toward a quorum."""
         self.node_name = node_name
         self.store = store
-        self._buffer = buffer
+        self.uploads = UploadStore(store)
         self._read_slots = asyncio.Semaphore(_SERVED_READ_COUNT)
         self._get_disk_id = get_disk_id
         self._min_free_bytes = min_free_bytes
@@ -66,44 +72,48 @@ class Replica:
         # A segment has a queue for as long as a task drains it.
         self._queues: dict[SegmentKey, list[_Write]] = {}
         self._queued_bytes = 0
-        self._write_start_times: dict[SegmentKey, float] = {}
+        # When each write or read of records that is in progress began.
+        self._start_times: dict[object, float] = {}
         self._executor = ThreadPoolExecutor(_WRITER_THREAD_COUNT, "segment-writer")
 
     def is_stalled(self) -> bool:
         now = time.monotonic()
-        return now - min(self._write_start_times.values(), default=now) > _STALL_SECONDS
+        return now - min(self._start_times.copy().values(), default=now) > _STALL_SECONDS
 
     async def buffer_records(self, request: StoreRequest) -> StoreResponse:
-        """Keep the records in memory only, as a worker does with those of other nodes."""
-        self._buffer.add_records(request.key, request.records)
+        """Keep uploads in memory only. A node of release 0.2.0 sends them to every worker."""
+        self.uploads.cache_payloads(request.records)
         return StoreResponse(None)
 
     async def store_records(self, request: StoreRequest) -> StoreResponse:
         """Return after fsync. Raises `ProblemError`."""
-        self._buffer.add_records(request.key, request.records)
-        queued_count = sum(map(len, self._queues.values()))
-        if self._queued_bytes > _MAX_QUEUED_BYTES or queued_count >= _MAX_QUEUED_WRITE_COUNT:
-            self.failure = f"the disk of node {self.node_name} is too slow"
-            raise UnavailableError(self.failure)
         disk_id = self._get_disk_id()
-        write = _Write(request, asyncio.get_running_loop().create_future())
-        if request.key not in self._queues:
-            spawn_task(self._drain_queue(request.key))
-        self._queues.setdefault(request.key, []).append(write)
-        self._queued_bytes += sum(map(len, request.records.values()))
-        if error := await write.error:
+        write = self._queue_write(request) if request.records else None
+        absent = await self.uploads.find_absent(request.references, request.key.number)
+        if write and (error := await write.error):
             is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
             code = ErrorCode.DISK_FULL if is_full else ErrorCode.UNAVAILABLE
             raise ProblemError(code, self._describe_error(error))
-        return StoreResponse(disk_id if disk_id == self._get_disk_id() else None)
+        return StoreResponse(disk_id if disk_id == self._get_disk_id() else None, absent)
 
     async def read_records(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
-        return await self.run_read(lambda: self.store.read(key, digests))
+        def read() -> dict[bytes, bytes]:
+            # In the thread, because a stalled read outlives a caller that has timed out.
+            self._start_times[token := object()] = time.monotonic()
+            try:
+                return self.store.read(key, digests)
+            finally:
+                del self._start_times[token]
+
+        return await self.run_read(read)
 
     async def serve_records(self, request: ReadRequest) -> list[bytes]:
         """Answer another node. More reading threads would only take the GIL from the event loop."""
-        async with self._read_slots:
-            return list((await self.read_records(request.key, request.digests)).values())
+        records = self.uploads.get_cached_payloads(request.digests) if request.uses_cache else {}
+        if missing := [digest for digest in request.digests if digest not in records]:
+            async with self._read_slots:
+                records |= await self.read_records(request.key, missing)
+        return list(records.values())
 
     async def find_checkpoint(self, after_index: int) -> tuple[int, bytes] | None:
         """Return the newest intact checkpoint above `after_index`, if this disk is trusted."""
@@ -115,11 +125,25 @@ class Replica:
     async def run_read(self, read: Callable[[], _Result]) -> _Result:
         """Call `read` in a thread. Raises `UnavailableError` if the disk fails."""
         try:
-            return await asyncio.to_thread(read)
+            return await run_disk_call(read)
         except OSError as error:
             raise UnavailableError(
                 f"node {self.node_name} cannot read its disk: {error.strerror}"
             ) from None
+
+    def _queue_write(self, request: StoreRequest) -> _Write:
+        if request.key.kind == "uploads":
+            self.uploads.cache_payloads(request.records)
+        queued_count = sum(map(len, self._queues.values()))
+        if self._queued_bytes > _MAX_QUEUED_BYTES or queued_count >= _MAX_QUEUED_WRITE_COUNT:
+            self.failure = f"the disk of node {self.node_name} is too slow"
+            raise UnavailableError(self.failure)
+        write = _Write(request, asyncio.get_running_loop().create_future())
+        if request.key not in self._queues:
+            spawn_task(self._drain_queue(request.key))
+        self._queues.setdefault(request.key, []).append(write)
+        self._queued_bytes += sum(map(len, request.records.values()))
+        return write
 
     async def _drain_queue(self, key: SegmentKey) -> None:
         """Writes to one segment share an fsync, whichever nodes they come from."""
@@ -136,7 +160,7 @@ class Replica:
 
     async def _write_records(self, key: SegmentKey, groups: list[Records]) -> OSError | None:
         records = {digest: payload for group in groups for digest, payload in group.items()}
-        self._write_start_times[key] = time.monotonic()
+        self._start_times[key] = time.monotonic()
         try:
             loop = asyncio.get_running_loop()
             await loop.run_in_executor(self._executor, self._append_records, key, records)
@@ -144,7 +168,7 @@ class Replica:
             self.failure = self._describe_error(error)
             return error
         finally:
-            del self._write_start_times[key]
+            del self._start_times[key]
         if key.kind == "uploads":
             self.failure = None
         return None

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import random
 from collections.abc import Callable, Collection, Iterable, Sequence
 
 import msgspec
@@ -11,18 +12,28 @@ from protoblend.commit_log.state import ClusterState
 from protoblend.commit_log.voters import Membership
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.protocol.rounds import DeltaBase
 from protoblend.protocol.uploads import compute_digest
 from protoblend.replication.node_client import NodeClient
 from protoblend.replication.replica import ReadRequest, Replica, StoreRequest, StoreResponse
 from protoblend.runtime.hedging import call_hedged
 from protoblend.runtime.tasks import spawn_task
-from protoblend.storage.parts import PayloadSplitter, join_parts, list_part_digests
-from protoblend.storage.segments import SegmentKey
+from protoblend.storage.compression import decompress_payload, parse_base
+from protoblend.storage.parts import (
+    PayloadSplitter,
+    join_parts,
+    list_base_segments,
+    list_part_digests,
+)
+from protoblend.storage.segments import SegmentKey, SegmentKind
+from protoblend.storage.uploads import PayloadReference
 
 MAX_RECORDS_PER_READ = 256
 _WRITE_TIMEOUT_SECONDS = 5.0
 _READ_TIMEOUT_SECONDS = 30.0
-_LOCAL_READ_TIMEOUT_SECONDS = 5.0
+_LOCAL_READ_TIMEOUT_SECONDS = 2.0
+# Once a quorum has answered a write, the other nodes get this long to confirm its references.
+_CONFIRMATION_TIMEOUT_SECONDS = 0.1
 _READ_HEDGE_DELAY_SECONDS = 0.3
 # A node that falls further behind is skipped, and repairs itself later.
 _MAX_WRITES_IN_FLIGHT_PER_NODE = 32
@@ -33,12 +44,20 @@ _MAX_WRITES_IN_FLIGHT_PER_SILENT_NODE = 4
 class MissingRecordsError(UnavailableError):
     """No reachable node holds these records."""
 
-    def __init__(self, key: SegmentKey, digests: set[bytes], answered_names: set[str]) -> None:
+    def __init__(
+        self,
+        key: SegmentKey,
+        digests: set[bytes],
+        answered_names: set[str],
+        found_records: dict[bytes, bytes],
+    ) -> None:
         super().__init__(
             f"no reachable node holds {len(digests)} records of {key.kind} {key.number}"
         )
         self.digests = digests
         self.answered_names = answered_names
+        # The other records of the same request.
+        self.found_records = found_records
 
 
 class Replicator:
@@ -49,12 +68,20 @@ class Replicator:
         self._client = client
         self._list_live_nodes = list_live_nodes
         self._write_counts: collections.Counter[str] = collections.Counter()
+        self._read_counts: collections.Counter[str] = collections.Counter()
 
     async def write(
-        self, key: SegmentKey, records: dict[bytes, bytes], membership: Membership
-    ) -> None:
-        """Send `records` to the aggregators, and return once a quorum of `membership` has them."""
-        request = StoreRequest(key, records)
+        self,
+        key: SegmentKey,
+        records: dict[bytes, bytes],
+        membership: Membership,
+        references: Iterable[PayloadReference] = (),
+    ) -> dict[PayloadReference, set[str]]:
+        """Send `records` to the aggregators, and return once a quorum of `membership` has them.
+
+        Return those of `references` that no quorum has confirmed, each with the disks that have.
+        """
+        request = StoreRequest(key, records, list(references))
         addresses = {name: voter.address for name, voter in membership.all_voters.items()}
         addresses.pop(self.replica.node_name, None)
         encoded = msgspec.msgpack.encode(request)
@@ -64,15 +91,24 @@ class Replicator:
         }
         disk_ids: set[str] = set()
         failures: list[ProblemError] = []
+        denials: dict[PayloadReference, set[str]] = collections.defaultdict(set)
+        unconfirmed: dict[PayloadReference, set[str]] = {}
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_WRITE_TIMEOUT_SECONDS):
-                while pending and not membership.has_quorum(disk_ids):
+            async with asyncio.timeout(_WRITE_TIMEOUT_SECONDS) as timeout:
+                while pending and (unconfirmed or not membership.has_quorum(disk_ids)):
+                    if membership.has_quorum(disk_ids):
+                        now = asyncio.get_running_loop().time()
+                        timeout.reschedule(now + _CONFIRMATION_TIMEOUT_SECONDS)
                     done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-                    for task in done:
-                        try:
-                            disk_ids.add(task.result().disk_id or "")
-                        except ProblemError as error:
-                            failures.append(error)
+                    for response in _collect_responses(done, failures):
+                        disk_ids.add(response.disk_id or "")
+                        for reference in response.absent_references:
+                            denials[reference].add(response.disk_id or "")
+                    unconfirmed = {
+                        reference: disk_ids - denying_ids
+                        for reference, denying_ids in denials.items()
+                        if not membership.has_quorum(disk_ids - denying_ids)
+                    }
         if not membership.has_quorum(disk_ids):
             is_full = any(failure.code is ErrorCode.DISK_FULL for failure in failures)
             causes = "; ".join(failure.detail for failure in failures) or "timeout"
@@ -80,16 +116,13 @@ class Replicator:
                 ErrorCode.DISK_FULL if is_full else ErrorCode.UNAVAILABLE,
                 f"a majority of aggregators did not store the data ({causes})",
             )
+        return unconfirmed
 
     async def write_payload(
         self, key: SegmentKey, chunks: Iterable[bytes], state: ClusterState
     ) -> bytes:
         """Write a manifest or checkpoint to a quorum of `state`, and return its root's digest."""
         membership = state.membership
-        if state.feature_level == 1:
-            payload = b"".join(chunks)
-            await self.write(key, {(digest := compute_digest(payload)): payload}, membership)
-            return digest
         splitter = PayloadSplitter()
         for chunk in chunks:
             for records in splitter.add_chunk(chunk):
@@ -99,57 +132,73 @@ class Replicator:
             await self.write(key, records, membership)
         return next(iter(records))
 
-    def send_to_workers(self, key: SegmentKey, records: dict[bytes, bytes]) -> None:
-        encoded = msgspec.msgpack.encode(StoreRequest(key, records))
-        for address in self._list_live_nodes():
-            if address.role == "worker":
-                spawn_task(self._send_records(address, encoded))
-
-    async def read(self, key: SegmentKey, digests: Collection[bytes]) -> dict[bytes, bytes]:
+    async def read(
+        self, key: SegmentKey, digests: Collection[bytes], *, uses_cache: bool = False
+    ) -> dict[bytes, bytes]:
         """Return all of `digests`, or raise `UnavailableError`.
 
         That is a `MissingRecordsError` only if the local disk was read and lacks the records.
         """
-        records: dict[bytes, bytes] = {}
+        records = self.replica.uploads.get_cached_payloads(digests) if uses_cache else {}
+        if not (missing := [digest for digest in digests if digest not in records]):
+            return records
         local_failure = None
         # A disk that hangs or fails must not block data that other nodes hold.
         try:
             async with asyncio.timeout(self._get_local_read_timeout()):
-                records = await self.replica.read_records(key, digests)
+                records |= await self.replica.read_records(key, missing)
         except TimeoutError:
             local_failure = UnavailableError(
                 f"the disk of node {self.replica.node_name} is stalled"
             )
         except UnavailableError as error:
             local_failure = error
-        missing = [digest for digest in digests if digest not in records]
-        for batch in split_digests(missing):
+        for batch in split_digests([digest for digest in missing if digest not in records]):
             try:
-                fetched = await self.fetch(key, batch)
+                fetched = await self.fetch(key, batch, uses_cache=uses_cache)
             except MissingRecordsError as error:
                 raise local_failure or error from None
-            # A slow or full disk must not hold up the reader.
-            spawn_task(self.replica.store_records(StoreRequest(key, fetched)))
+            # Only the repairer stores uploads, so a worker's disk gets none.
+            if key.kind != "uploads":
+                # A slow or full disk must not hold up the reader.
+                spawn_task(self.replica.store_records(StoreRequest(key, fetched)))
             records |= fetched
         return records
 
     async def read_payload(self, key: SegmentKey, digest: bytes) -> bytes:
-        """Return an upload, or a manifest or checkpoint with all of its parts."""
+        """Return a manifest or checkpoint, decompressed."""
+        stored, base_payload = await self._read_parts(key, digest), b""
+        if (base := parse_base(stored)) is not None:
+            stored_base = await self.read_base(key.kind, base)
+            base_payload = await asyncio.to_thread(decompress_payload, stored_base)
+        return await asyncio.to_thread(decompress_payload, stored, base_payload)
+
+    async def read_base(self, kind: SegmentKind, base: DeltaBase) -> bytes:
+        """Return either copy of the base of a delta of `kind`, as it is stored."""
+        key, copy_key = list_base_segments(kind, base)
+        try:
+            return await self._read_parts(key, base.digest)
+        except MissingRecordsError as error:
+            with contextlib.suppress(MissingRecordsError):
+                return await self._read_parts(copy_key, base.digest)
+            raise error from None
+
+    async def _read_parts(self, key: SegmentKey, digest: bytes) -> bytes:
         root = (await self.read(key, [digest]))[digest]
         parts = [(await self.read(key, [part]))[part] for part in list_part_digests(root)]
         return await asyncio.to_thread(join_parts, parts) if parts else root
 
-    async def fetch(self, key: SegmentKey, digests: Sequence[bytes]) -> dict[bytes, bytes]:
+    async def fetch(
+        self, key: SegmentKey, digests: Sequence[bytes], *, uses_cache: bool = False
+    ) -> dict[bytes, bytes]:
         """Get up to `MAX_RECORDS_PER_READ` records from other nodes, or `MissingRecordsError`."""
         missing = set(digests)
         records = {}
         answered_names = set()
 
         async def fetch_from(address: NodeAddress) -> None:
-            request = ReadRequest(key, list(missing))
-            for payload in await self._client.call(
-                address, "read-records", request, list[bytes], _READ_TIMEOUT_SECONDS
-            ):
+            request = ReadRequest(key, list(missing), uses_cache)
+            for payload in await self._request_records(address, request):
                 if (digest := compute_digest(payload)) in missing:
                     missing.remove(digest)
                     records[digest] = payload
@@ -158,15 +207,34 @@ class Replicator:
                 raise UnavailableError(f"node {address.name} lacks {len(missing)} records")
 
         try:
-            await call_hedged(fetch_from, self._list_live_nodes(), _READ_HEDGE_DELAY_SECONDS)
+            await call_hedged(fetch_from, self._list_sources(key), _READ_HEDGE_DELAY_SECONDS)
         except UnavailableError:
-            if records:
-                spawn_task(self.replica.store_records(StoreRequest(key, records)))
-            raise MissingRecordsError(key, set(missing), set(answered_names)) from None
+            raise MissingRecordsError(
+                key, set(missing), set(answered_names), dict(records)
+            ) from None
         return records
 
+    def _list_sources(self, key: SegmentKey) -> list[NodeAddress]:
+        """Return the aggregators, the least busy first. A worker may have kept a checkpoint."""
+        nodes = [
+            node
+            for node in self._list_live_nodes()
+            if node.role == "aggregator" or key.kind != "uploads"
+        ]
+        random.shuffle(nodes)
+        return sorted(nodes, key=lambda node: (node.role == "worker", self._read_counts[node.name]))
+
+    async def _request_records(self, address: NodeAddress, request: ReadRequest) -> list[bytes]:
+        self._read_counts[address.name] += 1
+        try:
+            return await self._client.call(
+                address, "read-records", request, list[bytes], _READ_TIMEOUT_SECONDS
+            )
+        finally:
+            self._read_counts[address.name] -= 1
+
     def _get_local_read_timeout(self) -> float | None:
-        if not self._list_live_nodes():
+        if all(node.role == "worker" for node in self._list_live_nodes()):
             return None
         return 0 if self.replica.is_stalled() else _LOCAL_READ_TIMEOUT_SECONDS
 
@@ -184,6 +252,19 @@ class Replicator:
             )
         finally:
             self._write_counts[address.name] -= 1
+
+
+def _collect_responses(
+    tasks: Iterable[asyncio.Task[StoreResponse]], failures: list[ProblemError]
+) -> list[StoreResponse]:
+    """Return the results of the finished `tasks`, and append their errors to `failures`."""
+    responses = []
+    for task in tasks:
+        try:
+            responses.append(task.result())
+        except ProblemError as error:
+            failures.append(error)
+    return responses
 
 
 def split_digests(

@@ -4,16 +4,26 @@ One record of 100 MB would hold up the event loops and upload writes of every ag
 payload is cut into parts, and the log refers to an index record that lists their digests.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
-from protoblend.protocol.rounds import DIGEST_SIZE_BYTES
+from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, DeltaBase
 from protoblend.protocol.uploads import compute_digest
-from protoblend.storage.segments import SegmentKey, SegmentStore
+from protoblend.storage.compression import decompress_payload, parse_base
+from protoblend.storage.records import Records
+from protoblend.storage.segments import SegmentKey, SegmentKind, SegmentStore
 
 # Part of the format, because a restore cuts a manifest again.
 _PART_SIZE_BYTES = 2 << 20
 # No MessagePack document begins with 0xc1.
 _INDEX_MAGIC, _PART_MAGIC = b"\xc1PBINDEX1", b"\xc1PBPART1"
+# The base of a delta is stored twice, so that the loss of one file costs no other payload.
+COPY_KINDS: dict[SegmentKind, SegmentKind] = {
+    "manifest": "manifest-copy",
+    "checkpoint": "checkpoint-copy",
+}
+
+# Returns those of the digests that the segment holds, as `SegmentStore.read` does.
+ReadRecords = Callable[[SegmentKey, list[bytes]], Records]
 
 
 class PayloadSplitter:
@@ -64,15 +74,31 @@ def join_parts(parts: Iterable[bytes]) -> bytes:
     return b"".join([part[len(_PART_MAGIC) :] for part in parts])
 
 
-def read_stored_payload(store: SegmentStore, key: SegmentKey, digest: bytes) -> bytes | None:
+def list_base_segments(kind: SegmentKind, base: DeltaBase) -> tuple[SegmentKey, SegmentKey]:
+    """Return the segment of the base of a delta of `kind`, and the segment of its copy."""
+    return SegmentKey(kind, base.number), SegmentKey(COPY_KINDS[kind], base.number)
+
+
+def read_stored_payload(read: ReadRecords, key: SegmentKey, digest: bytes) -> bytes | None:
     """Return the payload whose root has `digest`, or None if a record is absent. Blocking."""
-    root = store.read(key, [digest]).get(digest)
+    if (stored := _read_parts(read, key, digest)) is None:
+        return None
+    if (base := parse_base(stored)) is None:
+        return decompress_payload(stored)
+    for base_key in list_base_segments(key.kind, base):
+        if (stored_base := _read_parts(read, base_key, base.digest)) is not None:
+            return decompress_payload(stored, decompress_payload(stored_base))
+    return None
+
+
+def _read_parts(read: ReadRecords, key: SegmentKey, digest: bytes) -> bytes | None:
+    root = read(key, [digest]).get(digest)
     if root is None or root.startswith(_PART_MAGIC):
         return None
     if not (digests := list_part_digests(root)):
         return root
-    parts = store.read(key, digests)
-    return join_parts(map(parts.__getitem__, digests)) if parts.keys() == set(digests) else None
+    parts = read(key, digests)
+    return join_parts(map(parts.__getitem__, digests)) if parts.keys() >= set(digests) else None
 
 
 def find_newest_checkpoint(store: SegmentStore) -> tuple[int, bytes] | None:
@@ -80,6 +106,6 @@ def find_newest_checkpoint(store: SegmentStore) -> tuple[int, bytes] | None:
     for index in reversed(store.list_numbers("checkpoint")):
         key = SegmentKey("checkpoint", index)
         for digest in store.list_digests(key):
-            if (payload := read_stored_payload(store, key, digest)) is not None:
+            if (payload := read_stored_payload(store.read, key, digest)) is not None:
                 return index, payload
     return None

@@ -7,7 +7,7 @@ skips a torn or damaged record and resumes at the next magic bytes, so damage st
 import hashlib
 import os
 import struct
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 _MAGIC = b"\xf7PBSEG1\n"
 _HEADER = struct.Struct("<8sI32s")
@@ -16,11 +16,15 @@ _SEARCH_SIZE_BYTES = 1 << 16
 # large blocks, and hashes in parts below the size at which hashlib releases the GIL.
 _BLOCK_SIZE_BYTES = 4 << 20
 _HASH_PART_SIZE_BYTES = 2047
+# Records that are at most this far apart share one read.
+_MAX_GAP_SIZE_BYTES = 32 << 10
 
 # Payloads by digest.
 Records = Mapping[bytes, bytes]
-# (offset, size_bytes) of each payload, by digest.
-Locations = dict[bytes, tuple[int, int]]
+# (offset, size_bytes) of a payload.
+Location = tuple[int, int]
+# By digest.
+Locations = dict[bytes, Location]
 
 
 def encode_records(records: Records, offset: int) -> tuple[list[bytes], Locations]:
@@ -56,10 +60,33 @@ class _BlockReader:
         return self._block[offset - self._offset :][:size_bytes]
 
 
-def read_payload(descriptor: int, digest: bytes, location: tuple[int, int]) -> bytes | None:
-    """Return the payload at `location`, or None if it does not match `digest`."""
-    payload = os.pread(descriptor, location[1], location[0])
-    return payload if _hash_holding_gil(payload) == digest else None
+def read_records(
+    descriptor: int, locations: list[Location]
+) -> Iterator[tuple[Location, bytes | None, bytes]]:
+    """Yield each location with its record's digest and payload. A damaged one has no digest."""
+    for group in _group_locations(locations):
+        start = group[0][0] - _HEADER.size
+        block = os.pread(descriptor, max(map(sum, group)) - start, start)
+        for offset, size_bytes in group:
+            payload = block[offset - start : offset - start + size_bytes]
+            digest = _hash_holding_gil(payload)
+            header = _HEADER.pack(_MAGIC, size_bytes, digest)
+            is_intact = block.startswith(header, offset - start - _HEADER.size)
+            yield (offset, size_bytes), digest if is_intact else None, payload
+
+
+def _group_locations(locations: list[Location]) -> list[list[Location]]:
+    groups: list[list[Location]] = []
+    for location in sorted(locations):
+        if (
+            groups
+            and location[0] - sum(groups[-1][-1]) <= _MAX_GAP_SIZE_BYTES
+            and sum(location) - groups[-1][0][0] <= _BLOCK_SIZE_BYTES
+        ):
+            groups[-1].append(location)
+        else:
+            groups.append([location])
+    return groups
 
 
 def split_records(content: bytes) -> tuple[list[bytes], int]:
@@ -76,10 +103,10 @@ def split_records(content: bytes) -> tuple[list[bytes], int]:
     return payloads, offset
 
 
-def scan_records(descriptor: int, file_size_bytes: int) -> Locations:
-    """Return the location of every intact record."""
+def scan_records(descriptor: int, file_size_bytes: int, offset: int = 0) -> Locations:
+    """Return the location of every intact record from `offset` on."""
     locations, reader = {}, _BlockReader(descriptor)
-    offset, search_offset = 0, 1
+    search_offset = offset + 1
     while offset < file_size_bytes:
         header = bytes(reader.read_bytes(offset, _HEADER.size))
         magic, size_bytes, digest = _HEADER.unpack(header.ljust(_HEADER.size))

@@ -9,32 +9,33 @@ import contextlib
 import os
 import shutil
 import threading
-from collections.abc import Iterable
-from dataclasses import dataclass, field
+import weakref
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 from protoblend.runtime.files import create_directory, sync_path
+from protoblend.storage.index import FileVersion, SegmentIndex, get_prefix
 from protoblend.storage.records import (
     Locations,
     Records,
     encode_records,
-    read_payload,
+    read_records,
     scan_records,
 )
 
 # In a node's data directory.
 SEGMENT_DIRECTORY = "segments"
-_CACHED_INDEX_COUNT = 8
-# The limit for the indexes of all older segments together: about 128 MiB.
-_CACHED_RECORD_COUNT = 500_000
-_LOCK_COUNT = 64
+# The open round and one old round can each refer to 144 segments.
+_CACHED_INDEX_COUNT = 512
+# The limit for the indexes of all older segments together: 320 MB.
+_CACHED_RECORD_COUNT = 16_000_000
+# Bounds the memory of a growing index, and the records that a start must scan.
+_MAX_UNSAVED_RECORD_COUNT = 32768
 _MAX_WRITE_PART_COUNT = os.sysconf("SC_IOV_MAX")
 _CACHED_TAIL_SIZE_BYTES = 4 << 20
 
-SegmentKind = Literal["uploads", "manifest", "checkpoint"]
-# (inode, size_bytes, mtime_ns). It differs after any write, by this process or another.
-FileVersion = tuple[int, int, int]
+SegmentKind = Literal["uploads", "manifest", "checkpoint", "manifest-copy", "checkpoint-copy"]
 
 
 class SegmentKey(NamedTuple):
@@ -43,14 +44,8 @@ class SegmentKey(NamedTuple):
     number: int
 
 
-@dataclass
-class _Index:
-    version: FileVersion
-    locations: Locations = field(default_factory=dict)
-
-
 def _get_file_version(status: os.stat_result) -> FileVersion:
-    return status.st_ino, status.st_size, status.st_mtime_ns
+    return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
 
 def _write_parts(descriptor: int, parts: list[bytes]) -> None:
@@ -77,8 +72,10 @@ class SegmentStore:
         self.directory = directory
         create_directory(directory)
         # One writer at a time for each file: Linux reports a failed fsync to only one caller.
-        self._locks = [threading.Lock() for _ in range(_LOCK_COUNT)]
-        self._indexes: dict[SegmentKey, _Index] = {}
+        self._locks = weakref.WeakValueDictionary[SegmentKey, "threading.Lock"]()
+        # The segments in which a read has found damage since `verify_segment` last scanned them.
+        self.damaged_keys: set[SegmentKey] = set()
+        self._indexes: dict[SegmentKey, SegmentIndex] = {}
         self._indexes_lock = threading.Lock()
 
     def append(self, key: SegmentKey, records: Records) -> None:
@@ -93,27 +90,33 @@ class SegmentStore:
             try:
                 _write_parts(file.fileno(), parts)
                 os.fdatasync(file.fileno())
-                if not index.locations:
+                if not index:
                     sync_path(self.directory)
             finally:
                 index.version = _get_file_version(os.fstat(file.fileno()))
-            index.locations.update(locations)
+            index.add_locations(locations)
+            if index.unsorted_count > _MAX_UNSAVED_RECORD_COUNT:
+                self._save_index(key, index)
             if key.kind == "uploads":
                 _release_page_cache(file.fileno(), index.version[1])
 
     def read(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         """Return those of `digests` that are intact."""
         records = {}
-        with contextlib.suppress(FileNotFoundError), self._get_path(key).open("rb") as file:
+        with contextlib.suppress(FileNotFoundError), self._get_path(key).open("rb", 0) as file:
             with self._get_lock(key):
-                locations = self._load_index(key, file.fileno()).locations
-            for digest in digests:
-                if (location := locations.get(digest)) is None:
-                    continue
-                if (payload := read_payload(file.fileno(), digest, location)) is None:
-                    locations.pop(digest, None)
-                else:
-                    records[digest] = payload
+                index = self._load_index(key, file.fileno())
+            remaining = {digest: index.iterate_locations(get_prefix(digest)) for digest in digests}
+            # A later pass tries the next copy of each damaged record.
+            while locations := [
+                found for each in remaining.values() if (found := next(each, None))
+            ]:
+                for (offset, _), digest, payload in read_records(file.fileno(), locations):
+                    if digest is None:
+                        index.damaged_offsets.add(offset)
+                        self.damaged_keys.add(key)
+                    elif remaining.pop(digest, None):
+                        records[digest] = payload
         return records
 
     def read_range(self, key: SegmentKey, offset: int, size_bytes: int) -> bytes:
@@ -124,13 +127,47 @@ class SegmentStore:
         except FileNotFoundError:
             return b""
 
-    def list_digests(self, key: SegmentKey, *, rescan: bool = False) -> set[bytes]:
-        """Return the digests of the intact records. `rescan` verifies the file again."""
+    def list_digests(self, key: SegmentKey) -> set[bytes]:
+        """Scan the file, and return the digests of the intact records."""
         try:
-            with self._get_lock(key), self._get_path(key).open("rb") as file:
-                return set(self._load_index(key, file.fileno(), rescan).locations)
+            with self._get_path(key).open("rb", 0) as file:
+                return set(scan_records(file.fileno(), os.fstat(file.fileno()).st_size))
         except FileNotFoundError:
             return set()
+
+    def load_index(self, key: SegmentKey) -> SegmentIndex | None:
+        """Return the index of the file as it is now, or None if the file is absent."""
+        if (index := self._indexes.get(key)) and index.version == self.get_version(key):
+            return index
+        try:
+            with self._get_lock(key), self._get_path(key).open("rb", 0) as file:
+                return self._load_index(key, file.fileno())
+        except FileNotFoundError:
+            return None
+
+    def find_missing(self, key: SegmentKey, digests: Iterable[bytes]) -> set[bytes]:
+        """Return those of `digests` that the index lacks."""
+        if (index := self.load_index(key)) is None:
+            return {digest for digest in digests}  # noqa: C416 (a call would hold the GIL)
+        return {digest for digest in digests if not index.find_location(get_prefix(digest))}
+
+    def verify_segment(self, key: SegmentKey, is_forced: bool) -> None:
+        """Scan the file again if `is_forced` or its index is doubtful. Reads go on meanwhile."""
+        index = self.load_index(key)
+        if index is not None and (is_forced or key in self.damaged_keys or not index.is_verified):
+            with contextlib.suppress(FileNotFoundError), self._get_path(key).open("rb", 0) as file:
+                version = index.version
+                scanned = SegmentIndex(version, self._scan_durably(file.fileno(), version[1], 0))
+                with self._get_lock(key):
+                    # After a concurrent append its version is stale, which causes another scan.
+                    self._cache_index(key, scanned)
+        self.damaged_keys.discard(key)
+
+    def save_index(self, key: SegmentKey) -> None:
+        """Write the index file, with which the next start need not scan the segment."""
+        if key.kind == "uploads" and (index := self.load_index(key)) is not None:
+            with self._get_lock(key):
+                self._save_index(key, index)
 
     def get_version(self, key: SegmentKey) -> FileVersion | None:
         try:
@@ -141,18 +178,24 @@ class SegmentStore:
     def list_numbers(self, kind: SegmentKind) -> list[int]:
         # `Path.glob` would report an unreadable directory as empty.
         try:
-            stems = [path.stem for path in self.directory.iterdir() if path.suffix == f".{kind}"]
+            names = os.listdir(self.directory)
         except FileNotFoundError:
             return []
+        stems = [name.removesuffix(f".{kind}") for name in names if name.endswith(f".{kind}")]
         return sorted(int(stem) for stem in stems if stem.isdecimal())
 
-    def delete_below(self, kind: SegmentKind, oldest_number: int) -> None:
+    def delete_below(
+        self, kind: SegmentKind, oldest_number: int, kept_numbers: Collection[int] = ()
+    ) -> None:
         for number in self.list_numbers(kind):
-            if number < oldest_number:
+            if number < oldest_number and number not in kept_numbers:
                 self.delete_segment(SegmentKey(kind, number))
 
     def delete_segment(self, key: SegmentKey) -> None:
+        self._get_index_path(key).unlink(missing_ok=True)
         self._get_path(key).unlink(missing_ok=True)
+        with self._indexes_lock:
+            self._indexes.pop(key, None)
 
     def get_free_bytes(self) -> int:
         return shutil.disk_usage(self.directory).free
@@ -160,30 +203,64 @@ class SegmentStore:
     def _get_path(self, key: SegmentKey) -> Path:
         return self.directory / f"{key.number}.{key.kind}"
 
-    def _get_lock(self, key: SegmentKey) -> threading.Lock:
-        # The open round must not share a lock with recent rounds, whose scans take seconds.
-        return self._locks[key.number % (_LOCK_COUNT - 1) if key.kind == "uploads" else -1]
+    def _get_index_path(self, key: SegmentKey) -> Path:
+        return self.directory / f"{key.number}.{key.kind}-index"
 
-    def _load_index(self, key: SegmentKey, descriptor: int, rescan: bool = False) -> _Index:
-        version = _get_file_version(os.fstat(descriptor))
-        index = self._indexes.get(key)
-        if index is None or index.version != version or rescan:
-            index = _Index(version, scan_records(descriptor, version[1]))
-            if index.locations:
-                # A killed process may have left these records in the page cache alone.
-                os.fdatasync(descriptor)
-                sync_path(self.directory)
+    def _get_lock(self, key: SegmentKey) -> threading.Lock:
         with self._indexes_lock:
-            self._indexes.pop(key, None)
-            self._indexes[key] = index
-            self._evict_indexes(key)
+            return self._locks.setdefault(key, threading.Lock())
+
+    def _load_index(self, key: SegmentKey, descriptor: int) -> SegmentIndex:
+        version = _get_file_version(os.fstat(descriptor))
+        if (index := self._indexes.get(key)) is None:
+            index = self._read_saved_index(key, descriptor, version)
+        if index is None or index.version != version:
+            if not version[1]:
+                # A new file can get the inode of a deleted one, whose index must not describe it.
+                self._get_index_path(key).unlink(missing_ok=True)
+            index = SegmentIndex(version, self._scan_durably(descriptor, version[1], 0))
+        self._cache_index(key, index)
         return index
+
+    def _read_saved_index(
+        self, key: SegmentKey, descriptor: int, version: FileVersion
+    ) -> SegmentIndex | None:
+        """Return the saved index, with the records that were appended after it."""
+        try:
+            index = SegmentIndex.decode(self._get_index_path(key).read_bytes())
+        except OSError:
+            return None
+        if index is not None and index.version[0] == version[0] and index.version[1] < version[1]:
+            index.add_locations(self._scan_durably(descriptor, version[1], index.version[1]))
+            index.version, index.is_verified = version, False
+        return index
+
+    def _scan_durably(self, descriptor: int, file_size_bytes: int, offset: int) -> Locations:
+        if locations := scan_records(descriptor, file_size_bytes, offset):
+            # A killed process may have left these records in the page cache alone.
+            os.fdatasync(descriptor)
+            sync_path(self.directory)
+        return locations
+
+    def _save_index(self, key: SegmentKey, index: SegmentIndex) -> None:
+        """A failed or torn write only costs a scan."""
+        content, path = index.encode(), self._get_index_path(key)
+        with contextlib.suppress(OSError):
+            if not path.exists() or path.read_bytes() != content:
+                path.write_bytes(content)
+
+    def _cache_index(self, key: SegmentKey, index: SegmentIndex) -> None:
+        with self._indexes_lock:
+            previous = self._indexes.pop(key, None)
+            self._indexes[key] = index
+            if previous is not index:
+                self._evict_indexes(key)
 
     def _evict_indexes(self, used_key: SegmentKey) -> None:
         """Evict the least recently used, but never the two rounds still being written."""
         kept = [*sorted(key for key in self._indexes if key.kind == "uploads")[-2:], used_key]
         keys = [key for key in self._indexes if key not in kept]
-        record_count = sum(len(self._indexes[key].locations) for key in keys)
+        record_count = sum(len(self._indexes[key]) for key in keys)
         for key in keys:
             if len(self._indexes) > _CACHED_INDEX_COUNT or record_count > _CACHED_RECORD_COUNT:
-                record_count -= len(self._indexes.pop(key).locations)
+                record_count -= len(self._indexes.pop(key))

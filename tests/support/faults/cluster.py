@@ -205,11 +205,11 @@ class FaultCluster:
             # take exponential time in the node count.
             if round_number not in self._digests_by_round:
                 manifest = await self.admin.get_manifest(round_number)
-                self._digests_by_round[round_number] = set(manifest.get_all_digests())
+                self._digests_by_round[round_number] = set(manifest.list_stored_digests())
             expected = self._digests_by_round[round_number]
             key = SegmentKey("uploads", round_number)
 
             def holds_round(expected=expected, key=key):
-                return expected <= store.list_digests(key, rescan=True)
+                return expected <= store.list_digests(key)
 
             await wait_until(holds_round, interval_seconds=0.5)

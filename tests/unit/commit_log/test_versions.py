@@ -38,6 +38,10 @@ def test_versions_rise_from_the_next_round_and_never_fall():
     state.apply(commands.RaiseVersions(epoch=0, versions=Versions(2, 5)))
     assert (state.feature_level, state.open_round.record.algorithm_version) == (2, 1)
     state.apply(create_close(1))
+    # Versions from 3 on need the sketches in the receipts of feature level 3.
+    assert state.open_round.record.algorithm_version == 2
+    state.apply(commands.RaiseVersions(epoch=0, versions=Versions(3, 5)))
+    state.apply(create_close(2))
     assert state.open_round.record.algorithm_version == 7
 
 

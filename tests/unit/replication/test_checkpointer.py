@@ -34,7 +34,7 @@ async def replace_disk(cluster):
 async def test_a_slow_checkpointer_does_not_undo_a_later_one(cluster):
     await create_unsealed_round(cluster)
     slow, fast = cluster.nodes["a"], cluster.nodes["b"]
-    gate = Gate(slow.checkpointer, "store_checkpoint", is_after=True)
+    gate = Gate(slow.checkpointer, "_store_state", is_after=True)
     async with gate.hold(slow.checkpointer.write_checkpoint()):
         for _ in range(2):
             await cluster.commit_uploads(["s3"])

@@ -9,6 +9,8 @@ import pytest
 from protoblend.protocol.errors import ErrorCode, UnavailableError
 from protoblend.replication import repair
 from protoblend.replication.reader import LostRecordsError
+from protoblend.replication.retention import delete_expired_segments
+from protoblend.storage import segments
 from protoblend.storage.segments import SegmentKey
 from tests.support.scripted import Clock, Gate
 
@@ -46,7 +48,9 @@ async def test_a_lost_segment_file_is_copied_back(cluster):
     assert (node.repairer.repaired_record_count, node.repairer.lost_segments) == (3, set())
 
 
-async def test_the_scrub_finds_damage_that_leaves_no_other_trace(cluster, clock):
+async def test_the_scrub_finds_damage_that_leaves_no_other_trace(cluster, clock, monkeypatch):
+    get_version = segments._get_file_version
+    monkeypatch.setattr(segments, "_get_file_version", lambda status: (*get_version(status)[:3], 0))
     digests, node = await create_closed_round(cluster), cluster.nodes["c"]
     await cluster.close_round()
     await node.repairer.repair()
@@ -55,7 +59,7 @@ async def test_the_scrub_finds_damage_that_leaves_no_other_trace(cluster, clock)
     assert node.repairer.repaired_record_count == 0
     clock.seconds += 24 * 3600
     await node.repairer.repair()
-    assert node.store.list_digests(KEY, rescan=True) == digests
+    assert node.store.list_digests(KEY) == digests
 
 
 async def test_a_record_is_lost_only_once_every_aggregator_has_denied_it(cluster, clock):
@@ -89,7 +93,7 @@ async def test_a_read_error_on_the_only_holder_is_not_a_loss(cluster, monkeypatc
     def raise_error(*arguments, **options):
         raise OSError(errno.EIO, "Input/output error")
 
-    for method in ("read", "read_range", "list_digests"):
+    for method in ("read", "read_range", "verify_segment"):
         monkeypatch.setattr(cluster.nodes[failing_name].store, method, raise_error)
     with pytest.raises(UnavailableError):
         await node.repairer.repair()
@@ -103,21 +107,21 @@ async def test_an_unreadable_file_is_replaced_only_if_others_hold_its_records(
     cluster, clock, monkeypatch, holders, is_replaced
 ):
     digests, node = await create_closed_round(cluster, holders), cluster.nodes["c"]
-    list_digests = node.store.list_digests
+    verify_segment = node.store.verify_segment
 
-    def fail_on_uploads(key, **options):
+    def fail_on_uploads(key, is_forced):
         if key == KEY:
             raise OSError(errno.EIO, "Input/output error")
-        return list_digests(key, **options)
+        return verify_segment(key, is_forced)
 
-    monkeypatch.setattr(node.store, "list_digests", fail_on_uploads)
+    monkeypatch.setattr(node.store, "verify_segment", fail_on_uploads)
     with pytest.raises(UnavailableError, match="Input/output"):
         await node.repairer.repair()
     clock.seconds += 61
     with contextlib.nullcontext() if is_replaced else pytest.raises(UnavailableError):
         await node.repairer.repair()
     assert node.repairer.repaired_record_count == (3 if is_replaced else 0)
-    assert (list_digests(KEY), node.repairer.lost_segments) == (digests, set())
+    assert (node.store.list_digests(KEY), node.repairer.lost_segments) == (digests, set())
 
 
 async def test_a_round_that_expires_during_its_repair_is_not_lost(cluster):
@@ -127,7 +131,7 @@ async def test_a_round_that_expires_during_its_repair_is_not_lost(cluster):
         for _ in range(2):
             await cluster.close_round()
         for other in map(cluster.nodes.get, "ab"):
-            await repair.delete_expired_segments(other.store, other.follower.state, is_worker=False)
+            await delete_expired_segments(other.store, other.follower.state, is_worker=False)
     assert not node.repairer.lost_segments
 
 

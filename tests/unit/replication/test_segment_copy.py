@@ -65,7 +65,7 @@ async def copy_records(copier, digests=RECORDS):
 async def test_only_the_missing_records_are_stored(store, sources):
     digests = list(RECORDS)[5:]
     assert not await copy_records(create_copier(store, sources), digests)
-    assert store.list_digests(KEY, rescan=True) == set(digests)
+    assert store.list_digests(KEY) == set(digests)
     assert set(sources.called_names) == {"a"}
 
 
@@ -84,7 +84,7 @@ async def test_damage_at_any_offset_is_never_stored(tmp_path, sources):
         sources.get_path("a").write_bytes(damaged)
         store = SegmentStore(tmp_path / str(offset))
         missing = await copy_records(create_copier(store, sources))
-        assert store.list_digests(KEY, rescan=True) == RECORDS.keys() - missing
+        assert store.list_digests(KEY) == RECORDS.keys() - missing
 
 
 @pytest.mark.parametrize("fault", ["unreachable", "deleted", "truncated"])

@@ -70,7 +70,7 @@ def test_a_record_whose_fsync_failed_does_not_count(tmp_path, monkeypatch):
         patch.setattr(os, "fdatasync", fail_fsync)
         with pytest.raises(OSError, match="Input/output"):
             store.append(KEY, records)
-    assert store.list_digests(KEY) == set()
+    assert store.find_missing(KEY, records) == records.keys()
     store.append(KEY, records)
     assert store.read(KEY, records) == records
 
@@ -92,7 +92,7 @@ def test_a_read_error_is_not_an_absent_record(
         for read in (
             lambda: store.read(KEY, records),
             lambda: store.read_range(KEY, 0, 100),
-            lambda: store.list_digests(KEY, rescan=True),
+            lambda: store.verify_segment(KEY, True),
         ):
             with pytest.raises(OSError, match=os.strerror(error_number)):
                 read()

@@ -4,15 +4,16 @@ Besides the retained rounds, a backup holds the `snapshot` of the cluster's stat
 `cluster/`, the cluster directory without its data. So it is as secret as that directory.
 """
 
+import functools
 import tempfile
+import time
 import zipfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
-
 from protoblend.admin import archives
+from protoblend.admin.backup.download import RoundDownload
 from protoblend.admin.backup.later_registry import (
     LaterRegistry,
     find_later_registry,
@@ -30,6 +31,7 @@ from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.bundles import list_identity_files
 from protoblend.commit_log.registry import Registry
+from protoblend.commit_log.snapshots import encode_state
 from protoblend.commit_log.state import ClusterState
 from protoblend.config.cluster import (
     CA_KEY_FILE,
@@ -40,7 +42,6 @@ from protoblend.config.cluster import (
     load_cluster,
 )
 from protoblend.config.node import NODE_CONFIG_FILE
-from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.uploads import compute_digest
 from protoblend.storage.parts import split_payload
 from protoblend.storage.segments import SegmentKey
@@ -68,35 +69,26 @@ class RestoreOptions(NamedTuple):
 
 async def create_backup(client: AdminClient, path: Path) -> Backup:
     """Write a backup to `path` while the cluster runs. It leaves out only what is lost."""
-    cluster, round_count = client.cluster, 0
-    lost_rounds, lost_uploads = [], {}
+    cluster = client.cluster
     with archives.create_archive(path, "backup", cluster) as archive:
         for name in _list_cluster_files(cluster):
             archive.writestr(_CLUSTER_PREFIX + name, (cluster.directory / name).read_bytes())
-        archive.writestr(_SNAPSHOT_MEMBER, await client.get_snapshot())
-        # Listed after the snapshot, so that every round that it refers to is included. Oldest
-        # first, to stay ahead of retention.
-        for summary in (await client.list_rounds())[:-1]:
-            try:
-                manifest = await client.get_manifest(summary.round)
-            except ProblemError as error:
-                if error.code is not ErrorCode.RECEIPT_EXPIRED:
-                    raise
-                lost_rounds.append(summary.round)
-                continue
-            archives.write_manifest(archive, manifest)
-            round_count += 1
-            if summary.state == "closed" and (
-                lost := await archives.download_uploads(client, archive, manifest)
-            ):
-                pairs = zip(manifest.site_ids, manifest.get_all_digests(), strict=True)
-                lost_uploads[summary.round] = sorted({site for site, key in pairs if key in lost})
+        state = decode_saved_state(await client.get_snapshot(), time.time()).state
+        download = RoundDownload(client, archive, state)
+        await download.copy_rounds()
         # A round that expired during the backup is not reported as lost.
         states = {summary.round: summary.state for summary in await client.list_rounds()}
+        lost_uploads = {}
+        for number, site_ids in download.lost_uploads.items():
+            if states.get(number) == "closed":
+                lost_uploads[number] = site_ids
+            else:
+                state.oldest_upload_round = max(state.oldest_upload_round, number + 1)
+        archive.writestr(_SNAPSHOT_MEMBER, encode_state(state))
     return Backup(
-        round_count,
-        [number for number in lost_rounds if number in states],
-        {number: sites for number, sites in lost_uploads.items() if states.get(number) == "closed"},
+        len(state.closed_rounds.keys() - download.lost_rounds),
+        [number for number in download.lost_rounds if number in states],
+        lost_uploads,
     )
 
 
@@ -187,13 +179,16 @@ def _list_cluster_files(cluster: Cluster) -> list[str]:
 def _read_records(
     archive: zipfile.ZipFile, state: ClusterState, skips_damage: bool
 ) -> Iterator[RecordBatch]:
-    for round_number, name in archives.list_payload_members(archive):
-        is_manifest = name.endswith("/manifest")
+    readers = [
+        (key, functools.partial(archives.read_records, archive, name))
+        for key, name in archives.list_record_members(archive)
+    ] + [
+        (SegmentKey("manifest", number), functools.partial(_read_manifest, archive, state, number))
+        for number in archives.list_archived_rounds(archive)
+    ]
+    for key, read_member in readers:
         try:
-            content = archive.read(name)
-            payloads = (
-                [content] if is_manifest else msgspec.msgpack.decode(content, type=list[bytes])
-            )
+            records = read_member()
         except archives.DAMAGE_ERRORS as error:
             if skips_damage:
                 continue
@@ -201,9 +196,16 @@ def _read_records(
                 f"{archive.filename} is not an intact backup: {error}; --skip-damaged restores "
                 "every round that is intact"
             ) from None
-        records = {compute_digest(payload): payload for payload in payloads}
-        closed_round = state.closed_rounds.get(round_number)
-        # A large manifest is in parts, unless it was sealed at feature level 1.
-        if is_manifest and closed_round and closed_round.manifest_digest not in records:
-            records = split_payload(content)
-        yield SegmentKey("manifest" if is_manifest else "uploads", round_number), records
+        yield key, records
+
+
+def _read_manifest(
+    archive: zipfile.ZipFile, state: ClusterState, round_number: int
+) -> dict[bytes, bytes]:
+    """Return the records of a manifest in a backup of format version 1."""
+    content = archive.read(f"rounds/{round_number}/manifest")
+    closed_round, digest = state.closed_rounds.get(round_number), compute_digest(content)
+    # A large manifest is in parts, unless it was sealed at feature level 1.
+    if closed_round and closed_round.manifest_digest != digest:
+        return split_payload(content)
+    return {digest: content}

@@ -51,7 +51,8 @@ def recover_cluster(
 
 
 def _merge_segments(stores: Sequence[SegmentStore]) -> Iterator[RecordBatch]:
-    for key in _list_keys(stores, "manifest") + _list_keys(stores, "uploads"):
+    kinds: list[SegmentKind] = ["manifest", "manifest-copy", "uploads"]
+    for key in [key for kind in kinds for key in _list_keys(stores, kind)]:
         copied_digests: set[bytes] = set()
         for store in stores:
             digests = list(store.list_digests(key) - copied_digests)

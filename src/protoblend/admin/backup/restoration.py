@@ -18,7 +18,6 @@ from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import bundles, certificates
 from protoblend.admin.provisioning.ports import is_listening
 from protoblend.admin.provisioning.toml import write_toml
-from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.commit_log.snapshots import encode_state
 from protoblend.commit_log.state import ClusterState
 from protoblend.config.cluster import (
@@ -34,6 +33,7 @@ from protoblend.protocol.rounds import Manifest
 from protoblend.runtime.files import PUBLIC_MODE, SECRET_MODE, sync_path, write_file
 from protoblend.storage.parts import read_stored_payload
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
+from protoblend.storage.uploads import get_upload_segment, split_by_segment
 
 # Payloads by digest, and the segment that they belong to.
 RecordBatch = tuple[SegmentKey, Mapping[bytes, bytes]]
@@ -92,8 +92,7 @@ def create_restored_cluster(
         for key, records in batches:
             for store in stores:
                 store.append(key, records)
-        last_expired_round = _expire_absent_rounds(state, stores[0])
-        incomplete_rounds = _find_incomplete_rounds(state, stores[0])
+        last_expired_round, incomplete_rounds = _check_rounds(state, stores[0])
         snapshot = encode_state(state)
         for path in data_directories:
             write_file(path / RESTORE_FILE, snapshot)
@@ -105,36 +104,46 @@ def create_restored_cluster(
     )
 
 
-def _expire_absent_rounds(state: ClusterState, store: SegmentStore) -> int | None:
+def _check_rounds(state: ClusterState, store: SegmentStore) -> tuple[int | None, list[int]]:
     """Move retention past the oldest rounds while `store` holds none of their uploads.
 
-    They usually expired during the backup. Return the last of them.
+    Return the last of them, and the later rounds that lack a record. Those stay in `state`, for
+    their intact records.
     """
-    last_round = None
-    for number, closed_round in state.closed_rounds.items():
-        if number >= state.oldest_upload_round and closed_round.upload_count:
-            if store.list_digests(SegmentKey("uploads", number)):
-                break
-            last_round, state.oldest_upload_round = number, number + 1
-    return last_round
-
-
-def _find_incomplete_rounds(state: ClusterState, store: SegmentStore) -> list[int]:
-    """Return the rounds that lack a record. They stay in `state`, for their intact records."""
-    incomplete_rounds = []
-    for number, closed_round in state.closed_rounds.items():
-        receipts: RoundReceipts | Manifest | None = state.unsealed_rounds.get(number)
-        if (digest := closed_round.manifest_digest) is not None:
-            payload = read_stored_payload(store, SegmentKey("manifest", number), digest)
-            receipts = None if payload is None else msgspec.msgpack.decode(payload, type=Manifest)
-        if receipts is None or (
-            number >= state.oldest_upload_round
-            and not store.list_digests(SegmentKey("uploads", number)).issuperset(
-                receipts.iterate_digests()
-            )
-        ):
+    last_expired_round, incomplete_rounds, has_payloads = None, [], False
+    # Until a round lacks a record, the payloads that later rounds refer to need no second check.
+    is_complete = True
+    oldest_payload_round = state.oldest_payload_round
+    for number, closed_round in state.list_stored_rounds():
+        manifest = _load_manifest(state, store, number, closed_round.manifest_digest)
+        is_intact = manifest is not None
+        if number >= oldest_payload_round:
+            has_payloads = has_payloads or bool(store.load_index(get_upload_segment(number)))
+            is_intact = manifest is not None and _has_payloads(store, manifest, is_complete)
+            is_complete &= is_intact
+        is_retained = number >= state.oldest_upload_round
+        if is_retained and closed_round.upload_count and not has_payloads:
+            last_expired_round, state.oldest_upload_round = number, number + 1
+        elif not is_intact and (is_retained or (not manifest and number in state.closed_rounds)):
             incomplete_rounds.append(number)
-    return incomplete_rounds
+    return last_expired_round, incomplete_rounds
+
+
+def _load_manifest(
+    state: ClusterState, store: SegmentStore, number: int, digest: bytes | None
+) -> Manifest | None:
+    if digest is None:
+        return state.unsealed_rounds[number].build_manifest()
+    payload = read_stored_payload(store.read, SegmentKey("manifest", number), digest)
+    return None if payload is None else msgspec.msgpack.decode(payload, type=Manifest)
+
+
+def _has_payloads(store: SegmentStore, manifest: Manifest, skips_references: bool) -> bool:
+    if skips_references:
+        groups = [(get_upload_segment(manifest.record.round), manifest.list_stored_digests())]
+    else:
+        groups = split_by_segment(manifest.iterate_payload_keys(), manifest.upload_count)
+    return not any(store.find_missing(key, digests) for key, digests in groups)
 
 
 def _write_bundles(old_cluster: Cluster, directory: Path, config: ClusterConfig) -> Cluster:

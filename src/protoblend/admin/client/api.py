@@ -265,9 +265,9 @@ class AdminClient:
         """Return the sites, settings and list of retained rounds, in an opaque format."""
         return await self._transport.request("GET", f"/v1/admin/snapshot?site_keys={site_keys}")
 
-    async def get_upload_records(self, round_number: int, digests: list[bytes]) -> list[bytes]:
-        """Return canonical uploads by digest, including superseded ones, but not lost ones."""
-        message = {"key": ["uploads", round_number], "digests": digests}
+    async def get_records(self, segment: tuple[str, int], digests: list[bytes]) -> list[bytes]:
+        """Return those records of a segment, given by its kind and number, that are not lost."""
+        message = {"key": segment, "digests": digests}
         body = await self._transport.request("POST", "/v1/admin/records", message)
         return msgspec.msgpack.decode(body, type=list[bytes])
 

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 from urllib.parse import parse_qsl, unquote
 
+from protoblend.node.frontend import upload_content
 from protoblend.node.frontend.admission import UploadAdmission
 from protoblend.node.frontend.connection import Request, send_failure
 from protoblend.node.frontend.state_client import StateClient
@@ -19,7 +20,7 @@ from protoblend.node.http.responses import choose_media_type, encode_message
 from protoblend.node.http.site_operations import BLEND_PATH, ROUND_PATH, UPLOAD_PATH
 from protoblend.node.ipc import messages
 from protoblend.protocol.blends import decode_blend, encode_blend
-from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, DELTA_UPLOADS_HEADER, decode_delta
+from protoblend.protocol.deltas import DELTA_UPLOADS_HEADER
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.messages import (
     HIGHEST_SEQUENCE_HEADER,
@@ -27,14 +28,6 @@ from protoblend.protocol.messages import (
     OWNERS_HEADER,
     Receipt,
 )
-from protoblend.protocol.uploads import (
-    compute_digest,
-    decode_upload,
-    encode_canonical,
-    validate_algorithm_version,
-)
-
-_BASE_UPLOAD_HEADER = BASE_UPLOAD_HEADER.lower().encode()
 
 
 class _UploadKey(NamedTuple):
@@ -113,13 +106,18 @@ class SiteApi:
             self._admission.admit_upload()
         try:
             inputs.validate_body_size(int(request.headers.get(b"content-length", 0)))
-            base = _parse_base_upload(request)
+            base = upload_content.parse_base_upload(request)
+            digest = upload_content.parse_upload_digest(request)
         except ProblemError as error:
             self._refuse_request(request, site_id, error)
             return
         # A body is read and decoded at once only if it is likely to be accepted.
         if key.round == status.open_round and request.connection.is_trusted and base is None:
             self._read_upload(request, key, messages.ContentRequest(status.algorithm_version, None))
+        elif key.round == status.open_round and request.is_body_complete and base is not None:
+            delta_hash = b"" if digest else upload_content.compute_delta_hash(request)
+            query = messages.PutDelta(key.round, key.sequence, base, digest, delta_hash)
+            self._send_upload(request, key, query)
         else:
             probe = messages.ProbeUpload(key.round, key.sequence, base)
             read_upload = functools.partial(self._read_upload, request, key)
@@ -139,24 +137,36 @@ class SiteApi:
                     self._state.run_step, request, self._read_upload, request, key, expected
                 )
                 return
-            content = _decode_content(request, expected)
+            content = upload_content.decode_content(request, expected)
         except ProblemError as error:
             request.discard_body()
             self._refuse_request(request, key.site_id, error)
             return
         request.discard_body()
+        self._send_upload(request, key, messages.PutUpload(key.round, key.sequence, content))
+
+    def _send_upload(
+        self, request: Request, key: _UploadKey, query: messages.PutUpload | messages.PutDelta
+    ) -> None:
         self._admission.start_upload()
         self._state.send_call(
             request,
             key.site_id,
-            messages.PutUpload(key.round, key.sequence, content),
-            functools.partial(self._send_upload_receipt, request, key, time.monotonic()),
+            query,
+            functools.partial(self._handle_upload_reply, request, key, time.monotonic()),
             self._admission.end_upload,
         )
 
-    def _send_upload_receipt(
-        self, request: Request, key: _UploadKey, start_time: float, reply: messages.ReceiptReply
+    def _handle_upload_reply(
+        self,
+        request: Request,
+        key: _UploadKey,
+        start_time: float,
+        reply: messages.ReceiptReply | messages.ContentRequest,
     ) -> None:
+        if isinstance(reply, messages.ContentRequest):
+            self._read_upload(request, key, reply)
+            return
         if reply.is_new:
             self._admission.record_commit(time.monotonic() - start_time)
         _send_receipt(request, key, reply)
@@ -178,31 +188,6 @@ class SiteApi:
         """Answer with `error` once the token has been accepted and the request counted."""
         query = messages.Refuse(messages.Failure.from_error(error))
         self._state.send_call(request, site_id, query, lambda reply: None)
-
-
-def _parse_base_upload(request: Request) -> tuple[int, int] | None:
-    if _BASE_UPLOAD_HEADER not in request.headers:
-        return None
-    round_text, _, sequence_text = request.get_header(_BASE_UPLOAD_HEADER).partition("/")
-    return (
-        inputs.parse_integer(f"the round in {BASE_UPLOAD_HEADER}", round_text),
-        inputs.parse_integer(f"the sequence in {BASE_UPLOAD_HEADER}", sequence_text),
-    )
-
-
-def _decode_content(request: Request, expected: messages.ContentRequest) -> messages.UploadContent:
-    encoding = request.get_header(b"content-encoding", "identity")
-    body = inputs.decode_body(b"".join(request.chunks), encoding)
-    if expected.base_payload is not None:
-        body = decode_delta(body, expected.base_payload)
-    content_type = request.get_header(b"content-type", "application/octet-stream")
-    upload = decode_upload(body, content_type.partition(";")[0].strip().lower())
-    payload = encode_canonical(upload)
-    digest, space_key = compute_digest(payload), f"{upload.space}/{upload.dimension}"
-    if expected.algorithm_version is None:
-        return messages.UploadContent(digest, space_key, b"")
-    validate_algorithm_version(upload, expected.algorithm_version)
-    return messages.UploadContent(digest, space_key, payload)
 
 
 def _send_receipt(request: Request, key: _UploadKey, reply: messages.ReceiptReply) -> None:

@@ -43,6 +43,9 @@ class UploadContent(msgspec.Struct, array_like=True, gc=False):
     space_key: str
     # The canonical form. Empty if the round is closed, because only the digest matters then.
     payload: bytes
+    sketch: int = 0
+    # `PutDelta.delta_hash`, if the body was a delta that expanded to its own base.
+    unchanged_delta_hash: bytes | None = None
 
 
 class GetRound(_Message):
@@ -66,6 +69,17 @@ class PutUpload(_Message):
     content: UploadContent
 
 
+class PutDelta(_Message):
+    """Answered by `ReceiptReply` if the delta changes nothing, or else by `ContentRequest`."""
+
+    round: int
+    sequence: int
+    base: tuple[int, int]
+    # The digest that the site has named. Without one, `delta_hash` identifies the body.
+    upload_digest: bytes | None
+    delta_hash: bytes
+
+
 class GetReceipt(_Message):
     """Answered by `ReceiptReply`."""
 
@@ -86,7 +100,7 @@ class Refuse(_Message):
     failure: Failure
 
 
-Query = GetRound | ProbeUpload | PutUpload | GetReceipt | GetBlend | Refuse
+Query = GetRound | ProbeUpload | PutUpload | PutDelta | GetReceipt | GetBlend | Refuse
 
 
 class Call(_Message):

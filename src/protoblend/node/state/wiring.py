@@ -45,12 +45,12 @@ from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.node_client import NodeClient
 from protoblend.replication.reader import RecordReader
-from protoblend.replication.repair import Repairer, delete_expired_segments
+from protoblend.replication.repair import Repairer
 from protoblend.replication.replica import Replica
 from protoblend.replication.replicator import Replicator
+from protoblend.replication.retention import delete_expired_segments
 from protoblend.replication.segment_copy import SegmentCopier
 from protoblend.replication.upload_buffer import UploadBuffer
-from protoblend.replication.worker_feed import WorkerFeed
 from protoblend.runtime.cpus import get_cpu_count
 from protoblend.runtime.tasks import run_periodically
 from protoblend.storage.blend_cache import BlendCache
@@ -85,7 +85,6 @@ class Node:
             self.name,
             self.store,
             config.min_free_disk_bytes,
-            buffer,
             lambda: self.role.get_disk_id(),
         )
         self.replicator = Replicator(replica, self.client, self.heartbeats.list_live_nodes)
@@ -128,16 +127,10 @@ class Node:
         self.issuer = Issuer(secrets, self.follower, self.authenticator)
         self.upgrader = Upgrader(self.follower, self.heartbeats, self.create_heartbeat)
         self.clock = RoundClock(self.follower, self.heartbeats)
-        self._feed = WorkerFeed(
-            self.follower,
-            self.replicator,
-            self.heartbeats.count_live_workers,
-            self.clock.get_seconds_until_close,
-        )
         batcher = UploadBatcher(
-            self.follower, self.replicator, self._feed, lambda: len(self.owners.serving_nodes) - 1
+            self.follower, self.replicator, lambda: len(self.owners.serving_nodes) - 1
         )
-        ingest = Ingest(self.follower, self.archive, replica, batcher, self.clock, self.metrics)
+        ingest = Ingest(self.follower, self.archive, self.reader, batcher, self.clock, self.metrics)
 
         self.is_kernel_verified = asyncio.Event()
         self._kernel_detail = "compiling and checking the aggregation kernel"
@@ -201,7 +194,6 @@ class Node:
         steps = [
             (self.inputs.collect_uploads, 0.1),
             (self.inputs.fetch_overdue_uploads, 1.0),
-            (self._feed.send_uploads, 0),
             (self.blends.cache_absent_site_blends, 0.5),
             (self._delete_expired_segments, 5.0),
             (self.authenticator.save_operators, 0.1),
@@ -210,7 +202,7 @@ class Node:
         if self.config.node.role == "aggregator":
             recorder = OutcomeRecorder(
                 self.follower,
-                self.replicator,
+                self.reader,
                 self.archive,
                 self.scheduler,
                 self._is_first_aggregator,
@@ -305,4 +297,5 @@ class Node:
 
     async def _delete_expired_segments(self) -> None:
         is_worker = self.config.node.role == "worker"
+        self.replicator.replica.uploads.expire_caches()
         await delete_expired_segments(self.store, self.follower.state, is_worker=is_worker)

@@ -1,19 +1,28 @@
-"""Group commit: uploads are fsynced on a quorum first, and only then get receipts in the log."""
+"""Group commit: uploads are fsynced on a quorum first, and only then get receipts in the log.
+
+For an unchanged upload, the same quorum confirms that it holds the earlier payload instead.
+"""
 
 import asyncio
 import collections
 import time
 from collections.abc import Callable
-from typing import NamedTuple
 
-from protoblend.commit_log.commands import CommitUploads, UploadReference
+import msgspec
+
+from protoblend.commit_log.commands import (
+    CommitReceipts,
+    CommitUploads,
+    NewReceipt,
+    UnchangedReceipt,
+    UploadReference,
+)
 from protoblend.commit_log.receipts import UploadOutcome
 from protoblend.node.state.calls import SiteCall
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.replicator import Replicator
-from protoblend.replication.worker_feed import WorkerFeed
 from protoblend.runtime.tasks import spawn_task
-from protoblend.storage.segments import SegmentKey
+from protoblend.storage.uploads import PayloadReference, get_upload_segment
 
 _MAX_BATCH_UPLOAD_COUNT = 256
 _MAX_BATCHES_IN_FLIGHT = 8
@@ -27,12 +36,15 @@ _LINEAR_NODE_COUNT = 7
 _TIMER_RESOLUTION_SECONDS = 0.001
 
 
-class PendingUpload(NamedTuple):
+class PendingUpload(msgspec.Struct):
     round: int
-    reference: UploadReference
+    receipt: NewReceipt | UnchangedReceipt
+    # The payload to write with a `NewReceipt`.
     payload: bytes
-    token_generation: int
-    # Fails if the outcome is unknown. Its upload is dropped if the client has gone.
+    # The payload to confirm with an `UnchangedReceipt`. With a `NewReceipt`, an earlier copy of
+    # `payload`, which is restored if every disk lacks it.
+    reference: PayloadReference | None
+    # Fails if the outcome is unknown. Its upload is dropped if the client disconnects.
     call: SiteCall
     # Gets the state machine's decision.
     on_outcome: Callable[[UploadOutcome], None]
@@ -45,12 +57,10 @@ class UploadBatcher:
         self,
         follower: LogFollower,
         replicator: Replicator,
-        feed: WorkerFeed,
         count_other_nodes: Callable[[], int],
     ) -> None:
         self._follower = follower
         self._replicator = replicator
-        self._feed = feed
         self._count_other_nodes = count_other_nodes
         self._queue: collections.deque[PendingUpload] = collections.deque()
         self._in_flight_count = 0
@@ -79,7 +89,7 @@ class UploadBatcher:
                 self._in_flight_count += 1
                 self._start_time = time.monotonic()
                 spawn_task(self._run_batch(batch))
-        # Uploads of clients that have gone must not pile up behind a stalled commit.
+        # Uploads of disconnected clients must not pile up behind a stalled commit.
         while self._queue and not self._queue[0].call.is_pending:
             self._queue.popleft()
 
@@ -112,36 +122,76 @@ class UploadBatcher:
             for upload in batch:
                 upload.call.fail(error)
         else:
-            has_workers = self._feed.has_workers
-            for upload, outcome in zip(batch, outcomes, strict=True):
-                if has_workers and outcome is UploadOutcome.CREATED:
-                    self._feed.add_upload(upload.round, upload.reference, upload.payload)
+            for upload, outcome in outcomes:
                 upload.call.run_step(upload.on_outcome, outcome)
         finally:
             self._in_flight_count -= 1
             if self._queue:
                 self._schedule_batches(0)
 
-    async def _commit_batch(self, batch: list[PendingUpload]) -> list[UploadOutcome]:
+    async def _commit_batch(
+        self, batch: list[PendingUpload]
+    ) -> list[tuple[PendingUpload, UploadOutcome]]:
         round_number = batch[0].round
-        records = {upload.reference.digest: upload.payload for upload in batch}
-        references = [upload.reference for upload in batch]
-        # Nodes of feature level 1 would ignore the generations, and so decide differently.
-        checks_tokens = self._follower.state.feature_level >= 2
-        generations = [upload.token_generation for upload in batch if checks_tokens]
+        key = get_upload_segment(round_number)
+        # In the order of the command's outcomes.
+        batch = sorted(batch, key=lambda upload: isinstance(upload.receipt, UnchangedReceipt))
+        records = _collect_records(batch)
+        references = [upload.reference for upload in batch if upload.reference]
         while round_number == self._follower.state.round:
             self._follower.require_quorum()
             membership = self._follower.state.membership
-            await self._replicator.write(SegmentKey("uploads", round_number), records, membership)
-            outcomes = await self._follower.submit(
-                CommitUploads(
-                    round=round_number,
-                    epoch=membership.epoch,
-                    uploads=references,
-                    token_generations=generations,
-                )
-            )
+            unconfirmed = await self._replicator.write(key, records, membership, references)
+            stored, refused = [], []
+            for upload in batch:
+                if upload.reference in unconfirmed and isinstance(upload.receipt, UnchangedReceipt):
+                    refused.append((upload, UploadOutcome.PAYLOAD_REQUIRED))
+                else:
+                    stored.append(upload)
+            if not stored:
+                return refused
+            if lost := {reference for reference, disk_ids in unconfirmed.items() if not disk_ids}:
+                spawn_task(self._restore_payloads(stored, lost))
+            command = self._build_command(stored, membership.epoch)
             # Otherwise the membership changed, and the copies may be on a disk that is gone.
-            if isinstance(outcomes, list):
-                return outcomes
-        return [UploadOutcome.ROUND_CLOSED] * len(batch)
+            if isinstance(outcomes := await self._follower.submit(command), list):
+                return [*zip(stored, outcomes, strict=True), *refused]
+        return [(upload, UploadOutcome.ROUND_CLOSED) for upload in batch]
+
+    def _build_command(
+        self, batch: list[PendingUpload], epoch: int
+    ) -> CommitReceipts | CommitUploads:
+        receipts = [upload.receipt for upload in batch]
+        new = [receipt for receipt in receipts if isinstance(receipt, NewReceipt)]
+        if self._follower.state.feature_level >= CommitReceipts.feature_level:
+            unchanged = [receipt for receipt in receipts if isinstance(receipt, UnchangedReceipt)]
+            return CommitReceipts(round=batch[0].round, epoch=epoch, new=new, unchanged=unchanged)
+        return CommitUploads(
+            round=batch[0].round,
+            epoch=epoch,
+            uploads=[
+                UploadReference(item.site_id, item.sequence, item.digest, item.space_key)
+                for item in new
+            ],
+            token_generations=[receipt.token_generation for receipt in new],
+        )
+
+    async def _restore_payloads(
+        self, batch: list[PendingUpload], lost: set[PayloadReference]
+    ) -> None:
+        """Write lost payloads to their old segments too, which repairs the rounds in between."""
+        uploads_by_round = collections.defaultdict(list)
+        for upload in batch:
+            if upload.reference and upload.reference in lost and upload.reference[0] < upload.round:
+                uploads_by_round[upload.reference[0]].append(upload)
+        for payload_round, uploads in uploads_by_round.items():
+            key, membership = get_upload_segment(payload_round), self._follower.state.membership
+            await self._replicator.write(key, _collect_records(uploads), membership)
+
+
+def _collect_records(batch: list[PendingUpload]) -> dict[bytes, bytes]:
+    return {
+        upload.receipt.digest: upload.payload
+        for upload in batch
+        if isinstance(upload.receipt, NewReceipt)
+    }

@@ -10,23 +10,26 @@ import math
 import time
 from collections.abc import Callable
 
-from protoblend.commit_log.commands import UploadReference
+from protoblend.commit_log.commands import NewReceipt, UnchangedReceipt
+from protoblend.commit_log.latest_uploads import LatestUpload
 from protoblend.commit_log.receipts import UploadOutcome, classify_resend
 from protoblend.commit_log.state import ClusterState
 from protoblend.node.ipc import messages
 from protoblend.node.state.access.authentication import SiteCredential, create_token_error
 from protoblend.node.state.calls import SharedWaits, SiteCall
 from protoblend.node.state.ingest.batcher import PendingUpload, UploadBatcher
+from protoblend.node.state.ingest.deltas import DeltaBases
 from protoblend.node.state.metrics import Metrics
 from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.protocol import limits
 from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.rounds import MAX_PAYLOAD_AGE_ROUNDS, PayloadKey
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
-from protoblend.replication.replica import Replica
-from protoblend.storage.segments import SegmentKey
+from protoblend.replication.reader import RecordReader
+from protoblend.storage.uploads import create_reference
 
-# The segment of an older round has no index in memory, and a scan costs more than a delta saves.
+# For a base other than the site's latest upload: an older manifest costs more than a delta saves.
 _MAX_BASE_AGE_ROUNDS = 2
 
 _LIMIT_PROBLEMS = {
@@ -51,14 +54,14 @@ class Ingest:
         self,
         follower: LogFollower,
         archive: ReceiptArchive,
-        replica: Replica,
+        reader: RecordReader,
         batcher: UploadBatcher,
         clock: RoundClock,
         metrics: Metrics,
     ) -> None:
         self._follower = follower
         self._archive = archive
-        self._replica = replica
+        self._bases = DeltaBases(reader)
         self._batcher = batcher
         self._clock = clock
         self._acknowledgement_seconds = metrics.acknowledgement_seconds
@@ -99,20 +102,46 @@ class Ingest:
         if query.round != state.round:
             self._answer_upload(call, query, UploadOutcome.ROUND_CLOSED)
             return
-        reference = UploadReference(call.site_id, query.sequence, content.digest, content.space_key)
-        outcome = state.open_round.classify_upload(reference)
+        if content.unchanged_delta_hash is not None:
+            self._bases.record_unchanged(call.site_id, content.unchanged_delta_hash, content.digest)
+        outcome = state.open_round.classify_upload(
+            call.site_id, query.sequence, content.digest, content.space_key
+        )
         if outcome is UploadOutcome.CREATED:
-            self._follower.require_quorum()
-            on_outcome = functools.partial(self._answer_new_upload, call, query, time.monotonic())
-            assert isinstance(call.credential, SiteCredential)
-            generation = call.credential.generation
-            self._batcher.add_upload(
-                PendingUpload(query.round, reference, content.payload, generation, call, on_outcome)
-            )
+            latest = state.latest_uploads.get_upload(call.site_id)
+            if latest and latest.digest == content.digest and _is_reusable(state, latest):
+                store_again = functools.partial(self._queue_new, call, query, latest)
+                self._queue_unchanged(call, query, latest, store_again)
+            else:
+                self._queue_new(call, query, None)
         elif outcome in (UploadOutcome.DUPLICATE, UploadOutcome.CONFLICT):
             self._answer_upload(call, query, outcome)
         else:
             self._read_log(call, lambda: self._answer_upload(call, query, outcome))
+
+    def put_delta(self, call: SiteCall, query: messages.PutDelta) -> None:
+        """Commit a delta that changes nothing without its base, or else ask for its content."""
+
+        def request_content() -> None:
+            self.probe_upload(call, messages.ProbeUpload(query.round, query.sequence, query.base))
+
+        state = self._follower.state
+        latest = state.latest_uploads.get_upload(call.site_id)
+        if (
+            query.round == state.round
+            and latest is not None
+            and self._bases.is_unchanged(query, latest)
+            and _is_reusable(state, latest)
+            and UploadOutcome.CREATED
+            is state.open_round.classify_upload(
+                call.site_id, query.sequence, latest.digest, latest.space_key
+            )
+        ):
+            content = messages.UploadContent(latest.digest, latest.space_key, b"")
+            upload = messages.PutUpload(query.round, query.sequence, content)
+            self._queue_unchanged(call, upload, latest, request_content)
+        else:
+            request_content()
 
     def get_receipt(self, call: SiteCall, query: messages.GetReceipt) -> None:
         """Fails if the upload was not committed when the request arrived."""
@@ -128,6 +157,53 @@ class Ingest:
             call.send_reply(messages.ReceiptReply(receipts[query.sequence], max(receipts), False))
 
         self._read_log(call, lambda: self._read_receipts(call, query.round, send_receipt))
+
+    def _queue_new(
+        self, call: SiteCall, query: messages.PutUpload, unconfirmed: LatestUpload | None
+    ) -> None:
+        """`unconfirmed` is an equal upload whose payload the receipt could not refer to."""
+        self._follower.require_quorum()
+        assert isinstance(call.credential, SiteCredential)
+        generation, content = call.credential.generation, query.content
+        receipt = NewReceipt(
+            call.site_id,
+            query.sequence,
+            generation,
+            content.digest,
+            content.space_key,
+            content.sketch,
+        )
+        reference = (
+            create_reference(unconfirmed.payload_round, content.digest) if unconfirmed else None
+        )
+        on_outcome = functools.partial(self._answer_new_upload, call, query, time.monotonic())
+        self._batcher.add_upload(
+            PendingUpload(query.round, receipt, content.payload, reference, call, on_outcome)
+        )
+
+    def _queue_unchanged(
+        self,
+        call: SiteCall,
+        query: messages.PutUpload,
+        latest: LatestUpload,
+        store_again: Callable[[], None],
+    ) -> None:
+        def handle_outcome(outcome: UploadOutcome) -> None:
+            if outcome is UploadOutcome.PAYLOAD_REQUIRED:
+                store_again()
+            else:
+                self._answer_new_upload(call, query, start_time, outcome)
+
+        self._follower.require_quorum()
+        assert isinstance(call.credential, SiteCredential)
+        start_time, age = time.monotonic(), query.round - latest.payload_round
+        receipt = UnchangedReceipt(
+            call.site_id, query.sequence, call.credential.generation, age, latest.payload_sequence
+        )
+        reference = create_reference(latest.payload_round, latest.digest)
+        self._batcher.add_upload(
+            PendingUpload(query.round, receipt, b"", reference, call, handle_outcome)
+        )
 
     def _read_log(self, call: SiteCall, step: Callable[[], None]) -> None:
         def check_token(state: ClusterState) -> None:
@@ -161,27 +237,38 @@ class Ingest:
             call.send_reply(messages.ContentRequest(algorithm_version, None))
             return
         base_round, base_sequence = query.base
-        error = ProblemError(
-            ErrorCode.BASE_UPLOAD_MISSING,
-            f"this node lacks the base upload, sequence {base_sequence} of round {base_round}",
-        )
 
-        def send_base(records: dict[bytes, bytes]) -> None:
-            if not records:
-                raise error
-            call.send_reply(messages.ContentRequest(algorithm_version, *records.values()))
+        def send_base(payload: bytes | None) -> None:
+            if payload is None:
+                raise ProblemError(
+                    ErrorCode.BASE_UPLOAD_MISSING,
+                    f"this node lacks the base upload, sequence {base_sequence} of round "
+                    f"{base_round}",
+                )
+            call.send_reply(messages.ContentRequest(algorithm_version, payload))
 
-        def read_base(receipts: _Receipts) -> None:
-            if base_sequence not in receipts:
-                raise error
-            arguments = SegmentKey("uploads", base_round), (receipts[base_sequence],)
-            self._waits.run_after(self._replica.read_records, arguments, call, send_base)
+        def read_base(key: PayloadKey | None) -> None:
+            if key is None:
+                send_base(None)
+            else:
+                self._bases.read_base(key, call, send_base)
 
         state = self._follower.state
+        latest = state.latest_uploads.get_upload(call.site_id)
         is_retained = base_round == state.round or base_round in state.closed_rounds
-        if not is_retained or base_round < state.round - _MAX_BASE_AGE_ROUNDS:
-            raise error
-        self._read_receipts(call, base_round, read_base)
+        if not is_retained or base_round < state.oldest_upload_round:
+            send_base(None)
+        elif latest is not None and query.base == (latest.round, latest.sequence):
+            read_base((latest.payload_round, latest.digest))
+        elif base_round < state.round - _MAX_BASE_AGE_ROUNDS:
+            send_base(None)
+        else:
+            self._waits.run_after(
+                self._archive.get_receipts,
+                (base_round,),
+                call,
+                lambda receipts: read_base(receipts.get_payload_key(call.site_id, base_sequence)),
+            )
 
     def _answer_new_upload(
         self, call: SiteCall, query: messages.PutUpload, start_time: float, outcome: UploadOutcome
@@ -236,3 +323,11 @@ class Ingest:
             open_round=open_round,
             highest_sequence=max(receipts, default=None),
         )
+
+
+def _is_reusable(state: ClusterState, latest: LatestUpload) -> bool:
+    """The age limit varies by digest, so that a fleet's payloads do not all expire in one round."""
+    max_age = MAX_PAYLOAD_AGE_ROUNDS - latest.digest[0] % (MAX_PAYLOAD_AGE_ROUNDS // 4)
+    # `RoundInputs` reads only the round's own segment.
+    is_recent = state.round - latest.payload_round <= min(max_age, 0)
+    return is_recent and state.is_payload_referable(latest.payload_round)

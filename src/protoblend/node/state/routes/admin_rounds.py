@@ -18,12 +18,11 @@ from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.messages import (
     CurrentRound,
 )
-from protoblend.protocol.rounds import Manifest
+from protoblend.protocol.rounds import Manifest, PayloadKey
 from protoblend.protocol.uploads import compute_digest
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.reader import RecordReader
-from protoblend.storage.segments import SegmentKey
 
 
 class RoundRoutes:
@@ -90,11 +89,11 @@ class RoundRoutes:
         media_types=MSGPACK_ONLY,
     )
     async def get_uploads(self, request: web.Request) -> web.Response:
-        round_number, digests = await self._select_sites(request)
-        records = await self._reader.read_records(
-            SegmentKey("uploads", round_number), digests.values()
+        _, keys = await self._select_sites(request)
+        payloads = await self._reader.read_uploads(keys.values())
+        return context.create_msgpack_response(
+            {site_id: payloads[digest] for site_id, (_, digest) in keys.items()}
         )
-        return context.create_msgpack_response({site: records[digests[site]] for site in digests})
 
     @Operation(
         "POST /v1/admin/rounds/{round}/blend-digests",
@@ -104,12 +103,12 @@ class RoundRoutes:
         errors=CLOSED_ROUND_ERRORS,
     )
     async def get_blend_digests(self, request: web.Request) -> web.Response:
-        round_number, digests = await self._select_sites(request)
+        round_number, keys = await self._select_sites(request)
 
         def compute_blend_digests(prepared: PreparedRound) -> dict[str, str]:
             return {
                 blend.site_id: compute_digest(encode_blend(blend)).hex()
-                for tile in prepared.split_tiles(digests)
+                for tile in prepared.split_tiles(keys)
                 for blend in prepared.compute_blends(tile)
             }
 
@@ -127,14 +126,13 @@ class RoundRoutes:
             )
         return await self._archive.get_manifest(round_number)
 
-    async def _select_sites(self, request: web.Request) -> tuple[int, dict[str, bytes]]:
-        """Return the round, and the effective upload digest of each selected site that is in it."""
+    async def _select_sites(self, request: web.Request) -> tuple[int, dict[str, PayloadKey]]:
+        """Return the round, and the effective payload key of each selected site that is in it."""
         receipts = await self._load_closed_round(request)
         round_number = receipts.record.round
         if round_number < self._follower.state.oldest_upload_round:
             raise create_blend_expired_error(round_number)
-        digests = {}
-        for site_id in (await context.read_message(request, SiteSelection)).site_ids:
-            if site_receipts := receipts.get_site_receipts(site_id):
-                digests[site_id] = site_receipts[max(site_receipts)]
-        return round_number, digests
+        site_ids = (await context.read_message(request, SiteSelection)).site_ids
+        return round_number, {
+            site_id: key for site_id in site_ids if (key := receipts.get_payload_key(site_id))
+        }

@@ -9,7 +9,6 @@ from protoblend.protocol.uploads import decode_canonical
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.reader import RecordReader
-from protoblend.storage.segments import SegmentKey
 
 
 class SiteExplainer:
@@ -45,9 +44,9 @@ class SiteExplainer:
         digests = receipts.get_site_receipts(site_id)
         explanation.receipts[:0] = _list_receipts(site_id, latest_round, digests)
         explanation.strategy = receipts.record.strategy
-        if latest_round >= state.oldest_upload_round and latest_round > after_round:
-            key = SegmentKey("uploads", latest_round)
-            upload = decode_canonical(await self._reader.read_payload(key, digests[max(digests)]))
+        key = receipts.get_payload_key(site_id)
+        if key and latest_round >= state.oldest_upload_round and latest_round > after_round:
+            upload = decode_canonical((await self._reader.read_uploads([key]))[key[1]])
             explanation.space, explanation.tags = upload.space, upload.tags
             explanation.sample_counts = dict(zip(upload.classes, upload.sample_counts, strict=True))
             explanation.classes = await self._blends.run_on_round(

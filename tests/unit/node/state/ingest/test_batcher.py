@@ -2,12 +2,11 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 import msgspec
 import pytest
 
-from protoblend.commit_log.commands import ChangeSites, CloseRound, UploadReference
+from protoblend.commit_log.commands import ChangeSites, CloseRound, NewReceipt
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.receipts import UploadOutcome
 from protoblend.commit_log.registry import SiteRecord
@@ -28,7 +27,7 @@ class Script:
         self.results = {}
         # (payloads, future) and (command, future)
         self.writes, self.appends = asyncio.Queue(), asyncio.Queue()
-        self._batcher = batcher.UploadBatcher(self, self, Mock(has_workers=False), lambda: 0)
+        self._batcher = batcher.UploadBatcher(self, self, lambda: 0)
 
     def add_upload(self, payload, site_id=None, round_number=1):
         def record_failure(call_id, failure):
@@ -36,13 +35,13 @@ class Script:
 
         call = SiteCall(SimpleNamespace(send_reply=record_failure), 0, site_id or payload.decode())
         self.state.sites[call.site_id] = SiteRecord(1)
-        reference = UploadReference(call.site_id, 1, compute_digest(payload), "space/1")
+        receipt = NewReceipt(call.site_id, 1, 1, compute_digest(payload), "space/1", 0)
         self._batcher.add_upload(
             batcher.PendingUpload(
                 round_number,
-                reference,
+                receipt,
                 payload,
-                1,
+                None,
                 call,
                 lambda outcome: self.results.update({payload: outcome}),
             )
@@ -64,9 +63,9 @@ class Script:
     def require_quorum(self):
         pass
 
-    async def write(self, key, records, membership):
+    async def write(self, key, records, membership, references):
         self.writes.put_nowait((list(records.values()), future := asyncio.Future()))
-        await future
+        return await future or {}
 
     async def submit(self, command):
         self.appends.put_nowait((command, future := asyncio.Future()))
@@ -166,14 +165,12 @@ async def test_uploads_wait_for_a_free_batch_and_are_dropped_if_their_client_has
     assert b"abandoned" not in script.results
 
 
-@pytest.mark.parametrize(
-    ("feature_level", "expected"), [(1, UploadOutcome.CREATED), (2, UploadOutcome.TOKEN_REVOKED)]
-)
-async def test_a_revocation_is_committed_before_the_batch(script, feature_level, expected):
+@pytest.mark.parametrize("feature_level", [2, 3])
+async def test_a_revocation_is_committed_before_the_batch(script, feature_level):
     script.state.feature_level = feature_level
     script.add_upload(b"a")
     script.add_upload(b"b")
     await script.finish_write()
     script.state.apply(ChangeSites(action="revoke", site_ids=["a"]))
     await script.finish_append()
-    assert script.results == {b"a": expected, b"b": UploadOutcome.CREATED}
+    assert script.results == {b"a": UploadOutcome.TOKEN_REVOKED, b"b": UploadOutcome.CREATED}

@@ -20,9 +20,8 @@ from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.uploads import Upload, decode_canonical
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
-from protoblend.replication.replicator import Replicator
+from protoblend.replication.reader import RecordReader
 from protoblend.runtime.tasks import iterate_batches
-from protoblend.storage.segments import SegmentKey
 
 # A round before the newest is read from disk again, so a longer backlog is skipped.
 _MAX_BACKLOG_ROUND_COUNT = 16
@@ -33,6 +32,7 @@ _MAX_DELAY_SECONDS = 30.0
 _MAX_SITE_COUNT_PLANNED_EVERY_ROUND = 1000
 _PLAN_INTERVAL_SECONDS = 300.0
 _UPLOADS_PER_BATCH = 256
+_UPLOADS_PER_READ = 4096
 _SILENT_SITES_PER_BATCH = 4096
 
 
@@ -40,13 +40,13 @@ class OutcomeRecorder:
     def __init__(
         self,
         follower: LogFollower,
-        replicator: Replicator,
+        reader: RecordReader,
         archive: ReceiptArchive,
         scheduler: Scheduler,
         is_responsible: Callable[[], bool],
     ) -> None:
         self._follower = follower
-        self._replicator = replicator
+        self._reader = reader
         self._archive = archive
         self._scheduler = scheduler
         self._is_responsible = is_responsible
@@ -134,9 +134,11 @@ class OutcomeRecorder:
         self, round_number: int, site_ids: Container[str] | None = None
     ) -> AsyncIterator[list[tuple[str, Upload]]]:
         """Yield the effective uploads of `site_ids`, or of every site, in batches."""
-        key = SegmentKey("uploads", round_number)
-        digests = (await self._archive.get_manifest(round_number)).iterate_effective_digests()
-        async for batch in iterate_batches(digests, _UPLOADS_PER_BATCH):
-            if selected := [item for item in batch if site_ids is None or item[0] in site_ids]:
-                records = await self._replicator.read(key, {digest for _, digest in selected})
-                yield [(site, decode_canonical(records[digest])) for site, digest in selected]
+        receipts = await self._archive.get_manifest(round_number)
+        for start in range(0, receipts.upload_count, _UPLOADS_PER_READ):
+            columns = receipts.get_effective_columns(start, start + _UPLOADS_PER_READ)
+            rows = zip(columns.site_ids, columns.payload_rounds, columns.digests, strict=True)
+            selected = [row for row in rows if site_ids is None or row[0] in site_ids]
+            payloads = await self._reader.read_uploads(row[1:] for row in selected)
+            async for batch in iterate_batches(selected, _UPLOADS_PER_BATCH):
+                yield [(site, decode_canonical(payloads[digest])) for site, _, digest in batch]

@@ -1,0 +1,79 @@
+"""Copies the rounds of a running cluster into a backup, one manifest at a time."""
+
+import zipfile
+
+import msgspec
+
+from protoblend.admin import archives
+from protoblend.admin.client.api import AdminClient
+from protoblend.commit_log.state import ClosedRound, ClusterState
+from protoblend.protocol.rounds import Manifest, PayloadKey
+from protoblend.replication.retention import list_payload_segments
+from protoblend.storage.parts import list_part_digests, read_stored_payload
+from protoblend.storage.segments import SegmentKey
+
+
+class RoundDownload:
+    """Each record is copied once, in the form in which the cluster stores it."""
+
+    def __init__(self, client: AdminClient, archive: zipfile.ZipFile, state: ClusterState) -> None:
+        # Rounds whose receipts no aggregator holds.
+        self.lost_rounds: list[int] = []
+        # The sites with an upload that no aggregator holds, by round.
+        self.lost_uploads: dict[int, list[str]] = {}
+        self._client = client
+        self._archive = archive
+        self._state = state
+        self._copied_keys: set[SegmentKey] = set()
+        self._unlisted_keys: set[PayloadKey] = set()
+        # The records of the latest manifest and of its base.
+        self._records: dict[SegmentKey, dict[bytes, bytes]] = {}
+
+    async def copy_rounds(self) -> None:
+        """Copy the oldest round first, to stay ahead of retention."""
+        lost_keys: set[PayloadKey] = set()
+        oldest_payload_round = self._state.oldest_payload_round
+        for number, closed in self._state.list_stored_rounds():
+            if (manifest := await self._copy_manifest(number, closed)) is None:
+                self.lost_rounds.append(number)
+            elif number >= oldest_payload_round:
+                keys = [(number, digest) for digest in manifest.list_stored_digests()]
+                keys += self._list_unlisted_payloads(manifest)
+                lost_keys |= await archives.download_uploads(self._client, self._archive, keys)
+                pairs = zip(manifest.site_ids, manifest.iterate_payload_keys(), strict=True)
+                if lost_keys and (site_ids := {site for site, key in pairs if key in lost_keys}):
+                    self.lost_uploads[number] = sorted(site_ids)
+
+    def _list_unlisted_payloads(self, manifest: Manifest) -> list[PayloadKey]:
+        """Return the uncopied payloads in the segments of rounds whose manifests are lost."""
+        if not self.lost_rounds:
+            return []
+        keys = {key for key in manifest.iterate_payload_keys() if key[0] in self.lost_rounds}
+        keys -= self._unlisted_keys
+        self._unlisted_keys |= keys
+        return sorted(keys)
+
+    async def _copy_manifest(self, number: int, closed: ClosedRound) -> Manifest | None:
+        if closed.manifest_digest is None:
+            return self._state.unsealed_rounds[number].build_manifest()
+        key = SegmentKey("manifest", number)
+        roots = list_payload_segments(key, closed.manifest_digest, closed.manifest_base)
+        self._records = {
+            segment: self._records.get(segment) or await self._copy_segment(segment, digest)
+            for segment, digest in roots.items()
+        }
+        payload = read_stored_payload(
+            lambda segment, digests: self._records[segment], key, closed.manifest_digest
+        )
+        return None if payload is None else msgspec.msgpack.decode(payload, type=Manifest)
+
+    async def _copy_segment(self, key: SegmentKey, root_digest: bytes) -> dict[bytes, bytes]:
+        records, digests = {}, [root_digest]
+        for digest in digests:
+            for record in await self._client.get_records(key, [digest]):
+                records[digest] = record
+                digests += list_part_digests(record)
+                if key not in self._copied_keys:
+                    archives.write_records(self._archive, key, [record])
+        self._copied_keys.add(key)
+        return records

@@ -1,0 +1,53 @@
+"""Finds the base of a delta upload, and recognizes a delta that changes nothing."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+
+from protoblend.commit_log.latest_uploads import LatestUpload
+from protoblend.node.ipc import messages
+from protoblend.node.state.calls import SiteCall
+from protoblend.protocol.errors import ProblemError
+from protoblend.protocol.rounds import PayloadKey
+from protoblend.replication.reader import RecordReader
+from protoblend.runtime.tasks import spawn_task
+
+# Afterwards the site is told to send the whole upload.
+_READ_TIMEOUT_SECONDS = 3.0
+
+
+class DeltaBases:
+    def __init__(self, reader: RecordReader) -> None:
+        self._reader = reader
+        self._reads: list[tuple[PayloadKey, SiteCall, Callable[[bytes | None], None]]] = []
+        # For each site that sends no upload digest: the hash of a delta, and the digest of the base
+        # to which that delta expanded.
+        self._unchanged_deltas: dict[str, bytes] = {}
+
+    def record_unchanged(self, site_id: str, delta_hash: bytes, digest: bytes) -> None:
+        self._unchanged_deltas[site_id] = delta_hash + digest
+
+    def is_unchanged(self, query: messages.PutDelta, latest: LatestUpload) -> bool:
+        """Return whether the delta is known to expand to `latest`."""
+        if query.base != (latest.round, latest.sequence):
+            return False
+        if query.upload_digest is not None:
+            return query.upload_digest == latest.digest
+        return self._unchanged_deltas.get(latest.site_id) == query.delta_hash + latest.digest
+
+    def read_base(
+        self, key: PayloadKey, call: SiteCall, step: Callable[[bytes | None], None]
+    ) -> None:
+        """Pass `step` the payload, or None. The calls of one loop iteration share a read."""
+        if not self._reads:
+            spawn_task(self._read_batch())
+        self._reads.append((key, call, step))
+
+    async def _read_batch(self) -> None:
+        reads, self._reads = self._reads, []
+        payloads: dict[bytes, bytes] = {}
+        with contextlib.suppress(ProblemError, TimeoutError):
+            async with asyncio.timeout(_READ_TIMEOUT_SECONDS):
+                payloads = await self._reader.read_uploads(key for key, _, _ in reads)
+        for (_, digest), call, step in reads:
+            call.run_step(step, payloads.get(digest))

@@ -1,0 +1,110 @@
+"""The locations of one segment's records, at 20 bytes for each record.
+
+Records are indexed by the first 64 bits of their digests. Every read verifies the whole digest, so
+an index can make a record absent, but never wrong. An index file (format version 1) is a cache: a
+CRC-32, the header, and the three columns in the machine's byte order.
+"""
+
+import array
+import bisect
+import struct
+import zlib
+from collections.abc import Iterator
+
+import numpy as np
+
+from protoblend.storage.records import Location, Locations
+
+# (inode, size_bytes, mtime_ns, ctime_ns). It differs after any write, by this process or another.
+FileVersion = tuple[int, int, int, int]
+
+_MAGIC = b"PBINDEX1"
+_CHECKSUM = struct.Struct("=I")
+_HEADER = struct.Struct("=8sQQqq?")
+# The prefixes in ascending order, their offsets and their sizes.
+_COLUMN_TYPES = "QQI"
+_ROW_SIZE_BYTES = 20
+
+
+def get_prefix(digest: bytes) -> int:
+    return int.from_bytes(digest[:8])
+
+
+class SegmentIndex:
+    """One thread at a time may change it, while any others read it."""
+
+    def __init__(self, version: FileVersion, locations: Locations) -> None:
+        # The version of the segment file that this index describes.
+        self.version = version
+        # False if the file may have been modified since some of these records were verified.
+        self.is_verified = True
+        # The offsets of records that failed a read.
+        self.damaged_offsets: set[int] = set()
+        self._columns: list[array.array[int]] = [array.array(code) for code in _COLUMN_TYPES]
+        self._unsorted: dict[int, list[Location]] = {}
+        self._insert_rows([get_prefix(digest) for digest in locations], list(locations.values()))
+
+    def __len__(self) -> int:
+        return len(self._columns[0]) + len(self._unsorted)
+
+    @property
+    def unsorted_count(self) -> int:
+        return len(self._unsorted)
+
+    def add_locations(self, locations: Locations) -> None:
+        for digest, location in locations.items():
+            self._unsorted.setdefault(get_prefix(digest), []).append(location)
+
+    def iterate_locations(self, prefix: int) -> Iterator[Location]:
+        for location in self._unsorted.get(prefix, ()):
+            if location[0] not in self.damaged_offsets:
+                yield location
+        prefixes, offsets, sizes = self._columns
+        row = bisect.bisect_left(prefixes, prefix)
+        while row < len(prefixes) and prefixes[row] == prefix:
+            if offsets[row] not in self.damaged_offsets:
+                yield offsets[row], sizes[row]
+            row += 1
+
+    def find_location(self, prefix: int) -> Location | None:
+        return next(self.iterate_locations(prefix), None)
+
+    def sort_rows(self) -> None:
+        """Move the locations that `add_locations` has added into the compact columns."""
+        prefixes = [prefix for prefix, group in self._unsorted.items() for _ in group]
+        self._insert_rows(prefixes, [item for group in self._unsorted.values() for item in group])
+        self._unsorted = {}
+
+    def encode(self) -> bytes:
+        self.sort_rows()
+        is_verified = self.is_verified and not self.damaged_offsets
+        body = b"".join([_HEADER.pack(_MAGIC, *self.version, is_verified), *self._columns])
+        return _CHECKSUM.pack(zlib.crc32(body)) + body
+
+    @classmethod
+    def decode(cls, content: bytes) -> "SegmentIndex | None":
+        """Invert `encode`. Return None if `content` is damaged or has another format."""
+        body = memoryview(content)[_CHECKSUM.size :]
+        row_count, remainder = divmod(len(body) - _HEADER.size, _ROW_SIZE_BYTES)
+        expected_start = _CHECKSUM.pack(zlib.crc32(body)) + _MAGIC
+        if row_count < 0 or remainder or not content.startswith(expected_start):
+            return None
+        _, inode, size_bytes, mtime_ns, ctime_ns, is_verified = _HEADER.unpack_from(body)
+        index, body = cls((inode, size_bytes, mtime_ns, ctime_ns), {}), body[_HEADER.size :]
+        index.is_verified = is_verified
+        for column in index._columns:
+            column.frombytes(body[: row_count * column.itemsize])
+            body = body[row_count * column.itemsize :]
+        return index
+
+    def _insert_rows(self, prefixes: list[int], locations: list[Location]) -> None:
+        if not prefixes:
+            return
+        values = prefixes, [offset for offset, _ in locations], [size for _, size in locations]
+        added = [np.array(column, code) for column, code in zip(values, _COLUMN_TYPES, strict=True)]
+        order = np.argsort(added[0])
+        rows = np.searchsorted(np.asarray(self._columns[0]), added[0][order])
+        self._columns = [
+            array.array(old.typecode, np.insert(np.asarray(old), rows, new[order]).tobytes())
+            for old, new in zip(self._columns, added, strict=True)
+        ]

@@ -1,0 +1,129 @@
+"""This node's copy of the uploads' payloads.
+
+A payload is in the segment of its payload round, in which its site first sent it. The receipts of
+unchanged uploads in later rounds refer to that segment. See journal/unchanged-uploads.md.
+"""
+
+import asyncio
+import collections
+import time
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from protoblend.protocol.rounds import PayloadKey
+from protoblend.runtime.tasks import spawn_task
+from protoblend.runtime.threads import run_disk_call
+from protoblend.storage.index import SegmentIndex, get_prefix
+from protoblend.storage.records import Records
+from protoblend.storage.segments import SegmentKey, SegmentStore
+
+# A payload round and the prefix of a digest, with which one node asks another for a confirmation.
+PayloadReference = tuple[int, int]
+
+# The limits of each of the cache's two generations.
+_GENERATION_SIZE_BYTES = 128 << 20
+_GENERATION_SECONDS = 10.0
+# An index is compared with its file again after this time, and in each new round.
+_INDEX_CHECK_INTERVAL_SECONDS = 1.0
+# Writing a payload again is faster than waiting for the scan of a large segment.
+_INDEX_TIMEOUT_SECONDS = 1.0
+
+
+def get_upload_segment(payload_round: int) -> SegmentKey:
+    return SegmentKey("uploads", payload_round)
+
+
+def create_reference(payload_round: int, digest: bytes) -> PayloadReference:
+    return payload_round, get_prefix(digest)
+
+
+def split_by_segment(
+    keys: Iterable[PayloadKey], batch_size: int
+) -> list[tuple[SegmentKey, list[bytes]]]:
+    """Return the distinct digests of each segment, in batches of up to `batch_size`."""
+    groups: dict[int, dict[bytes, None]] = collections.defaultdict(dict)
+    for payload_round, digest in keys:
+        groups[payload_round][digest] = None
+    return [
+        (get_upload_segment(payload_round), digests[start : start + batch_size])
+        for payload_round, digests in zip(groups, map(list, groups.values()), strict=True)
+        for start in range(0, len(digests), batch_size)
+    ]
+
+
+class _IndexCheck(NamedTuple):
+    task: asyncio.Task[SegmentIndex | None]
+    open_round: int
+    start_time: float
+
+
+class UploadStore:
+    """Caches recent writes, and confirms references. For use on the event loop only."""
+
+    def __init__(self, segments: SegmentStore) -> None:
+        self._segments = segments
+        self._new_payloads: dict[bytes, bytes] = {}
+        self._old_payloads: dict[bytes, bytes] = {}
+        self._new_size_bytes = 0
+        self._generation_time = time.monotonic()
+        self._checks: dict[int, _IndexCheck] = {}
+
+    def cache_payloads(self, records: Records) -> None:
+        """Nodes read an upload soon after its commit, and must not wait for a disk then."""
+        if self._new_size_bytes > _GENERATION_SIZE_BYTES:
+            self._start_generation()
+        self._new_payloads.update(records)
+        self._new_size_bytes += sum(map(len, records.values()))
+
+    def get_cached_payloads(self, digests: Iterable[bytes]) -> dict[bytes, bytes]:
+        return {
+            digest: payload
+            for digest in digests
+            if (payload := self._new_payloads.get(digest) or self._old_payloads.get(digest))
+        }
+
+    def expire_caches(self) -> None:
+        """Call this every few seconds."""
+        if time.monotonic() - self._generation_time > _GENERATION_SECONDS:
+            self._start_generation()
+        self._checks = {key: check for key, check in self._checks.items() if not check.task.done()}
+
+    async def find_absent(
+        self, references: list[PayloadReference], open_round: int
+    ) -> list[PayloadReference]:
+        """Return the references whose payloads this disk is not known to hold. Reads no payload."""
+        checks = {
+            payload_round: self._check_index(payload_round, open_round)
+            for payload_round in {payload_round for payload_round, _ in references}
+        }
+        if pending := [check for check in checks.values() if not check.task.done()]:
+            deadline = max(check.start_time for check in pending) + _INDEX_TIMEOUT_SECONDS
+            tasks = [check.task for check in pending]
+            await asyncio.wait(tasks, timeout=max(deadline - time.monotonic(), 0))
+        indexes = {
+            payload_round: task.result()
+            for payload_round, (task, *_) in checks.items()
+            if task.done() and not task.exception()
+        }
+        return [
+            (payload_round, prefix)
+            for payload_round, prefix in references
+            if (index := indexes.get(payload_round)) is None or not index.find_location(prefix)
+        ]
+
+    def _check_index(self, payload_round: int, open_round: int) -> _IndexCheck:
+        check, now = self._checks.get(payload_round), time.monotonic()
+        if check is None or (
+            check.task.done()
+            and (
+                open_round > check.open_round
+                or now - check.start_time > _INDEX_CHECK_INTERVAL_SECONDS
+            )
+        ):
+            load = run_disk_call(self._segments.load_index, get_upload_segment(payload_round))
+            check = self._checks[payload_round] = _IndexCheck(spawn_task(load), open_round, now)
+        return check
+
+    def _start_generation(self) -> None:
+        self._old_payloads, self._new_payloads = self._new_payloads, {}
+        self._new_size_bytes, self._generation_time = 0, time.monotonic()
