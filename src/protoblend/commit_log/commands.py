@@ -22,6 +22,7 @@ from protoblend.protocol.admin import (
 from protoblend.protocol.limits import MAX_INTEGER
 from protoblend.protocol.reports import LabellingVisit
 from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, NEWEST_ALGORITHM_VERSION, DeltaBase
+from protoblend.protocol.spaces import SpaceDefinition
 
 # The newest feature level that this release supports.
 FEATURE_LEVEL = 3
@@ -216,6 +217,14 @@ class RecordOutcomes(_Command, frozen=True, tag="outcomes/1"):
     visits: list[LabellingVisit]
 
 
+class DefineSpace(_Command, frozen=True, tag="space/1"):
+    """Store `definition`, unless its space already has one."""
+
+    feature_level: ClassVar[int] = 3
+    site_id: str
+    definition: SpaceDefinition
+
+
 class _RegistryCommand(_AdminCommand, frozen=True):
     feature_level: ClassVar[int] = 2
 
@@ -286,6 +295,7 @@ Command = (
     | RemoveVoter
     | ConfirmBackfill
     | RaiseVersions
+    | DefineSpace
     | RecordOutcomes
 )
 

@@ -16,6 +16,7 @@ from protoblend.commit_log.latest_uploads import LatestUpload, LatestUploads
 from protoblend.commit_log.outcomes import OutcomeHistory
 from protoblend.commit_log.receipts import RoundReceipts, UploadOutcome
 from protoblend.commit_log.registry import CONCURRENT_CHANGE, Refusal, Registry
+from protoblend.commit_log.spaces import SpaceDefinitions
 from protoblend.commit_log.voters import Membership
 from protoblend.protocol.admin import Versions
 from protoblend.protocol.rounds import (
@@ -79,6 +80,8 @@ class ClusterState(Registry, kw_only=True):
     referenced_rounds: dict[int, ClosedRound] = msgspec.field(default_factory=dict)
     # The base of each checkpoint in `checkpoint_digests` that is a delta.
     checkpoint_bases: dict[int, DeltaBase] = msgspec.field(default_factory=dict)
+    # Level 3.
+    space_definitions: SpaceDefinitions = msgspec.field(default_factory=SpaceDefinitions)
 
     @property
     def round(self) -> int:
@@ -130,6 +133,8 @@ class ClusterState(Registry, kw_only=True):
                     self._audit_change(command.audit)
             case _ if isinstance(command, commands.AdminChange):
                 return self._apply_once(command)
+            case commands.DefineSpace():
+                self.space_definitions.add_definition(command.site_id, command.definition)
             case commands.RecordOutcomes():
                 self.outcomes.add_round(command.period, command.visits)
             case _ if command.epoch != self.membership.epoch:

@@ -19,6 +19,7 @@ from protoblend.node.state.routes.nodes import create_node_routes
 from protoblend.node.state.routes.openapi import encode_openapi_document
 from protoblend.node.state.routes.problems import create_problem_reporter
 from protoblend.node.state.routes.router import Router
+from protoblend.node.state.routes.spaces import SpaceRoutes
 from protoblend.node.state.views.dashboard.activity import Activity
 from protoblend.node.state.views.dashboard.fleet import Fleet
 from protoblend.node.state.views.dashboard.live_nodes import LiveNodes
@@ -66,6 +67,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
         AccessRoutes(node.bundle, tls, follower, node.issuer, node.checkpointer),
         InventoryRoutes(follower, node.issuer, node.checkpointer, explainer),
         RoundRoutes(follower, node.clock, node.archive, node.reader, node.blends),
+        SpaceRoutes(follower),
         DashboardRoutes(follower, heartbeats, activity, fleet),
     )
     api_server = await _create_server([*api_routes, *page_routes], [report_problems])

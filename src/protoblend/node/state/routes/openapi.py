@@ -23,6 +23,7 @@ from protoblend.node.state.routes.schemas import (
     create_schemas,
     select_message_type,
 )
+from protoblend.node.state.routes.spaces import SpaceRoutes
 from protoblend.protocol.errors import PROBLEM_MEDIA_TYPE, ErrorCode, Problem
 from protoblend.protocol.messages import (
     HIGHEST_SEQUENCE_HEADER,
@@ -32,7 +33,13 @@ from protoblend.protocol.messages import (
 )
 
 OPERATIONS = SITE_OPERATIONS | collect_operations(
-    HealthRoutes, ClusterRoutes, InventoryRoutes, AccessRoutes, RoundRoutes, DashboardRoutes
+    SpaceRoutes,
+    HealthRoutes,
+    ClusterRoutes,
+    InventoryRoutes,
+    AccessRoutes,
+    RoundRoutes,
+    DashboardRoutes,
 )
 
 _MEDIA_TYPES = (JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE)

@@ -1,0 +1,33 @@
+"""The route through which sites agree on what the embeddings of a space mean."""
+
+import msgspec
+from aiohttp import web
+
+from protoblend.commit_log.commands import DefineSpace
+from protoblend.node.http.operations import Operation
+from protoblend.node.state.routes import context
+from protoblend.protocol.errors import ErrorCode
+from protoblend.protocol.spaces import SpaceDefinition
+from protoblend.replication.follower import LogFollower
+
+
+class SpaceRoutes:
+    def __init__(self, follower: LogFollower) -> None:
+        self._follower = follower
+
+    @Operation(
+        "PUT /v1/sites/{site_id}/space-definition",
+        "Propose a definition of a space, and get the first one that any site proposed",
+        {200: SpaceDefinition},
+        token="site",
+        request=SpaceDefinition,
+        errors=(ErrorCode.CHANGE_REFUSED,),
+    )
+    async def define_space(self, request: web.Request) -> web.Response:
+        site_id = request.match_info["site_id"]
+        proposal = await context.read_message(request, SpaceDefinition)
+        # Definitions are only ever added, so a state that lags gives no wrong answer.
+        if self._follower.state.space_definitions.can_add(site_id, proposal):
+            await self._follower.submit(DefineSpace(site_id=site_id, definition=proposal))
+        value = self._follower.state.space_definitions.get_value(proposal.key)
+        return context.create_response(request, msgspec.structs.replace(proposal, value=value))
