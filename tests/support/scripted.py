@@ -26,7 +26,6 @@ from protoblend.replication.repair import Repairer
 from protoblend.replication.replica import Replica, StoreRequest
 from protoblend.replication.replicator import Replicator
 from protoblend.replication.segment_copy import SegmentCopier, read_segment_range
-from protoblend.replication.upload_buffer import UploadBuffer
 from protoblend.storage.segments import SegmentKey, SegmentStore
 
 
@@ -108,7 +107,7 @@ class ScriptedNode:
         self.directory = directory
         self.is_reachable = True
         self._cluster = cluster
-        self.store, self.buffer = SegmentStore(directory), UploadBuffer()
+        self.store = SegmentStore(directory)
         self.replica = Replica(address.name, self.store, 0, lambda: address.name)
         self.replicator = Replicator(self.replica, cluster, self._list_live_nodes)
         self.follower = LogFollower(cluster.log, self.replicator, lambda: 0, AsyncMock())

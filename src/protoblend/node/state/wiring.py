@@ -50,7 +50,6 @@ from protoblend.replication.replica import Replica
 from protoblend.replication.replicator import Replicator
 from protoblend.replication.retention import delete_expired_segments
 from protoblend.replication.segment_copy import SegmentCopier
-from protoblend.replication.upload_buffer import UploadBuffer
 from protoblend.runtime.cpus import get_cpu_count
 from protoblend.runtime.tasks import run_periodically
 from protoblend.storage.blend_cache import BlendCache
@@ -80,7 +79,6 @@ class Node:
             lambda: self.role.list_aggregators(),
         )
         self.store = SegmentStore(data_directory / SEGMENT_DIRECTORY)
-        buffer = UploadBuffer()
         replica = Replica(
             self.name,
             self.store,
@@ -138,7 +136,7 @@ class Node:
         live_pool = ComputePool(thread_count, _LIVE_ROUND_NICENESS, self.is_kernel_verified)
         old_pool = ComputePool(thread_count, _OLD_ROUND_NICENESS, self.is_kernel_verified)
         cache = BlendCache(data_directory / "blend-cache.sqlite")
-        self.inputs = RoundInputs(self.follower, self.reader, self.archive, buffer)
+        self.inputs = RoundInputs(self.follower, self.reader, self.archive)
         self.owners = Owners(self.heartbeats, self.create_heartbeat)
         self.scheduler = Scheduler(
             self.name, self.follower, self.inputs, self.owners, live_pool, self.metrics

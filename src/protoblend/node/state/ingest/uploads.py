@@ -328,6 +328,5 @@ class Ingest:
 def _is_reusable(state: ClusterState, latest: LatestUpload) -> bool:
     """The age limit varies by digest, so that a fleet's payloads do not all expire in one round."""
     max_age = MAX_PAYLOAD_AGE_ROUNDS - latest.digest[0] % (MAX_PAYLOAD_AGE_ROUNDS // 4)
-    # `RoundInputs` reads only the round's own segment.
-    is_recent = state.round - latest.payload_round <= min(max_age, 0)
+    is_recent = state.round - latest.payload_round <= max_age
     return is_recent and state.is_payload_referable(latest.payload_round)

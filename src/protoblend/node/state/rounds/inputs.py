@@ -6,7 +6,6 @@ step is short, whatever the number of sites.
 
 import asyncio
 import hashlib
-import itertools
 import time
 from typing import NamedTuple
 
@@ -15,24 +14,16 @@ from sortedcontainers import SortedList
 from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS, PreparedRound
 from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
-from protoblend.protocol.rounds import RoundRecord, encode_inputs
+from protoblend.protocol.rounds import Manifest, RoundRecord, encode_inputs
 from protoblend.protocol.uploads import Upload, decode_canonical
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.reader import LostRecordsError, RecordReader
-from protoblend.replication.replicator import MAX_RECORDS_PER_READ
-from protoblend.replication.upload_buffer import UploadBuffer
-from protoblend.replication.worker_feed import MAX_FEED_DELAY_SECONDS
 from protoblend.runtime.tasks import iterate_batches
 from protoblend.storage.segments import SegmentKey
 
-# An upload that has not arrived this long after its receipt is fetched. Sooner, every worker
-# would read from the aggregators whenever those are slow.
-_ARRIVAL_TIMEOUT_SECONDS = MAX_FEED_DELAY_SECONDS + 15.0
-_BUFFER_GENERATION_SECONDS = 10.0
 _UPLOADS_PER_STEP = 512
 _SITES_PER_STEP = 8192
-_CONCURRENT_READ_COUNT = 3
 
 
 class RoundData(NamedTuple):
@@ -55,9 +46,7 @@ class RoundData(NamedTuple):
 class _Collection:
     """The effective uploads of one round, as far as they are known."""
 
-    def __init__(self, record: RoundRecord, receipts: RoundReceipts | None) -> None:
-        """Without `receipts`, the caller lists the uploads with `expect_upload`."""
-        self.key = SegmentKey("uploads", record.round)
+    def __init__(self, receipts: RoundReceipts | Manifest) -> None:
         self.receipts = receipts
         # Sorted as they arrive, because sorting a million takes seconds.
         self.site_ids = SortedList()
@@ -78,20 +67,13 @@ class _Collection:
             self.uploads[site_id] = decode_canonical(payload)
             self.missing_times.pop(site_id, None)
 
-    async def collect_uploads(self, buffer: UploadBuffer) -> None:
-        """Collect the buffered uploads of all receipts. Calls must not overlap."""
-        assert self.receipts is not None
-        async for site_ids in iterate_batches(list(self.missing_times), _SITES_PER_STEP):
-            for site_id in site_ids:
-                digest = self.digests[site_id]
-                self.add_upload(site_id, digest, buffer.take_payload(digest))
+    async def collect_uploads(self) -> None:
+        """List the uploads of all receipts. Calls must not overlap."""
         now, stop = time.monotonic(), self.receipts.upload_count
         while rows := range(self._row_count, min(self._row_count + _UPLOADS_PER_STEP, stop)):
-            for upload in self.receipts.iterate_uploads(rows):
-                payload = buffer.take_payload(upload.digest)
-                if self.receipts.get_effective_digest(upload.site_id) == upload.digest:
-                    self.expect_upload(upload.site_id, upload.digest, now)
-                    self.add_upload(upload.site_id, upload.digest, payload)
+            columns = self.receipts.get_effective_columns(rows.start, rows.stop)
+            for site_id, digest in zip(columns.site_ids, columns.digests, strict=True):
+                self.expect_upload(site_id, digest, now)
             self._row_count = rows.stop
             await asyncio.sleep(0)
 
@@ -102,16 +84,13 @@ class RoundInputs:
         follower: LogFollower,
         reader: RecordReader,
         archive: ReceiptArchive,
-        buffer: UploadBuffer,
     ) -> None:
         self._follower = follower
         self._reader = reader
         self._archive = archive
-        self._buffer = buffer
         # The collections of the open round, and of the newest closed round until it is loaded.
         self._collections: dict[int, _Collection] = {}
         self._collect_lock = asyncio.Lock()
-        self._generation_time = time.monotonic()
 
     async def collect_uploads(self) -> None:
         """Take the open round's new uploads from the buffer."""
@@ -122,20 +101,15 @@ class RoundInputs:
             if not is_current or number < (state.newest_closed_round or 0):
                 del self._collections[number]
         if state.round not in self._collections:
-            self._collections[state.round] = _Collection(state.open_round.record, state.open_round)
+            self._collections[state.round] = _Collection(state.open_round)
         collection = self._collections[state.round]
         async with self._collect_lock:
-            await collection.collect_uploads(self._buffer)
-        if time.monotonic() - self._generation_time > _BUFFER_GENERATION_SECONDS:
-            self._generation_time = time.monotonic()
-            self._buffer.start_generation()
+            await collection.collect_uploads()
 
     async def fetch_overdue_uploads(self) -> None:
         """Read the open round's uploads that have not arrived, as after a restart."""
         if (collection := self._collections.get(self._follower.state.round)) is not None:
-            due_time = time.monotonic() - _ARRIVAL_TIMEOUT_SECONDS
-            times = collection.missing_times
-            await self._read_missing(collection, [site for site in times if times[site] < due_time])
+            await self._read_missing(collection, list(collection.missing_times))
 
     async def load_round(self, round_number: int) -> RoundData:
         """Return a closed round whole, or raise `ProblemError`."""
@@ -147,9 +121,9 @@ class RoundInputs:
         else:
             record, collected = receipts.record, self._collections.get(round_number)
             is_current = collected is not None and collected.receipts is receipts
-            collection = collected if collected and is_current else _Collection(record, receipts)
+            collection = collected if collected and is_current else _Collection(receipts)
             async with self._collect_lock:
-                await collection.collect_uploads(self._buffer)
+                await collection.collect_uploads()
         await self._read_missing(collection, list(collection.missing_times))
         input_hash = hashlib.sha256()
         uploads: dict[str, Upload] = {}
@@ -167,32 +141,20 @@ class RoundInputs:
             manifest = await self._archive.get_manifest(round_number)
         except LostRecordsError as error:
             raise LostRecordsError(SegmentKey("uploads", round_number), error.digests) from None
-        collection = _Collection(manifest.record, None)
+        collection = _Collection(manifest)
         async for pairs in iterate_batches(manifest.iterate_effective_digests(), _SITES_PER_STEP):
             for site_id, digest in pairs:
                 collection.expect_upload(site_id, digest, 0.0)
         return manifest.record, collection
 
     async def _read_missing(self, collection: _Collection, site_ids: list[str]) -> None:
-        remaining = (
-            (site_id, collection.digests[site_id])
-            for site_id in site_ids
-            if site_id in collection.missing_times
-        )
-
-        async def read_batches() -> None:
-            while batch := list(itertools.islice(remaining, MAX_RECORDS_PER_READ)):
-                digests = {digest for _, digest in batch}
-                records = await self._reader.read_records(collection.key, digests)
-                for site_id, digest in batch:
-                    collection.add_upload(site_id, digest, records[digest])
-
-        readers = [asyncio.create_task(read_batches()) for _ in range(_CONCURRENT_READ_COUNT)]
-        try:
-            await asyncio.gather(*readers)
-        finally:
-            for reader in readers:
-                reader.cancel()
+        async for batch in iterate_batches(site_ids, _SITES_PER_STEP):
+            keys = {
+                site: key for site in batch if (key := collection.receipts.get_payload_key(site))
+            }
+            payloads = await self._reader.read_uploads(keys.values())
+            for site_id, (_, digest) in keys.items():
+                collection.add_upload(site_id, digest, payloads[digest])
 
 
 def create_blend_expired_error(round_number: int) -> ProblemError:

@@ -31,7 +31,7 @@ class ComputeNode:
         self.cluster, self.clock = cluster, Clock()
         self.tiles, self.errors = [], []
         node = cluster.nodes["c"]
-        self.inputs = inputs.RoundInputs(node.follower, node.reader, node.archive, node.buffer)
+        self.inputs = inputs.RoundInputs(node.follower, node.reader, node.archive)
         self.nodes = {name: SimpleNamespace(computed_round=0) for name in "abc"}
         self.is_verified = asyncio.Event()
         self.is_verified.set()
