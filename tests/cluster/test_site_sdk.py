@@ -101,7 +101,13 @@ async def test_site_without_labels_counts_from_its_first_blend(three_node_cluste
         for site in sites:
             site.send_upload()
         await admin.close_round()
-        new_site.fetch_blend()
+        assert new_site.fetch_blend().compact_prototypes
+        # At least one of these blends leaves out the deviations, which the site then keeps.
+        for _ in range(2):
+            for site in sites:
+                site.send_upload()
+            await admin.close_round()
+            assert new_site.fetch_blend().fleet_deviations
         assert new_site.predict(np.repeat(labels[:4, None], 8, axis=1)).tolist() == [
             0,
             1,

@@ -3,7 +3,8 @@
 from protoblend.aggregation.arrays import Aggregate, aggregate
 from protoblend.aggregation.golden import verify_golden_digest
 from protoblend.aggregation.references import predict_references, select_references
-from protoblend.aggregation.rounds import BlendTile, PreparedRound
+from protoblend.aggregation.rounds import PreparedRound
+from protoblend.aggregation.spaces import BlendTile
 from protoblend.aggregation.strategies import SUPPORTED_ALGORITHM_VERSIONS, validate_parameters
 
 __all__ = [

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from protoblend.protocol.blends import Blend
+from protoblend.protocol.blends import Blend, request_compact_blend
 from protoblend.protocol.messages import Receipt
 from protoblend.protocol.uploads import MODE_TAG, Upload
 from protoblend.runtime.memory import share_allocator_arenas
@@ -248,8 +248,8 @@ class Site:
         if is_periodic:
             upload = defer_minor_changes(upload, self._store.upload)
         if self._client.schedule.has_foreign_upload:
-            return msgspec.structs.replace(upload, tags=upload.tags | {MODE_TAG: "duplicate"})
-        return upload
+            upload = msgspec.structs.replace(upload, tags=upload.tags | {MODE_TAG: "duplicate"})
+        return request_compact_blend(upload, self.last_blend)
 
 
 def _prepare_model(store: SiteStore, encoder: FeatureEncoder) -> SiteModel:

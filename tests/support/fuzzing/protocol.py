@@ -25,6 +25,10 @@ UPLOADS = [
 BLEND = Blend("bus-1", 7, "a-1", "0" * 64, (0, 4), UPLOADS[0].prototypes, (3.0, 9.5))
 ENCODER = create_encoder(2)
 DEVIATIONS = FleetDeviations(True, np.float32([0.5, 2]).tobytes(), bytes([1, 255, 7, 3]))
+COMPACT_ROWS = np.float32([1, 2, 0.01, 0.02]).tobytes() + bytes([0, 0, 90, 70, 255, 255])
+COMPACT_BLEND = Blend(
+    "bus-1", 7, ENCODER.space, "0", (0, 2, 4), b"", (3.0, 4.0, 9.5), compact_prototypes=COMPACT_ROWS
+)
 BLEND_WITH_DEVIATIONS = Blend(
     "bus-1",
     7,
@@ -145,7 +149,11 @@ TARGETS = {
         [encode_blend(blend, JSON_MEDIA_TYPE) for blend in (BLEND, BLEND_WITH_DEVIATIONS)],
         check_json_blend,
     ),
-    "blend-msgpack": Target([encode_blend(BLEND)], check_blend_response),
-    "applied-blend": Target([encode_blend(BLEND_WITH_DEVIATIONS)], check_applied_blend, 150),
+    "blend-msgpack": Target(
+        [encode_blend(BLEND), encode_blend(COMPACT_BLEND)], check_blend_response
+    ),
+    "applied-blend": Target(
+        [encode_blend(BLEND_WITH_DEVIATIONS), encode_blend(COMPACT_BLEND)], check_applied_blend, 150
+    ),
     "canonical-upload": Target(list(PAYLOADS.values()), check_canonical_upload),
 }

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from protoblend import ClusterUnavailableError, Site, StateError, create_encoder
+from protoblend.protocol.blends import request_compact_blend
 from protoblend.protocol.deltas import DELTA_UPLOADS_HEADER
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.uploads import MODE_TAG
@@ -98,7 +99,8 @@ async def test_model_is_saved_before_its_upload_is_sent(cluster, create_site, tm
     cluster.set_fault(lose_upload_response)
     with pytest.raises(ClusterUnavailableError):
         await asyncio.to_thread(site.send_upload, 1)
-    assert load_saved_model(tmp_path).build_upload() == cluster.uploads[1, 1]
+    saved_upload = load_saved_model(tmp_path).build_upload()
+    assert request_compact_blend(saved_upload, None) == cluster.uploads[1, 1]
 
 
 async def test_round_after_a_restart_first_fetches_the_missed_blend(cluster, create_site):

@@ -7,7 +7,7 @@ from typing import Protocol, runtime_checkable
 
 import msgspec
 
-from protoblend.protocol.blends import Blend
+from protoblend.protocol.blends import Blend, restore_deviations
 from protoblend.protocol.messages import Receipt
 from protoblend.protocol.uploads import Upload
 
@@ -73,6 +73,7 @@ class SiteState:
 
     async def save_blend(self, blend: Blend) -> Blend:
         """Keep `blend` unless a newer one is held. Returns the newest."""
+        blend = restore_deviations(blend, self.blend)
         if self._storage:
             await asyncio.to_thread(self._write_blend, self._storage, blend)
         if self.blend is None or blend.round > self.blend.round:

@@ -460,7 +460,8 @@ def _is_invertible(encoder: FeatureEncoder) -> bool:
 def _convert_blend(blend: Blend, encoder: FeatureEncoder) -> ClassMeans | None:
     """Return the valid classes of `blend` in the classifier's coordinates, or None without any."""
     shape = len(blend.classes), encoder.dimension
-    if len(blend.prototypes) != 4 * shape[0] * shape[1] or len(blend.support) != shape[0]:
+    size_bytes = len(blend.prototypes) or blend.get_prototypes().nbytes
+    if size_bytes != 4 * shape[0] * shape[1] or len(blend.support) != shape[0]:
         return None
     means = blend.get_prototypes().astype(np.float64).reshape(shape)
     labels = np.array([min(label, CLASS_COUNT) for label in blend.classes], np.int64)

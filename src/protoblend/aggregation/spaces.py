@@ -1,0 +1,169 @@
+"""One space of a closed round: from its reference uploads to `Blend` objects."""
+
+import hashlib
+import itertools
+import zlib
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from protoblend.aggregation.arithmetic import Integers
+from protoblend.aggregation.compaction import compact_blends
+from protoblend.aggregation.peer.deviations import compute_fleet_deviations, sample_sites
+from protoblend.aggregation.sites import (
+    Blender,
+    TileBlends,
+    build_site_table,
+    list_recipients,
+    split_evenly,
+)
+from protoblend.aggregation.strategies import prepare_space
+from protoblend.protocol.blends import COMPACT_TAG, PEERS_ONLY_TAG, Blend, FleetDeviations
+from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.rounds import RoundRecord
+from protoblend.protocol.uploads import Upload
+
+# A space's name and dimension.
+SpaceKey = tuple[str, int]
+
+_FIRST_COMPACT_VERSION = 3
+# A site that holds fleet deviations gets new ones once in this many rounds.
+_DEVIATIONS_INTERVAL_ROUNDS = 6
+
+
+class PreparedSpace:
+    """The reference sites of one space, whose `site_ids` are sorted."""
+
+    def __init__(
+        self,
+        record: RoundRecord,
+        input_digest: str,
+        key: SpaceKey,
+        site_ids: list[str],
+        uploads: Mapping[str, Upload],
+        thread_count: int,
+    ) -> None:
+        self.site_ids = site_ids
+        self._record = record
+        self._name, dimension = key
+        self._input_digest = input_digest
+        self._settings_digest = _compute_settings_digest(record)
+        self._indices = {site_id: index for index, site_id in enumerate(site_ids)}
+        self._table = table = build_site_table(
+            [uploads[site_id] for site_id in site_ids],
+            dimension,
+            [self._indices[site] for site in record.excluded_sites if site in self._indices],
+            record.algorithm_version,
+        )
+        self._factory = prepare_space(record.strategy, record.parameters, table, thread_count)
+        self._deviations: FleetDeviations | None = None
+        self._deviations_key = ""
+        if record.algorithm_version >= 2 and record.strategy == "peer":
+            sample = [uploads[site_ids[site]] for site in sample_sites(table)]
+            if deviations := compute_fleet_deviations(sample):
+                # Sites repeat the key in their uploads, so it changes only when the sample doubles.
+                identity = *key, deviations.is_logarithmic, len(sample).bit_length()
+                self._deviations, self._deviations_key = deviations, _hash_fields(identity)
+
+    def create_batch(
+        self, site_ids: list[str], uploads: Mapping[str, Upload], thread_count: int
+    ) -> "Batch":
+        reference_ids = [site_id for site_id in site_ids if site_id in self._indices]
+        other_ids = [site_id for site_id in site_ids if site_id not in self._indices]
+        table = self._table
+        others = [uploads[site_id] for site_id in other_ids]
+        recipients = list_recipients(
+            table,
+            np.array([self._indices[site_id] for site_id in reference_ids], np.int64),
+            build_site_table(others, table.dimension, [], table.algorithm_version),
+        )
+        blender = self._factory(recipients, thread_count)
+        return Batch(self, blender, reference_ids + other_ids, recipients.table.tags)
+
+    def build_blends(
+        self, site_ids: list[str], site_tags: list[dict[str, str]], tile: TileBlends
+    ) -> list[Blend]:
+        """Return the blends in `tile`, each with the fields that its site's tags ask for."""
+        can_compact = self._record.algorithm_version >= _FIRST_COMPACT_VERSION
+        is_compact = [can_compact and COMPACT_TAG in tags for tags in site_tags]
+        compact_rows = compact_blends(tile, is_compact)
+        # A memoryview copies without releasing the GIL, which is slow to get back on a busy node.
+        values, dimension = tile.rows.ravel().data, tile.rows.shape[2]
+        blends = []
+        for query, support in enumerate(tile.support.tolist()):
+            site_id, tags = site_ids[query], site_tags[query]
+            classes = tuple(itertools.compress(range(CLASS_COUNT), support))
+            start = query * CLASS_COUNT * dimension
+            stop = start if compact_rows[query] else start + len(classes) * dimension
+            has_model = PEERS_ONLY_TAG in tags
+            deviations = self._deviations if has_model and classes else None
+            key = self._deviations_key if deviations and is_compact[query] else ""
+            if key and tags[COMPACT_TAG] == key and not self._renews_deviations(site_id):
+                deviations = None
+            blend = Blend(
+                site_id=site_id,
+                round=self._record.round,
+                space=self._name,
+                input_digest=self._input_digest,
+                classes=classes,
+                prototypes=values[start:stop].tobytes(),
+                support=tuple(filter(None, support)),
+                settings_digest=self._settings_digest if has_model else "",
+                fleet_deviations=deviations,
+                compact_prototypes=compact_rows[query],
+                deviations_key=key,
+            )
+            blends.append(blend)
+        return blends
+
+    def _renews_deviations(self, site_id: str) -> bool:
+        """Sites take turns, but a withdrawal voids the deviations of all of them."""
+        turn = (self._record.round + zlib.crc32(site_id.encode())) % _DEVIATIONS_INTERVAL_ROUNDS
+        return turn == 0 or self._record.round == self._record.first_valid_round
+
+
+class Batch(NamedTuple):
+    """Some recipients of one space, in the order of their blender."""
+
+    space: PreparedSpace
+    blender: Blender
+    site_ids: list[str]
+    tags: list[dict[str, str]]
+
+
+class BlendTile:
+    """Sites whose blends are cheapest to compute together. Thread-safe."""
+
+    def __init__(self, batch: Batch, sites: Integers) -> None:
+        self.site_ids = [batch.site_ids[site] for site in sites.tolist()]
+        self._batch = batch
+        self._sites = sites
+
+    def split(self) -> list["BlendTile"]:
+        """Return the two halves of this tile, or one tile if it has one site."""
+        parts = split_evenly(self._sites, -(-len(self._sites) // 2))
+        return [BlendTile(self._batch, sites) for sites in parts]
+
+    def compute_blends(self) -> list[Blend]:
+        """Return the blends of `site_ids` in their order, computed on the calling thread."""
+        space, blender, _, tags = self._batch
+        site_tags = [tags[site] for site in self._sites.tolist()]
+        return space.build_blends(self.site_ids, site_tags, blender.compute_tile(self._sites))
+
+
+def _compute_settings_digest(record: RoundRecord) -> str:
+    """Return a digest of what an operator can correct. Algorithm version 1 has none."""
+    if record.algorithm_version < 2:
+        return ""
+    parameters = sorted((name, float(value)) for name, value in record.parameters.items())
+    withdrawals: object = sorted(record.excluded_sites)
+    if record.algorithm_version >= 3:
+        # Without a withdrawal it is the digest of version 2, so an upgrade voids no blend.
+        withdrawals = record.first_valid_round or []
+    return _hash_fields((record.strategy, parameters, withdrawals))
+
+
+def _hash_fields(fields: tuple[object, ...]) -> str:
+    return hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:8]
