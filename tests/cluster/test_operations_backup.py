@@ -84,7 +84,10 @@ async def test_one_survivor_recovers_the_cluster_at_its_addresses(start_cluster,
         shutil.rmtree(local.directory / name / "data")
     await wait_until(lambda: not run_cli_json("status", *option)["has_commit_log"])
 
-    assert "uploads of round 2 and later" in run_cli("recover", new_directory, *option).stdout
+    result = run_cli("recover", new_directory, *option, expected_status=1)
+    assert "--trust-survivor-tokens" in result.stderr
+    result = run_cli("recover", new_directory, *option, "--trust-survivor-tokens")
+    assert "uploads of round 2 and later" in result.stdout
     recovered = load_cluster(new_directory)
     assert recovered.urls == cluster.urls
     assert recovered.config.cluster_id != cluster.config.cluster_id
@@ -140,7 +143,8 @@ def test_restore_keeps_later_withdrawals(start_cluster, new_directory, tmp_path,
     if source == "directory":
         shutil.rmtree(local.directory / "node1/data")
 
-    run_cli("restore", path, new_directory, "--nodes", 1)
+    flags = ["--trust-backup-tokens"] if source == "directory" else []
+    run_cli("restore", path, new_directory, "--nodes", 1, *flags)
     restored = load_cluster(new_directory)
     withdrawn = [tokens["bus-0"], tokens["bus-1"], cluster.admin_token]
     assert get_token_statuses(restored, *withdrawn) == [401] * 3
@@ -166,7 +170,7 @@ def test_restore_follows_a_restored_cluster_and_else_needs_trust(start_cluster, 
             LocalCluster(tmp_path / name).stop()
 
     assert restore("second", revoked_site="bus-0") == [401]
-    assert restore("third") == [401]
+    assert restore("third", "--cluster", local.directory) == [401]
     shutil.rmtree(local.directory / "node1/data")
     (local.directory / "cluster.toml").rename(tmp_path / "cluster.toml")
     result = run_cli("restore", path, tmp_path / "fourth", expected_status=1)
@@ -174,24 +178,27 @@ def test_restore_follows_a_restored_cluster_and_else_needs_trust(start_cluster, 
     assert "--trust-backup-tokens" in result.stderr
     assert restore("fourth", "--cluster", tmp_path / "second") == [401]
     shutil.rmtree(tmp_path / "second")
+    result = run_cli("restore", path, tmp_path / "fifth", expected_status=1)
+    assert "--trust-backup-tokens" in result.stderr
     assert restore("fifth", "--trust-backup-tokens") == [200]
 
 
-def test_restore_does_not_revive_a_token_that_another_admin_revoked(
+def test_restore_does_not_revive_a_token_that_was_revoked_over_http(
     start_cluster, new_directory, tmp_path
 ):
     local = start_cluster(1)
     cluster, option, path = local.cluster, ["--cluster", local.directory], tmp_path / "backup.zip"
     tokens = enroll_sites(cluster)
-    other_token = run_cli("operators", "add", "ana", "--role", "admin", *option).stdout.strip()
     run_cli("backup", path, *option)
     change = {"action": "revoke", "site_ids": ["bus-1"]}
-    assert call_node(cluster, other_token, "POST", "/v1/admin/sites", change)[0] == 200
+    assert call_node(cluster, cluster.admin_token, "POST", "/v1/admin/sites", change)[0] == 200
     assert "still listens" in run_cli("restore", path, new_directory, expected_status=1).stderr
     local.stop()
     shutil.rmtree(local.directory / "node1/data")
 
-    assert "admin, ana" in run_cli("restore", path, new_directory, expected_status=1).stderr
+    for options in ([], option):
+        result = run_cli("restore", path, new_directory, *options, expected_status=1)
+        assert "cannot find every revocation" in result.stderr
     run_cli("restore", path, new_directory, "--trust-backup-tokens")
     # The first attempt saved the registry of the running cluster.
     statuses = get_token_statuses(load_cluster(new_directory), tokens["bus-0"], tokens["bus-1"])

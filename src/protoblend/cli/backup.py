@@ -16,6 +16,10 @@ if TYPE_CHECKING:
     from protoblend.config.cluster import ClusterConfig
 
 _MAX_LISTED_COUNT = 10
+_UNKNOWN_CHANGES_NOTE = (
+    "Repeat every revocation, rotation and exclusion that `protoblend audit` does not list. Until "
+    "then, those tokens WORK AGAIN."
+)
 
 FileArgument = Annotated[Path, typer.Argument(metavar="FILE", help="The backup file.")]
 NewDirectoryArgument = Annotated[
@@ -82,10 +86,8 @@ def restore_cluster(
     config = _plan_addresses(node_count, hosts, workers, public_urls)
     options = RestoreOptions(config, cluster, trusts_backup_tokens, skips_damage)
     restoration, later = restore_backup(file, directory, options)
-    if later is None:
-        note = "Tokens that were revoked or rotated after the backup WORK AGAIN. Repeat that."
-    elif later.source == "directory":
-        note = _describe_unknown_changes(later.cluster.directory)
+    if later.source is None:
+        note = _UNKNOWN_CHANGES_NOTE
     elif later.source == "disks":
         note = (
             f"Sites, operators and tokens are current, from the disks in {later.cluster.directory}."
@@ -106,6 +108,12 @@ def recover_cluster(
             help="A surviving aggregator's bundle with its data.  [default: those in DIR]",
         ),
     ] = None,
+    trusts_tokens: Annotated[
+        bool,
+        typer.Option(
+            "--trust-survivor-tokens", help="Recover even if the disks may lack a revocation."
+        ),
+    ] = False,
     node_count: NodeCountOption = None,
     hosts: HostsOption = None,
     workers: WorkerHostsOption = None,
@@ -128,14 +136,10 @@ def recover_cluster(
         )
     old_cluster = load_cluster(cluster)
     _finish_restore(
-        recovery.recover_cluster(old_cluster, survivors or [], directory, config),
-        _describe_unknown_changes(cluster),
-    )
-
-
-def _describe_unknown_changes(directory: Path) -> str:
-    return (
-        f"Repeat any later change of sites, operators or tokens that was not made from {directory}."
+        recovery.recover_cluster(
+            old_cluster, survivors or [], directory, config, trusts_tokens=trusts_tokens
+        ),
+        _UNKNOWN_CHANGES_NOTE if trusts_tokens else "The disks hold every confirmed revocation.",
     )
 
 

@@ -94,7 +94,7 @@ async def create_backup(client: AdminClient, path: Path) -> Backup:
 
 def restore_backup(
     path: Path, directory: Path, options: RestoreOptions
-) -> tuple[Restoration, LaterRegistry | None]:
+) -> tuple[Restoration, LaterRegistry]:
     """Create the cluster `directory` from a backup. Also return where its credentials are from."""
     require_new_directory(directory)
     with (
@@ -106,9 +106,8 @@ def restore_backup(
         old_cluster = load_cluster(Path(scratch_directory, _CLUSTER_PREFIX))
         saved = decode_saved_state(archive.read(_SNAPSHOT_MEMBER), header.created_at)
         later = _find_credentials(old_cluster, saved.state, header.cluster_directory, options)
-        if later is not None:
-            saved.state.adopt_registry(later.registry)
-            old_cluster = later.cluster
+        saved.state.adopt_registry(later.registry)
+        old_cluster = later.cluster
         batches = _read_records(archive, saved.state, options.skips_damage)
         restoration = create_restored_cluster(
             old_cluster, saved, batches, directory, options.config
@@ -119,13 +118,13 @@ def restore_backup(
 
 def _find_credentials(
     backup_cluster: Cluster, backup: Registry, origin: str | None, options: RestoreOptions
-) -> LaterRegistry | None:
-    """Raises `AdminError` unless later changes are found, or the backup is to be trusted."""
+) -> LaterRegistry:
+    """Raises `AdminError` unless all later changes are found, or the backup is to be trusted."""
     if options.cluster_directory is not None:
         cluster = load_cluster(options.cluster_directory)
         if not _is_related(cluster, backup_cluster):
             raise AdminError(f"{cluster.directory} is not the cluster that the backup was made of")
-        later = find_later_registry(cluster, backup)
+        later = follow_successors(cluster, backup, is_chosen=True)
     elif (
         origin is not None
         and Path(origin, CLUSTER_CONFIG_FILE).exists()
@@ -136,21 +135,12 @@ def _find_credentials(
         # The backup's copy of the directory has no later registry, so only a running cluster can
         # supply one.
         later = find_later_registry(backup_cluster, backup)
-    if options.trusts_backup_tokens:
-        return later
-    if later is None:
+    if later.source is None and not options.trusts_backup_tokens:
         raise AdminError(
-            "cannot find the revocations and rotations that were made after the backup, so "
-            "withdrawn tokens could work again; pass the old cluster's directory as --cluster, "
-            "or accept that with --trust-backup-tokens"
-        )
-    admins = [name for name, item in later.registry.operators.items() if item.role == "admin"]
-    if later.source == "directory" and len(admins) > 1:
-        raise AdminError(
-            f"{later.cluster.directory} cannot know the revocations and rotations that the other "
-            f"admins made since its last change (admins: {', '.join(admins)}); copy data/ from a "
-            "majority of the aggregators into their bundles there, or pass --trust-backup-tokens "
-            "and repeat those changes"
+            "cannot find every revocation and rotation that was made after the backup, so "
+            "revoked tokens could work again; pass as --cluster the directory of the cluster that "
+            "sites used last, with data/ from a majority of its aggregators in their bundles, or "
+            "pass --trust-backup-tokens and repeat those changes"
         )
     return later
 

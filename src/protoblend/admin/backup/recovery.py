@@ -10,7 +10,7 @@ from protoblend.admin.backup.restoration import (
     create_restored_cluster,
     require_new_directory,
 )
-from protoblend.admin.backup.survivors import open_stores, read_newest_state
+from protoblend.admin.backup.survivors import is_intact_majority, open_stores, read_newest_state
 from protoblend.admin.client.saved_registry import load_saved_registry
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.launcher import LocalCluster
@@ -25,6 +25,8 @@ def recover_cluster(
     survivor_directories: Sequence[Path],
     directory: Path,
     config: ClusterConfig | None,
+    *,
+    trusts_tokens: bool,
 ) -> Restoration:
     """Start a new cluster from the newest checkpoint and every segment that a survivor holds.
 
@@ -37,6 +39,12 @@ def recover_cluster(
         raise AdminError(
             "no surviving disk holds an intact checkpoint; copy a surviving aggregator's bundle "
             "with its data to this machine and pass it with --from, or run `protoblend restore`"
+        )
+    if not trusts_tokens and not is_intact_majority(old_cluster, stores):
+        raise AdminError(
+            "a minority of the disks may have missed revocations and rotations, so revoked tokens "
+            "could work again; add more bundles with --from, or pass --trust-survivor-tokens and "
+            "repeat those changes"
         )
     # A survivor that was cut off has missed later revocations.
     registry = load_saved_registry(old_cluster.directory)

@@ -9,6 +9,7 @@ import msgspec
 from protoblend.admin.errors import AdminError
 from protoblend.commit_log.snapshots import decode_state
 from protoblend.commit_log.state import ClusterState
+from protoblend.commit_log.voters import get_majority_size
 from protoblend.config.cluster import Cluster
 from protoblend.config.node import NODE_CONFIG_FILE, load_node_bundle
 from protoblend.storage.parts import find_newest_checkpoint
@@ -33,11 +34,14 @@ def decode_saved_state(snapshot: bytes, saved_at: float) -> SavedState:
 def open_stores(cluster: Cluster, directories: Sequence[Path]) -> list[SegmentStore]:
     """`directories` are bundles with their data, by default those in `cluster`."""
     own_directories = (cluster.get_bundle_directory(node.name) for node in cluster.aggregators)
-    stores = []
+    stores, names = [], set()
     for directory in directories or [d for d in own_directories if (d / NODE_CONFIG_FILE).exists()]:
         bundle = load_node_bundle(directory)
         if bundle.config.cluster_id != cluster.config.cluster_id:
             raise AdminError(f"{directory} belongs to another cluster than {cluster.directory}")
+        if bundle.config.node.name in names:
+            raise AdminError(f"{directory} is a second bundle of {bundle.config.node.name}")
+        names.add(bundle.config.node.name)
         if (bundle.data_directory / SEGMENT_DIRECTORY).is_dir():
             stores.append(SegmentStore(bundle.data_directory / SEGMENT_DIRECTORY))
         elif directories:
@@ -53,3 +57,16 @@ def read_newest_state(stores: Sequence[SegmentStore]) -> SavedState | None:
     (index, payload), store = max(found, key=lambda pair: pair[0][0])
     version = store.get_version(SegmentKey("checkpoint", index))
     return decode_saved_state(payload, version[2] / 1e9 if version else 0.0)
+
+
+def is_intact_majority(cluster: Cluster, stores: Sequence[SegmentStore]) -> bool:
+    """Return whether `stores` are sure to hold every confirmed revocation.
+
+    A disk whose last checkpoint is damaged does not count, because that may have held one.
+    """
+    intact_count = sum(
+        found[0] == store.list_numbers("checkpoint")[-1]
+        for store in stores
+        if (found := find_newest_checkpoint(store))
+    )
+    return intact_count >= get_majority_size(len(cluster.aggregators))
