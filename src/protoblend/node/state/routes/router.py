@@ -57,7 +57,7 @@ class Router:
         operator = await self._authenticator.authenticate(authorization)
         if not isinstance(operator, OperatorCredential):
             raise ProblemError(ErrorCode.FORBIDDEN, "this path needs an operator's token")
-        if operation.token != "viewer" and operator.role != "admin":
+        if operation.token == "admin" and operator.role != "admin":
             raise ProblemError(
                 ErrorCode.FORBIDDEN,
                 f"this path needs an admin; {operator.name} is a {operator.role}",
