@@ -116,10 +116,12 @@ async def test_nodes_on_separate_machines_receive_their_keys(start_cluster, tmp_
     machines.kill_node("node3")
     assert "No answer from node3" in run_cli("nodes", "remove", "worker1", *option).stdout
     machines.start_node("node3")
-    await wait_until(lambda: get_nodes(cluster)["node3"]["pid"])
+    await wait_until(lambda: "predates the last rotation" in get_nodes(cluster)["node3"]["detail"])
     await asyncio.sleep(3)
     assert not machines.is_ready("node3")
-    assert "No answer" not in run_cli("secrets", "rotate", "nodes", *option).stdout
+    rotation = "secrets", "rotate", "nodes", *option
+    assert "No answer from node3" in run_cli(*rotation).stdout
+    assert "No answer" not in run_cli(*rotation, "--trust-outdated", "node3").stdout
     machines.wait_until_ready(["node1", "node2", "node3"])
 
     cluster = load_cluster(directory)

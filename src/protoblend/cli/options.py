@@ -1,6 +1,6 @@
 """Options and helpers that several commands share."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
@@ -31,7 +31,9 @@ def create_group(help_text: str) -> typer.Typer:
 
 
 def call_cluster(
-    directory: Path, operation: "Callable[[AdminClient], Awaitable[_Result]]"
+    directory: Path,
+    operation: "Callable[[AdminClient], Awaitable[_Result]]",
+    outdated_names: Sequence[str] = (),
 ) -> _Result:
     """Run `operation` with an admin client for the cluster in `directory`."""
     import asyncio
@@ -40,7 +42,7 @@ def call_cluster(
     from protoblend.config.cluster import load_cluster
 
     async def run_operation() -> _Result:
-        async with AdminClient(load_cluster(directory)) as client:
+        async with AdminClient(load_cluster(directory), outdated_names=outdated_names) as client:
             return await operation(client)
 
     return asyncio.run(run_operation())

@@ -1,5 +1,9 @@
 """`protoblend secrets`."""
 
+from typing import Annotated
+
+import typer
+
 from protoblend.cli.options import ClusterOption, call_cluster, create_group
 from protoblend.cli.output import print_line, print_notice
 
@@ -30,17 +34,36 @@ def rotate_site_key(cluster: ClusterOption) -> None:
 
 
 @rotate_app.command("nodes")
-def rotate_node_keys(cluster: ClusterOption) -> None:
-    """Give every node new keys, and make the nodes refuse all earlier node certificates."""
+def rotate_node_keys(
+    cluster: ClusterOption,
+    outdated_names: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--trust-outdated",
+            metavar="NAME",
+            help="A node that missed a rotation, and whose old keys were not stolen.",
+        ),
+    ] = None,
+) -> None:
+    """Give every node new keys, and make nodes and sites refuse all earlier certificates."""
     from protoblend.admin.provisioning import node_rotation
-    from protoblend.config.cluster import load_cluster
+    from protoblend.config.cluster import DEFAULT_FILES, load_cluster
 
-    silent_names = call_cluster(
-        cluster, lambda client: node_rotation.rotate_node_keys(client, print_notice)
+    missed_names = call_cluster(
+        cluster,
+        lambda client: node_rotation.rotate_node_keys(client, print_notice),
+        outdated_names or (),
     )
-    print_line("The nodes have new keys, and refuse every earlier node certificate.")
-    if silent_names and not load_cluster(cluster).config.is_local:
+    print_line("The nodes have new keys, and refuse every earlier certificate.")
+    print_line("Each site refuses them from its next round on.")
+    loaded_cluster = load_cluster(cluster)
+    if missed_names and not loaded_cluster.config.is_local:
         print_line(
-            f"No answer from {', '.join(silent_names)}. Such a node is refused too, until you run "
-            f"`protoblend secrets rotate nodes` again or copy its bundle from {cluster} to it."
+            f"No answer from {', '.join(missed_names)}. Such a node is refused too, until you copy "
+            f"its bundle from {cluster} to it or run `protoblend secrets rotate nodes "
+            "--trust-outdated NAME`."
         )
+    if loaded_cluster.config.trusted_certificates != DEFAULT_FILES.ca_certificate:
+        print_line("Your own CA's server certificates are unchanged. Replace any that was stolen.")
+    elif loaded_cluster.balancer_urls:
+        print_line("If the load balancer terminates TLS, give it a new certificate now.")

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Literal, Self, TypeVar
 from urllib.parse import urlencode
 
@@ -59,12 +59,16 @@ class AdminClient:
     Methods raise `ProblemError` for a refusal, and `UnavailableError` if no node can answer.
     """
 
-    def __init__(self, cluster: Cluster, retry_seconds: float = 20.0) -> None:
+    def __init__(
+        self, cluster: Cluster, retry_seconds: float = 20.0, outdated_names: Sequence[str] = ()
+    ) -> None:
+        """The nodes `outdated_names` may show a certificate from before a rotation of keys."""
+        self._outdated_names = outdated_names
         self.cluster = cluster
         self._retry_seconds = retry_seconds
 
     async def __aenter__(self) -> Self:
-        self._transport = AdminTransport(self.cluster, self._retry_seconds)
+        self._transport = AdminTransport(self.cluster, self._retry_seconds, self._outdated_names)
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:

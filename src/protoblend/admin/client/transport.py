@@ -1,6 +1,7 @@
 """Admin requests with failover between nodes."""
 
 import asyncio
+import contextlib
 import itertools
 import time
 from collections.abc import Sequence
@@ -8,11 +9,17 @@ from collections.abc import Sequence
 import aiohttp
 import msgspec
 
-from protoblend.admin.client.tls import create_client_context, get_certificate_name
+from protoblend.admin.client.tls import (
+    create_client_context,
+    get_certificate_name,
+    save_cutoff_times,
+)
 from protoblend.config.cluster import Cluster
+from protoblend.config.cutoffs import read_cutoff_times
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError, decode_problem
 from protoblend.protocol.messages import JSON_MEDIA_TYPE
+from protoblend.site.client.cutoffs import CutoffConnector, OutdatedCertificateError
 
 _CONNECT_TIMEOUT_SECONDS = 1.5
 _RETRY_DELAY_SECONDS = 0.25
@@ -33,19 +40,30 @@ class AdminTransport:
     """Each request has its own connection: a paused node then fails the TLS handshake within
     the connect timeout, and never receives a request that it could apply much later."""
 
-    def __init__(self, cluster: Cluster, retry_seconds: float) -> None:
+    def __init__(
+        self, cluster: Cluster, retry_seconds: float, outdated_names: Sequence[str]
+    ) -> None:
         self._cluster = cluster
         nodes = sorted(cluster.nodes, key=lambda node: node.role != "aggregator")
         # A balancer comes second, for an operator who cannot reach the nodes themselves.
         self._targets: list[Target] = [nodes[0], *cluster.balancer_urls, *nodes[1:]]
         self._retry_seconds = retry_seconds
+        self._cutoff_times = read_cutoff_times(cluster.directory)
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=create_client_context(cluster), force_close=True),
+            connector=CutoffConnector(
+                self._cutoff_times,
+                outdated_names,
+                ssl=create_client_context(cluster),
+                force_close=True,
+            ),
             headers={"Authorization": f"Bearer {cluster.admin_token}"},
         )
 
     async def close(self) -> None:
         await self._session.close()
+        # An operator's copy of the directory may be read-only.
+        with contextlib.suppress(OSError):
+            save_cutoff_times(self._cluster.directory, self._cutoff_times)
 
     async def request(
         self,
@@ -123,6 +141,8 @@ class AdminTransport:
         except aiohttp.ClientConnectorCertificateError as error:
             detail = f"its certificate is not trusted: {error.certificate_error}"
             raise NodeUnreachableError(detail, is_timeout=False) from None
+        except OutdatedCertificateError as error:
+            raise NodeUnreachableError(str(error), is_timeout=False) from None
         except aiohttp.ClientConnectorError:
             raise NodeUnreachableError(f"cannot connect to {url}", is_timeout=False) from None
         except aiohttp.ConnectionTimeoutError:

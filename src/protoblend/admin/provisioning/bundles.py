@@ -28,6 +28,7 @@ from protoblend.config.cluster import (
     load_cluster,
     read_token,
 )
+from protoblend.config.cutoffs import CUTOFF_FILE
 from protoblend.config.generations import Generations, create_generation
 from protoblend.config.node import (
     ADMIN_VERIFIER_FILE,
@@ -221,8 +222,8 @@ def delete_bundle_secrets(cluster: Cluster) -> None:
 
 def list_identity_files(cluster: Cluster) -> list[str]:
     """Return the files that sites and operators know the cluster by, which a restore keeps."""
-    has_secret = (cluster.directory / DEFAULT_FILES.token_secret).exists()
-    return [*_IDENTITY_FILES, *([DEFAULT_FILES.token_secret] if has_secret else [])]
+    optional_names = DEFAULT_FILES.token_secret, CUTOFF_FILE
+    return [*_IDENTITY_FILES, *(n for n in optional_names if (cluster.directory / n).exists())]
 
 
 def list_bundles(cluster: Cluster) -> list[NodeBundle]:

@@ -3,7 +3,7 @@
 import ipaddress
 import secrets
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -16,8 +16,10 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from protoblend.admin.errors import AdminError
 from protoblend.config.cluster import CA_KEY_FILE, DEFAULT_FILES
+from protoblend.config.cutoffs import read_cutoff_times
 from protoblend.config.generations import Generations, format_mailbox
 from protoblend.protocol.admin import KeyPair, NodeAddress
+from protoblend.protocol.certificates import format_cutoff_name
 from protoblend.runtime.files import PUBLIC_MODE, write_file
 
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
@@ -33,6 +35,19 @@ _LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 class CertificateAuthority:
     certificate: x509.Certificate
     key: ec.EllipticCurvePrivateKey
+    # Unix seconds. Server certificates tell clients to refuse those that start before it.
+    cutoff_time: int = 0
+    # The cutoff time that a rotation is about to announce. No certificate starts before either.
+    next_cutoff_time: int = 0
+
+    @property
+    def name(self) -> str:
+        return str(self.certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)[0].value)
+
+    def prepare_cutoff(self) -> "CertificateAuthority":
+        """Return an authority whose certificates start after all that were issued so far."""
+        start_time = int((datetime.now(UTC) - CLOCK_SKEW_ALLOWANCE).timestamp())
+        return replace(self, next_cutoff_time=max(start_time, self.cutoff_time) + 1)
 
     def issue_certificate(
         self,
@@ -42,7 +57,8 @@ class CertificateAuthority:
         usages: Iterable[x509.ObjectIdentifier],
     ) -> x509.Certificate:
         """Sign a certificate for `key` that is valid for `hosts` and the loopback addresses."""
-        names = map(_convert_host, dict.fromkeys([*hosts, *_LOOPBACK_HOSTS]))
+        cutoff_names = [format_cutoff_name(self.cutoff_time)] if self.cutoff_time else []
+        names = map(_convert_host, dict.fromkeys([*hosts, *_LOOPBACK_HOSTS, *cutoff_names]))
         return self._sign_leaf(key, name, names, usages)
 
     def issue_node_chain(
@@ -86,9 +102,11 @@ class CertificateAuthority:
         alternative_names: Iterable[x509.GeneralName],
         usages: Iterable[x509.ObjectIdentifier],
     ) -> x509.Certificate:
-        subject = _create_name(name)
+        subject, min_start_time = _create_name(name), max(self.cutoff_time, self.next_cutoff_time)
         return (
-            _start_certificate(subject, key, self.key, CERTIFICATE_LIFETIME, is_authority=False)
+            _start_certificate(
+                subject, key, self.key, CERTIFICATE_LIFETIME, min_start_time, is_authority=False
+            )
             .issuer_name(self.certificate.subject)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
@@ -117,7 +135,8 @@ def load_authority(directory: Path) -> CertificateAuthority:
     if not (directory / CA_KEY_FILE).exists():
         raise AdminError(f"{directory} has no {CA_KEY_FILE}, so it cannot issue certificates")
     certificate = load_certificates(directory / DEFAULT_FILES.ca_certificate)[0]
-    return CertificateAuthority(certificate, load_generated_key(directory / CA_KEY_FILE))
+    authority = CertificateAuthority(certificate, load_generated_key(directory / CA_KEY_FILE))
+    return replace(authority, cutoff_time=read_cutoff_times(directory).get(authority.name, 0))
 
 
 def generate_key() -> ec.EllipticCurvePrivateKey:
@@ -190,11 +209,13 @@ def _start_certificate(
     key: ec.EllipticCurvePrivateKey,
     issuer_key: ec.EllipticCurvePrivateKey,
     lifetime: timedelta,
+    min_start_time: int = 0,
     *,
     is_authority: bool,
 ) -> x509.CertificateBuilder:
     """Return a builder with the fields that strict X.509 verification requires."""
     now = datetime.now(UTC)
+    start_time = max(now - CLOCK_SKEW_ALLOWANCE, datetime.fromtimestamp(min_start_time, UTC))
     key_usage = x509.KeyUsage(
         digital_signature=True,
         key_cert_sign=is_authority,
@@ -212,7 +233,7 @@ def _start_certificate(
         .subject_name(subject)
         .public_key(key.public_key())
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - CLOCK_SKEW_ALLOWANCE)
+        .not_valid_before(start_time)
         .not_valid_after(now + lifetime)
         .add_extension(x509.BasicConstraints(is_authority, 0 if is_authority else None), True)
         .add_extension(key_usage, critical=True)

@@ -3,6 +3,7 @@
 First each node gets a certificate of both the old and the new generation. Then, one node at a
 time, it gets one that also requires the new generation, and restarts its etcd member. Node ports
 and etcd's peer ports accept both throughout, so an interrupted rotation is simply run again.
+The second server certificate also announces the cutoff time, which the first already satisfies.
 """
 
 import asyncio
@@ -10,6 +11,7 @@ from collections.abc import Callable
 
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.client.status import collect_status, wait_for_status
+from protoblend.admin.client.tls import save_cutoff_times
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import bundles, certificates
 from protoblend.admin.provisioning.launcher import READY_TIMEOUT_SECONDS
@@ -23,7 +25,7 @@ from protoblend.storage.key_pairs import install_keys
 async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -> list[str]:
     """Return the nodes that did not answer. Only their bundles in the cluster directory change."""
     cluster = client.cluster
-    authority = certificates.load_authority(cluster.directory)
+    authority = certificates.load_authority(cluster.directory).prepare_cutoff()
     old_generations = await _collect_generations(client)
     status = await collect_status(client)
     new_generation = create_generation()
@@ -47,6 +49,8 @@ async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -
     for node in cluster.nodes:
         await replace_keys(node, old_generations.get(node.name, generations[0]))
     bundles.write_generation(cluster.directory, new_generation)
+    save_cutoff_times(cluster.directory, {authority.name: authority.next_cutoff_time})
+    authority = certificates.load_authority(cluster.directory)
     leader_names = {node.name for node in status.nodes if node.is_etcd_leader}
     ready_names = set(filter(status.is_ready, old_generations))
     aggregator_names = {node.name for node in cluster.aggregators}

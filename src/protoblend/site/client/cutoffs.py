@@ -1,0 +1,82 @@
+"""Refuses the server certificates that a rotation of node keys has replaced.
+
+A certificate can announce a cutoff time in an alternative name, which its CA has signed. A client
+that has seen it refuses that CA's certificates that start earlier. See
+journal/certificate-cutoff.md.
+"""
+
+import ssl
+import weakref
+from collections.abc import Collection
+from typing import Any, NamedTuple
+
+import aiohttp
+from aiohttp.connector import Connection
+
+from protoblend.protocol.certificates import parse_cutoff_name
+
+
+class OutdatedCertificateError(aiohttp.ClientConnectionError):
+    """Nothing was sent on the connection."""
+
+
+class _ServerCertificate(NamedTuple):
+    issuer_name: str
+    subject_name: str
+    start_time: int
+    cutoff_time: int
+
+
+class CutoffConnector(aiohttp.TCPConnector):
+    """Checks a connection before each request, so one that is already open is refused too."""
+
+    def __init__(
+        self, cutoff_times: dict[str, int], exempt_names: Collection[str] = (), **options: Any
+    ) -> None:
+        """It raises `cutoff_times`, by CA name, in place. `exempt_names` are subjects' names."""
+        super().__init__(**options)
+        self._cutoff_times = cutoff_times
+        self._exempt_names = exempt_names
+        self._certificates = weakref.WeakKeyDictionary[object, _ServerCertificate]()
+
+    async def connect(self, *arguments: Any, **options: Any) -> Connection:
+        connection = await super().connect(*arguments, **options)
+        try:
+            self._check_certificate(self._get_certificate(connection))
+        except aiohttp.ClientError:
+            connection.close()
+            raise
+        return connection
+
+    def _get_certificate(self, connection: Connection) -> _ServerCertificate:
+        if connection.protocol not in self._certificates:
+            transport = connection.transport
+            if transport is None or not (fields := transport.get_extra_info("peercert")):
+                raise aiohttp.ServerDisconnectedError
+            self._certificates[connection.protocol] = _parse_certificate(fields)
+        return self._certificates[connection.protocol]
+
+    def _check_certificate(self, certificate: _ServerCertificate) -> None:
+        cutoff_time = self._cutoff_times.get(certificate.issuer_name, 0)
+        if (
+            certificate.start_time < cutoff_time
+            and certificate.subject_name not in self._exempt_names
+        ):
+            raise OutdatedCertificateError(
+                f"the certificate of {certificate.subject_name} predates the last rotation of "
+                "node keys"
+            )
+        if certificate.cutoff_time > cutoff_time:
+            self._cutoff_times[certificate.issuer_name] = certificate.cutoff_time
+
+
+def _parse_certificate(fields: dict[str, Any]) -> _ServerCertificate:
+    """`fields` has the format of `SSLSocket.getpeercert`."""
+    issuer, subject = (dict(part[0] for part in fields[key]) for key in ("issuer", "subject"))
+    names = (name for kind, name in fields.get("subjectAltName", ()) if kind == "DNS")
+    return _ServerCertificate(
+        issuer.get("commonName", ""),
+        subject.get("commonName", ""),
+        ssl.cert_time_to_seconds(fields["notBefore"]),
+        max(map(parse_cutoff_name, names), default=0),
+    )
