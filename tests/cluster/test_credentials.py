@@ -1,14 +1,19 @@
 """Operators, the audit log, the inventory, and the access that a stolen bundle gives."""
 
+import asyncio
 import contextlib
 import os
 import shutil
+import ssl
 import time
 
 import pytest
 
+from protoblend import AsyncSiteClient, ClusterUnavailableError, create_upload
+from protoblend.admin.client.api import AdminClient
 from protoblend.admin.client.saved_registry import load_saved_registry
 from protoblend.config.cluster import TOKEN_VARIABLE, load_cluster
+from protoblend.protocol.errors import UnavailableError
 from tests.support.api_client import MSGPACK, ApiClient
 from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json, wait_until
 from tests.support.credentials import copy_bundle, find_exposed_tokens, list_open_ports
@@ -183,3 +188,49 @@ async def test_without_a_quorum_no_revoked_operator_sees_sites(start_cluster):
         local.start_node(name)
         await wait_until(lambda name=name: get_status(name, "/metrics") == 200)
         assert [get_status(name, f"/v1/admin/{path}") for path in paths] == [503, 503]
+
+
+@contextlib.asynccontextmanager
+async def run_recording_server(directory, name):
+    """Yield the URL of a server with the key pair `name`, and the bytes that it receives."""
+    context, received = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), bytearray()
+    context.load_cert_chain(directory / f"{name}.pem", directory / f"{name}.key")
+
+    async def record_request(reader, writer):
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            received.extend(await reader.read(4096))
+
+    async with await asyncio.start_server(record_request, "127.0.0.1", 0, ssl=context) as server:
+        yield f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}", received
+
+
+async def test_no_token_reaches_a_server_with_a_replaced_key(local, option, tmp_path):
+    cluster = load_cluster(local.directory)
+    token = enroll_sites(cluster)["bus-0"]
+    old_bundle = copy_bundle(local.directory / "node2", tmp_path / "old")
+    options = {"ca": cluster.ca_path, "state_path": tmp_path / "client.sqlite"}
+
+    async def list_received_tokens(directory, name):
+        async with run_recording_server(directory, name) as (url, received):
+            async with AsyncSiteClient("bus-0", token, url, **options) as restarted_site:
+                with pytest.raises(ClusterUnavailableError):
+                    await restarted_site.fetch_blend(timeout_seconds=1)
+            async with AdminClient(cluster) as admin:
+                with pytest.raises(UnavailableError):
+                    await admin.get_balancer_status(url)
+        return [item for item in (token, cluster.admin_token) if item.encode() in received]
+
+    async with AsyncSiteClient("bus-0", token, cluster.urls, **options) as site:
+        upload = create_upload("test", [1], [3], [[0.5, 2.0]])
+        for _ in range(2):
+            await site.send_upload(upload)
+        assert len(await list_received_tokens(old_bundle, "server")) == 2
+        # The site's connections stay open throughout.
+        await asyncio.to_thread(run_cli, "secrets", "rotate", "nodes", *option)
+        await site.send_upload(upload)
+        run_cli("rounds", "close", *option)
+        await site.fetch_blend()
+    for name in ("server", "node"):
+        assert await list_received_tokens(old_bundle, name) == []
+    run_cli("certificates", "renew", *option)
+    assert len(await list_received_tokens(local.directory / "node2", "server")) == 2

@@ -64,13 +64,14 @@ class AsyncSiteClient:
         with raise_problems_as_value_errors():
             validate_identifier("site_id", site_id)
         self.site_id = site_id
-        transport = Transport(site_id, token, ca, observer, proxy)
+        cutoff_times: dict[str, int] = {}
+        transport = Transport(site_id, token, ca, observer, proxy, cutoff_times)
         self._dispatcher = Dispatcher(transport, NodeRanking(urls))
         # `Site` passes its own storage. Its uploads mostly repeat, so it sends deltas.
         sends_deltas = isinstance(state_path, ClientStorage)
         if isinstance(state_path, str | PathLike):
             state_path = StateFile(site_id, Path(state_path))
-        self._state = SiteState(state_path)
+        self._state = SiteState(state_path, cutoff_times)
         self.schedule = RoundSchedule(self._dispatcher, self._state)
         self._uploader = Uploader(
             site_id, self._dispatcher, self.schedule, self._state, sends_deltas=sends_deltas

@@ -23,6 +23,8 @@ class Outbox(msgspec.Struct, frozen=True):
     # The upload with that key, until its outcome is known.
     pending: Upload | None = None
     last_receipt: Receipt | None = None
+    # By CA name: server certificates that start before this Unix time are refused.
+    cutoff_times: dict[str, int] = {}
 
 
 @runtime_checkable
@@ -40,10 +42,13 @@ class ClientStorage(Protocol):
 class SiteState:
     """The state in memory, written through to `storage` unless that is None."""
 
-    def __init__(self, storage: ClientStorage | None) -> None:
+    def __init__(self, storage: ClientStorage | None, cutoff_times: dict[str, int]) -> None:
+        """The transport raises `cutoff_times`. They are loaded here, and saved with each write."""
         self.outbox, self.blend = storage.read_state() if storage else (Outbox(), None)
         # The latest (round, sequence) that the cluster holds for the site from another sender.
         self.foreign_key = (0, 0)
+        cutoff_times.update(self.outbox.cutoff_times)
+        self._cutoff_times = cutoff_times
         self._storage = storage
         self._write_lock = threading.Lock()
 
@@ -67,12 +72,14 @@ class SiteState:
         self.foreign_key = max(self.foreign_key, (round_number, sequence))
 
     async def save_outbox(self, outbox: Outbox) -> None:
-        self.outbox = outbox
+        self.outbox = msgspec.structs.replace(outbox, cutoff_times=self._cutoff_times.copy())
         if self._storage:
             await asyncio.to_thread(self._write_outbox, self._storage)
 
     async def save_blend(self, blend: Blend) -> Blend:
         """Keep `blend` unless a newer one is held. Returns the newest."""
+        if self.outbox.cutoff_times != self._cutoff_times:
+            await self.save_outbox(self.outbox)
         blend = restore_deviations(blend, self.blend)
         if self._storage:
             await asyncio.to_thread(self._write_blend, self._storage, blend)

@@ -18,6 +18,7 @@ import aiohttp
 import msgspec
 
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
+from protoblend.site.client.cutoffs import CutoffConnector
 from protoblend.site.client.tls import CertificateAuthority, resolve_ssl_context, update_date_check
 from protoblend.site.client.tokens import TokenSource, parse_token, read_token
 
@@ -110,7 +111,9 @@ class Transport:
         ca: CertificateAuthority,
         observer: Observer | None,
         proxy: str | None,
+        cutoff_times: dict[str, int],
     ) -> None:
+        self._cutoff_times = cutoff_times
         self._token = token if callable(token) else parse_token(token)
         self._proxy = _parse_proxy_url(proxy) if proxy else None
         self._ssl_context = resolve_ssl_context(ca)
@@ -190,8 +193,8 @@ class Transport:
     def _get_session(self, node_url: str) -> aiohttp.ClientSession:
         if node_url not in self._sessions:
             self._sessions[node_url] = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(
-                    ssl=self._ssl_context, keepalive_timeout=KEEPALIVE_SECONDS
+                connector=CutoffConnector(
+                    self._cutoff_times, ssl=self._ssl_context, keepalive_timeout=KEEPALIVE_SECONDS
                 ),
                 skip_auto_headers=("User-Agent", "Accept-Encoding"),
                 response_class=_Response,

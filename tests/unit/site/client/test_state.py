@@ -9,7 +9,7 @@ from protoblend.site.client.state_file import StateFile
 
 
 def load_state(site_id, path):
-    return SiteState(StateFile(site_id, path))
+    return SiteState(StateFile(site_id, path), {})
 
 
 def create_blend(round_number):
