@@ -50,8 +50,8 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     activity = Activity(
         status, live_nodes, follower, node.clock, node.scheduler, node.store, node.metrics
     )
-    fleet = Fleet(follower, node.scheduler, node.clock, live_nodes, node.is_kernel_verified)
-    explainer = SiteExplainer(follower, node.archive, node.reader, node.blends)
+    fleet = Fleet(follower, node.results, node.clock, live_nodes, node.is_kernel_verified)
+    explainer = SiteExplainer(follower, node.archive, node.reader, node.results)
     report_problems = create_problem_reporter(node.metrics.refusals)
 
     node_routes = create_node_routes(config, replica, heartbeats, node.blends, activity, fleet)
@@ -66,7 +66,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
         ClusterRoutes(follower, status, node.upgrader, node.owners, node.reader),
         AccessRoutes(node.bundle, tls, follower, node.issuer, node.checkpointer),
         InventoryRoutes(follower, node.issuer, node.checkpointer, explainer),
-        RoundRoutes(follower, node.clock, node.archive, node.reader, node.blends),
+        RoundRoutes(follower, node.clock, node.archive, node.reader, node.results),
         SpaceRoutes(follower),
         DashboardRoutes(follower, heartbeats, activity, fleet),
     )

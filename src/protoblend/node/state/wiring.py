@@ -37,7 +37,9 @@ from protoblend.node.state.rounds.inputs import RoundInputs
 from protoblend.node.state.rounds.owners import Owners
 from protoblend.node.state.rounds.pool import ComputePool
 from protoblend.node.state.rounds.recomputer import BlendRecomputer
+from protoblend.node.state.rounds.results import RoundResults
 from protoblend.node.state.rounds.scheduler import Scheduler
+from protoblend.node.state.rounds.upload_cache import UploadCache
 from protoblend.node.state.views.report.recorder import OutcomeRecorder
 from protoblend.replication.announcements import announce_index
 from protoblend.replication.archive import ReceiptArchive
@@ -136,12 +138,19 @@ class Node:
         live_pool = ComputePool(thread_count, _LIVE_ROUND_NICENESS, self.is_kernel_verified)
         old_pool = ComputePool(thread_count, _OLD_ROUND_NICENESS, self.is_kernel_verified)
         cache = BlendCache(data_directory / "blend-cache.sqlite")
-        self.inputs = RoundInputs(self.follower, self.reader, self.archive)
         self.owners = Owners(self.heartbeats, self.create_heartbeat)
+        self.inputs = RoundInputs(
+            self.follower,
+            self.archive,
+            UploadCache(self.reader),
+            lambda: self.owners.select_held_shards(self.name),
+            self.clock.get_seconds_until_close,
+        )
         self.scheduler = Scheduler(
             self.name, self.follower, self.inputs, self.owners, live_pool, self.metrics
         )
         recomputer = BlendRecomputer(self.follower, self.inputs, old_pool, cache)
+        self.results = RoundResults(self.scheduler, recomputer, self.inputs)
         self.blends = BlendSource(
             self.name, self.follower, self.scheduler, recomputer, self.owners, cache, self.client
         )
@@ -190,21 +199,14 @@ class Node:
             run_periodically(self.scheduler.schedule_shards, 0),
         ]
         steps = [
-            (self.inputs.collect_uploads, 0.1),
-            (self.inputs.fetch_overdue_uploads, 1.0),
+            (self.inputs.prefetch_periodically, 0),
             (self.blends.cache_absent_site_blends, 0.5),
             (self._delete_expired_segments, 5.0),
             (self.authenticator.save_operators, 0.1),
             (self.issuer.import_secrets, 1.0),
         ]
         if self.config.node.role == "aggregator":
-            recorder = OutcomeRecorder(
-                self.follower,
-                self.reader,
-                self.archive,
-                self.scheduler,
-                self._is_first_aggregator,
-            )
+            recorder = OutcomeRecorder(self.follower, self.results, self._is_first_aggregator)
             steps += [
                 (self.clock.close_round_when_due, 0.001),
                 (self.upgrader.raise_versions, 1.0),

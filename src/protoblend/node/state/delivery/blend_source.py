@@ -5,10 +5,7 @@ import collections
 import contextlib
 import functools
 import time
-from collections.abc import Callable
-from typing import TypeVar
 
-from protoblend.aggregation import PreparedRound
 from protoblend.node.state.delivery.blend_fetcher import BlendFetcher, BlendKey
 from protoblend.node.state.rounds.owners import Owners
 from protoblend.node.state.rounds.recomputer import BlendRecomputer
@@ -20,9 +17,8 @@ from protoblend.replication.follower import LogFollower
 from protoblend.replication.node_client import NodeClient
 from protoblend.runtime.hedging import call_hedged
 from protoblend.runtime.tasks import iterate_batches
+from protoblend.runtime.threads import run_disk_call
 from protoblend.storage.blend_cache import BlendCache
-
-_Result = TypeVar("_Result")
 
 _OWNER_HEDGE_DELAY_SECONDS = 0.1
 _CACHE_TIMEOUT_SECONDS = 10.0
@@ -97,20 +93,10 @@ class BlendSource:
             return job.blends.get(key.site_id)
         if key.round == self._follower.state.newest_closed_round:
             return None
-        return await asyncio.to_thread(self._cache.get_blend, key.site_id, key.round)
-
-    async def run_on_round(
-        self, round_number: int, function: Callable[[PreparedRound], _Result]
-    ) -> _Result:
-        """Call `function` in a thread, with any retained closed round."""
-        job = self._scheduler.start_newest_job()
-        # Preparing the live round a second time would double the node's memory.
-        if job and job.round == round_number and (prepared := await job.wait_until_prepared()):
-            return await asyncio.to_thread(function, prepared)
-        return await self._recomputer.run_on_round(round_number, function)
+        return await run_disk_call(self._cache.get_blend, key.site_id, key.round)
 
     async def cache_blends(self, blends: list[Blend]) -> None:
-        await asyncio.to_thread(self._cache.put_blends, blends)
+        await run_disk_call(self._cache.put_blends, blends)
 
     async def cache_absent_site_blends(self) -> None:
         """Give the previous round's blends of sites that missed the newest one to their owners."""
@@ -128,7 +114,7 @@ class BlendSource:
                         blends_by_node[node.address].append(blend)
         await asyncio.gather(*(self._send_blends(*item) for item in blends_by_node.items()))
         self._scheduler.release_retired_job(job)
-        await asyncio.to_thread(self._cache.delete_below, state.oldest_upload_round)
+        await run_disk_call(self._cache.delete_below, state.oldest_upload_round)
 
     async def _send_blends(self, address: NodeAddress, blends: list[Blend]) -> None:
         with contextlib.suppress(ProblemError):

@@ -1,160 +1,221 @@
-"""Collects the effective uploads of a round: from memory, from the disk or from other nodes.
+"""Loads what a node needs of a round: the index, the reference set and single sites' uploads.
 
-The open round is collected as its receipts are applied, so that a close waits for no disk. Every
-step is short, whatever the number of sites.
+While a round is open, the node prefetches the likely references and its own and standby shards, so
+that a close waits for little I/O. A prefetch only saves time: whatever it missed is read on demand.
+See journal/sharded-inputs.md.
 """
 
 import asyncio
-import hashlib
 import time
+from collections.abc import AsyncIterator, Callable, Iterable
 from typing import NamedTuple
 
-from sortedcontainers import SortedList
+import numpy as np
 
-from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS, PreparedRound
+from protoblend.aggregation import (
+    SUPPORTED_ALGORITHM_VERSIONS,
+    PreparedRound,
+    predict_references,
+    select_references,
+)
 from protoblend.commit_log.receipts import RoundReceipts
+from protoblend.node.state.rounds.index import (
+    ReceiptIndex,
+    Rows,
+    SiteIds,
+    convert_columns,
+    merge_indexes,
+)
+from protoblend.node.state.rounds.shards import ALL_SHARDS, ShardMask
+from protoblend.node.state.rounds.upload_cache import UploadCache
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
-from protoblend.protocol.rounds import Manifest, RoundRecord, encode_inputs
-from protoblend.protocol.uploads import Upload, decode_canonical
+from protoblend.protocol.rounds import Manifest, RoundRecord
+from protoblend.protocol.uploads import Upload
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
-from protoblend.replication.reader import LostRecordsError, RecordReader
-from protoblend.runtime.tasks import iterate_batches
-from protoblend.storage.segments import SegmentKey
+from protoblend.replication.reader import LostRecordsError
 
-_UPLOADS_PER_STEP = 512
-_SITES_PER_STEP = 8192
+_RECEIPTS_PER_STEP = 16384
+_UPLOADS_PER_STEP = 1024
+# The shards are looked up again after this many, because a node that starts first owns them all.
+_MAX_UPLOADS_PER_PREFETCH = 32768
+# Holding a fleet of this size whole costs little, and spares a read for each site of another node.
+_MAX_SITE_COUNT_HELD_WHOLE = 16384
+# A replaced upload or an exclusion can add a reference.
+_REFERENCE_MARGIN = 1.2
+# Prefetches are a second apart, or use a tenth of a core, and become more frequent near the close.
+_PREFETCH_INTERVAL_SECONDS = 1.0
+_MIN_PREFETCH_INTERVAL_SECONDS = 0.05
+_PREFETCH_DUTY_CYCLE = 0.1
+_PREFETCH_FRACTION_UNTIL_CLOSE = 0.25
+
+
+class LostUploadError(ProblemError):
+    """Has the code of an expired blend, which clients skip."""
+
+    def __init__(self, round_number: int) -> None:
+        super().__init__(
+            ErrorCode.BLEND_EXPIRED,
+            f"the blend of round {round_number} is lost: no aggregator holds an intact copy of a "
+            "record that it needs",
+        )
 
 
 class RoundData(NamedTuple):
-    """Everything that a closed round's blends depend on."""
+    """Everything that a closed round's blends depend on, besides each site's own upload."""
 
     record: RoundRecord
-    # Each site's effective upload, sorted by site.
-    uploads: dict[str, Upload]
+    receipts: ReceiptIndex
+    references: dict[str, Upload]
     input_digest: str
 
     def prepare(self, thread_count: int) -> PreparedRound:
         """Return the round, prepared for the kernel. Blocking."""
-        if self.record.algorithm_version not in SUPPORTED_ALGORITHM_VERSIONS:
-            raise UnavailableError(
-                f"this node lacks algorithm version {self.record.algorithm_version}"
-            )
-        return PreparedRound(self.record, self.uploads, self.input_digest, thread_count)
+        return PreparedRound.from_references(
+            self.record, self.references, self.input_digest, thread_count
+        )
 
 
-class _Collection:
-    """The effective uploads of one round, as far as they are known."""
-
-    def __init__(self, receipts: RoundReceipts | Manifest) -> None:
-        self.receipts = receipts
-        # Sorted as they arrive, because sorting a million takes seconds.
-        self.site_ids = SortedList()
-        self.digests: dict[str, bytes] = {}
-        self.uploads: dict[str, Upload] = {}
-        # When the receipt of each upload that has not arrived was seen.
-        self.missing_times: dict[str, float] = {}
-        self._row_count = 0
-
-    def expect_upload(self, site_id: str, digest: bytes, now: float) -> None:
-        if site_id not in self.digests:
-            self.site_ids.add(site_id)
-        self.digests[site_id], self.missing_times[site_id] = digest, now
-
-    def add_upload(self, site_id: str, digest: bytes, payload: bytes | None) -> None:
-        """Ignore an upload that its site has replaced since it was requested."""
-        if payload is not None and self.digests[site_id] == digest:
-            self.uploads[site_id] = decode_canonical(payload)
-            self.missing_times.pop(site_id, None)
-
-    async def collect_uploads(self) -> None:
-        """List the uploads of all receipts. Calls must not overlap."""
-        now, stop = time.monotonic(), self.receipts.upload_count
-        while rows := range(self._row_count, min(self._row_count + _UPLOADS_PER_STEP, stop)):
-            columns = self.receipts.get_effective_columns(rows.start, rows.stop)
-            for site_id, digest in zip(columns.site_ids, columns.digests, strict=True):
-                self.expect_upload(site_id, digest, now)
-            self._row_count = rows.stop
-            await asyncio.sleep(0)
+class _PartialIndex(NamedTuple):
+    source: RoundReceipts | Manifest
+    row_count: int
+    receipts: ReceiptIndex
 
 
 class RoundInputs:
     def __init__(
         self,
         follower: LogFollower,
-        reader: RecordReader,
         archive: ReceiptArchive,
+        cache: UploadCache,
+        get_held_shards: Callable[[], ShardMask],
+        get_seconds_until_close: Callable[[], float],
     ) -> None:
         self._follower = follower
-        self._reader = reader
         self._archive = archive
-        # The collections of the open round, and of the newest closed round until it is loaded.
-        self._collections: dict[int, _Collection] = {}
-        self._collect_lock = asyncio.Lock()
+        self._cache = cache
+        self._get_held_shards = get_held_shards
+        self._get_seconds_until_close = get_seconds_until_close
+        # The open round, and the newest closed one until it is loaded.
+        self._partial_indexes: dict[int, _PartialIndex] = {}
+        self._newest_index: tuple[RoundRecord, ReceiptIndex] | None = None
+        self._prefetched_round = 0
+        # The round, the receipt count and the shards of the last complete prefetch.
+        self._prefetched_version: object = None
+        self._selection_seconds = 0.0
 
-    async def collect_uploads(self) -> None:
-        """Take the open round's new uploads from the buffer."""
-        state = self._follower.state
-        for number, collection in list(self._collections.items()):
-            # A checkpoint that was loaded meanwhile may order the rows differently.
-            is_current = collection.receipts is state.get_unsealed_receipts(number)
-            if not is_current or number < (state.newest_closed_round or 0):
-                del self._collections[number]
-        if state.round not in self._collections:
-            self._collections[state.round] = _Collection(state.open_round)
-        collection = self._collections[state.round]
-        async with self._collect_lock:
-            await collection.collect_uploads()
+    async def prefetch_periodically(self) -> None:
+        """Wait for an interval that shortens toward the close, and prefetch."""
+        seconds = max(_PREFETCH_INTERVAL_SECONDS, self._selection_seconds / _PREFETCH_DUTY_CYCLE)
+        seconds = min(seconds, _PREFETCH_FRACTION_UNTIL_CLOSE * self._get_seconds_until_close())
+        await asyncio.sleep(max(seconds, _MIN_PREFETCH_INTERVAL_SECONDS))
+        await self.prefetch_uploads()
 
-    async def fetch_overdue_uploads(self) -> None:
-        """Read the open round's uploads that have not arrived, as after a restart."""
-        if (collection := self._collections.get(self._follower.state.round)) is not None:
-            await self._read_missing(collection, list(collection.missing_times))
+    async def prefetch_uploads(self) -> None:
+        """Load the open round's uploads that this node will probably need at its close."""
+        state, start_time = self._follower.state, time.monotonic()
+        source, shards = state.open_round, self._get_held_shards()
+        if self._prefetched_round != state.round:
+            self._prefetched_round = state.round
+            self._cache.start_generation()
+        if len(state.sites) <= _MAX_SITE_COUNT_HELD_WHOLE:
+            shards = ALL_SHARDS
+        version = state.round, source.upload_count, shards.tobytes()
+        if version == self._prefetched_version:
+            return
+        closed = state.closed_rounds.get(state.round - 1)
+        progress = min(len(source.site_ids) / max(closed.site_count if closed else 0, 1), 1.0)
+        partial = await self._index_receipts(source)
+        self._partial_indexes = {
+            number: item
+            for number, item in (self._partial_indexes | {source.record.round: partial}).items()
+            if number >= state.round - 1
+        }
+        index = partial.receipts
+
+        def select_rows() -> Rows:
+            scale = _REFERENCE_MARGIN * progress
+            is_needed = predict_references(source.record, index.sketches, scale)
+            return np.flatnonzero((is_needed | shards[index.shards]) & ~index.is_prefetched)
+
+        all_rows = await asyncio.to_thread(select_rows)
+        self._selection_seconds = time.monotonic() - start_time
+        rows = all_rows[:_MAX_UPLOADS_PER_PREFETCH]
+        async for _ in self.iterate_uploads(index, rows, retain=True):
+            if self._follower.state.open_round is not source:
+                return
+        index.is_prefetched[rows] = True
+        if len(rows) == len(all_rows):
+            self._prefetched_version = version
+
+    async def load_index(self, round_number: int) -> tuple[RoundRecord, ReceiptIndex]:
+        """`round_number` must be closed. Raises `ProblemError`."""
+        if round_number < self._follower.state.oldest_upload_round:
+            raise create_blend_expired_error(round_number)
+        if self._newest_index is not None and self._newest_index[0].round == round_number:
+            return self._newest_index
+        try:
+            source = await self._archive.get_receipts(round_number)
+        except LostRecordsError:
+            raise LostUploadError(round_number) from None
+        index = (await self._index_receipts(source)).receipts
+        self._partial_indexes.pop(round_number, None)
+        if round_number == self._follower.state.newest_closed_round:
+            self._newest_index = source.record, index
+        return source.record, index
 
     async def load_round(self, round_number: int) -> RoundData:
-        """Return a closed round whole, or raise `ProblemError`."""
-        state = self._follower.state
-        if round_number < state.oldest_upload_round:
-            raise create_blend_expired_error(round_number)
-        if (receipts := state.unsealed_rounds.get(round_number)) is None:
-            record, collection = await self._list_sealed_round(round_number)
-        else:
-            record, collected = receipts.record, self._collections.get(round_number)
-            is_current = collected is not None and collected.receipts is receipts
-            collection = collected if collected and is_current else _Collection(receipts)
-            async with self._collect_lock:
-                await collection.collect_uploads()
-        await self._read_missing(collection, list(collection.missing_times))
-        input_hash = hashlib.sha256()
-        uploads: dict[str, Upload] = {}
-        async for site_ids in iterate_batches(collection.site_ids, _SITES_PER_STEP):
-            digests = map(collection.digests.__getitem__, site_ids)
-            input_hash.update(encode_inputs(zip(site_ids, digests, strict=True)))
-            uploads.update(
-                zip(site_ids, map(collection.uploads.__getitem__, site_ids), strict=True)
+        """Return a closed round with its whole reference set, or raise `ProblemError`."""
+        record, index = await self.load_index(round_number)
+        if record.algorithm_version not in SUPPORTED_ALGORITHM_VERSIONS:
+            raise UnavailableError(f"this node lacks algorithm version {record.algorithm_version}")
+
+        async def load_references() -> dict[str, Upload]:
+            mask = await asyncio.to_thread(
+                select_references, record, SiteIds(index), index.sketches
             )
-        self._collections.pop(round_number, None)
-        return RoundData(record, uploads, input_hash.hexdigest())
+            rows, references = np.flatnonzero(mask), {}
+            is_newest = round_number == self._follower.state.newest_closed_round
+            async for uploads in self.iterate_uploads(index, rows, retain=is_newest):
+                references.update(uploads)
+            if len(references) < len(rows):
+                raise LostUploadError(round_number)
+            return references
 
-    async def _list_sealed_round(self, round_number: int) -> tuple[RoundRecord, _Collection]:
-        try:
-            manifest = await self._archive.get_manifest(round_number)
-        except LostRecordsError as error:
-            raise LostRecordsError(SegmentKey("uploads", round_number), error.digests) from None
-        collection = _Collection(manifest)
-        async for pairs in iterate_batches(manifest.iterate_effective_digests(), _SITES_PER_STEP):
-            for site_id, digest in pairs:
-                collection.expect_upload(site_id, digest, 0.0)
-        return manifest.record, collection
+        references, input_digest = await asyncio.gather(
+            load_references(), asyncio.to_thread(index.compute_input_digest)
+        )
+        return RoundData(record, index, references, input_digest)
 
-    async def _read_missing(self, collection: _Collection, site_ids: list[str]) -> None:
-        async for batch in iterate_batches(site_ids, _SITES_PER_STEP):
-            keys = {
-                site: key for site in batch if (key := collection.receipts.get_payload_key(site))
-            }
-            payloads = await self._reader.read_uploads(keys.values())
-            for site_id, (_, digest) in keys.items():
-                collection.add_upload(site_id, digest, payloads[digest])
+    async def load_uploads(self, index: ReceiptIndex, site_ids: Iterable[str]) -> dict[str, Upload]:
+        """Return the uploads of `site_ids`, except lost ones. Raises `UnavailableError`."""
+        batches = self.iterate_uploads(index, index.find_rows(site_ids))
+        return {site_id: upload async for batch in batches for site_id, upload in batch.items()}
+
+    async def iterate_uploads(
+        self, index: ReceiptIndex, rows: Rows, *, retain: bool = False
+    ) -> AsyncIterator[dict[str, Upload]]:
+        """Yield the uploads of `rows` in batches, except lost ones. Raises `UnavailableError`."""
+        # A batch then reads few segments.
+        rows = rows[np.argsort(index.payload_rounds[rows], kind="stable")]
+        for start in range(0, len(rows), _UPLOADS_PER_STEP):
+            keys = index.list_keys(rows[start : start + _UPLOADS_PER_STEP])
+            yield await self._cache.load_uploads(keys, retain=retain)
+
+    async def _index_receipts(self, source: RoundReceipts | Manifest) -> _PartialIndex:
+        """Index the receipts that exist at the time of the call."""
+        parts, first_row, row_count = [], 0, source.upload_count
+        partial = self._partial_indexes.get(source.record.round)
+        # A checkpoint that was loaded meanwhile may order the rows differently.
+        if partial is not None and partial.source is source:
+            if partial.row_count == row_count:
+                return partial
+            parts, first_row = [partial.receipts], partial.row_count
+        for start in range(first_row, max(row_count, 1), _RECEIPTS_PER_STEP):
+            stop = min(start + _RECEIPTS_PER_STEP, row_count)
+            parts.append(convert_columns(source.get_effective_columns(start, stop)))
+            await asyncio.sleep(0)
+        return _PartialIndex(source, row_count, await asyncio.to_thread(merge_indexes, parts))
 
 
 def create_blend_expired_error(round_number: int) -> ProblemError:

@@ -2,21 +2,23 @@
 
 import asyncio
 import functools
-import itertools
 import logging
 import time
-from collections.abc import Awaitable, Callable, Collection, Iterable
+from collections.abc import Awaitable, Callable, Collection
 
-from protoblend.aggregation import PreparedRound
+import numpy as np
+
+from protoblend.aggregation import BlendTile
 from protoblend.node.state.metrics import Metrics
-from protoblend.node.state.rounds.inputs import RoundData, RoundInputs
+from protoblend.node.state.rounds.inputs import LostUploadError, RoundInputs
+from protoblend.node.state.rounds.loaded import LoadedRound
 from protoblend.node.state.rounds.pool import ComputePool
-from protoblend.node.state.rounds.shards import NO_SHARDS, ShardMask, compute_shards
-from protoblend.node.state.rounds.tiles import Tile, TilePlan, TileQueue, plan_tiles
+from protoblend.node.state.rounds.shards import NO_SHARDS, ShardMask
+from protoblend.node.state.rounds.tiles import TileQueue
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode, ProblemError
-from protoblend.replication.reader import LostRecordsError
-from protoblend.runtime.tasks import Signal, release_gradually, spawn_task
+from protoblend.protocol.uploads import Upload
+from protoblend.runtime.tasks import Signal, spawn_task
 
 logger = logging.getLogger(__name__)
 
@@ -31,10 +33,9 @@ class RoundJob:
     def __init__(self, round_number: int, inputs: RoundInputs, pool: ComputePool, metrics: Metrics):
         self.round = round_number
         self.blends: dict[str, Blend] = {}
-        # Both are None until the round is prepared, and again once the job has ended.
-        self.data: RoundData | None = None
-        self.prepared: PreparedRound | None = None
-        self.load_seconds = self.prepare_seconds = 0.0
+        # None until the round is prepared, and again once the job has ended.
+        self.loaded: LoadedRound | None = None
+        self.load_seconds = self.prepare_seconds = self.plan_seconds = 0.0
         # Why the round has no blends, while one of its records is lost.
         self._loss_detail: str | None = None
         # Why the kernel failed, for each step that is being retried.
@@ -44,13 +45,13 @@ class RoundJob:
         self._pool = pool
         self._metrics = metrics
         self._waiters: dict[str, list[asyncio.Future[Blend]]] = {}
-        self._queue = TileQueue(self._split_tiles, self._is_awaited, pool.thread_count)
-        # The shard of each site, in the order of `data.uploads`.
-        self._shards = compute_shards(())
+        self._queue = TileQueue()
+        self._running_tile_count = 0
         self._assigned_shards = NO_SHARDS
-        # The shards whose tiles are in the queue.
-        self._planned_shards: ShardMask | None = None
+        # The shards whose sites are all in tiles.
+        self._planned_shards = NO_SHARDS.copy()
         self._work_signal, self._plan_signal = Signal(), Signal()
+        self._is_planning_finished = False
         self._is_attempted = asyncio.Event()
         self._is_retired = False
         self.task = spawn_task(self._run_job())
@@ -60,8 +61,8 @@ class RoundJob:
         """Whether every site of the assigned shards has its blend, and no tile is running."""
         return (
             self._planned_shards is self._assigned_shards
-            and not self._queue.has_assigned_tiles
-            and len(self._queue.claimed) == len(self.blends)
+            and not self._queue.has_tiles
+            and not self._running_tile_count
         )
 
     @property
@@ -83,15 +84,17 @@ class RoundJob:
             waiter.set_exception(ProblemError(ErrorCode.BLEND_EXPIRED, self._loss_detail))
         else:
             self._waiters[site_id] = [*self._take_waiters(site_id), waiter]
-            if self._planned_shards is not None:
-                self._queue.request_site(site_id)
+            self._queue.request_site(site_id)
+            if self._queue.has_awaited_tiles:
                 self._work_signal.notify()
+            else:
+                self._plan_signal.notify()
         return waiter
 
-    async def wait_until_prepared(self) -> PreparedRound | None:
+    async def wait_until_loaded(self) -> LoadedRound | None:
         """Return None if the first attempt to prepare the round fails, or the job has ended."""
         await self._is_attempted.wait()
-        return self.prepared
+        return self.loaded
 
     def assign_shards(self, shards: ShardMask) -> None:
         """Replace the shards whose sites are computed even if nobody waits for them."""
@@ -102,7 +105,7 @@ class RoundJob:
         """Finish the sites that are waiting, then release the round's data."""
         self._is_retired = True
         # A pool whose kernel failed its check never runs, and the job would hold its data for ever.
-        if self.prepared is None and not any(map(self._is_awaited, self._waiters)):
+        if self.loaded is None and not any(map(self._is_awaited, self._waiters)):
             self.task.cancel()
             self._is_attempted.set()
         self._work_signal.notify()
@@ -110,21 +113,18 @@ class RoundJob:
 
     async def _run_job(self) -> None:
         await self._retry_step(self._prepare_round, self._waiters)
-        if self.data is None:
+        if self.loaded is None:
             return
-        await self._retry_step(self._plan_tiles, self._waiters)
         # Each thread has a second tile queued, so that it does not wait for a busy event loop.
         await asyncio.gather(
-            self._follow_assignment(),
+            self._plan_tiles(self.loaded),
             *(
                 self._compute_tiles(only_if_awaited=is_second)
                 for is_second in (False, True)
                 for _ in range(self._pool.thread_count)
             ),
         )
-        uploads = list(self.data.uploads.values())
-        self.prepared = self.data = None
-        await release_gradually(uploads)
+        self.loaded, self._queue = None, TileQueue()
 
     async def _retry_step(
         self, step: Callable[[], Awaitable[None]], site_ids: Collection[str]
@@ -164,57 +164,78 @@ class RoundJob:
             start_time = time.monotonic()
             data = await self._inputs.load_round(self.round)
             self.load_seconds = time.monotonic() - start_time
-            self.prepared, self._shards = await self._pool.run(
-                lambda: (data.prepare(self._pool.thread_count), compute_shards(data.uploads))
-            )
-            self.data = data
+            self.loaded = await LoadedRound.prepare(data, self._inputs, self._pool)
             self.prepare_seconds = time.monotonic() - start_time - self.load_seconds
-        except LostRecordsError as error:
+        except LostUploadError as error:
             self._loss_detail = error.detail
             raise
         finally:
             self._is_attempted.set()
 
-    async def _follow_assignment(self) -> None:
-        while not self._is_retired:
-            if self._planned_shards is self._assigned_shards:
-                await self._plan_signal.wait(_IDLE_TIMEOUT_SECONDS)
+    async def _plan_tiles(self, loaded: LoadedRound) -> None:
+        """Other nodes' sites accumulate while tiles are awaited, which makes their tiles fuller."""
+        queue = self._queue
+        while not self._is_retired or queue.unplanned_site_ids:
+            if self._planned_shards is not self._assigned_shards and not self._is_retired:
+                step = functools.partial(self._plan_assigned_sites, loaded)
+                await self._retry_step(step, queue.unplanned_site_ids)
+            elif queue.unplanned_site_ids and not queue.has_awaited_tiles:
+                step = functools.partial(self._plan_requested_sites, loaded)
+                await self._retry_step(step, queue.unplanned_site_ids)
             else:
-                await self._retry_step(self._plan_tiles, ())
-
-    async def _plan_tiles(self) -> None:
-        assert self.data is not None
-        shards, site_ids, claimed = self._assigned_shards, self.data.uploads, self._queue.claimed
-
-        def plan_shards() -> TilePlan:
-            own = itertools.compress(site_ids, shards[self._shards].tolist())
-            unclaimed = (site_id for site_id in own if site_id not in claimed)
-            return plan_tiles(unclaimed, self._split_tiles, self._pool.thread_count)
-
-        self._queue.assign_tiles(await asyncio.to_thread(plan_shards), self._waiters)
-        self._planned_shards = shards
+                await self._plan_signal.wait(_IDLE_TIMEOUT_SECONDS)
+        self._is_planning_finished = True
         self._work_signal.notify()
 
-    def _split_tiles(self, site_ids: Iterable[str]) -> list[Tile]:
-        assert self.prepared is not None
-        return self.prepared.split_tiles(site_ids)
+    async def _plan_assigned_sites(self, loaded: LoadedRound) -> None:
+        shards, queue, start_time = self._assigned_shards, self._queue, time.monotonic()
+        if (self._planned_shards & ~shards).any():
+            queue.drop_unawaited_tiles()
+            self._planned_shards = NO_SHARDS.copy()
+        rows = np.flatnonzero((shards & ~self._planned_shards)[loaded.receipts.shards])
+        uploads: dict[str, Upload] = {}
+        async for batch in self._inputs.iterate_uploads(loaded.receipts, rows, retain=True):
+            # A node that starts before the others owns all shards for a moment.
+            if (shards & ~self._assigned_shards).any() or self._is_retired:
+                return
+            uploads.update(item for item in batch.items() if not queue.is_planned(item[0]))
+        queue.add_tiles(await loaded.plan_tiles(uploads), is_requested=False)
+        self._planned_shards = shards
+        self.plan_seconds += time.monotonic() - start_time
+        self._work_signal.notify()
+
+    async def _plan_requested_sites(self, loaded: LoadedRound) -> None:
+        awaited_site_ids = set(filter(self._is_awaited, self._queue.unplanned_site_ids))
+        self._queue.unplanned_site_ids.intersection_update(awaited_site_ids)
+        uploads = await self._inputs.load_uploads(loaded.receipts, awaited_site_ids)
+        for site_id in awaited_site_ids - uploads.keys():
+            self._queue.unplanned_site_ids.remove(site_id)
+            for waiter in self._take_waiters(site_id):
+                waiter.set_exception(LostUploadError(self.round))
+        if uploads:
+            self._queue.add_tiles(await loaded.plan_tiles(uploads), is_requested=True)
+            self._work_signal.notify()
 
     async def _compute_tiles(self, *, only_if_awaited: bool) -> None:
         while True:
-            if tile := self._queue.take_tile(only_if_awaited=only_if_awaited or self._is_retired):
-                await self._retry_step(functools.partial(self._compute_tile, tile), tile)
-            elif self._is_retired:
+            tile = self._queue.take_tile(only_if_awaited=only_if_awaited or self._is_retired)
+            if self._queue.unplanned_site_ids and not self._queue.has_awaited_tiles:
+                self._plan_signal.notify()
+            if tile is not None:
+                self._running_tile_count += 1
+                await self._retry_step(functools.partial(self._compute_tile, tile), tile.site_ids)
+                self._running_tile_count -= 1
+            elif self._is_planning_finished:
                 return
             else:
                 await self._work_signal.wait(_IDLE_TIMEOUT_SECONDS)
 
-    async def _compute_tile(self, tile: Tile) -> None:
-        assert self.prepared is not None
-        for blend in await self._pool.run(self.prepared.compute_blends, tile):
+    async def _compute_tile(self, tile: BlendTile) -> None:
+        for blend in await self._pool.run(tile.compute_blends):
             self.blends[blend.site_id] = blend
             for waiter in self._take_waiters(blend.site_id):
                 waiter.set_result(blend)
-        self._metrics.blends_computed.inc(len(tile))
+        self._metrics.blends_computed.inc(len(tile.site_ids))
 
     def _take_waiters(self, site_id: str) -> list[asyncio.Future[Blend]]:
         return [waiter for waiter in self._waiters.pop(site_id, ()) if not waiter.cancelled()]

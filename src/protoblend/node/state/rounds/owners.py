@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from protoblend.membership.heartbeats import FailureDetector, Heartbeat
-from protoblend.node.state.rounds.shards import get_shard_map
+from protoblend.node.state.rounds.shards import ShardMask, get_shard_map
 
 
 class Owners:
@@ -27,3 +27,7 @@ class Owners:
     def get_owners(self, site_id: str) -> list[Heartbeat]:
         """Return the owner and then the standby, as far as nodes are ready."""
         return [self.serving_nodes[name] for name in self._shard_map.get_owners(site_id)]
+
+    def select_held_shards(self, node_name: str) -> ShardMask:
+        """Return the shards of which the node is the owner or the standby."""
+        return self._shard_map.select_shards(node_name, with_standby=True)

@@ -3,20 +3,20 @@
 import asyncio
 import contextlib
 import itertools
-from collections.abc import AsyncIterator, Callable
-from typing import TypeVar
+from collections.abc import AsyncIterator
 
-from protoblend.aggregation import PreparedRound
-from protoblend.node.state.rounds.inputs import RoundInputs
+from protoblend.node.state.rounds.inputs import LostUploadError, RoundInputs
+from protoblend.node.state.rounds.loaded import LoadedRound
 from protoblend.node.state.rounds.pool import ComputePool
 from protoblend.protocol.blends import Blend
 from protoblend.replication.follower import LogFollower
 from protoblend.runtime.tasks import spawn_task
+from protoblend.runtime.threads import run_disk_call
 from protoblend.storage.blend_cache import BlendCache
 
-_Result = TypeVar("_Result")
-
 _KEEP_PREPARED_SECONDS = 10.0
+# Preparing a round costs more than this many blends do.
+_EXTRA_SITE_COUNT = 256
 
 
 class BlendRecomputer:
@@ -29,10 +29,10 @@ class BlendRecomputer:
         self._cache = cache
         # Bounds memory to one old round.
         self._lock = asyncio.Lock()
-        self._prepared: dict[int, PreparedRound] = {}
+        self._loaded: dict[int, LoadedRound] = {}
         self._expiry: asyncio.TimerHandle | None = None
         self._requested: dict[int, set[str]] = {}
-        self._batches: dict[int, asyncio.Task[dict[str, Blend]]] = {}
+        self._batches: dict[int, asyncio.Task[dict[str, Blend | None]]] = {}
 
     async def get_blend(self, round_number: int, site_id: str) -> Blend:
         """Requests for one round share a batch. Raises `ProblemError`."""
@@ -42,55 +42,41 @@ class BlendRecomputer:
                 self._batches[round_number] = spawn_task(self._compute_batch(round_number))
             blends = await asyncio.shield(self._batches[round_number])
             if site_id in blends:
-                return blends[site_id]
-
-    async def run_on_round(
-        self, round_number: int, function: Callable[[PreparedRound], _Result]
-    ) -> _Result:
-        async with self._open_round(round_number) as prepared:
-            return await self._pool.run(function, prepared)
+                if (blend := blends[site_id]) is None:
+                    raise LostUploadError(round_number)
+                return blend
 
     @contextlib.asynccontextmanager
-    async def _open_round(self, round_number: int) -> AsyncIterator[PreparedRound]:
+    async def open_round(self, round_number: int) -> AsyncIterator[LoadedRound]:
         """The round stays prepared for a while, because the sites that need it ask one by one."""
         async with self._lock:
             if self._expiry is not None:
                 self._expiry.cancel()
-            if round_number not in self._prepared:
-                self._prepared.clear()
+            if round_number not in self._loaded:
+                self._loaded.clear()
                 data = await self._inputs.load_round(round_number)
-                prepared = await self._pool.run(data.prepare, self._pool.thread_count)
-                self._prepared[round_number] = prepared
+                self._loaded[round_number] = await LoadedRound.prepare(
+                    data, self._inputs, self._pool
+                )
             try:
-                yield self._prepared[round_number]
+                yield self._loaded[round_number]
             finally:
                 loop = asyncio.get_running_loop()
-                self._expiry = loop.call_later(_KEEP_PREPARED_SECONDS, self._prepared.clear)
+                self._expiry = loop.call_later(_KEEP_PREPARED_SECONDS, self._loaded.clear)
 
-    async def _compute_batch(self, round_number: int) -> dict[str, Blend]:
-        requested = self._requested[round_number]
-
-        def compute_tile(prepared: PreparedRound, site_ids: list[str]) -> list[Blend]:
-            blends = prepared.compute_blends(site_ids)
-            self._cache.put_blends(blends)
-            return blends
-
+    async def _compute_batch(self, round_number: int) -> dict[str, Blend | None]:
+        """The blend of a site whose upload is lost is None."""
         try:
-            is_prepared = round_number in self._prepared
-            async with self._open_round(round_number) as prepared:
-                site_ids, size = set(requested), prepared.tile_size
-                if not is_prepared:
-                    # Preparing cost more than one tile does, so add a tile of sites that may ask.
+            is_loaded = round_number in self._loaded
+            async with self.open_round(round_number) as loaded:
+                site_ids = set(self._requested[round_number])
+                if not is_loaded:
                     latest_rounds = self._follower.state.latest_rounds.items()
                     absent = (site for site, latest in latest_rounds if latest == round_number)
-                    site_ids.update(itertools.islice(absent, size))
-                ordered = prepared.sort_sites(site_ids)
-                tiles = await asyncio.gather(
-                    *(
-                        self._pool.run(compute_tile, prepared, ordered[start : start + size])
-                        for start in range(0, len(ordered), size)
-                    )
-                )
-            return {blend.site_id: blend for tile in tiles for blend in tile}
+                    site_ids.update(itertools.islice(absent, _EXTRA_SITE_COUNT))
+                blends = await loaded.compute_blends(site_ids)
+            # A stalled disk must not hold up the blends.
+            spawn_task(run_disk_call(self._cache.put_blends, blends))
+            return dict.fromkeys(site_ids) | {blend.site_id: blend for blend in blends}
         finally:
             del self._batches[round_number], self._requested[round_number]

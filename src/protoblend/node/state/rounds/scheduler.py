@@ -60,7 +60,7 @@ class Scheduler:
     def get_preparing_seconds(self) -> float:
         """Return for how long the live job has been loading or preparing its round, or else 0."""
         job = self._job
-        is_preparing = job is not None and job.prepared is None and not job.is_lost
+        is_preparing = job is not None and job.loaded is None and not job.is_lost
         return time.monotonic() - self._start_time if is_preparing else 0.0
 
     def start_newest_job(self) -> RoundJob | None:
@@ -88,9 +88,10 @@ class Scheduler:
             )
             logger.info(
                 "computed %d of %d blends of round %d within %.2f s "
-                "(loading %.2f s, preparing %.2f s)",
-                *(len(job.blends), len(job.data.uploads) if job.data else 0),
-                *(job.round, elapsed_seconds, job.load_seconds, job.prepare_seconds),
+                "(loading %.2f s, preparing %.2f s, planning %.2f s)",
+                *(len(job.blends), len(job.loaded.receipts.site_ids) if job.loaded else 0),
+                *(job.round, elapsed_seconds),
+                *(job.load_seconds, job.prepare_seconds, job.plan_seconds),
             )
         self._assign_shards(job)
 

@@ -19,6 +19,7 @@ Shards = NDArray[np.uint16]
 # Whether each shard is selected.
 ShardMask = NDArray[np.bool_]
 NO_SHARDS: ShardMask = np.zeros(_SHARD_COUNT, bool)
+ALL_SHARDS: ShardMask = ~NO_SHARDS
 
 
 def compute_shard(site_id: str) -> int:
@@ -34,15 +35,17 @@ class ShardMap:
         names = sorted(node_names)
         digests = b"".join(hashlib.shake_128(n.encode()).digest(8 * _SHARD_COUNT) for n in names)
         scores = np.frombuffer(digests, "<u8").reshape(len(names), _SHARD_COUNT)
-        rankings = np.argsort(scores, axis=0)[:_OWNER_COUNT].T.tolist()
-        self._owners = [tuple(names[index] for index in ranking) for ranking in rankings]
+        rankings = np.argsort(scores, axis=0)[:_OWNER_COUNT]
+        self._owner_names = np.array(names, str)[rankings]
+        self._owners = [tuple(names[index] for index in ranking) for ranking in rankings.T.tolist()]
 
     def get_owners(self, site_id: str) -> tuple[str, ...]:
         """Return the owner and then the standby, as far as there are nodes."""
         return self._owners[compute_shard(site_id)]
 
-    def select_shards(self, owner_name: str) -> ShardMask:
-        return np.array([owners[:1] == (owner_name,) for owners in self._owners])
+    def select_shards(self, node_name: str, *, with_standby: bool = False) -> ShardMask:
+        names = self._owner_names[: _OWNER_COUNT if with_standby else 1]
+        return np.asarray((names == node_name).any(axis=0))
 
 
 get_shard_map = functools.lru_cache(maxsize=16)(ShardMap)

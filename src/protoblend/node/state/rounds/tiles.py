@@ -5,88 +5,64 @@ waiting site therefore moves its whole tile forward.
 """
 
 import collections
-from collections.abc import Callable, Iterable
-from typing import NamedTuple
+import itertools
+from collections.abc import Iterable
 
-# Smaller tiles are limited by memory bandwidth, so splitting them further gains nothing.
-_MIN_TILE_SIZE = 16
-
-Tile = list[str]
-TileSplitter = Callable[[Iterable[str]], list[Tile]]
-
-
-class TilePlan(NamedTuple):
-    tiles: dict[int, Tile]
-    tile_indexes: dict[str, int]
-
-
-def plan_tiles(site_ids: Iterable[str], split_tiles: TileSplitter, thread_count: int) -> TilePlan:
-    """Halve the tiles until every thread has one. Blocking."""
-    tiles = split_tiles(site_ids)
-    while (
-        0 < len(tiles) < thread_count and len(largest := max(tiles, key=len)) >= 2 * _MIN_TILE_SIZE
-    ):
-        tiles.remove(largest)
-        tiles += largest[: len(largest) // 2], largest[len(largest) // 2 :]
-    indexes = {site_id: index for index, tile in enumerate(tiles) for site_id in tile}
-    return TilePlan(dict(enumerate(tiles)), indexes)
+from protoblend.aggregation import BlendTile
 
 
 class TileQueue:
     """Yields assigned tiles with a waiting site, then other waiting sites, then the rest."""
 
-    def __init__(
-        self, split_tiles: TileSplitter, is_awaited: Callable[[str], bool], thread_count: int
-    ) -> None:
-        # The sites of every tile that has been taken.
-        self.claimed: set[str] = set()
-        self._split_tiles = split_tiles
-        self._is_awaited = is_awaited
-        self._thread_count = thread_count
-        self._plan = TilePlan({}, {})
-        self._urgent_indexes: dict[int, None] = {}
-        # Waiting sites of other nodes' shards: before and after they are split into tiles.
-        self._requested: set[str] = set()
-        self._requested_tiles: collections.deque[Tile] = collections.deque()
+    def __init__(self) -> None:
+        # The waiting sites that are in no tile yet.
+        self.unplanned_site_ids: set[str] = set()
+        self._indexes = itertools.count()
+        self._tiles: dict[int, BlendTile] = {}
+        # Also has the sites of the tiles that have been taken.
+        self._tile_indexes: dict[str, int] = {}
+        self._awaited_indexes: dict[int, None] = {}
+        self._requested_indexes: collections.deque[int] = collections.deque()
 
     @property
-    def has_assigned_tiles(self) -> bool:
-        return bool(self._plan.tiles)
+    def has_tiles(self) -> bool:
+        return bool(self._tiles)
 
-    def assign_tiles(self, plan: TilePlan, waiting_site_ids: Iterable[str]) -> None:
-        self._plan, self._urgent_indexes, self._requested = plan, {}, set()
-        self._requested_tiles.clear()
-        for site_id in waiting_site_ids:
-            self.request_site(site_id)
+    @property
+    def has_awaited_tiles(self) -> bool:
+        return bool(self._awaited_indexes or self._requested_indexes)
+
+    def is_planned(self, site_id: str) -> bool:
+        return site_id in self._tile_indexes
+
+    def add_tiles(self, tiles: Iterable[BlendTile], *, is_requested: bool) -> None:
+        """Requested tiles have only waiting sites of other nodes' shards."""
+        for tile in tiles:
+            self._tiles[index := next(self._indexes)] = tile
+            self._tile_indexes.update(dict.fromkeys(tile.site_ids, index))
+            if is_requested:
+                self._requested_indexes.append(index)
+            elif not self.unplanned_site_ids.isdisjoint(tile.site_ids):
+                self._awaited_indexes[index] = None
+            self.unplanned_site_ids.difference_update(tile.site_ids)
+
+    def drop_unawaited_tiles(self) -> None:
+        for index in self._tiles.keys() - {*self._awaited_indexes, *self._requested_indexes}:
+            for site_id in self._tiles.pop(index).site_ids:
+                self._tile_indexes.pop(site_id, None)
 
     def request_site(self, site_id: str) -> None:
-        if site_id in self.claimed:
-            return
-        if (index := self._plan.tile_indexes.get(site_id)) is None:
-            self._requested.add(site_id)
-        else:
-            self._urgent_indexes[index] = None
+        if (index := self._tile_indexes.get(site_id)) is None:
+            self.unplanned_site_ids.add(site_id)
+        elif index in self._tiles:
+            self._awaited_indexes[index] = None
 
-    def take_tile(self, *, only_if_awaited: bool) -> Tile:
-        """Return an empty tile if there is none."""
-        while (tile := self._pop_tile(only_if_awaited)) is not None:
-            if tile := [site_id for site_id in tile if site_id not in self.claimed]:
-                self.claimed.update(tile)
-                return tile
-        return []
-
-    def _pop_tile(self, only_if_awaited: bool) -> Tile | None:
-        if self._urgent_indexes:
-            del self._urgent_indexes[index := next(iter(self._urgent_indexes))]
-            return self._plan.tiles.pop(index, [])
-        if self._requested and not self._requested_tiles:
-            plan = plan_tiles(
-                filter(self._is_awaited, self._requested), self._split_tiles, self._thread_count
-            )
-            self._requested_tiles.extend(plan.tiles.values())
-            self._requested = set()
-        if self._requested_tiles:
-            return self._requested_tiles.popleft()
-        if self._plan.tiles and not only_if_awaited:
-            return self._plan.tiles.popitem()[1]
-        return None
+    def take_tile(self, *, only_if_awaited: bool) -> BlendTile | None:
+        while self._awaited_indexes:
+            del self._awaited_indexes[index := next(iter(self._awaited_indexes))]
+            if index in self._tiles:
+                return self._tiles.pop(index)
+        while self._requested_indexes:
+            if (index := self._requested_indexes.popleft()) in self._tiles:
+                return self._tiles.pop(index)
+        return self._tiles.popitem()[1] if self._tiles and not only_if_awaited else None

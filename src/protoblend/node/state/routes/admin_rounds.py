@@ -1,19 +1,20 @@
 """Admin routes for rounds."""
 
+import asyncio
+
 from aiohttp import web
 
-from protoblend.aggregation import PreparedRound
 from protoblend.node.http.operations import CLOSED_ROUND_ERRORS, MSGPACK_ONLY, Operation
-from protoblend.node.state.delivery.blend_source import BlendSource
 from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.node.state.rounds.inputs import create_blend_expired_error
+from protoblend.node.state.rounds.results import RoundResults
 from protoblend.node.state.routes import context
 from protoblend.node.state.views.status import list_round_summaries
 from protoblend.protocol.admin import (
     RoundSummary,
     SiteSelection,
 )
-from protoblend.protocol.blends import encode_blend
+from protoblend.protocol.blends import Blend, encode_blend
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.messages import (
     CurrentRound,
@@ -32,13 +33,13 @@ class RoundRoutes:
         clock: RoundClock,
         archive: ReceiptArchive,
         reader: RecordReader,
-        blends: BlendSource,
+        results: RoundResults,
     ) -> None:
         self._follower = follower
         self._clock = clock
         self._archive = archive
         self._reader = reader
-        self._blends = blends
+        self._results = results
 
     @Operation(
         "GET /v1/admin/rounds",
@@ -104,15 +105,9 @@ class RoundRoutes:
     )
     async def get_blend_digests(self, request: web.Request) -> web.Response:
         round_number, keys = await self._select_sites(request)
-
-        def compute_blend_digests(prepared: PreparedRound) -> dict[str, str]:
-            return {
-                blend.site_id: compute_digest(encode_blend(blend)).hex()
-                for tile in prepared.split_tiles(keys)
-                for blend in prepared.compute_blends(tile)
-            }
-
-        blend_digests = await self._blends.run_on_round(round_number, compute_blend_digests)
+        blend_digests: dict[str, str] = {}
+        async for blends in self._results.iterate_blends(round_number, keys):
+            blend_digests |= await asyncio.to_thread(_compute_blend_digests, blends)
         return context.create_response(request, blend_digests)
 
     async def _load_closed_round(self, request: web.Request) -> Manifest:
@@ -136,3 +131,7 @@ class RoundRoutes:
         return round_number, {
             site_id: key for site_id in site_ids if (key := receipts.get_payload_key(site_id))
         }
+
+
+def _compute_blend_digests(blends: list[Blend]) -> dict[str, str]:
+    return {blend.site_id: compute_digest(encode_blend(blend)).hex() for blend in blends}

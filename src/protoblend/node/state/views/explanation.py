@@ -1,6 +1,6 @@
 """One site's receipts, and the peers behind its latest blend."""
 
-from protoblend.node.state.delivery.blend_source import BlendSource
+from protoblend.node.state.rounds.results import RoundResults
 from protoblend.node.state.views.inventory import summarize_site
 from protoblend.protocol.admin import SiteExplanation
 from protoblend.protocol.errors import ErrorCode, ProblemError
@@ -17,12 +17,12 @@ class SiteExplainer:
         follower: LogFollower,
         archive: ReceiptArchive,
         reader: RecordReader,
-        blends: BlendSource,
+        results: RoundResults,
     ) -> None:
         self._follower = follower
         self._archive = archive
         self._reader = reader
-        self._blends = blends
+        self._results = results
 
     async def explain_site(
         self, site_id: str, after_round: int, peer_offset: int
@@ -49,8 +49,8 @@ class SiteExplainer:
             upload = decode_canonical((await self._reader.read_uploads([key]))[key[1]])
             explanation.space, explanation.tags = upload.space, upload.tags
             explanation.sample_counts = dict(zip(upload.classes, upload.sample_counts, strict=True))
-            explanation.classes = await self._blends.run_on_round(
-                latest_round, lambda prepared: prepared.explain_blend(site_id, peer_offset)
+            explanation.classes = await self._results.explain_blend(
+                latest_round, site_id, peer_offset
             )
         return explanation
 

@@ -1,6 +1,7 @@
 """One script for each race of the scheduler, its job and its inputs. The kernel is a stand-in."""
 
 import asyncio
+import functools
 from types import SimpleNamespace
 
 import pytest
@@ -10,8 +11,8 @@ from protoblend.node.state.metrics import Metrics
 from protoblend.node.state.rounds import inputs, scheduler
 from protoblend.node.state.rounds.pool import ComputePool
 from protoblend.node.state.rounds.shards import get_shard_map
+from protoblend.node.state.rounds.upload_cache import UploadCache
 from protoblend.protocol.errors import ErrorCode, ProblemError
-from protoblend.protocol.rounds import compute_input_digest
 from protoblend.protocol.uploads import compute_upload_digest
 from tests.support.cluster import wait_until
 from tests.support.scripted import Clock, Gate, ScriptedCluster
@@ -31,7 +32,11 @@ class ComputeNode:
         self.cluster, self.clock = cluster, Clock()
         self.tiles, self.errors = [], []
         node = cluster.nodes["c"]
-        self.inputs = inputs.RoundInputs(node.follower, node.reader, node.archive)
+        cache = UploadCache(node.reader)
+        shards = get_shard_map(frozenset("abc")).select_shards("c", with_standby=True)
+        self.inputs = inputs.RoundInputs(
+            node.follower, node.archive, cache, lambda: shards, lambda: 0.0
+        )
         self.nodes = {name: SimpleNamespace(computed_round=0) for name in "abc"}
         self.is_verified = asyncio.Event()
         self.is_verified.set()
@@ -40,7 +45,7 @@ class ComputeNode:
         self.scheduler = scheduler.Scheduler(
             "c", node.follower, self.inputs, owners, self.pool, Metrics()
         )
-        monkeypatch.setattr(inputs, "PreparedRound", self._prepare_round)
+        monkeypatch.setattr(inputs.PreparedRound, "from_references", self._prepare_round)
         monkeypatch.setattr(scheduler, "_POLL_INTERVAL_SECONDS", 0.001)
         for module in (inputs, scheduler):
             monkeypatch.setattr(module, "time", self.clock)
@@ -57,13 +62,19 @@ class ComputeNode:
 
         await wait_until(is_met, interval_seconds=0)
 
-    def _prepare_round(self, record, uploads, input_digest, thread_count):
-        pairs = [(site, bytes.fromhex(compute_upload_digest(uploads[site]))) for site in uploads]
-        assert compute_input_digest(pairs) == input_digest
+    async def load_digest(self, site_id):
+        _, index = await self.inputs.load_index(1)
+        return compute_upload_digest((await self.inputs.load_uploads(index, [site_id]))[site_id])
 
-        def split_tiles(site_ids):
-            site_ids = sorted(site_ids)
-            return [site_ids[start : start + 2] for start in range(0, len(site_ids), 2)]
+    def _prepare_round(self, record, references, input_digest, thread_count):
+        def plan_tiles(uploads, thread_count):
+            tiles = [sorted(uploads)[start : start + 2] for start in range(0, len(uploads), 2)]
+            return [
+                SimpleNamespace(
+                    site_ids=tile, compute_blends=functools.partial(compute_blends, tile)
+                )
+                for tile in tiles
+            ]
 
         def compute_blends(tile):
             if self.errors:
@@ -71,7 +82,7 @@ class ComputeNode:
             self.tiles.append(tile)
             return [SimpleNamespace(site_id=site_id, round=record.round) for site_id in tile]
 
-        return SimpleNamespace(split_tiles=split_tiles, compute_blends=compute_blends)
+        return SimpleNamespace(plan_tiles=plan_tiles)
 
 
 @pytest.fixture
@@ -92,7 +103,8 @@ async def test_waiting_sites_come_first_and_no_site_is_computed_twice(node):
     gate.open()
     await asyncio.gather(*requests)
     await node.schedule_until(lambda: node.scheduler.computed_round == 1)
-    assert (own_site in node.tiles[0], node.tiles[1]) == (True, [other_site])
+    assert own_site in node.tiles[0]
+    assert [other_site] in node.tiles
     computed = sorted(site for tile in node.tiles for site in tile)
     assert computed == sorted([*list_owned_sites("c"), other_site])
 
@@ -129,7 +141,7 @@ async def test_a_job_that_the_next_close_retires_still_serves_its_waiters(node):
     gate.open()
     assert (await request).round == 1
     await job.task
-    assert (job.data, node.scheduler.get_live_job().round) == (None, 2)
+    assert (job.loaded, node.scheduler.get_live_job().round) == (None, 2)
 
 
 async def test_a_retired_job_ends_although_the_kernel_failed_its_check(node):
@@ -158,7 +170,7 @@ async def test_an_unreachable_upload_is_awaited_and_a_lost_one_is_final(node):
         await job.request_blend(SITE_IDS[0])
     assert raised.value.code is ErrorCode.UNAVAILABLE
     holder.get_path("uploads", 1).unlink()
-    holder.is_reachable = True
+    await node.cluster.start_node("a")
     await node.schedule_until(lambda: node.scheduler.computed_round == 1)
     with pytest.raises(ProblemError) as raised:
         await job.request_blend(SITE_IDS[0])
@@ -169,21 +181,18 @@ async def test_an_unreachable_upload_is_awaited_and_a_lost_one_is_final(node):
 async def test_a_fetch_that_ends_after_its_upload_was_replaced_is_ignored(node):
     cluster = node.cluster
     await cluster.commit_uploads(["s"], "ab")
-    await node.inputs.collect_uploads()
-    node.clock.seconds += 60
-    async with Gate(cluster, "call").hold(node.inputs.fetch_overdue_uploads()):
+    async with Gate(cluster, "call").hold(node.inputs.prefetch_uploads()):
         (digest,) = await cluster.commit_uploads(["s"], sequence=2)
-        await node.inputs.collect_uploads()
     await cluster.commit_uploads(["s"], sequence=0)
     await cluster.close_round()
-    assert compute_upload_digest((await node.inputs.load_round(1)).uploads["s"]) == digest.hex()
+    assert await node.load_digest("s") == digest.hex()
 
 
 async def test_uploads_collected_before_a_checkpoint_was_loaded_are_not_trusted(node):
     cluster, follower = node.cluster, node.cluster.nodes["c"].follower
     await cluster.commit_uploads(["s"])
-    await node.inputs.collect_uploads()
+    await node.inputs.prefetch_uploads()
     follower.current_state = decode_state(encode_state(follower.state))
     (digest,) = await cluster.commit_uploads(["s"], sequence=2)
     await cluster.close_round()
-    assert compute_upload_digest((await node.inputs.load_round(1)).uploads["s"]) == digest.hex()
+    assert await node.load_digest("s") == digest.hex()

@@ -11,12 +11,10 @@ import time
 from collections.abc import Callable
 from typing import TypeVar, TypeVarTuple
 
-from protoblend.aggregation import PreparedRound
 from protoblend.commit_log.state import ClusterState
 from protoblend.node.state.rounds.clock import RoundClock
-from protoblend.node.state.rounds.inputs import RoundData
 from protoblend.node.state.rounds.pool import ComputePool
-from protoblend.node.state.rounds.scheduler import Scheduler
+from protoblend.node.state.rounds.results import RoundResults
 from protoblend.node.state.views.dashboard.heat_map import HeatMapBuilder
 from protoblend.node.state.views.dashboard.live_nodes import LiveNodes
 from protoblend.node.state.views.dashboard.messages import (
@@ -28,10 +26,10 @@ from protoblend.node.state.views.dashboard.messages import (
 )
 from protoblend.node.state.views.dashboard.site_checks import SiteMeasures, measure_site
 from protoblend.node.state.views.dashboard.site_lists import NO_FINDINGS, SiteLists, examine_round
-from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import UnavailableError
+from protoblend.protocol.uploads import Upload
 from protoblend.replication.follower import LogFollower
-from protoblend.runtime.tasks import spawn_task
+from protoblend.runtime.tasks import iterate_batches, spawn_task
 
 _Result = TypeVar("_Result")
 _Arguments = TypeVarTuple("_Arguments")
@@ -52,13 +50,13 @@ class Fleet:
     def __init__(
         self,
         follower: LogFollower,
-        scheduler: Scheduler,
+        results: RoundResults,
         clock: RoundClock,
         live_nodes: LiveNodes,
         is_kernel_verified: asyncio.Event,
     ) -> None:
         self._follower = follower
-        self._scheduler = scheduler
+        self._results = results
         self._clock = clock
         self._live_nodes = live_nodes
         self._pool = ComputePool(1, _NICENESS, is_kernel_verified)
@@ -80,8 +78,8 @@ class Fleet:
         page = await self._site_lists.get_page(state, findings, "suspect", slice(0))
         summary = FleetSummary(
             round=findings.round,
-            site_count=len(findings.cohorts),
-            examined_site_count=len(findings.cohorts) - findings.unexamined_site_count,
+            site_count=len(findings.cohorts) + findings.unexamined_site_count,
+            examined_site_count=len(findings.cohorts),
             category_counts=page.category_counts,
             heat_map=heat_map,
         )
@@ -96,20 +94,23 @@ class Fleet:
     async def measure_sites(self, round_number: int) -> list[SiteMeasures]:
         """Measure each site whose blend this node has computed. Raises `ProblemError`."""
         async with self._measure_lock:
-            data, _, blends = await self._wait_until_idle(round_number)
+            await self._wait_until_idle(round_number)
             if self._measured_round != round_number:
                 self._measured_round, self._measures = round_number, {}
 
-            def measure_blends(batch: list[Blend]) -> None:
-                for blend in batch:
-                    if blend.site_id not in self._measures:
-                        upload = data.uploads[blend.site_id]
-                        self._measures[blend.site_id] = measure_site(upload, blend)
+            blends = {
+                blend.site_id: blend
+                for blend in self._results.list_computed_blends(round_number)
+                if blend.site_id not in self._measures
+            }
 
-            pending = list(blends.values()) if len(blends) > len(self._measures) else []
-            for start in range(0, len(pending), _SITES_PER_STEP):
-                batch = pending[start : start + _SITES_PER_STEP]
-                await self._run_step(round_number, measure_blends, batch)
+            def measure_blends(batch: list[tuple[str, Upload]]) -> None:
+                for site_id, upload in batch:
+                    self._measures[site_id] = measure_site(upload, blends[site_id])
+
+            async for uploads in self._results.iterate_uploads(round_number, blends):
+                async for batch in iterate_batches(uploads.items(), _SITES_PER_STEP):
+                    await self._run_step(round_number, measure_blends, batch)
             return list(self._measures.values())
 
     async def _refresh_view(self) -> ClusterState | None:
@@ -134,7 +135,7 @@ class Fleet:
         return self._findings.round != round_number or (is_incomplete and may_retry)
 
     async def _build_view(self, round_number: int) -> None:
-        data, prepared, _ = await self._wait_until_idle(round_number)
+        await self._wait_until_idle(round_number)
         other_measures, own_measures = await asyncio.gather(
             self._live_nodes.call_all(
                 "measure-sites", round_number, list[SiteMeasures], _NODE_TIMEOUT_SECONDS
@@ -148,13 +149,14 @@ class Fleet:
             round_number,
             examine_round,
             round_number,
-            data.uploads,
+            self._follower.state.closed_rounds[round_number].site_count,
             measures,
             self._follower.state.get_cohort,
         )
         builder = await self._run_step(round_number, HeatMapBuilder, findings.cohorts)
         for site_id in builder.sampled_site_ids:
-            await self._run_step(round_number, builder.add_site, prepared, site_id)
+            await self._wait_until_idle(round_number)
+            builder.add_site(site_id, await self._results.explain_blend(round_number, site_id))
         self._findings, self._heat_map = findings, builder.build_heat_map()
         self._build_end_time = time.monotonic()
 
@@ -164,17 +166,11 @@ class Fleet:
         await self._wait_until_idle(round_number)
         return await self._pool.run(function, *arguments)
 
-    async def _wait_until_idle(
-        self, round_number: int
-    ) -> tuple[RoundData, PreparedRound, dict[str, Blend]]:
+    async def _wait_until_idle(self, round_number: int) -> None:
         """Return once this node has nothing to compute. Raises `UnavailableError`."""
-        while True:
-            job = self._scheduler.get_live_job()
-            if job is None or job.round != round_number:
+        while not self._results.is_idle(round_number) or self._is_near_close(round_number):
+            if self._follower.state.newest_closed_round != round_number:
                 raise UnavailableError(f"round {round_number} is not the newest closed round")
-            is_idle = self._scheduler.computed_round == round_number and job.is_idle
-            if is_idle and job.data and job.prepared and not self._is_near_close(round_number):
-                return job.data, job.prepared, job.blends
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
     def _is_near_close(self, round_number: int) -> bool:
@@ -188,4 +184,4 @@ class Fleet:
 
 
 def _merge_measures(lists: list[list[SiteMeasures]]) -> dict[str, SiteMeasures]:
-    return {site.site_id: site for sites in lists for site in sites}
+    return {site.site_id: site for sites in lists for site in sites if site.space_key}

@@ -5,8 +5,8 @@ import math
 from collections import defaultdict
 from collections.abc import Mapping
 
-from protoblend.aggregation import PreparedRound
 from protoblend.node.state.views.dashboard.messages import Cohort, HeatMap
+from protoblend.protocol.explanations import ClassExplanation
 
 _MAX_COHORT_COUNT = 24
 _SAMPLE_SIZE = 240
@@ -33,14 +33,14 @@ class HeatMapBuilder:
             self.sampled_site_ids += sample
             self._cohorts.append(Cohort(*tags, len(site_ids), len(sample), [0.0] * len(largest)))
 
-    def add_site(self, prepared: PreparedRound, site_id: str) -> None:
+    def add_site(self, site_id: str, explanations: list[ClassExplanation]) -> None:
         """Every site counts the same, and so does every filled class of one site."""
         row = self._indices[self._cohorts_by_site[site_id]]
-        classes = [entry for entry in prepared.explain_blend(site_id) if entry.peers]
+        classes = [entry for entry in explanations if entry.peers]
         self._blend_counts[row] += bool(classes)
         for peer in (peer for entry in classes for peer in entry.peers):
-            column = self._indices.get(self._cohorts_by_site[peer.site_id])
-            if column is not None:
+            cohort = self._cohorts_by_site.get(peer.site_id)
+            if cohort is not None and (column := self._indices.get(cohort)) is not None:
                 self._cohorts[row].shares[column] += peer.weight / len(classes)
 
     def build_heat_map(self) -> HeatMap:

@@ -7,7 +7,7 @@ the features. journal/dashboard.md has the detection and false-alarm rates.
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 
 import msgspec
 import numpy as np
@@ -36,10 +36,14 @@ class SiteMeasures(msgspec.Struct, array_like=True, gc=False):
     spread: float | None = None
     # Of the prototypes minus the blend, without the offset that all classes share.
     residual: float | None = None
+    # Empty from a node of version 0.2.0.
+    space_key: str = ""
+    tags: dict[str, str] = {}
 
 
 def measure_site(upload: Upload, blend: Blend) -> SiteMeasures:
-    measures = SiteMeasures(blend.site_id, has_peer=bool(blend.classes))
+    measures = SiteMeasures(blend.site_id, has_peer=bool(blend.classes), tags=upload.tags)
+    measures.space_key = f"{upload.space}/{upload.dimension}"
     prototypes = upload.get_prototypes().astype(np.float64)
     if upload.classes:
         measures.magnitude = math.sqrt(np.vdot(prototypes, prototypes) / prototypes.size)
@@ -54,12 +58,11 @@ def measure_site(upload: Upload, blend: Blend) -> SiteMeasures:
     return measures
 
 
-def find_suspects(sites: Iterable[SiteMeasures], uploads: Mapping[str, Upload]) -> dict[str, str]:
+def find_suspects(sites: Iterable[SiteMeasures]) -> dict[str, str]:
     """Return the reason for each suspect site, the most deviant first."""
-    sites_by_space: dict[tuple[str, int], list[SiteMeasures]] = defaultdict(list)
+    sites_by_space: dict[str, list[SiteMeasures]] = defaultdict(list)
     for site in sites:
-        upload = uploads[site.site_id]
-        sites_by_space[upload.space, upload.dimension].append(site)
+        sites_by_space[site.space_key].append(site)
     findings = []
     for group in sites_by_space.values():
         sample = group[:: math.ceil(len(group) / _MEDIAN_SAMPLE_SIZE)]

@@ -15,7 +15,7 @@ from protoblend.node.state.views.dashboard.messages import SiteCategory, SitePag
 from protoblend.node.state.views.dashboard.site_checks import SiteMeasures, find_suspects
 from protoblend.node.state.views.site_tags import DEVICE_FAULTS, get_cohort, parse_gain
 from protoblend.protocol.admin import Cohort
-from protoblend.protocol.uploads import MODE_TAG, Upload
+from protoblend.protocol.uploads import MODE_TAG
 from protoblend.runtime.tasks import iterate_batches
 
 _SITES_PER_BATCH = 4096
@@ -81,18 +81,17 @@ class SiteLists:
 
 def examine_round(
     round_number: int,
-    uploads: Mapping[str, Upload],
+    site_count: int,
     measures: Mapping[str, SiteMeasures],
     get_enrolled_cohort: Callable[[str], Cohort],
 ) -> RoundFindings:
-    # The order of `uploads` can depend on whether a node read the round's manifest.
-    site_ids = sorted(uploads)
-    measured = [measures[site_id] for site_id in site_ids if site_id in measures]
+    site_ids = sorted(measures)
+    measured = [measures[site_id] for site_id in site_ids]
     site_ids_by_mode: dict[str | None, list[str]] = defaultdict(list)
     for site_id in site_ids:
-        site_ids_by_mode[uploads[site_id].tags.get(MODE_TAG)].append(site_id)
+        site_ids_by_mode[measures[site_id].tags.get(MODE_TAG)].append(site_id)
     reasons: dict[SiteCategory, dict[str, str]] = {
-        "suspect": find_suspects(measured, uploads),
+        "suspect": find_suspects(measured),
         "device": {
             site_id: reason
             for mode, reason in DEVICE_FAULTS.items()
@@ -100,19 +99,19 @@ def examine_round(
         },
         "isolated": {
             site.site_id: "No site is similar enough, so its blend is empty"
-            if uploads[site.site_id].classes
+            if site.magnitude is not None
             else "It has no labels, and no peer is like it"
             for site in measured
             if not site.has_peer
         },
-        "fallback": _describe_gains(site_ids_by_mode["fallback"], uploads),
-        "shadow": _describe_gains(site_ids_by_mode["shadow"], uploads),
+        "fallback": _describe_gains(site_ids_by_mode["fallback"], measures),
+        "shadow": _describe_gains(site_ids_by_mode["shadow"], measures),
     }
     cohorts = {
-        site_id: get_cohort(uploads[site_id].tags, get_enrolled_cohort(site_id))
+        site_id: get_cohort(measures[site_id].tags, get_enrolled_cohort(site_id))
         for site_id in site_ids
     }
-    return RoundFindings(round_number, reasons, cohorts, len(uploads) - len(measured))
+    return RoundFindings(round_number, reasons, cohorts, site_count - len(measured))
 
 
 async def _list_absent_sites(state: ClusterState) -> list[str]:
@@ -146,10 +145,10 @@ def _create_row(
     return SiteRow(site_id, *cohort, reason)
 
 
-def _describe_gains(site_ids: list[str], uploads: Mapping[str, Upload]) -> dict[str, str]:
+def _describe_gains(site_ids: list[str], measures: Mapping[str, SiteMeasures]) -> dict[str, str]:
     """Return a sentence for each site, by ascending gain."""
     gains = {
-        site_id: math.inf if (gain := parse_gain(uploads[site_id].tags)) is None else gain
+        site_id: math.inf if (gain := parse_gain(measures[site_id].tags)) is None else gain
         for site_id in site_ids
     }
     return {

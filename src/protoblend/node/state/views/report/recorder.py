@@ -1,7 +1,7 @@
 """Summarizes each closed round, and commits the summary to the replicated state.
 
 Overlap between nodes is safe, because the state keeps the first summary of a round. The work starts
-once this node has computed its blends, and takes the event loop for about a millisecond at a time.
+once this node has computed its blends, and takes the event loop for some milliseconds at a time.
 """
 
 import asyncio
@@ -9,18 +9,15 @@ import contextlib
 import math
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Container, Iterable
+from collections.abc import Callable, Iterable
 
 from protoblend.commit_log.commands import RecordOutcomes
-from protoblend.node.state.rounds.scheduler import Scheduler
+from protoblend.node.state.rounds.results import RoundResults
 from protoblend.node.state.views.report.tallies import RoundTallies
 from protoblend.node.state.views.report.visits import VisitPlanner
 from protoblend.node.state.views.site_tags import get_cohort
 from protoblend.protocol.errors import ProblemError
-from protoblend.protocol.uploads import Upload, decode_canonical
-from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
-from protoblend.replication.reader import RecordReader
 from protoblend.runtime.tasks import iterate_batches
 
 # A round before the newest is read from disk again, so a longer backlog is skipped.
@@ -31,8 +28,6 @@ _MAX_DELAY_SECONDS = 30.0
 # Planning takes up to a second, so a larger fleet with short rounds keeps its list for a while.
 _MAX_SITE_COUNT_PLANNED_EVERY_ROUND = 1000
 _PLAN_INTERVAL_SECONDS = 300.0
-_UPLOADS_PER_BATCH = 256
-_UPLOADS_PER_READ = 4096
 _SILENT_SITES_PER_BATCH = 4096
 
 
@@ -40,15 +35,11 @@ class OutcomeRecorder:
     def __init__(
         self,
         follower: LogFollower,
-        reader: RecordReader,
-        archive: ReceiptArchive,
-        scheduler: Scheduler,
+        results: RoundResults,
         is_responsible: Callable[[], bool],
     ) -> None:
         self._follower = follower
-        self._reader = reader
-        self._archive = archive
-        self._scheduler = scheduler
+        self._results = results
         self._is_responsible = is_responsible
         self._plan_time = -math.inf
         # The cohort of each site's last summarized upload, unless its enrollment has the same one.
@@ -62,7 +53,7 @@ class OutcomeRecorder:
             return
         first_round = max(state.outcomes.newest_round + 1, state.oldest_upload_round)
         for number in range(max(first_round, state.round - _MAX_BACKLOG_ROUND_COUNT), state.round):
-            is_computing = number == state.newest_closed_round != self._scheduler.computed_round
+            is_computing = number == state.newest_closed_round != self._results.computed_round
             if (closed := state.closed_rounds.get(number)) and not is_computing:
                 if number == state.newest_closed_round:
                     limit_seconds = state.open_round.record.duration_seconds / 4
@@ -77,8 +68,8 @@ class OutcomeRecorder:
         tallies, planner = RoundTallies(), VisitPlanner()
         reported_cohorts: dict[str, tuple[str, str]] = {}
         unique_cohorts: dict[tuple[str, str], tuple[str, str]] = {}
-        async for uploads in self._read_uploads(round_number):
-            for site_id, upload in uploads:
+        async for uploads in self._results.iterate_uploads(round_number):
+            for site_id, upload in uploads.items():
                 if (site := sites.pop(site_id, None)) is not None:
                     enrolled = state.cohorts[site.cohort_index]
                     cohort = get_cohort(upload.tags, enrolled)
@@ -117,28 +108,8 @@ class OutcomeRecorder:
                 continue
             # A site whose upload cannot be read counts in its enrolled cohort.
             with contextlib.suppress(ProblemError):
-                async for uploads in self._read_stored_uploads(round_number, round_sites):
-                    for site_id, upload in uploads:
+                async for uploads in self._results.iterate_uploads(round_number, round_sites):
+                    for site_id, upload in uploads.items():
                         if (site := state.sites.get(site_id)) is not None:
                             enrolled = state.cohorts[site.cohort_index]
                             self._reported_cohorts[site_id] = get_cohort(upload.tags, enrolled)
-
-    def _read_uploads(self, round_number: int) -> AsyncIterator[list[tuple[str, Upload]]]:
-        """Return the round's effective uploads in batches, from memory if it is the live round."""
-        job = self._scheduler.get_live_job()
-        if job is not None and job.round == round_number and (data := job.data) is not None:
-            return iterate_batches(data.uploads.items(), _UPLOADS_PER_BATCH)
-        return self._read_stored_uploads(round_number)
-
-    async def _read_stored_uploads(
-        self, round_number: int, site_ids: Container[str] | None = None
-    ) -> AsyncIterator[list[tuple[str, Upload]]]:
-        """Yield the effective uploads of `site_ids`, or of every site, in batches."""
-        receipts = await self._archive.get_manifest(round_number)
-        for start in range(0, receipts.upload_count, _UPLOADS_PER_READ):
-            columns = receipts.get_effective_columns(start, start + _UPLOADS_PER_READ)
-            rows = zip(columns.site_ids, columns.payload_rounds, columns.digests, strict=True)
-            selected = [row for row in rows if site_ids is None or row[0] in site_ids]
-            payloads = await self._reader.read_uploads(row[1:] for row in selected)
-            async for batch in iterate_batches(selected, _UPLOADS_PER_BATCH):
-                yield [(site, decode_canonical(payloads[digest])) for site, _, digest in batch]

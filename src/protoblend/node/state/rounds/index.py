@@ -1,0 +1,96 @@
+"""A round's effective receipts as arrays that are sorted by site. No I/O.
+
+Every node indexes every receipt. The work on whole arrays holds no GIL, so it runs in a thread.
+"""
+
+import hashlib
+from collections.abc import Iterable, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.node.state.rounds.shards import Shards, compute_shards
+from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, ReceiptColumns
+
+_ROWS_PER_HASH_STEP = 65536
+
+Rows = NDArray[np.intp]
+
+
+class UploadKey(NamedTuple):
+    site_id: str
+    payload_round: int
+    digest: bytes
+
+
+class ReceiptIndex(NamedTuple):
+    site_ids: NDArray[np.bytes_]
+    digests: NDArray[np.void]
+    sketches: NDArray[np.uint64]
+    payload_rounds: NDArray[np.int64]
+    shards: Shards
+    # Whether the upload has been loaded ahead of the close.
+    is_prefetched: NDArray[np.bool_]
+
+    def find_rows(self, site_ids: Iterable[str]) -> Rows:
+        """Return the rows of those of `site_ids` that took part in the round."""
+        names = np.array(list(site_ids), np.bytes_)
+        rows = np.searchsorted(self.site_ids, names)
+        return rows[rows < np.searchsorted(self.site_ids, names, side="right")]
+
+    def list_keys(self, rows: Rows) -> list[UploadKey]:
+        site_ids = map(bytes.decode, self.site_ids[rows].tolist())
+        rounds, digests = self.payload_rounds[rows].tolist(), self.digests[rows].tolist()
+        return list(map(UploadKey, site_ids, rounds, digests))
+
+    def compute_input_digest(self) -> str:
+        """Return what `protocol.rounds.compute_input_digest` does, without per-row objects."""
+        input_hash, width = hashlib.sha256(), self.site_ids.itemsize
+        for start in range(0, len(self.site_ids), _ROWS_PER_HASH_STEP):
+            rows = slice(start, start + _ROWS_PER_HASH_STEP)
+            names = self.site_ids[rows].astype(f"S{width + 1}").view(np.uint8)
+            digests = self.digests[rows].view(np.uint8)
+            table = np.hstack(
+                [names.reshape(-1, width + 1), digests.reshape(-1, DIGEST_SIZE_BYTES)]
+            )
+            # The last zero of each padded name is its separator.
+            is_kept = table != 0
+            is_kept[:, width:] = True
+            input_hash.update(table[is_kept].data)
+        return input_hash.hexdigest()
+
+
+class SiteIds(Sequence[str]):
+    """The site column as strings, which are decoded on access."""
+
+    def __init__(self, index: ReceiptIndex) -> None:
+        self._names = index.site_ids
+
+    def __len__(self) -> int:
+        return len(self._names)
+
+    def __getitem__(self, row: int | slice) -> Any:
+        return self._names[row].astype(str).tolist()
+
+
+def convert_columns(columns: ReceiptColumns) -> ReceiptIndex:
+    """Return an unsorted part of an index, for `merge_indexes`."""
+    return ReceiptIndex(
+        np.array(columns.site_ids, np.bytes_),
+        np.frombuffer(b"".join(columns.digests), f"V{DIGEST_SIZE_BYTES}"),
+        np.array(columns.sketches, np.uint64),
+        np.array(columns.payload_rounds, np.int64),
+        compute_shards(columns.site_ids),
+        np.zeros(len(columns.site_ids), bool),
+    )
+
+
+def merge_indexes(parts: Sequence[ReceiptIndex]) -> ReceiptIndex:
+    """Sort by site, and keep each site's last row. The time is linear for rows that are sorted."""
+    site_ids = np.concatenate([part.site_ids for part in parts])
+    order = np.argsort(site_ids, kind="stable")
+    site_ids, is_last = site_ids[order], np.ones(len(order), bool)
+    is_last[:-1] = site_ids[:-1] != site_ids[1:]
+    rows = order[is_last]
+    return ReceiptIndex(*(np.concatenate(column).take(rows) for column in zip(*parts, strict=True)))

@@ -1,0 +1,57 @@
+"""Keeps one decoded upload for each site whose upload this node expects to need.
+
+An entry outlives its round, so an unchanged upload is read and decoded only once.
+"""
+
+import asyncio
+from collections.abc import Sequence
+
+from protoblend.node.state.rounds.index import UploadKey
+from protoblend.protocol.uploads import Upload, decode_canonical
+from protoblend.replication.reader import LostRecordsError, RecordReader
+from protoblend.runtime.tasks import release_gradually, spawn_task
+
+
+class UploadCache:
+    def __init__(self, reader: RecordReader) -> None:
+        self._reader = reader
+        # The digest and the upload by site, in two generations. A site is in at most one.
+        self._current: dict[str, tuple[bytes, Upload]] = {}
+        self._previous: dict[str, tuple[bytes, Upload]] = {}
+
+    def __len__(self) -> int:
+        return len(self._current) + len(self._previous)
+
+    def start_generation(self) -> None:
+        """Drop the entries that no call has retained since the previous generation began."""
+        expired, self._previous, self._current = self._previous, self._current, {}
+        spawn_task(release_gradually(list(expired.values())))
+
+    async def load_uploads(self, keys: Sequence[UploadKey], *, retain: bool) -> dict[str, Upload]:
+        """Return the uploads by site, except those that are lost. Raises `UnavailableError`."""
+        uploads, missing = {}, []
+        for key in keys:
+            entry = self._current.get(key.site_id) or self._previous.get(key.site_id)
+            if entry is not None and entry[0] == key.digest:
+                uploads[key.site_id] = entry[1]
+            else:
+                missing.append(key)
+        payloads = await self._read_payloads(missing)
+        for site_id, _, digest in missing:
+            if digest in payloads:
+                uploads[site_id] = decode_canonical(payloads[digest])
+        if retain:
+            for site_id, _, digest in keys:
+                if site_id in uploads:
+                    self._previous.pop(site_id, None)
+                    self._current[site_id] = digest, uploads[site_id]
+        await asyncio.sleep(0)
+        return uploads
+
+    async def _read_payloads(self, keys: list[UploadKey]) -> dict[bytes, bytes]:
+        while keys:
+            try:
+                return await self._reader.read_uploads([key[1:] for key in keys])
+            except LostRecordsError as error:
+                keys = [key for key in keys if key.digest not in error.digests]
+        return {}

@@ -1,0 +1,142 @@
+"""A node that holds a part of a round computes the blends of the whole round."""
+
+import asyncio
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from protoblend.aggregation import PreparedRound
+from protoblend.commit_log.commands import CommitReceipts, NewReceipt
+from protoblend.commit_log.registry import Registry
+from protoblend.node.state.rounds import inputs as inputs_module
+from protoblend.node.state.rounds.index import convert_columns, merge_indexes
+from protoblend.node.state.rounds.inputs import LostUploadError, RoundInputs
+from protoblend.node.state.rounds.loaded import LoadedRound
+from protoblend.node.state.rounds.pool import ComputePool
+from protoblend.node.state.rounds.shards import compute_shard, get_shard_map
+from protoblend.node.state.rounds.upload_cache import UploadCache
+from protoblend.protocol.rounds import ReceiptColumns, compute_input_digest
+from protoblend.protocol.sketches import compute_sketch
+from protoblend.protocol.uploads import compute_digest, decode_canonical, encode_canonical
+from protoblend.replication.reader import LostRecordsError
+from protoblend.replication.replica import StoreRequest
+from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
+from protoblend.storage.segments import SegmentKey
+from tests.support.scripted import ScriptedCluster
+
+SITE_IDS = [f"site-{index}" for index in range(120)]
+REFERENCE_COUNT = 8
+
+
+class Node:
+    """Node `c` among `node_names`. It records the uploads that it reads."""
+
+    def __init__(self, cluster, node_names):
+        node = cluster.nodes["c"]
+        self.reader, self.read_digests, self.lost_digests = node.reader, [], set()
+        self.shards = get_shard_map(frozenset(node_names)).select_shards("c", with_standby=True)
+        self.cache = UploadCache(self)
+        self.inputs = RoundInputs(
+            node.follower, node.archive, self.cache, lambda: self.shards, lambda: 0.0
+        )
+
+    async def read_uploads(self, keys):
+        digests = [digest for _, digest in keys]
+        if lost_digests := self.lost_digests.intersection(digests):
+            raise LostRecordsError(SegmentKey("uploads", 1), lost_digests)
+        self.read_digests += digests
+        return await self.reader.read_uploads(keys)
+
+    async def load_round(self):
+        (is_verified := asyncio.Event()).set()
+        data = await self.inputs.load_round(1)
+        return await LoadedRound.prepare(data, self.inputs, ComputePool(1, 0, is_verified))
+
+
+async def commit_uploads(cluster, site_ids, sequence):
+    records, receipts = {}, []
+    for site_id in site_ids:
+        upload = generate_upload(UploadRecipe(0, SITE_IDS.index(site_id), sequence, "typical"))
+        records[digest := compute_digest(encode_canonical(upload))] = encode_canonical(upload)
+        receipts.append(NewReceipt(site_id, sequence, 0, digest, "", compute_sketch(upload)))
+    for node in cluster.nodes.values():
+        await node.replica.store_records(StoreRequest(SegmentKey("uploads", 1), records))
+    await cluster.submit(CommitReceipts(round=1, epoch=0, new=receipts, unchanged=[]))
+
+
+@pytest.fixture
+async def cluster(tmp_path, monkeypatch):
+    monkeypatch.setattr(inputs_module, "_MAX_SITE_COUNT_HELD_WHOLE", -1)
+    monkeypatch.setattr(Registry, "is_token_current", lambda *_: True)
+    async with ScriptedCluster(
+        tmp_path, parameters={"reference_count": REFERENCE_COUNT}
+    ) as cluster:
+        await commit_uploads(cluster, SITE_IDS, sequence=1)
+        yield cluster
+
+
+@pytest.mark.parametrize("node_names", ["c", "abc", "abcdefghijkl"])
+async def test_blends_do_not_depend_on_the_shards(cluster, node_names):
+    node = Node(cluster, node_names)
+    await node.inputs.prefetch_uploads()
+    await commit_uploads(cluster, SITE_IDS[::3], sequence=2)
+    await cluster.close_round()
+    manifest = await cluster.nodes["a"].archive.get_manifest(1)
+    digests = manifest.get_effective_digests()
+    payloads = await node.reader.read_uploads(map(manifest.get_payload_key, digests))
+    uploads = {site_id: decode_canonical(payloads[digest]) for site_id, digest in digests.items()}
+    whole_round = PreparedRound(manifest.record, uploads, compute_input_digest(digests.items()))
+    blends = await (await node.load_round()).compute_blends(SITE_IDS)
+    assert any(blend.classes for blend in blends)
+    assert set(blends) == set(whole_round.compute_blends(SITE_IDS))
+
+
+async def test_a_node_prefetches_only_the_references_and_its_shards(cluster):
+    node = Node(cluster, "abcdefghijkl")
+    held_site_ids = [site_id for site_id in SITE_IDS if node.shards[compute_shard(site_id)]]
+    await node.inputs.prefetch_uploads()
+    assert len(node.cache) <= len(held_site_ids) + 3 * REFERENCE_COUNT < len(SITE_IDS) / 2
+    await cluster.close_round()
+    node.read_digests.clear()
+    assert len(await (await node.load_round()).compute_blends(held_site_ids)) == len(held_site_ids)
+    assert node.read_digests == []
+
+
+async def test_an_unchanged_upload_is_read_once_and_that_of_an_absent_site_expires(cluster):
+    node = Node(cluster, "c")
+    await cluster.close_round()
+    _, index = await node.inputs.load_index(1)
+    keys = index.list_keys(index.find_rows(["site-1", "site-2", "site-", "site-1000", "z"]))
+    await node.cache.load_uploads(keys, retain=True)
+    for _ in range(2):
+        node.cache.start_generation()
+        await node.cache.load_uploads(keys[:1], retain=True)
+    assert (len(node.read_digests), len(node.cache)) == (2, 1)
+
+
+async def test_a_lost_upload_costs_other_sites_their_blends_only_if_it_is_a_reference(cluster):
+    await cluster.close_round()
+    data = await Node(cluster, "abc").inputs.load_round(1)
+    other_site_id = min(set(SITE_IDS) - data.references.keys())
+    rows = data.receipts.find_rows([other_site_id, min(data.references)])
+    other, reference = data.receipts.list_keys(rows)
+    (node := Node(cluster, "abc")).lost_digests.add(other.digest)
+    blends = await (await node.load_round()).compute_blends(SITE_IDS)
+    assert {blend.site_id for blend in blends} == set(SITE_IDS) - {other_site_id}
+    (node := Node(cluster, "abc")).lost_digests.add(reference.digest)
+    with pytest.raises(LostUploadError):
+        await node.load_round()
+
+
+DIGESTS = st.binary(min_size=32, max_size=32)
+
+
+@given(st.lists(st.dictionaries(st.text("ab-0", min_size=1, max_size=4), DIGESTS), min_size=1))
+def test_an_index_has_the_input_digest_of_the_last_receipt_of_each_site(batches):
+    parts = [
+        convert_columns(ReceiptColumns([*batch], [*batch.values()], *[[0] * len(batch)] * 2))
+        for batch in batches
+    ]
+    expected = {site_id: digest for batch in batches for site_id, digest in batch.items()}
+    assert merge_indexes(parts).compute_input_digest() == compute_input_digest(expected.items())
