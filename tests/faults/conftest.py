@@ -1,7 +1,8 @@
 """Fault tests run real node processes under load, and check what the sites saw.
 
 A quick subset runs by default. `pytest tests/faults -m ""` runs the whole matrix. The variable
-FAULT_SEED selects other faulty_nodes, damage and traffic.
+FAULT_SEED selects other faulty nodes, damage and traffic. With FAULT_SHARDED=1, every cluster with
+etcd has two workers and a small reference set, so that no node holds a whole round.
 """
 
 import contextlib
@@ -46,6 +47,9 @@ async def create_cluster(tmp_path, seed):
             node_options=None,
             **settings,
         ):
+            if os.environ.get("FAULT_SHARDED") == "1":
+                worker_count = max(worker_count, 2) if node_count > 1 else 0
+                settings.setdefault("parameters", {"reference_count": 6})
             options = {"listen_host": LISTEN_HOST} if has_proxies else node_options
             local = create_test_cluster(tmp_path, node_count, worker_count, options, **settings)
             network = stack.enter_context(Network(local.cluster, seed)) if has_proxies else None

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.protocol.blends import PEERS_ONLY_TAG
+from protoblend.protocol.blends import COMPACT_TAG, PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT, MIN_SAMPLE_COUNT
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, create_upload
 from protoblend.simulation.fleets.fleet import HARDWARE_KINDS, ROOM_TYPES
@@ -106,7 +106,7 @@ def _generate_fleet_upload(recipe: UploadRecipe) -> Upload:
         upload.classes[rows],
         upload.sample_counts[rows],
         prototypes[rows],
-        upload.tags | {PEERS_ONLY_TAG: "1"},
+        upload.tags | {PEERS_ONLY_TAG: "1", COMPACT_TAG: ""},
         unlabelled_mean=(prototypes[0] + prototypes[-1]) / 2,
         unlabelled_count=_UNLABELLED_COUNT,
     )

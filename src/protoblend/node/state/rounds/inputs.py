@@ -6,6 +6,7 @@ See journal/sharded-inputs.md.
 """
 
 import asyncio
+import math
 import time
 from collections.abc import AsyncIterator, Callable, Iterable
 from typing import NamedTuple
@@ -118,7 +119,8 @@ class RoundInputs:
         if self._prefetched_round != state.round:
             self._prefetched_round = state.round
             self._cache.start_generation()
-        if len(state.sites) <= _MAX_SITE_COUNT_HELD_WHOLE:
+        reference_count = source.record.parameters.get("reference_count", math.inf)
+        if len(state.sites) <= min(reference_count, _MAX_SITE_COUNT_HELD_WHOLE):
             shards = ALL_SHARDS
         version = state.round, source.upload_count, shards.tobytes()
         if version == self._prefetched_version:
