@@ -5,14 +5,11 @@ import contextlib
 import shutil
 import socket
 
-import aiohttp
 import pytest
 
-from protoblend.commit_log.etcd_client import EtcdClient
-from protoblend.config.node import load_node_bundle
-from protoblend.config.tls import NodeTls
 from protoblend.protocol.errors import UnavailableError
 from tests.support.cluster import run_cli, wait_until
+from tests.support.faults.etcd import open_etcd_client
 from tests.support.operations import (
     assert_receipts_exist,
     call_node,
@@ -33,17 +30,6 @@ async def wait_until_unready(cluster, name, expected_text):
         return status == 503 and expected_text in body["detail"]
 
     await wait_until(is_reported)
-
-
-@contextlib.asynccontextmanager
-async def open_etcd_client(cluster):
-    nodes = cluster.local.cluster.aggregators
-    tls = NodeTls(load_node_bundle(cluster.local.cluster.get_bundle_directory(nodes[0].name)))
-    urls = [node.format_url(node.etcd_client_port) for node in nodes]
-    async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=tls.node_client)
-    ) as session:
-        yield EtcdClient(session, lambda: urls)
 
 
 def create_etcd_wrapper(directory, script):

@@ -19,11 +19,12 @@ from protoblend.membership.etcd.versions import find_version_conflict
 from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, FailureDetector
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError
+from protoblend.runtime.tasks import sleep_coarsely
 
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 0.05
-_WATCH_INTERVAL_SECONDS = 0.15
+_WATCH_INTERVAL_SECONDS = 0.1
 # A member that exits with a storage error this often, and this soon after each start, is replaced.
 _MAX_CRASH_COUNT = 3
 _CRASH_WINDOW_SECONDS = 30.0
@@ -179,7 +180,7 @@ class Supervisor:
                     await recorder.trust_disk()
                     self.waiting_reason = None if recorder.is_disk_trusted else self.waiting_reason
                 is_started = recorder.is_disk_trusted
-                await asyncio.sleep(
+                await sleep_coarsely(
                     _WATCH_INTERVAL_SECONDS if is_started else _POLL_INTERVAL_SECONDS
                 )
             self.waiting_reason = self.waiting_reason or "the etcd member is restarting"

@@ -3,6 +3,8 @@
 import asyncio
 import itertools
 import logging
+import math
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from typing import Any, NoReturn, TypeVar
 
@@ -15,6 +17,7 @@ _Result = TypeVar("_Result")
 _background_tasks: set[asyncio.Task[Any]] = set()
 _MIN_RETRY_SECONDS = 0.05
 _BATCH_PAUSE_SECONDS = 0.001
+_TICK_SECONDS = 0.1
 _RELEASE_BATCH_SIZE = 2048
 # Failures of the environment, as opposed to bugs.
 _EXPECTED_ERRORS = (ExpectedError, OSError)
@@ -81,7 +84,14 @@ async def run_periodically(
                 is_bug = not isinstance(error, _EXPECTED_ERRORS)
                 logger.warning("%s will be retried: %s", step.__qualname__, error, exc_info=is_bug)
             last_failure = str(error)
-        await asyncio.sleep(delay_seconds)
+        await sleep_coarsely(delay_seconds)
+
+
+async def sleep_coarsely(seconds: float) -> None:
+    """End a long sleep at the nearest tick, so that an idle process wakes once for many timers."""
+    if seconds >= _TICK_SECONDS:
+        seconds -= math.remainder(time.monotonic() + seconds, _TICK_SECONDS)
+    await asyncio.sleep(seconds)
 
 
 async def iterate_batches(items: Iterable[_Item], batch_size: int) -> AsyncIterator[list[_Item]]:

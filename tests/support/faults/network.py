@@ -11,6 +11,7 @@ import collections
 import contextlib
 import functools
 import itertools
+import math
 import random
 import ssl
 import threading
@@ -50,6 +51,7 @@ class Network:
         }
         self._loop = None
         self._servers = {}
+        self._release_times = {}
         self._heal_signal = Signal()
         self._is_listening = threading.Event()
         self._is_stopping = False
@@ -68,6 +70,14 @@ class Network:
     def block_data(self, senders, receivers):
         """Block data in one direction, whichever side opened the connection."""
         self._blocked_directions |= set(itertools.product(senders, receivers))
+
+    def unblock_data(self, sender, receiver, sent_before=None):
+        """End `block_data`, or deliver only what was sent before monotonic time `sent_before`."""
+        if sent_before is None:
+            self._blocked_directions = self._blocked_directions - {(sender, receiver)}
+        else:
+            self._release_times[sender, receiver] = sent_before
+        self._loop.call_soon_threadsafe(self._heal_signal.notify)
 
     def block_connections(self, clients, servers, port_fields=_PORT_FIELDS):
         """Block the connections that `clients` open to `servers`, as a stateful firewall does."""
@@ -152,9 +162,11 @@ class Network:
     def is_blocked(self, connection, direction):
         return direction in self._blocked_directions or connection in self._blocked_connections
 
-    async def wait_for_link(self, connection, direction):
+    async def wait_for_link(self, connection, direction, send_time=math.inf):
         self.affected_chunk_count += self.is_blocked(connection, direction)
         while self.is_blocked(connection, direction):
+            if send_time < self._release_times.get(direction, 0):
+                return
             await self._heal_signal.wait(_MAX_WAIT_SECONDS)
 
     def draw_delay_seconds(self, direction):
@@ -220,7 +232,7 @@ class _Relay(asyncio.Protocol):
             if (remaining_seconds := delivery_time - time.monotonic()) > 0:
                 await asyncio.sleep(remaining_seconds)
             if chunk:
-                await self._network.wait_for_link(self._connection, self._direction)
+                await self._network.wait_for_link(self._connection, self._direction, delivery_time)
             self._deliver_chunk(self._queue.popleft()[1])
 
     def _deliver_chunk(self, chunk):

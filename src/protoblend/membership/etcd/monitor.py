@@ -3,7 +3,6 @@
 Reads of the commit log fail over to other members, so they prove neither.
 """
 
-import asyncio
 import logging
 import math
 import time
@@ -12,6 +11,7 @@ from protoblend.commit_log.interface import CommitLog
 from protoblend.membership.etcd.members import EtcdMembers, MemberStatus
 from protoblend.protocol.errors import UnavailableError
 from protoblend.replication.checkpointer import Checkpointer
+from protoblend.runtime.tasks import sleep_coarsely
 
 logger = logging.getLogger(__name__)
 
@@ -59,7 +59,7 @@ class MemberMonitor:
         start_time = time.monotonic()
         await self.check_member()
         has_voted = self._vote_time >= start_time
-        await asyncio.sleep(_CHECK_INTERVAL_SECONDS if has_voted else _RETRY_INTERVAL_SECONDS)
+        await sleep_coarsely(_CHECK_INTERVAL_SECONDS if has_voted else _RETRY_INTERVAL_SECONDS)
 
     async def check_member(self) -> None:
         try:

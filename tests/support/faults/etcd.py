@@ -1,0 +1,21 @@
+"""Direct access to the etcd members of a fault test's cluster."""
+
+import contextlib
+
+import aiohttp
+
+from protoblend.commit_log.etcd_client import EtcdClient
+from protoblend.config.node import load_node_bundle
+from protoblend.config.tls import NodeTls
+
+
+@contextlib.asynccontextmanager
+async def open_etcd_client(cluster, *names):
+    """Yield a client of the etcd members `names`, or by default of all."""
+    config = cluster.local.cluster
+    nodes = [config.get_node(name) for name in names or cluster.names]
+    tls = NodeTls(load_node_bundle(config.get_bundle_directory(nodes[0].name)))
+    urls = [node.format_url(node.etcd_client_port) for node in nodes]
+    connector = aiohttp.TCPConnector(ssl=tls.node_client)
+    async with aiohttp.ClientSession(connector=connector) as session:
+        yield EtcdClient(session, lambda: urls)

@@ -1,0 +1,73 @@
+"""Reads against scripted etcd members, of which the nearest answers with an old revision."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from protoblend.commit_log import etcd_client, etcd_log
+from protoblend.commit_log.interface import Checkpoint
+from protoblend.protocol.errors import UnavailableError
+
+# The key and the value that each revision wrote.
+WRITES = {
+    2: (b"checkpoint", (0).to_bytes(8) + b"old"),
+    3: (b"entries/a/0", b"upload"),
+    4: (b"entries/b/0", b"close"),
+    5: (b"checkpoint", (4).to_bytes(8) + b"new"),
+}
+
+
+class ScriptedClient(etcd_client.EtcdClient):
+    """`members` gives each member's revision, "down" or "paused"."""
+
+    def __init__(self, members):
+        super().__init__(None, lambda: list(map(str, range(len(members)))))
+        self.members = members
+        self.called_urls = []
+
+    async def call_member(self, url, path, request, response_type):
+        self.called_urls.append(url)
+        revision = self.members[int(url)]
+        await asyncio.sleep(60 if revision == "paused" else 0)
+        if revision == "down":
+            raise UnavailableError(f"etcd at {url}: refused")
+        items = {}
+        for index in range(2, revision + 1):
+            key = b"protoblend/1/c/" + WRITES[index][0]
+            value = etcd_log._append_checksum(key, WRITES[index][1])
+            items[key] = {"key": key, "mod_revision": index, "value": value}
+        result = {"kvs": list(items.values())[: request.get("limit")], "count": len(items)}
+        header = {"member_id": int(url), "revision": revision}
+        response = result | {"header": header, "responses": [{"response_range": result}]}
+        return msgspec.convert(response, response_type)
+
+
+def create_log(*members):
+    client = ScriptedClient(members)
+    return etcd_log.EtcdLog(client, "c", "a", lambda: len(members)), client
+
+
+@pytest.mark.parametrize(
+    "members", [(3, 5, 5), (3, "down", 5), (3, "paused", 5), (3, 3, "down", "paused", 5)]
+)
+async def test_a_stale_minority_decides_no_linearizable_answer(members):
+    log, _ = create_log(*members)
+    assert await log.read_linearizable(3) == ({4: b"close"}, 5, 5)
+    assert await log.get_checkpoint() == Checkpoint(4, b"new")
+    assert await log.list_writers() == {"a", "b"}
+
+
+@pytest.mark.parametrize("members", [(3, "down", "paused"), (3, 3, "down", "down", "down")])
+async def test_no_member_counts_twice(monkeypatch, members):
+    monkeypatch.setattr(etcd_client, "_TIMEOUT_SECONDS", 0.5)
+    with pytest.raises(UnavailableError, match="a majority of aggregators did not answer"):
+        await create_log(*members)[0].read_linearizable(3)
+
+
+async def test_a_paused_member_delays_only_the_first_read():
+    log, client = create_log(5, "paused", 5)
+    await log.read_linearizable(3)
+    client.called_urls.clear()
+    await log.read_linearizable(5)
+    assert "1" not in client.called_urls[:2]
