@@ -109,8 +109,6 @@ async def test_blend_version_is_monotonic_after_a_leader_pause(create_cluster, a
                 assert blend["round"] == round_number
                 connection.send_request(*request)
             status, body = connection.read_answer()
-        print("RESULT", status, body.get("round"), round_number)
-        continue
         assert status == 503 or (status, body["round"]) == (200, round_number)
 
 

@@ -9,10 +9,13 @@ from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass, field
 
-from protoblend.aggregation import PreparedRound
+import numpy as np
+
+from protoblend.aggregation import BlendTile, PreparedRound, select_references
 from protoblend.protocol.blends import encode_blend
 from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
 from protoblend.protocol.rounds import Manifest, RoundRecord, compute_input_digest
+from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.uploads import (
     Upload,
     compute_digest,
@@ -147,27 +150,27 @@ def select_blends(
 
 def recompute_blends(recomputation: Recomputation) -> list[Finding]:
     """Compute the round, and compare each received body with the expected one."""
-    site_ids = list(recomputation.uploads)
-    digests, sources = zip(*recomputation.uploads.values(), strict=True)
-    # Smaller rounds are recomputed side by side instead.
-    core_count = get_cpu_count() if len(site_ids) >= SAMPLING_THRESHOLD else 1
-    if core_count == 1:
-        uploads = list(map(_load_upload, digests, sources))
-    else:
-        with ProcessPoolExecutor(core_count, multiprocessing.get_context("spawn")) as processes:
-            uploads = list(processes.map(_load_upload, digests, sources, chunksize=1024))
-    prepared = PreparedRound(
-        recomputation.record,
-        dict(zip(site_ids, uploads, strict=True)),
-        compute_input_digest(zip(site_ids, digests, strict=True)),
-        core_count,
-    )
     received: dict[str, list[ReceivedBlend]] = defaultdict(list)
     for entry in recomputation.blends:
         received[entry[0]].append(entry)
+    record, sources = recomputation.record, recomputation.uploads
+    input_digest = compute_input_digest((site, digest) for site, (digest, _) in sources.items())
+    # Small rounds are recomputed side by side, on one core each.
+    if len(sources) < SAMPLING_THRESHOLD:
+        core_count = 1
+        uploads = {site_id: _load_upload(source) for site_id, source in sources.items()}
+        prepared = PreparedRound(record, uploads, input_digest)
+    else:
+        core_count = get_cpu_count()
+        uploads = {site_id: _load_upload(sources[site_id]) for site_id in received}
+        references = _load_references(recomputation, core_count)
+        prepared = PreparedRound.from_references(record, references, input_digest, core_count)
+    planned_tiles = prepared.plan_tiles(
+        {site_id: uploads[site_id] for site_id in received}, core_count
+    )
     findings = []
     with ThreadPoolExecutor(core_count) as threads:
-        tiles = threads.map(prepared.compute_blends, prepared.split_tiles(received))
+        tiles = threads.map(BlendTile.compute_blends, planned_tiles)
         for blend in itertools.chain.from_iterable(tiles):
             for site_id, is_json, body_digest, node_url in received[blend.site_id]:
                 body = encode_blend(blend, JSON_MEDIA_TYPE if is_json else MSGPACK_MEDIA_TYPE)
@@ -177,7 +180,24 @@ def recompute_blends(recomputation: Recomputation) -> list[Finding]:
     return findings
 
 
-def _load_upload(digest: bytes, source: UploadSource) -> Upload:
+def _load_references(recomputation: Recomputation, process_count: int) -> dict[str, Upload]:
+    """Choose the reference set from the clients' own uploads, and keep only its uploads."""
+    sources = recomputation.uploads
+    site_ids = sorted(sources)
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as processes:
+        sketches = processes.map(_load_sketch, map(sources.__getitem__, site_ids), chunksize=1024)
+        flags = select_references(recomputation.record, site_ids, np.fromiter(sketches, np.uint64))
+        site_ids = list(itertools.compress(site_ids, flags))
+        uploads = processes.map(_load_upload, map(sources.__getitem__, site_ids), chunksize=1024)
+        return dict(zip(site_ids, uploads, strict=True))
+
+
+def _load_sketch(recorded: tuple[bytes, UploadSource]) -> int:
+    return compute_sketch(_load_upload(recorded))
+
+
+def _load_upload(recorded: tuple[bytes, UploadSource]) -> Upload:
+    digest, source = recorded
     if isinstance(source, UploadRecipe):
         upload = generate_upload(source)
     elif isinstance(source, Upload):
