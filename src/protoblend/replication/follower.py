@@ -16,7 +16,13 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple, NoReturn
 
-from protoblend.commit_log.commands import Command, CommitUploads, decode_command, encode_command
+from protoblend.commit_log.commands import (
+    Command,
+    CommitReceipts,
+    CommitUploads,
+    decode_command,
+    encode_command,
+)
 from protoblend.commit_log.interface import (
     Checkpoint,
     CommitLog,
@@ -159,7 +165,7 @@ class LogFollower:
             del self._outcomes[command.request_id]
         if not outcomes:
             raise UnavailableError("the outcome was compacted before this node read it")
-        if not isinstance(command, CommitUploads):
+        if not isinstance(command, CommitReceipts | CommitUploads):
             spawn_task(self.announce_entries())
         return outcomes[0]
 
@@ -308,7 +314,7 @@ class LogFollower:
                 found := await self._replicator.replica.find_checkpoint(self.applied_index)
             ) is None:
                 raise
-            index, state = found[0], decode_state(found[1])
+            index, state = found[0], await asyncio.to_thread(decode_state, found[1])
         if self.current_state is None or index > self.applied_index:
             self.current_state, self.applied_index = state, index
             self._notify_round_change()
@@ -317,7 +323,8 @@ class LogFollower:
         if self.current_state is not None and checkpoint.log_index <= self.applied_index:
             raise UnavailableError(f"etcd was compacted past checkpoint {checkpoint.log_index}")
         key = SegmentKey("checkpoint", checkpoint.log_index)
-        state = decode_state(await self._replicator.read_payload(key, checkpoint.digest))
+        payload = await self._replicator.read_payload(key, checkpoint.digest)
+        state = await asyncio.to_thread(decode_state, payload)
         # A checkpoint cannot contain its own digest.
         state.checkpoint_digests[checkpoint.log_index] = checkpoint.digest
         return state
