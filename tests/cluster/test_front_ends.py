@@ -10,6 +10,7 @@ import signal
 import subprocess
 import sys
 import time
+import zlib
 
 import aiohttp
 import pytest
@@ -17,8 +18,8 @@ import pytest
 from protoblend.admin.processes import is_process_alive, list_front_end_pids
 from protoblend.node.frontend.admission import MAX_UPLOAD_COUNT
 from protoblend.protocol import limits
-from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, encode_delta
-from protoblend.protocol.uploads import decode_upload, encode_canonical
+from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, UPLOAD_DIGEST_HEADER, encode_delta
+from protoblend.protocol.uploads import compute_upload_digest, decode_upload, encode_canonical
 from tests.support.api_client import JSON, ApiClient, create_upload_body
 from tests.support.cluster import wait_until
 
@@ -175,6 +176,27 @@ def test_a_delta_gets_the_receipt_of_the_whole_upload(api, site):
     created = put_delta(f"{base_round}/7")
     duplicate = api.put_upload(site, base_round + 1, 0, body)
     assert (created.status, duplicate.status, created.body) == (201, 200, duplicate.body)
+
+
+def test_a_delta_against_other_content_with_the_same_adler_32_is_refused(api, site):
+    # Adding (1, -2, 1) to three adjacent bytes keeps both sums of Adler-32.
+    bodies = [
+        json.dumps(UPLOAD | {"tags": {"note": f"a long tag with {text} in it"}}).encode()
+        for text in ("ccc", "dad")
+    ]
+    uploads = [decode_upload(body, JSON) for body in bodies]
+    assert len({zlib.adler32(encode_canonical(upload)) for upload in uploads}) == 1
+    api.put_upload(site, round_number := api.get_open_round(), 1, bodies[0])
+
+    def put_delta(index, digest=None):
+        digest = digest or compute_upload_digest(uploads[index])
+        headers = {BASE_UPLOAD_HEADER: f"{round_number}/1", UPLOAD_DIGEST_HEADER: digest}
+        delta = encode_delta(bodies[index], encode_canonical(uploads[index]))
+        return api.put_upload(site, round_number, 2, delta, headers=headers)
+
+    assert put_delta(1).outcome == (400, "malformed_body")
+    assert put_delta(0, "xyz").outcome == (422, "invalid_parameter")
+    assert (put_delta(0).status, put_delta(0).status) == (201, 200)
 
 
 def test_a_client_that_expects_100_continue_gets_it_on_both_kinds_of_route(api, site):

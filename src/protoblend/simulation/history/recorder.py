@@ -113,7 +113,9 @@ def convert_attempt(attempt: Attempt, clock_offset: float) -> Exchange:
     if match := _UPLOAD_PATH.search(path):
         exchange.kind = "upload" if attempt.request_body else "receipt"
         exchange.round, exchange.sequence = int(match[1]), int(match[2])
-        if attempt.request_body:
+        if attempt.upload_digest:
+            exchange.upload_digest = bytes.fromhex(attempt.upload_digest)
+        elif attempt.request_body:
             exchange.upload_digest = _compute_body_digest(attempt.request_body)
     elif path.endswith("/blend"):
         exchange.kind = "blend"

@@ -218,6 +218,7 @@ class _SiteProcess:
     def _create_site(self, site_index: int, site_id: str, token: str) -> SimulatedSite:
         options = self._assignment.options
         profile = create_profile(options, site_index)
+        sends_deltas = options.uploads in ("mixed", "fleet")
         client: Client
         if profile.is_plain:
             session = self._create_session(
@@ -229,7 +230,7 @@ class _SiteProcess:
                 session,
                 self._recorder,
                 self._schedule,
-                sends_deltas=options.uploads in ("mixed", "fleet") and not profile.is_json,
+                sends_deltas=sends_deltas and not profile.is_json,
             )
         else:
             client = SdkClient(
@@ -239,6 +240,7 @@ class _SiteProcess:
                     self._assignment.cluster.urls,
                     ca=self._ssl_context,
                     state_path=None,
+                    sends_deltas=sends_deltas,
                     observer=self._recorder.observe_attempt,
                 )
             )

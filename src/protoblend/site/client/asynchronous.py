@@ -45,7 +45,7 @@ class AsyncSiteClient:
     `urls` lists some of the cluster's nodes. `ca` is the cluster's CA certificate, or a verifying
     `ssl.SSLContext` that many clients can share. `state_path` is the SQLite file for the outbox and
     the last blend; with None they last only as long as this object. `observer` is called with
-    every finished HTTP attempt.
+    every finished HTTP attempt. `sends_deltas` compresses each upload against the previous one.
 
     Every call retries until `timeout_seconds` have passed, then raises `ClusterUnavailableError`.
     """
@@ -60,6 +60,7 @@ class AsyncSiteClient:
         state_path: str | PathLike[str] | ClientStorage | None,
         observer: Observer | None = None,
         proxy: str | None = None,
+        sends_deltas: bool = False,
     ) -> None:
         with raise_problems_as_value_errors():
             validate_identifier("site_id", site_id)
@@ -68,7 +69,7 @@ class AsyncSiteClient:
         transport = Transport(site_id, token, ca, observer, proxy, cutoff_times)
         self._dispatcher = Dispatcher(transport, NodeRanking(urls))
         # `Site` passes its own storage. Its uploads mostly repeat, so it sends deltas.
-        sends_deltas = isinstance(state_path, ClientStorage)
+        sends_deltas |= isinstance(state_path, ClientStorage)
         if isinstance(state_path, str | PathLike):
             state_path = StateFile(site_id, Path(state_path))
         self._state = SiteState(state_path, cutoff_times)

@@ -14,7 +14,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Sequence
 from typing import Any
 
-from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, DELTA_UPLOADS_HEADER
+from protoblend.protocol.deltas import DELTA_UPLOADS_HEADER
 from protoblend.protocol.limits import MAX_HANDSHAKE_DELAY_SECONDS
 from protoblend.protocol.messages import OWNERS_HEADER, RETRY_HERE_HEADER
 from protoblend.site.client import timing
@@ -255,7 +255,7 @@ class Dispatcher:
             await asyncio.wait([self._watches[url]], timeout=_WATCH_END_TIMEOUT_SECONDS)
         attempt = None
         if request.delta and self._accepts_deltas:
-            headers = {BASE_UPLOAD_HEADER: request.delta.base_key}
+            headers = request.delta.headers
             attempt = await send_request(request.delta.body, timeout_seconds, headers)
         if attempt is None or is_delta_refused(attempt):
             attempt = await send_request(request.body, timeout_seconds)

@@ -8,7 +8,7 @@ from urllib.parse import quote
 import msgspec
 
 from protoblend.protocol.blends import Blend
-from protoblend.protocol.deltas import encode_delta
+from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, UPLOAD_DIGEST_HEADER, encode_delta
 from protoblend.protocol.errors import ErrorCode, Problem, decode_problem
 from protoblend.protocol.messages import HIGHEST_SEQUENCE_HEADER, CurrentRound, Receipt
 from protoblend.protocol.spaces import SpaceDefinition
@@ -23,6 +23,8 @@ from protoblend.site.errors import AuthenticationError, BlendExpiredError, Reque
 
 Answer = TypeVar("Answer")
 
+# A larger delta is not worth the node's read of its base.
+_MAX_DELTA_FRACTION = 0.85
 _REFUSAL_TYPES: dict[str, type[RequestRefusedError]] = {
     ErrorCode.UNAUTHORIZED: AuthenticationError,
     ErrorCode.FORBIDDEN: AuthenticationError,
@@ -44,8 +46,7 @@ class AttemptFailedError(Exception):
 class Delta(NamedTuple):
     """A shorter body for the same request."""
 
-    # `ROUND/SEQUENCE` of the base upload.
-    base_key: str
+    headers: dict[str, str]
     body: bytes
 
 
@@ -133,7 +134,10 @@ def build_receipt_request(
     if base:
         receipt, base_upload = base
         delta_body = encode_delta(body, encode_canonical(base_upload))
-        delta = Delta(f"{receipt.round}/{receipt.sequence}", delta_body)
+        if len(delta_body) < _MAX_DELTA_FRACTION * len(body):
+            base_key = f"{receipt.round}/{receipt.sequence}"
+            digest = compute_upload_digest(upload)
+            delta = Delta({BASE_UPLOAD_HEADER: base_key, UPLOAD_DIGEST_HEADER: digest}, delta_body)
     return Request("upload", path, 30.0, parse_response, body, delta=delta)
 
 

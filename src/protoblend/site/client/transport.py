@@ -17,6 +17,7 @@ from urllib.parse import urlsplit
 import aiohttp
 import msgspec
 
+from protoblend.protocol.deltas import UPLOAD_DIGEST_HEADER
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
 from protoblend.site.client.cutoffs import CutoffConnector
 from protoblend.site.client.tls import CertificateAuthority, resolve_ssl_context, update_date_check
@@ -53,6 +54,8 @@ class Attempt(msgspec.Struct, frozen=True, kw_only=True):
     headers: Mapping[str, str]
     body: bytes
     error: str | None
+    # If `request_body` is a delta: the hex digest of the upload that it expands to.
+    upload_digest: str | None = None
 
     @property
     def duration_seconds(self) -> float:
@@ -179,6 +182,7 @@ class Transport:
                 headers=headers,
                 body=content,
                 error=error,
+                upload_digest=(extra_headers or {}).get(UPLOAD_DIGEST_HEADER),
             )
             if self._observer:
                 self._observer(attempt)
