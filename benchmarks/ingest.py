@@ -3,7 +3,7 @@
     python benchmarks/ingest.py --cores-per-node 4 --rates 500 12000 30000
     python benchmarks/ingest.py --cores-per-node 4 --rates 100000 --seconds 30 --close-every 10
 
-Each rate is one phase of new full uploads (21 classes, dimension 256, MessagePack) over TLS.
+Each rate is one phase of uploads over TLS, by default new and full (21 classes, dimension 256).
 Arrivals are Poisson and never wait for a response, and each latency counts from the scheduled
 arrival. A refused upload is offered again later. Every receipt is compared with its upload and with
 its round's manifest. The last line is the highest rate of receipts in any phase.
@@ -100,7 +100,10 @@ async def measure_ingest(local, arguments):
     async with AdminClient(local.cluster) as admin:
         site_ids = (f"{arguments.site_prefix}-{index:06d}" for index in range(arguments.sites))
         tokens = await admin.change_sites(site_ids)
-        sites = [(index, *entry) for index, entry in enumerate(tokens.items())]
+        sites = [
+            (index, *entry, arguments.uploads, arguments.size)
+            for index, entry in enumerate(tokens.items())
+        ]
         interval_seconds = (await admin.get_settings()).round_interval_seconds
         await admin.update_settings(round_interval_seconds=ROUND_INTERVAL_SECONDS)
         usage = NodeUsage(local)
@@ -121,6 +124,13 @@ def main():
     )
     add_cluster_arguments(parser)
     parser.add_argument("--sites", type=int, default=4000)
+    parser.add_argument(
+        "--uploads",
+        choices=["new", "unchanged", "deltas"],
+        default="new",
+        help="new content, or unchanged content whole or as deltas",
+    )
+    parser.add_argument("--size", choices=["full", "typical"], default="full")
     parser.add_argument("--site-prefix", default="ingest")
     parser.add_argument("--processes", type=int, default=4, help="driver processes")
     parser.add_argument("--connections", type=int, default=4000, help="opened before each phase")

@@ -18,6 +18,7 @@ import httptools
 import msgspec
 import uvloop
 
+from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, UPLOAD_DIGEST_HEADER, encode_delta
 from protoblend.protocol.limits import MAX_UPLOADS_PER_SITE_AND_ROUND
 from protoblend.protocol.uploads import encode_canonical
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
@@ -49,13 +50,20 @@ class Results:
 class Site:
     """Its uploads differ in their last value, so a body and its digest cost almost nothing."""
 
-    def __init__(self, index, site_id, token):
+    def __init__(self, index, site_id, token, kind, size):
+        # The round and sequence of the latest receipt.
+        self.base_key = None
+        self._kind = kind
         self.site_id, self.polls = site_id, index % POLL_STRIDE == 0
-        upload = generate_upload(UploadRecipe(0, index, 0, "full"))
+        upload = generate_upload(UploadRecipe(0, index, 0, size))
         names = ("space", "classes", "sample_counts", "tags", "prototypes")
         body = msgspec.msgpack.encode({name: getattr(upload, name) for name in names})
         self._body_start = body[:-4]
         self._hash = hashlib.sha256(encode_canonical(upload)[:-4])
+        last_value = struct.pack("<f", 1)
+        self._delta = encode_delta(
+            body[:-4] + last_value, encode_canonical(upload)[:-4] + last_value
+        )
         self._headers = (
             f" HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n"
             "Accept: application/msgpack\r\n"
@@ -63,15 +71,20 @@ class Site:
 
     def build_upload(self, round_number, sequence):
         """Return the request and the digest that its receipt must have."""
-        last_value = struct.pack("<f", (round_number % 64 * 64 + sequence + 1) / 4096)
+        value = (round_number % 64 * 64 + sequence + 1) / 4096 if self._kind == "new" else 1
         digest = self._hash.copy()
-        digest.update(last_value)
+        digest.update(last_value := struct.pack("<f", value))
+        headers, parts = self._headers, (self._body_start, last_value)
+        if self._kind == "deltas" and self.base_key:
+            headers += "{}: {}/{}\r\n".format(BASE_UPLOAD_HEADER, *self.base_key)
+            headers += f"{UPLOAD_DIGEST_HEADER}: {digest.hexdigest()}\r\n"
+            parts = (self._delta,)
         head = (
-            f"PUT /v1/sites/{self.site_id}/rounds/{round_number}/uploads/{sequence}{self._headers}"
+            f"PUT /v1/sites/{self.site_id}/rounds/{round_number}/uploads/{sequence}{headers}"
             "Content-Type: application/msgpack\r\n"
-            f"Content-Length: {len(self._body_start) + 4}\r\n\r\n"
+            f"Content-Length: {sum(map(len, parts))}\r\n\r\n"
         )
-        return b"".join((head.encode(), self._body_start, last_value)), digest.hexdigest()
+        return b"".join((head.encode(), *parts)), digest.hexdigest()
 
     def build_poll(self, round_number):
         path = f"/v1/sites/{self.site_id}/blend?after={round_number - 1}&wait=120"
@@ -232,7 +245,7 @@ class Driver:
                 expected = dict(zip(("round", "site_id", "sequence"), key, strict=True))
                 if msgspec.msgpack.decode(body) != expected | {"digest": digest}:
                     results.failure_counts["WRONG RECEIPT"] += 1
-                results.receipts[key] = digest
+                results.receipts[key], site.base_key = digest, (round_number, sequence)
                 results.acknowledgements.append((now, now - due_time))
                 if site.polls and round_number == self._round and site not in self._polling_sites:
                     self._polling_sites.add(site)

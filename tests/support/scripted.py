@@ -25,6 +25,7 @@ from protoblend.replication.reader import RecordReader
 from protoblend.replication.repair import Repairer
 from protoblend.replication.replica import Replica, StoreRequest
 from protoblend.replication.replicator import Replicator
+from protoblend.replication.retention import delete_expired_segments
 from protoblend.replication.segment_copy import SegmentCopier, read_segment_range
 from protoblend.storage.segments import SegmentKey, SegmentStore
 
@@ -117,6 +118,10 @@ class ScriptedNode:
         self.repairer = Repairer(self.follower, self.replicator, self.reader, self.archive, copier)
         self.checkpointer = Checkpointer(self.follower, self.replicator, self.archive, lambda: True)
 
+    def clear_upload_cache(self):
+        for _ in range(2):
+            self.replica.uploads._start_generation()
+
     def get_path(self, kind, number):
         return self.directory / f"{number}.{kind}"
 
@@ -128,7 +133,9 @@ class ScriptedNode:
 class ScriptedCluster:
     """An async context manager with the aggregators `a`, `b` and `c`."""
 
-    def __init__(self, directory, **settings):
+    def __init__(self, directory, names="abc", feature_level=3, **settings):
+        self._names = names
+        self._feature_level = feature_level
         self.log = MemoryLog()
         self.nodes = {}
         self._directory = directory
@@ -136,8 +143,9 @@ class ScriptedCluster:
         self._tasks = []
 
     async def __aenter__(self):
-        voters = {name: Voter(_create_address(name), name) for name in "abc"}
+        voters = {name: Voter(_create_address(name), name) for name in self._names}
         state = create_initial_state(self._settings, Membership(voters=voters), 0.0, None)
+        state.feature_level = self._feature_level
         payload = encode_state(state)
         self.log.checkpoint = Checkpoint(0, compute_digest(payload))
         for name in voters:
@@ -182,6 +190,7 @@ class ScriptedCluster:
         for name in holders:
             request = StoreRequest(SegmentKey("uploads", state.round), records)
             await self.nodes[name].replica.store_records(request)
+            self.nodes[name].clear_upload_cache()
         command = CommitUploads(round=state.round, epoch=state.membership.epoch, uploads=references)
         await self.submit(command)
         return set(records)
@@ -189,6 +198,16 @@ class ScriptedCluster:
     async def close_round(self):
         round_number = (await self.nodes["a"].follower.synchronize()).round
         await self.submit(CloseRound(round=round_number, closed_at=0.0, is_scheduled=False))
+
+    async def maintain_disks(self):
+        """Seal and checkpoint, and then let every node repair and apply retention."""
+        await self.nodes["a"].checkpointer.maintain_log()
+        for node in self.nodes.values():
+            # A write returns with a majority, and a repair would repeat the last node's write.
+            while node.replica._queues:
+                await asyncio.sleep(0.001)
+            await node.repairer.repair()
+            await delete_expired_segments(node.store, node.follower.state, is_worker=False)
 
     async def submit(self, command):
         """Commit `command`, and let every node apply it."""

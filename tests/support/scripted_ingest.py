@@ -1,0 +1,56 @@
+"""The real ingest path of a scripted node, from a front end's call to its reply."""
+
+import asyncio
+from types import SimpleNamespace
+
+from protoblend.commit_log.commands import IssueTokens, TokenRecord
+from protoblend.node.ipc import messages
+from protoblend.node.state.access.authentication import SiteCredential
+from protoblend.node.state.calls import SiteCall
+from protoblend.node.state.ingest.batcher import UploadBatcher
+from protoblend.node.state.ingest.uploads import Ingest
+from protoblend.node.state.metrics import Metrics
+from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST
+from protoblend.protocol.sketches import compute_sketch
+from protoblend.protocol.uploads import compute_digest, encode_canonical
+
+
+def create_content(upload):
+    payload, space_key = encode_canonical(upload), f"{upload.space}/{upload.dimension}"
+    return messages.UploadContent(
+        compute_digest(payload), space_key, payload, compute_sketch(upload)
+    )
+
+
+async def enroll_sites(cluster, site_ids):
+    for start in range(0, len(site_ids), MAX_SITES_PER_ADMIN_REQUEST):
+        tokens = [
+            TokenRecord(site_id, 1, compute_digest(site_id.encode())[:16])
+            for site_id in site_ids[start : start + MAX_SITES_PER_ADMIN_REQUEST]
+        ]
+        await cluster.submit(IssueTokens(key_index=-1, tokens=tokens, cohorts={}))
+
+
+class ScriptedIngest:
+    def __init__(self, node):
+        self._follower = node.follower
+        batcher = UploadBatcher(node.follower, node.replicator, lambda: 0)
+        self._ingest = Ingest(node.follower, node.archive, node.reader, batcher, None, Metrics())
+
+    def put_upload(self, site_id, content, sequence=1):
+        """Return the future reply to an upload to the open round."""
+        query = messages.PutUpload(self._follower.state.round, sequence, content)
+        return _send_call(self._ingest.put_upload, site_id, query)
+
+    def put_delta(self, site_id, base, upload_digest=None, delta_hash=b""):
+        query = messages.PutDelta(self._follower.state.round, 1, base, upload_digest, delta_hash)
+        return _send_call(self._ingest.put_delta, site_id, query)
+
+
+def _send_call(handle_call, site_id, query):
+    future = asyncio.get_running_loop().create_future()
+    caller = SimpleNamespace(send_reply=lambda call_id, reply: future.set_result(reply))
+    call = SiteCall(caller, 0, site_id)
+    call.credential = SiteCredential(site_id, 1)
+    call.run_step(handle_call, call, query)
+    return future
