@@ -6,7 +6,7 @@ import resource
 import pytest
 
 from tests.support.cluster import wait_until
-from tests.support.faults.load import run_load
+from tests.support.faults.load import run_delta_load
 from tests.support.faults.scenarios import create_matrix, verify_recovery
 
 DISK_FAULTS = {
@@ -14,6 +14,7 @@ DISK_FAULTS = {
     "full": {"fsync_error": "ENOSPC"},
     "failed-fsync": {"fsync_error": "EIO"},
     "stalled": {"fsync_stall": True},
+    "stalled-reads": {"read_stall": True},
     "slow": {"fsync_delay_seconds": 2.0},
 }
 REFUSAL_CODES = {
@@ -40,7 +41,7 @@ def end_faults(cluster):
 )
 async def test_disks_of_a_minority_fail(create_cluster, node_count, fault, role):
     cluster = await create_cluster(node_count)
-    async with run_load(cluster, site_count=100) as load:
+    async with run_delta_load(cluster, site_count=100) as load:
         faulty_nodes = await cluster.choose_nodes(role, node_count // 2)
         await inject_faults(cluster, faulty_nodes, **DISK_FAULTS[fault])
         for _ in range(2):
@@ -54,7 +55,7 @@ async def test_disks_of_a_minority_fail(create_cluster, node_count, fault, role)
 @pytest.mark.parametrize(("node_count", "fault"), create_matrix((3, 5), REFUSAL_CODES))
 async def test_disks_of_a_majority_fail(create_cluster, node_count, fault):
     cluster = await create_cluster(node_count)
-    async with run_load(cluster, round_interval_seconds=10) as load:
+    async with run_delta_load(cluster, round_interval_seconds=10) as load:
         faulty_nodes = cluster.random.sample(cluster.names, node_count // 2 + 1)
         healthy = cluster.list_others(*faulty_nodes)
         with load.declare_outage():
@@ -70,7 +71,7 @@ async def test_disks_of_a_majority_fail(create_cluster, node_count, fault):
 @pytest.mark.parametrize("node_count", create_matrix((3, 5)))
 async def test_every_disk_is_slow(create_cluster, node_count):
     cluster = await create_cluster(node_count)
-    async with run_load(cluster) as load:
+    async with run_delta_load(cluster) as load:
         await inject_faults(cluster, cluster.names, fsync_delay_seconds=0.2)
         for _ in range(2):
             await load.wait_for_full_round()
@@ -80,7 +81,7 @@ async def test_every_disk_is_slow(create_cluster, node_count):
 async def test_no_file_can_be_written(create_cluster, role):
     """A file size limit of zero makes the kernel fail the writes of the node and of etcd."""
     cluster = await create_cluster()
-    async with run_load(cluster) as load:
+    async with run_delta_load(cluster) as load:
         (faulty_node,) = await cluster.choose_nodes(role)
         node_pid, etcd_pid = cluster.local.get_pid(faulty_node), cluster.get_etcd_pid(faulty_node)
         limits = resource.prlimit(node_pid, resource.RLIMIT_FSIZE)
@@ -98,7 +99,7 @@ async def test_no_file_can_be_written(create_cluster, role):
 async def test_node_that_must_rejoin_cannot_write(create_cluster):
     """Its attempts to rejoin must not starve the commits of the others, whose disks are slow."""
     cluster = await create_cluster()
-    async with run_load(cluster) as load:
+    async with run_delta_load(cluster) as load:
         (faulty_node,) = await cluster.choose_nodes("follower")
         await cluster.kill_nodes(faulty_node)
         await cluster.damage_disk(faulty_node, "etcd-deleted")

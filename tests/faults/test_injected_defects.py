@@ -45,7 +45,11 @@ async def test_blend_from_a_partial_round_is_caught(create_cluster):
 @pytest.mark.fault_matrix
 @pytest.mark.parametrize(
     ("defect", "rule"),
-    [("ignored-means", Rule.WRONG_BLEND), ("wrong-delta-base", Rule.UNEXPECTED_ANSWER)],
+    [
+        ("ignored-means", Rule.WRONG_BLEND),
+        ("wrong-delta-base", Rule.UNEXPECTED_ANSWER),
+        ("stale-reference", Rule.LOST_UPLOAD),
+    ],
 )
 async def test_defect_that_needs_mixed_uploads_is_caught(create_cluster, defect, rule):
     cluster = await start_defective_cluster(create_cluster, defect)

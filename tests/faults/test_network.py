@@ -3,7 +3,7 @@
 import pytest
 
 from tests.support.cluster import wait_until
-from tests.support.faults.load import MOMENTS, run_load
+from tests.support.faults.load import MOMENTS, run_delta_load
 from tests.support.faults.network import Network
 from tests.support.faults.scenarios import create_matrix, verify_recovery
 
@@ -27,7 +27,7 @@ CUTS = {
 )
 async def test_minority_is_cut_off(create_cluster, node_count, cut, role, moment):
     cluster = await create_cluster(node_count, has_proxies=True)
-    async with run_load(cluster) as load:
+    async with run_delta_load(cluster) as load:
         faulty_nodes = await cluster.choose_nodes(role, node_count // 2)
         await load.wait_for_moment(moment)
         CUTS[cut](cluster.network, faulty_nodes, cluster.list_others(*faulty_nodes))
@@ -42,7 +42,7 @@ async def test_minority_is_cut_off(create_cluster, node_count, cut, role, moment
 @pytest.mark.parametrize(("node_count", "moment"), create_matrix((3, 5), MOMENTS))
 async def test_no_side_has_a_majority(create_cluster, node_count, moment):
     cluster = await create_cluster(node_count, has_proxies=True)
-    async with run_load(cluster) as load:
+    async with run_delta_load(cluster) as load:
         round_number = await load.wait_for_moment(moment)
         with load.declare_outage():
             for name in cluster.names:
@@ -62,7 +62,7 @@ async def test_links_are_slow_and_lossy(
     create_cluster, node_count, delay_seconds, loss_probability
 ):
     cluster = await create_cluster(node_count, has_proxies=True)
-    async with run_load(cluster) as load:
+    async with run_delta_load(cluster) as load:
         cluster.network.degrade_links(delay_seconds, loss_probability)
         await load.wait_for_full_round()
         await cluster.kill_nodes(*await cluster.choose_nodes("leader"))
@@ -75,7 +75,7 @@ async def test_rounds_are_sealed_while_the_first_node_cannot_replicate(create_cl
     """That node still follows the log and answers heartbeats, so the others see it as ready."""
     cluster = await create_cluster(has_proxies=True)
     first, *others = cluster.names
-    async with run_load(cluster) as load:
+    async with run_delta_load(cluster) as load:
         cluster.network.block_connections([first], others, ["peer_port"])
         round_number = await load.get_open_round() + 1
         segments = cluster.get_data_directory(others[0]) / "segments"

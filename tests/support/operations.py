@@ -38,13 +38,13 @@ def enroll_sites(cluster, site_count=6):
     return run_cli_json("sites", "enroll", "--cluster", cluster.directory, *site_ids)
 
 
-def send_uploads(cluster, tokens, sequence=1, tags=None):
+def send_uploads(cluster, tokens, sequence=1, tags=None, is_unchanged=False):
     """Upload similar prototypes for every site into the open round, and return the receipts."""
     _, current = call_until_answered(cluster, cluster.admin_token, "GET", "/v1/rounds/current")
     receipts = []
     for site_id, token in tokens.items():
         path = f"/v1/sites/{site_id}/rounds/{current['round']}/uploads/{sequence}"
-        generator = random.Random(path)
+        generator = random.Random(site_id if is_unchanged else path)
         message = {
             "space": "test",
             "classes": [0, 1, 2, 3],
@@ -58,9 +58,9 @@ def send_uploads(cluster, tokens, sequence=1, tags=None):
     return receipts
 
 
-def run_round(cluster, tokens):
+def run_round(cluster, tokens, is_unchanged=False):
     """Upload, close the round, check that every site gets its blend, and return the receipts."""
-    receipts = send_uploads(cluster, tokens)
+    receipts = send_uploads(cluster, tokens, is_unchanged=is_unchanged)
     round_number = receipts[0]["round"]
     path = f"/v1/admin/rounds/{round_number}/close"
     assert call_until_answered(cluster, cluster.admin_token, "POST", path)[0] == 200

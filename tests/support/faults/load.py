@@ -115,3 +115,8 @@ async def run_load(cluster, *, expects_violations=False, **options):
         assert report.passed, f"seed {cluster.seed}: {report.violation_counts}\n{details}"
         for name in cluster.local.node_names:
             assert not cluster.count_log_lines(name, "data is lost"), f"{name} reports lost data"
+
+
+def run_delta_load(cluster, **options):
+    """Like `run_load`, with new and unchanged uploads, both whole and as deltas."""
+    return run_load(cluster, uploads="mixed", **options)

@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import sys
+import zlib
 
 import msgspec
 
@@ -11,9 +13,11 @@ from protoblend.commit_log.outcomes import Period, Tally
 from protoblend.commit_log.snapshots import decode_state, encode_state
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.protocol import uploads
-from protoblend.protocol.admin import AuditEntry, Cohort, NodeAddress
+from protoblend.protocol.admin import Cohort, NodeAddress
 from protoblend.protocol.reports import LabellingVisit
-from protoblend.protocol.rounds import Manifest, RoundSettings
+from protoblend.protocol.rounds import DeltaBase, Manifest, RoundSettings
+from protoblend.storage import compression
+from protoblend.storage.index import SegmentIndex, get_prefix
 from protoblend.storage.records import encode_records, scan_records, split_records
 from tests.support.fuzzing.protocol import PAYLOADS
 from tests.support.fuzzing.target import Target
@@ -31,7 +35,14 @@ COMMANDS = [
         key_index=-1,
         tokens=[commands.TokenRecord("bus-1", 1, bytes(16))],
         cohorts={"bus-1": Cohort("bus", "ax200")},
-        audit=AuditEntry(0.0, "admin", "sites enroll", "bus-1"),
+        audit=commands.AuditRecord(0.0, "admin", "sites enroll", "bus-1"),
+    ),
+    commands.CommitReceipts(
+        request_id=b"e",
+        round=1,
+        epoch=0,
+        new=[commands.NewReceipt("bus-1", 3, 1, bytes(32), "a-1/2", 2**64 - 1)],
+        unchanged=[commands.UnchangedReceipt("bus-1", 4, 1, 0, 3)],
     ),
     commands.DeleteSites(request_id=b"8", site_ids=["bus-2"]),
     commands.ChangeOperators(
@@ -45,7 +56,9 @@ COMMANDS = [
     commands.RaiseVersions(request_id=b"a", epoch=0, versions=commands.NEWEST_VERSIONS),
     commands.ImportTokens(request_id=b"b", tokens=[commands.TokenRecord("bus-1", 1, bytes(16))]),
     commands.RemoveWorker(request_id=b"c", name="worker1"),
-    commands.RecordAudit(request_id=b"d", audit=AuditEntry(0.0, "admin", "rounds close", "1")),
+    commands.RecordAudit(
+        request_id=b"d", audit=commands.AuditRecord(0.0, "admin", "rounds close", "1")
+    ),
     commands.CloseRound(request_id=b"5", round=1, closed_at=600.0, is_scheduled=True),
     commands.SealRound(request_id=b"6", round=1, epoch=0, manifest_digest=bytes(32)),
     commands.RecordOutcomes(
@@ -91,6 +104,7 @@ def check_manifest(payload):
     except DECODE_ERRORS:
         return False
     assert {len(digest) for digest in manifest.get_effective_digests().values()} <= {32}
+    assert len(set(map(len, manifest.get_effective_columns()))) == 1
     assert manifest.get_site_receipts("bus-1").keys() <= set(manifest.sequences)
     return True
 
@@ -101,7 +115,7 @@ def check_command(entry):
         command = commands.decode_command(entry)
     except (*DECODE_ERRORS, RecursionError):
         return False
-    state = create_state()
+    state = create_state(COMMANDS[2:3])
     # Only nodes write commands, and their clocks are finite.
     if not isinstance(command, commands.CloseRound) or abs(command.closed_at) < 1e300:
         state.apply(command)
@@ -125,11 +139,41 @@ def check_segment_range(content):
     return bool(payloads)
 
 
+def check_segment_index(content):
+    """The checksum refuses nearly every mutation, so `content` is also tried with a valid one."""
+    for candidate in (content, zlib.crc32(content[4:]).to_bytes(4, sys.byteorder) + content[4:]):
+        if (index := SegmentIndex.decode(candidate)) is not None:
+            assert len(index.encode()) == len(candidate)
+            for digest in PAYLOADS:
+                assert len(list(index.iterate_locations(get_prefix(digest)))) <= len(index)
+    return index is not None
+
+
+def check_compressed_payload(content):
+    if (base := compression.parse_base(content)) is not None:
+        assert base.digest in content
+    try:
+        compression.decompress_payload(content, SEGMENT)
+    except ValueError:
+        return False
+    return True
+
+
 TARGETS = {
+    "segment-index": Target(
+        [SegmentIndex((1, 2, 3, 4), encode_records(PAYLOADS, 0)[1]).encode()], check_segment_index
+    ),
+    "compressed-payload": Target(
+        [
+            compression.compress_whole(SEGMENT),
+            compression.compress_delta(SEGMENT[1:], DeltaBase(1, bytes(32)), SEGMENT),
+        ],
+        check_compressed_payload,
+    ),
     "segment": Target([SEGMENT], check_segment),
     "segment-range": Target([SEGMENT], check_segment_range, 500),
     "manifest": Target(
-        [msgspec.msgpack.encode(create_state(COMMANDS[:1]).open_round.build_manifest())],
+        [msgspec.msgpack.encode(create_state(COMMANDS[:4]).open_round.build_manifest())],
         check_manifest,
     ),
     "command": Target(list(map(commands.encode_command, COMMANDS)), check_command),

@@ -81,6 +81,28 @@ def install_wrong_delta_base(is_active):
     SiteCall.send_reply = send_wrong_base
 
 
+def install_stale_reference(is_active):
+    """Take a changed upload for an unchanged one, so that its receipt refers to the old payload."""
+    put_upload = Ingest.put_upload
+
+    def put_previous_upload(self, call, query):
+        latest = self._follower.state.latest_uploads.get_upload(call.site_id)
+        if latest is None or latest.digest == query.content.digest or not is_active():
+            return put_upload(self, call, query)
+
+        def send_reply(call_id, reply):
+            if isinstance(reply, ReceiptReply):
+                reply.digest = query.content.digest
+            call.send_reply(reply)
+
+        inner_call = SiteCall(SimpleNamespace(send_reply=send_reply), 0, call.site_id)
+        inner_call.credential = call.credential
+        content = msgspec.structs.replace(query.content, digest=latest.digest)
+        return put_upload(self, inner_call, msgspec.structs.replace(query, content=content))
+
+    Ingest.put_upload = put_previous_upload
+
+
 def install_stale_read(is_active):
     """Treat the local view as current, as a node that trusts a stalled watch would."""
 
@@ -124,6 +146,7 @@ INSTALLERS = {
     "partial-round": install_partial_round,
     "ignored-means": install_ignored_means,
     "wrong-delta-base": install_wrong_delta_base,
+    "stale-reference": install_stale_reference,
     "stale-read": install_stale_read,
     "empty-disk-vote": install_empty_disk_vote,
 }

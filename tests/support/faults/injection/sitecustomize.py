@@ -55,6 +55,12 @@ def _wrap_sync(sync):
     return sync_with_faults
 
 
+def _read_at_offset(*arguments, read_at_offset=os.pread):
+    while trigger_fault("read_stall"):
+        time.sleep(_POLL_INTERVAL_SECONDS)
+    return read_at_offset(*arguments)
+
+
 def _get_disk_usage(path, get_real_usage=shutil.disk_usage):
     usage, free_bytes = get_real_usage(path), trigger_fault("free_disk_bytes")
     return usage if free_bytes is None else usage._replace(free=free_bytes)
@@ -65,6 +71,7 @@ def _get_time(get_real_time=time.time):
 
 
 os.fsync, os.fdatasync = _wrap_sync(os.fsync), _wrap_sync(os.fdatasync)
+os.pread = _read_at_offset
 shutil.disk_usage = _get_disk_usage
 time.time = _get_time
 threading.Thread(target=_poll_control_file, daemon=True).start()
