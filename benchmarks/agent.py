@@ -164,6 +164,65 @@ async def measure_flash(local, admin, arguments):
     print_times()
 
 
+# Runs the agent with its periodic writes `sys.argv[1]` times as frequent.
+ACCELERATED_AGENT = """
+import sys
+from protoblend.cli.main import main
+from protoblend.site.state import maintenance as m
+factor = float(sys.argv.pop(1))
+m.ROW_WRITE_INTERVAL_SECONDS /= factor
+m.CHECKPOINT_INTERVALS_SECONDS = [seconds / factor for seconds in m.CHECKPOINT_INTERVALS_SECONDS]
+main()
+"""
+
+
+async def measure_day(local, admin, arguments):
+    """Flash writes of the 144 rounds after a start, accelerated, with a row every second."""
+    # Name: feature count, labelled rows in each round, and whether a file is imported every hour.
+    cases = {"no new labels": (256, 0, False), "3 labels a round": (256, 3, False)}
+    cases |= {"door counter": (256, 0, True), "60 labels a round": (256, 60, False)}
+    cases |= {"512 features, 3 labels a round": (512, 3, False)}
+    round_seconds = arguments.day_seconds / 144
+    await admin.update_settings(round_interval_seconds=round_seconds)
+    await admin.close_round()
+
+    async def run_day(name, feature_count, labelled_count, has_door_counter):
+        command = await build_command(local, admin)
+        directory = command[command.index("--state") + 1]
+        label_command = [*command[:4], "label", "-", "--state", directory]
+        command[1:3] = ["-c", ACCELERATED_AGENT, str(600 / round_seconds)]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
+        agent = await asyncio.create_subprocess_exec(*command, **pipes)
+        agent.stdin.write(f"time,{format_header(feature_count)}".encode())
+        await agent.stdout.readline()
+
+        async def send_rows(start_time, labels, labelled_count):
+            text = format_lines(labels, np.arange(len(labels)) < labelled_count, feature_count)
+            lines = enumerate(text.splitlines(True), start_time)
+            agent.stdin.write("".join(f"{seconds},{line}" for seconds, line in lines).encode())
+            for label in labels[labelled_count:]:
+                require_equal(int((await agent.stdout.readline()).split(b",")[2]), label, "a count")
+
+        await send_rows(0, _random.integers(21, size=WINDOW_ROW_COUNT + 1), WINDOW_ROW_COUNT)
+        start_bytes, door_text = read_process_value(agent.pid, "io", "write_bytes"), "time,label\n"
+        start_round, start_time = (await admin.get_current_round()).round, time.monotonic()
+        for index in range(144):
+            labels, seconds = _random.integers(21, size=2), 3600 + 600 * index
+            await send_rows(seconds, labels.repeat(300), labelled_count)
+            door_text += f"{seconds},{labels[0]}\n{seconds + 300},{labels[1]}\n"
+            if has_door_counter and index % 6 == 5:
+                options = {"input": door_text.encode(), "capture_output": True, "check": True}
+                await asyncio.to_thread(subprocess.run, label_command, **options)
+            await asyncio.sleep(start_time + (index + 1) * round_seconds - time.monotonic())
+        size_mb = (read_process_value(agent.pid, "io", "write_bytes") - start_bytes) / 1e6
+        peak_mb = read_process_value(agent.pid, "status", "VmHWM") * 1024 / 1e6
+        round_count = (await admin.get_current_round()).round - start_round
+        print(f"{name}: {size_mb:.1f} MB written in {round_count} rounds, peak {peak_mb:.0f} MB")
+        await agent.communicate(b"\n")
+
+    await asyncio.gather(*(run_day(name, *case) for name, case in cases.items()))
+
+
 async def measure_memory(local, admin, arguments):
     """A site with a full window, peers and new labels in every round, and after a restart."""
     for feature_count in arguments.feature_counts:
@@ -242,18 +301,13 @@ async def measure_traffic(local, admin, arguments):
             manifest = await admin.get_manifest(current.round)
             if index == 0:
                 totals.clear()
-                start_bytes = {
-                    n: read_process_value(agents[n][0].pid, "io", "write_bytes") for n in cases
-                }
             else:
                 require_equal(len(set(manifest.site_ids)), len(agents), "the sites in the round")
         for name in cases:
-            pid, scale = agents[name][0].pid, 144 / arguments.rounds / 1e6
-            written_bytes = read_process_value(pid, "io", "write_bytes") - start_bytes[name]
+            scale = 144 / arguments.rounds / 1e6
             result = {
                 "sent_mb_a_day": round(totals[name, "sent"] * scale, 2),
                 "received_mb_a_day": round(totals[name, "received"] * scale, 2),
-                "flash_mb_a_day": round(written_bytes * scale),
             }
             print(name, json.dumps(result), flush=True)
 
@@ -262,6 +316,7 @@ SECTIONS = {
     "speed": measure_speed,
     "sdk": measure_sdk,
     "flash": measure_flash,
+    "day": measure_day,
     "memory": measure_memory,
     "traffic": measure_traffic,
 }
@@ -283,6 +338,7 @@ def main():
     parser.add_argument("--feature-counts", type=int, nargs="+", default=[256, 512])
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--round-seconds", type=float, default=20)
+    parser.add_argument("--day-seconds", type=float, default=432)
     arguments = parser.parse_args()
     arguments.pythons = [sys.executable, *filter(None, [arguments.baseline])]
     with tempfile.TemporaryDirectory() as directory:

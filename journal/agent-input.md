@@ -46,3 +46,21 @@ CPU seconds to read the rows into batches, single runs on a busy machine:
 | Also adjacent features as one JSON array, through msgspec | 1.24 | 0.55 |
 
 Any row that the JSON decoder refuses takes the general path. A fuzz target checks that both agree.
+
+## One reader, and four more silent misreads
+
+The agent, `evaluate`, site lists and label files now split records in `runtime/csv_records.py`. Site
+lists had their own parser, which accepted rows of any length, so an unquoted comma moved a tag.
+
+| Fault | Chosen | Rejected |
+|---|---|---|
+| A rolling feature that starts empty was taken for text | Empty cells decide nothing. The reader looks ahead for three consecutive numbers, and the rows before them are a warm-up, not errors | Adding the column when it fills: the saved samples lack it, and a `5` in a remark would discard them |
+| `#4 bus` was a comment | If the first column holds names, a line with a number in another cell is a row | No comments at all: NumPy writes them |
+| One wrong time became the held-out day | Up to 1% of the times may be reported and skipped, if 6 hours from all others or from both neighbours in a sorted site. A label file is refused, and the agent warns | A fixed range of years, which misses a wrong day |
+| A wrong first time made all compact dates milliseconds | A number is a date unless it continues the previous number. This replaces the rule under "Times" | |
+
+A quoted cell may span lines, but on a sensor's pipe never a line that is a complete row. Otherwise
+one garbled quote would swallow the next rows, and delay their counts.
+
+A wrong guess: numbers at the very end of a file were first enough to make a feature. A battery level
+in every tenth row then invalidated nine rows of ten, whenever the file ended on one.

@@ -1,14 +1,18 @@
 """The package `protoblend-site`, built and installed outside the checkout."""
 
 import csv
+import json
 import os
+import signal
 import subprocess
 import sys
 import tomllib
 
+import numpy as np
 import pytest
 
 from tests.compatibility import released_files
+from tests.support.agent_rows import draw_features, format_rows
 from tests.support.cluster import run_cli, run_cli_json
 from tests.support.released import ROOT
 
@@ -78,3 +82,31 @@ def test_agent_uploads_and_counts(program_directory, embedded_cluster, tmp_path)
     assert [int(row["count"]) for row in csv.DictReader(output.splitlines())] == counts
     run_cli("rounds", "close", "--cluster", cluster.directory)
     assert run_cli_json("rounds", "verify", "--cluster", cluster.directory)["site_count"] == 1
+
+
+def test_door_counter_file_corrects_a_running_agent(program_directory, embedded_cluster, tmp_path):
+    cluster, program = embedded_cluster.cluster, program_directory / "protoblend"
+    token = run_cli_json("sites", "enroll", "--cluster", cluster.directory, "shop")["shop"]
+    command = [program, "site", "run", "--site-id", "shop", "--url", cluster.urls[0]]
+    command += ["--ca", cluster.ca_path, "--state", tmp_path, "--format", "jsonl"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    counts, start_time = np.repeat(np.arange(6), 10), 1_800_000_000
+
+    def count_rows(agent, hour):
+        times = start_time + 3600 * hour + 30 * np.arange(len(counts))
+        print(format_rows(draw_features(counts, hour), time=times), file=agent.stdin, flush=True)
+        return np.array([json.loads(agent.stdout.readline())["count"] for _ in counts])
+
+    def import_labels(hour):
+        lines = "".join(f"{start_time + 3600 * hour + 300 * n},{n}\n" for n in range(6))
+        options = {"input": "time,label\n" + lines}
+        return run_program(program, "site", "label", "-", "--state", tmp_path, **options)
+
+    with subprocess.Popen(command, env=os.environ | {"PROTOBLEND_TOKEN": token}, **pipes) as agent:
+        agent.stdin.write(format_rows(draw_features([0] * 6, 9), [0] * 6, time=[start_time] * 6))
+        assert np.abs(count_rows(agent, 0) - counts).mean() > 1
+        assert import_labels(0) == "6 of 6 labels matched 60 recorded rows. 60 samples changed.\n"
+        assert count_rows(agent, 1).tolist() == counts.tolist()
+        agent.terminate()
+        assert agent.wait() == -signal.SIGTERM
+    assert import_labels(1).endswith("60 samples changed.\n")

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 import typer.main
 
-from protoblend.cli.main import app
+from protoblend.cli.main import create_app
 
 ROOT = Path(__file__).parents[2]
 PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")])
@@ -34,7 +34,7 @@ def test_relative_links_resolve(page):
 def test_commands_and_options_exist(page):
     text = page.read_text().replace("\\\n", " ")
     for line in re.findall(r"(?:^|`|\$ |\$\(|\| )protoblend ([^`|#\n]+)", text, re.MULTILINE):
-        command, words = typer.main.get_command(app), line.split()
+        command, words = typer.main.get_command(create_app()), line.split()
         if words[0] not in command.commands:
             assert "--" not in line, f"unknown command in {line!r}"
             continue

@@ -9,21 +9,26 @@ from typing import Annotated
 import typer
 
 from protoblend import __version__
-from protoblend.cli import site_run
+from protoblend.cli import site_run, site_state
 from protoblend.cli.options import create_group
 from protoblend.cli.output import print_notice
 from protoblend.errors import ExpectedError
 
-app = create_group("Similar WiFi sensing sites improve each other's occupancy counters.")
-# A site has a memory budget, so it does not load the other commands.
-if sys.argv[1:2] != ["site"] and importlib.util.find_spec("protoblend.cli.cluster_commands"):
-    from protoblend.cli.cluster_commands import add_cluster_commands
 
-    add_cluster_commands(app)
-site_app = create_group("Run a site.")
-site_app.command("run")(site_run.run_site)
-site_app.command("reset")(site_run.reset_site)
-app.add_typer(site_app, name="site")
+def create_app(*, has_cluster_commands: bool = True) -> typer.Typer:
+    app = create_group("Similar WiFi sensing sites improve each other's occupancy counters.")
+    app.callback()(_parse_global_options)
+    # The package `protoblend-site` lacks them.
+    if has_cluster_commands and importlib.util.find_spec("protoblend.cli.cluster_commands"):
+        from protoblend.cli.cluster_commands import add_cluster_commands
+
+        add_cluster_commands(app)
+    site_app = create_group("Run a site.")
+    site_app.command("run")(site_run.run_site)
+    site_app.command("label")(site_state.label_rows)
+    site_app.command("reset")(site_state.reset_site)
+    app.add_typer(site_app, name="site")
+    return app
 
 
 def _print_version(is_requested: bool) -> None:
@@ -32,8 +37,7 @@ def _print_version(is_requested: bool) -> None:
         raise typer.Exit
 
 
-@app.callback()
-def parse_global_options(
+def _parse_global_options(
     version: Annotated[
         bool,
         typer.Option("--version", callback=_print_version, is_eager=True, help="Show the version."),
@@ -50,7 +54,8 @@ def main() -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
-        app(prog_name="protoblend")
+        # A site has a memory budget, so it does not load the other commands.
+        create_app(has_cluster_commands=sys.argv[1:2] != ["site"])(prog_name="protoblend")
     except OSError as error:
         path = f"{os.fsdecode(error.filename)}: " if isinstance(error.filename, str) else ""
         print_notice(f"Error: {path}{error.strerror or error}")

@@ -1,8 +1,8 @@
-"""`protoblend site run` and `protoblend site reset`."""
+"""`protoblend site run`."""
 
 import os
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
@@ -14,14 +14,11 @@ from protoblend.cli.column_options import (
     TimeFormatOption,
     parse_column_options,
 )
-from protoblend.cli.output import format_count, print_line
+from protoblend.cli.output import format_count
+from protoblend.cli.site_state import StateOption
 from protoblend.errors import ExpectedError
 
 TOKEN_VARIABLE = "PROTOBLEND_TOKEN"
-
-StateOption = Annotated[
-    Path, typer.Option("--state", help="The directory for the model, outbox and last blend.")
-]
 
 
 def run_site(
@@ -64,8 +61,15 @@ def run_site(
         int | None, typer.Option(min=1, help="The most people that the room holds.")
     ] = None,
     details: Annotated[
-        bool, typer.Option("--details", help="Also print each count's 80% interval.")
+        bool, typer.Option("--details", help="Also print each count's 80% interval and status.")
     ] = False,
+    output_format: Annotated[
+        Literal["csv", "jsonl"], typer.Option("--format", help="JSON Lines always has the details.")
+    ] = "csv",
+    period_seconds: Annotated[
+        int | None,
+        typer.Option("--every", metavar="SECONDS", min=1, help="Print one summary per period."),
+    ] = None,
     unlabelled_mean: Annotated[
         bool, typer.Option(help="Share one mean of many unlabelled rows, to find similar sites.")
     ] = True,
@@ -89,7 +93,9 @@ def run_site(
     import sys
 
     from protoblend.runtime.csv_records import open_csv
+    from protoblend.runtime.memory import share_allocator_arenas
     from protoblend.site.agent.features import match_features
+    from protoblend.site.agent.output import CountFormatter
     from protoblend.site.agent.processor import RowProcessor
     from protoblend.site.agent.rows import RowReader
     from protoblend.site.agent.runner import run_agent
@@ -101,9 +107,13 @@ def run_site(
         raise typer.BadParameter(f"pass it or set {TOKEN_VARIABLE}", param_hint="--token-file")
     if invalid_tags := [tag for tag in tags or [] if "=" not in tag]:
         raise typer.BadParameter(f"{invalid_tags[0]!r} is not KEY=VALUE", param_hint="--tag")
+    share_allocator_arenas()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     columns = parse_column_options(
         label_column, time_column, time_format, feature_columns, ignored_columns
+    )
+    formatter = CountFormatter(
+        site_id, output_format, has_details=details, period_seconds=period_seconds
     )
     # Never closed: the thread that reads it may be blocked in a read when the command ends.
     source = sys.stdin.fileno() if input_path == "-" else input_path
@@ -112,6 +122,8 @@ def run_site(
         encoder = load_encoder(encoder_path) if encoder_path else None
         with SiteStore(state_directory) as store:
             reader = RowReader(stream, columns, reads_ahead=False)
+            if period_seconds and reader.is_file and not reader.header.time_indices:
+                raise ValueError("--every needs a time column in a file; pass --time-column")
             with Site(
                 site_id,
                 functools.partial(token_file.read_text, "utf-8-sig")
@@ -130,41 +142,14 @@ def run_site(
                 processor = RowProcessor(
                     site,
                     reader,
-                    store.released_row_digests,
+                    store.legacy_row_digests,
                     drops_columns=not (feature_columns or store.has_own_encoder),
-                    has_details=details,
+                    reports_arrival_times=formatter.needs_times,
                 )
-                invalid_count = run_agent(site, reader, processor, sys.stdout, wait_for_blend=wait)
+                invalid_count = run_agent(
+                    site, reader, processor, formatter, sys.stdout, wait_for_blend=wait
+                )
     except ValueError as error:
         raise ExpectedError(str(error)) from None
     if invalid_count:
         raise ExpectedError(f"skipped {format_count(invalid_count, 'invalid row')}")
-
-
-def reset_site(
-    state_directory: StateOption,
-    keep_labels: Annotated[
-        bool,
-        typer.Option(
-            "--keep-labels", help="Forget only the site id and rounds, for a new id or cluster."
-        ),
-    ] = False,
-) -> None:
-    """Start a moved device afresh. Stop its agent first.
-
-    The site forgets its labels, blends and columns, and keeps its encoder. The previous state stays
-    in the directory, in a file named `state-*.log.replaced-N`.
-    """
-    from protoblend.site.state.store import SiteStore
-
-    if not state_directory.is_dir():
-        raise ExpectedError(f"state directory {state_directory} does not exist")
-    if (owner_id := state_directory.stat().st_uid) != os.geteuid():
-        raise ExpectedError(
-            f"run this as user {owner_id}, who owns {state_directory} and must read its new files"
-        )
-    with SiteStore(state_directory) as store:
-        store.reset(keeps_labels=keep_labels)
-        store.save()
-    kept = "labels and encoder" if keep_labels else "encoder"
-    print_line(f"Reset the site in {state_directory}. It keeps its {kept}.")

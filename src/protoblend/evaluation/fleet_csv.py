@@ -2,7 +2,6 @@
 
 import array
 import logging
-import unicodedata
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -11,7 +10,7 @@ from numpy.typing import NDArray
 
 from protoblend.evaluation.sources import SiteData, SiteInfo, validate_tags
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
-from protoblend.runtime.csv_records import open_csv, require_utf8
+from protoblend.runtime.csv_records import open_csv, parse_text
 from protoblend.runtime.text import CONTROL_CHARACTER
 from protoblend.site.agent.columns import COUNTER_ROW_COUNT, ColumnOptions, find_counter_columns
 from protoblend.site.agent.rows import InvalidRow, Row, RowReader
@@ -123,7 +122,7 @@ class CsvFleet:
             elif isinstance(row, InvalidRow):
                 error_count += 1
                 self._skip_row(row.message)
-            elif not (site_id := _normalize_text(row, "site", row.site or "")):
+            elif not (site_id := parse_text(f"row {row.number}: site", row.site or "")):
                 self._skip_row(f"row {row.number}: site is ''; expected a name")
             elif CONTROL_CHARACTER.search(site_id):
                 self._skip_row(f"row {row.number}: site {site_id!r:.40} has a control character")
@@ -164,7 +163,7 @@ class CsvFleet:
         if len(site.first_rows) < COUNTER_ROW_COUNT:
             site.first_rows.append(row.features)
         for name, text in row.tags:
-            value = _normalize_text(row, name, text)
+            value = parse_text(f"row {row.number}: {name}", text)
             if name not in site.tags:
                 site.tags[name] = value
                 validate_tags(site.tags)
@@ -178,12 +177,6 @@ class CsvFleet:
         self.invalid_row_count += 1
         if self.invalid_row_count <= _MAX_REPORTED_ROW_COUNT:
             self.invalid_row_messages.append(message)
-
-
-def _normalize_text(row: Row, column_name: str, text: str) -> str:
-    """Return one spelling for all Unicode forms, and for all kinds of space and line break."""
-    require_utf8(f"row {row.number}: {column_name}", text)
-    return unicodedata.normalize("NFC", " ".join(text.split()))
 
 
 def load_fleet_csv(

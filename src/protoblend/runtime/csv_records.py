@@ -5,6 +5,7 @@ It reads one line at a time, so that it works on a pipe and an invalid line affe
 
 import collections
 import csv
+import unicodedata
 from collections.abc import Iterable, Iterator, Sequence
 from os import PathLike
 from typing import NamedTuple, Self, TextIO
@@ -69,15 +70,14 @@ class RecordReader:
                 return cells
         return None
 
-    def find_header(self, names: Sequence[str]) -> list[str]:
+    def find_header(self, names: Sequence[str], advice: str = "add a header row") -> list[str]:
         """Skip to the first record that has a column of `names`, and return its cells."""
         for _, record in zip(range(_MAX_HEADER_RECORD), self, strict=False):
             if cells := self.match_header(record.text, names):
                 self.set_header(cells)
                 return cells
         raise self.create_header_error(
-            f"there is no {names[0]} column in the first {_MAX_HEADER_RECORD} rows; expected a "
-            "header row"
+            f"there is no {names[0]} column in the first {_MAX_HEADER_RECORD} rows; {advice}"
         )
 
     def create_header_error(self, message: str) -> ValueError:
@@ -138,13 +138,15 @@ class RecordReader:
 
 
 def open_csv(source: str | PathLike[str] | int) -> TextIO:
-    """Bytes that are not UTF-8 matter only in a cell that is used: see `require_utf8`."""
+    """Bytes that are not UTF-8 matter only in a cell that is used: see `parse_text`."""
     return open(source, encoding="utf-8-sig", errors="replace")
 
 
-def require_utf8(column_name: str, text: str) -> None:
+def parse_text(column_name: str, text: str) -> str:
+    """Return one spelling for all Unicode forms, and for all kinds of space and line break."""
     if "\N{REPLACEMENT CHARACTER}" in text:
         raise ValueError(f"{column_name} {text[:40]!r} is not UTF-8; {ENCODING_ADVICE}")
+    return unicodedata.normalize("NFC", " ".join(text.split()))
 
 
 def normalize_name(name: str) -> str:

@@ -2,20 +2,22 @@
 
 import functools
 import hashlib
+import re
 from pathlib import Path
 from typing import Protocol
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.identifiers import validate_identifier
-from protoblend.protocol.limits import MAX_DIMENSION
+from protoblend.protocol.limits import MAX_DIMENSION, MAX_IDENTIFIER_LENGTH
 from protoblend.site.archive import Arrays, read_archive, write_archive
+from protoblend.site.errors import raise_problems_as_value_errors
 
 # The default encoder of this many features has 64 MB of weights.
 MAX_FEATURE_COUNT = 16_384
 _FORMAT_NAME = "protoblend-encoder"
+_DIGEST_SUFFIX = re.compile(r"-[0-9a-f]{16}$")
 # Below this, decoding would amplify the rounding of float32 prototypes too much.
 _MIN_SINGULAR_VALUE_RATIO = 1e-4
 
@@ -39,8 +41,8 @@ class FeatureEncoder(Protocol):
 class Encoder:
     """Computes `features @ weights + bias`. Immutable, so any number of sites can share one.
 
-    `space` names the embedding space. The default is derived from the parameters, so two different
-    encoders never share a space by accident.
+    The attribute `space` is the argument `space`, or a default, followed by a digest of the
+    parameters. Two different encoders therefore never share a space.
 
     With `trains_locally`, each site starts from these parameters and trains its own copy. That is
     off by default, because it counts worse (journal/site-model-designs.md). Try it only where
@@ -70,13 +72,34 @@ class Encoder:
         if not (np.isfinite(self.weights).all() and np.isfinite(self.bias).all()):
             raise ValueError("weights and bias must be finite float32 values")
         self.weights.flags.writeable = self.bias.flags.writeable = False
-        digest = hashlib.sha256(self.weights.tobytes() + self.bias.tobytes()).hexdigest()
+        if space:
+            with raise_problems_as_value_errors():
+                validate_identifier("space", space)
+        # The user's name. The space of another encoder is not a name.
+        self.name = space if space and not _DIGEST_SUFFIX.search(space) else None
+        digest = hashlib.sha256(self.weights.tobytes() + self.bias.tobytes()).hexdigest()[:16]
         kind = "trained" if trains_locally else "affine"
-        self.space = space or f"{kind}-{shape[0]}x{shape[1]}-{digest[:16]}"
-        try:
-            validate_identifier("space", self.space)
-        except ProblemError as error:
-            raise ValueError(error.detail) from None
+        prefix = _DIGEST_SUFFIX.sub("", space or f"{kind}-{shape[0]}x{shape[1]}")
+        # Unlike `space`, this also identifies an encoder that was stored without a digest.
+        self.unique_space = f"{prefix[: MAX_IDENTIFIER_LENGTH - len(digest) - 1]}-{digest}"
+        self.space = self.unique_space
+
+    def replace(
+        self,
+        *,
+        weights: ArrayLike | None = None,
+        bias: ArrayLike | None = None,
+        space: str | None = None,
+    ) -> "Encoder":
+        """Return the same encoder after local training, or with its inputs in another order."""
+        encoder = Encoder(
+            self.weights if weights is None else weights,
+            self.bias if bias is None else bias,
+            self.name,
+            trains_locally=self.trains_locally,
+        )
+        encoder.space, encoder.unique_space = space or self.space, self.unique_space
+        return encoder
 
     def encode(self, features: ArrayLike) -> NDArray[np.float64]:
         """Return the `[row_count, dimension]` embeddings of `[row_count, feature_count]` rows."""
@@ -118,7 +141,9 @@ class Encoder:
 
     def to_arrays(self) -> Arrays:
         return {
-            "space": np.array(self.space),
+            # A reader of version 0.2 knows only this one, and uploads under it.
+            "space": np.array(self.name or self.space),
+            "spaces": np.array([self.space, self.unique_space]),
             "weights": self.weights,
             "bias": self.bias,
             "trains_locally": np.array(self.trains_locally),
@@ -127,7 +152,10 @@ class Encoder:
     @classmethod
     def from_arrays(cls, arrays: Arrays) -> "Encoder":
         space, trains_locally = str(arrays["space"]), bool(arrays["trains_locally"])
-        return cls(arrays["weights"], arrays["bias"], space, trains_locally=trains_locally)
+        encoder = cls(arrays["weights"], arrays["bias"], space, trains_locally=trains_locally)
+        spaces = arrays.get("spaces", [space, space if trains_locally else encoder.unique_space])
+        encoder.space, encoder.unique_space = map(str, spaces)
+        return encoder
 
     def save(self, path: str | Path) -> None:
         """Write the encoder file atomically."""
@@ -164,6 +192,17 @@ def create_encoder(
     # Unit rows keep distances equal when a feature fills several coordinates.
     weights /= np.sqrt(np.square(weights).sum(axis=1, keepdims=True))
     return Encoder(weights, trains_locally=trains_locally)
+
+
+def is_default_encoder(encoder: FeatureEncoder) -> bool:
+    return isinstance(encoder, Encoder) and encoder.unique_space == _get_default_space(
+        min(encoder.feature_count, MAX_FEATURE_COUNT)
+    )
+
+
+@functools.cache
+def _get_default_space(feature_count: int) -> str:
+    return create_encoder(feature_count).space
 
 
 def encode_mean(encoder: FeatureEncoder, rows: NDArray[np.float32]) -> NDArray[np.float64]:

@@ -4,15 +4,21 @@ import asyncio
 import contextlib
 import logging
 import random
-from collections.abc import Callable
+import time
+from collections.abc import Mapping
 
-from protoblend.protocol.blends import Blend
+import msgspec
+
+from protoblend.protocol.blends import Blend, request_compact_blend
 from protoblend.protocol.messages import Receipt
-from protoblend.protocol.uploads import Upload
+from protoblend.protocol.spaces import SpaceDefinition
+from protoblend.protocol.uploads import MODE_TAG, Upload, create_upload
 from protoblend.site.client.asynchronous import DEFAULT_TIMEOUT_SECONDS, AsyncSiteClient
 from protoblend.site.client.outcomes import RoundResult
 from protoblend.site.client.tokens import TokenSource, read_token
 from protoblend.site.errors import AuthenticationError, ClusterUnavailableError, SiteError
+from protoblend.site.state.saved_model import SavedModel
+from protoblend.site.upload_budget import defer_minor_changes
 
 # After a failure that needs an operator, such as a revoked token.
 ERROR_DELAY_SECONDS = 60.0
@@ -28,18 +34,27 @@ class RoundRunner:
     """`client` hands each blend to its storage, so no method here needs to apply one."""
 
     def __init__(
-        self, client: AsyncSiteClient, token: TokenSource, build_upload: Callable[[bool], Upload]
+        self,
+        client: AsyncSiteClient,
+        token: TokenSource,
+        state: SavedModel,
+        tags: Mapping[str, str],
     ) -> None:
-        """`build_upload` receives whether the upload is one of `run_rounds`."""
         self._client = client
         self._token = token
-        self._build_upload = build_upload
+        self._state = state
+        self._tags = tags
+        self._confirmed_keys: set[str] = set()
+        # Whether the cluster stores space definitions.
+        self._has_definitions = True
         self._may_have_missed_blend = True
 
     async def send_upload(self, timeout_seconds: float, *, is_periodic: bool = False) -> Receipt:
         self._may_have_missed_blend = True
+        deadline = time.monotonic() + timeout_seconds
+        await self._confirm_space(deadline)
         return await self._client.send_upload(
-            lambda: self._build_upload(is_periodic), timeout_seconds
+            lambda: self._build_upload(is_periodic), deadline - time.monotonic()
         )
 
     async def run_round(self, timeout_seconds: float) -> RoundResult:
@@ -60,6 +75,31 @@ class RoundRunner:
                     log_failure(error)
                     if not isinstance(error, ClusterUnavailableError):
                         await self._wait_for_new_token(token)
+
+    async def _confirm_space(self, deadline: float) -> None:
+        """Ask once in each run, so that a restored cluster learns the definitions again."""
+        while proposal := self._find_unconfirmed_definition():
+            value = await self._client.define_space(proposal, deadline - time.monotonic())
+            self._has_definitions = value is not None
+            if value is None:
+                return
+            await asyncio.to_thread(self._state.set_definition, proposal.key, value)
+            self._confirmed_keys.add(proposal.key)
+
+    def _find_unconfirmed_definition(self) -> SpaceDefinition | None:
+        definitions = self._state.list_definitions()
+        return next((item for item in definitions if item.key not in self._confirmed_keys), None)
+
+    def _build_upload(self, is_periodic: bool) -> Upload:
+        upload = self._state.build_upload(self._tags)
+        if self._has_definitions and self._find_unconfirmed_definition():
+            # The features have changed since `_confirm_space`.
+            return create_upload(upload.space, [], [], [], upload.tags)
+        if is_periodic:
+            upload = defer_minor_changes(upload, self._state.comparable_upload)
+        if self._client.schedule.has_foreign_upload:
+            upload = msgspec.structs.replace(upload, tags=upload.tags | {MODE_TAG: "duplicate"})
+        return request_compact_blend(upload, self._client.last_blend)
 
     async def _fetch_missed_blend(self, timeout_seconds: float) -> None:
         if self._may_have_missed_blend:

@@ -1,19 +1,17 @@
 """`Site`: combines the counting model, its durable state and the client."""
 
 import logging
+import time
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
 from os import PathLike
 from typing import Literal, Self
 
-import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from protoblend.protocol.blends import Blend, request_compact_blend
+from protoblend.protocol.blends import Blend
 from protoblend.protocol.messages import Receipt
-from protoblend.protocol.uploads import MODE_TAG, Upload
-from protoblend.runtime.memory import share_allocator_arenas
 from protoblend.site.client.asynchronous import DEFAULT_TIMEOUT_SECONDS, AsyncSiteClient
 from protoblend.site.client.blocking import BackgroundLoop
 from protoblend.site.client.outcomes import RoundResult
@@ -21,13 +19,19 @@ from protoblend.site.client.tls import CertificateAuthority
 from protoblend.site.client.tokens import TokenSource
 from protoblend.site.client.transport import Observer
 from protoblend.site.encoder import FeatureEncoder, convert_features
-from protoblend.site.errors import StateError, raise_problems_as_value_errors
+from protoblend.site.errors import raise_problems_as_value_errors
+from protoblend.site.labels import (
+    DEFAULT_MAX_HOLD_SECONDS,
+    LabelResult,
+    convert_times,
+    create_periods,
+)
 from protoblend.site.model import CountEstimates, SiteModel
 from protoblend.site.onnx_encoder import OnnxEncoder, load_encoder
 from protoblend.site.rounds import RoundRunner
+from protoblend.site.state.maintenance import run_maintenance
 from protoblend.site.state.saved_model import SavedModel
 from protoblend.site.state.store import SiteStore
-from protoblend.site.upload_budget import defer_minor_changes
 
 _SENSOR_WARNING = "the sensor is stuck or dead, so its rows get no count"
 _MOVED_WARNING = (
@@ -38,6 +42,10 @@ _MOVED_WARNING = (
 _logger = logging.getLogger("protoblend.site")
 
 
+class StatusEstimates(CountEstimates):
+    status: NDArray[np.str_]
+
+
 class Site:
     """Counts people, learns from labelled samples and takes part in rounds. Thread-safe.
 
@@ -45,7 +53,11 @@ class Site:
     model, the outbox and the last blend; one `Site` at a time may use it. In `mode` "shadow" the
     site receives blends and reports their gain, but counts without them. No count exceeds
     `capacity`. Without `shares_unlabelled_mean`, only labelled rows affect an upload. Counting
-    needs neither the network nor a writable disk. See `AsyncSiteClient` for the other parameters.
+    needs neither the network nor a writable disk. With `feature_names`, the site shares only with
+    sites that have these features, in any order. See `AsyncSiteClient` for the other parameters.
+
+    The methods that adapt to rows also record them for `add_labels`. Their `times` are Unix
+    seconds, by default the present; a row whose time is NaN is not recorded.
     """
 
     def __init__(
@@ -61,15 +73,21 @@ class Site:
         mode: Literal["sharing", "shadow"] = "sharing",
         capacity: int | None = None,
         shares_unlabelled_mean: bool = True,
+        feature_names: Sequence[str] | None = None,
         observer: Observer | None = None,
         proxy: str | None = None,
     ) -> None:
         if mode not in ("sharing", "shadow"):
             raise ValueError(f"mode is {mode!r}; expected 'sharing' or 'shadow'")
         encoder = load_encoder(encoder) if isinstance(encoder, str | PathLike) else encoder
-        self._tags = dict(tags or {})
+        if (
+            feature_names
+            and not len({*feature_names}) == len(feature_names) == encoder.feature_count
+        ):
+            raise ValueError(f"feature_names must be {encoder.feature_count} distinct names")
+        tags = dict(tags or {})
         with raise_problems_as_value_errors():
-            SiteModel(encoder, capacity=capacity).build_upload(self._tags)
+            SiteModel(encoder, capacity=capacity).build_upload(tags)
         self._store = (
             state_directory
             if isinstance(state_directory, SiteStore)
@@ -78,10 +96,13 @@ class Site:
         self.state_directory = self._store.directory
         try:
             self._store.set_site_id(site_id)
-            model = _prepare_model(self._store, encoder)
-            model.mode, model.capacity = mode, capacity
-            model.shares_unlabelled_mean = shares_unlabelled_mean
+            if feature_names:
+                self._store.set_feature_names(list(feature_names))
+            self._store.set_encoder(encoder)
             self._state = SavedModel(self._store)
+            with self._state.lock_model() as model:
+                model.mode, model.capacity = mode, capacity
+                model.shares_unlabelled_mean = shares_unlabelled_mean
             self._client = AsyncSiteClient(
                 site_id, token, urls, ca=ca, state_path=self._state, observer=observer, proxy=proxy
             )
@@ -91,16 +112,22 @@ class Site:
         except BaseException:
             self._store.close()
             raise
-        self._rounds = RoundRunner(self._client, token, self._build_upload)
+        self._rounds = RoundRunner(self._client, token, self._state, tags)
         self._background_rounds: Future[None] | None = None
         self._active_warnings: set[str] = set()
-        share_allocator_arenas()
         self._loop = BackgroundLoop()
+        self._loop.submit(run_maintenance(self._state, self._store))
 
     @property
     def encoder(self) -> FeatureEncoder:
+        with self._state.lock_model():
+            return self._store.encoder
+
+    @property
+    def space(self) -> str:
+        """The space of the site's uploads. The cluster may assign another before the first one."""
         with self._state.lock_model() as model:
-            return model.encoder
+            return model.encoder.space
 
     @property
     def can_predict(self) -> bool:
@@ -132,26 +159,46 @@ class Site:
         use, and the next save that succeeds includes them.
         """
         with self._state.lock_model() as model:
-            if len(indices := np.flatnonzero(_find_invalid_rows(model, features))):
+            if len(indices := np.flatnonzero(_find_invalid_rows(self._store.encoder, features))):
                 raise ValueError(f"the encoder's output for features[{indices[0]}] is not finite")
             new_sample_count = model.add_samples(features, labels, times)
         if save:
             self.save()
         return new_sample_count
 
-    def add_unlabelled_rows(self, features: ArrayLike) -> None:
+    def add_labels(
+        self,
+        times: ArrayLike,
+        labels: ArrayLike,
+        end_times: ArrayLike | None = None,
+        *,
+        max_hold_seconds: float = DEFAULT_MAX_HOLD_SECONDS,
+        source: str | None = None,
+        replace: bool = False,
+    ) -> LabelResult:
+        """Learn from the true counts of periods in the last 7 days, and save.
+
+        Without `end_times`, a label holds until the next, for at most `max_hold_seconds`. A label
+        of None only ends the previous one. Repeating a call changes nothing, and another label for
+        a row corrects it. A call with a `source` also removes that source's earlier labels within
+        its span, or all of them with `replace`.
+        """
+        periods = create_periods(times, labels, end_times, max_hold_seconds, source, replace)
+        return self._state.add_labels(periods)
+
+    def add_unlabelled_rows(self, features: ArrayLike, times: ArrayLike | None = None) -> None:
         """Adapt to unlabelled rows without counting them, as a site must before its first blend."""
         with self._state.lock_model() as model:
-            self._add_unlabelled_rows(model, features)
+            self._add_unlabelled_rows(model, features, times)
 
-    def predict(self, features: ArrayLike) -> NDArray[np.int64]:
+    def predict(self, features: ArrayLike, times: ArrayLike | None = None) -> NDArray[np.int64]:
         """Return the count for each row of `features`. Raises `ValueError` unless `can_predict`.
 
-        The counter also adapts to these rows, which stay at the site and never become labels. If
-        some come from a stuck or dead sensor, the result is a masked array without their counts.
+        The counter also adapts to these rows, which stay at the site. If some come from a stuck or
+        dead sensor, the result is a masked array without their counts.
         """
         with self._state.lock_model() as model:
-            is_faulty = self._add_unlabelled_rows(model, features)
+            is_faulty = self._add_unlabelled_rows(model, features, times)
             _require_counter(model)
             return _mask_counts(model.predict(features), is_faulty)
 
@@ -159,28 +206,36 @@ class Site:
         """Return the inclusive bounds of each row's 80% interval. The counter does not adapt."""
         with self._state.lock_model() as model:
             _require_counter(model)
-            is_faulty = model.find_sensor_faults(features) | _find_invalid_rows(model, features)
-            low, high = model.predict_interval(features)
-        return _mask_counts(low, is_faulty), _mask_counts(high, is_faulty)
+            estimates = model.estimate_counts(features)
+            is_faulty = model.find_sensor_faults(features) | _find_invalid_rows(
+                self._store.encoder, features
+            )
+        return _mask_counts(estimates.low, is_faulty), _mask_counts(estimates.high, is_faulty)
 
-    def predict_in_order(self, features: ArrayLike) -> NDArray[np.int64]:
-        """Return what `predict` gives for one row at a time: no count depends on a later row."""
-        return self.estimate_counts(features).counts
+    def predict_in_order(
+        self, features: ArrayLike, times: ArrayLike | None = None
+    ) -> NDArray[np.int64]:
+        """Return the counts of `estimate_counts`."""
+        return self.estimate_counts(features, times).counts
 
-    def estimate_counts(self, features: ArrayLike) -> CountEstimates:
-        """Return the counts of `predict_in_order`, with their 80% intervals."""
+    def estimate_counts(
+        self, features: ArrayLike, times: ArrayLike | None = None
+    ) -> StatusEstimates:
+        """Count the sensor's next rows. No count, interval or status depends on a later row."""
         with self._state.lock_model() as model:
             _require_counter(model)
-            rows = convert_features(features, model.encoder.feature_count)
+            rows, seconds = _convert_rows(model, features, times)
             estimates, is_faulty = np.empty((3, len(rows)), np.int64), np.empty(len(rows), bool)
-            start = 0
+            status, start = np.empty(len(rows), "U5"), 0
             while start < len(rows):
                 # The row that causes an adaptation goes alone, after the rows before it.
                 batch = slice(start, start + max(model.count_rows_until_adaptation() - 1, 1))
-                is_faulty[batch] = self._add_unlabelled_rows(model, rows[batch])
+                is_faulty[batch] = self._add_unlabelled_rows(model, rows[batch], seconds[batch])
                 estimates[:, batch] = model.estimate_counts(rows[batch])
-                start = batch.stop
-        return CountEstimates(*(_mask_counts(values, is_faulty) for values in estimates))
+                status[batch], start = "moved" if model.is_moved else "ok", batch.stop
+        result = StatusEstimates(*(_mask_counts(values, is_faulty) for values in estimates))
+        result.status = np.where(is_faulty, "stuck", status)
+        return result
 
     def select_features(self, indices: Sequence[int]) -> None:
         """Keep only these columns of every sample, and switch to their default encoder."""
@@ -188,8 +243,13 @@ class Site:
             store.select_features(indices)
 
     def save(self) -> None:
-        """Write all changes to the state directory. Raises `StateError`."""
+        """Write the new samples to the state directory. Raises `StateError`."""
         self._state.save()
+
+    def save_checkpoint(self) -> None:
+        """Also write the recent rows, as `close` does. A failure is logged."""
+        if not self._store.is_closed:
+            self._state.save_checkpoint()
 
     def fetch_blend(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> Blend | None:
         """Learn from the site's newest blend, without waiting for a close."""
@@ -216,6 +276,7 @@ class Site:
 
     def close(self) -> None:
         self._loop.close(self._client)
+        self.save_checkpoint()
         self._store.close()
 
     def __enter__(self) -> Self:
@@ -224,16 +285,29 @@ class Site:
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def _add_unlabelled_rows(self, model: SiteModel, features: ArrayLike) -> NDArray[np.bool_]:
+    def _add_unlabelled_rows(
+        self, model: SiteModel, features: ArrayLike, times: ArrayLike | None
+    ) -> NDArray[np.bool_]:
         """Returns which rows must get no count."""
-        rows = convert_features(features, model.encoder.feature_count)
-        is_faulty = _find_invalid_rows(model, rows)
+        rows, seconds = _convert_rows(model, features, times)
+        is_faulty = _find_invalid_rows(self._store.encoder, rows)
         valid_rows = rows[~is_faulty]
         is_faulty[~is_faulty] = model.find_sensor_faults(valid_rows)
         model.add_unlabelled_rows(valid_rows)
+        self._record_rows(model, rows, seconds, is_faulty)
+        return is_faulty
+
+    def _record_rows(
+        self,
+        model: SiteModel,
+        rows: NDArray[np.float32],
+        times: NDArray[np.float64],
+        is_faulty: NDArray[np.bool_],
+    ) -> None:
+        assert self._store.row_history
+        self._store.row_history.add_rows(rows, np.where(is_faulty, np.nan, times))
         self._set_warning(_SENSOR_WARNING, bool(is_faulty.any()))
         self._set_warning(_MOVED_WARNING, model.is_moved)
-        return is_faulty
 
     def _set_warning(self, message: str, is_active: bool) -> None:
         """Log `message` once each time that its condition begins."""
@@ -243,27 +317,13 @@ class Site:
             self._active_warnings.add(message)
             _logger.warning(message)
 
-    def _build_upload(self, is_periodic: bool) -> Upload:
-        upload = self._state.build_upload(self._tags)
-        if is_periodic:
-            upload = defer_minor_changes(upload, self._store.upload)
-        if self._client.schedule.has_foreign_upload:
-            upload = msgspec.structs.replace(upload, tags=upload.tags | {MODE_TAG: "duplicate"})
-        return request_compact_blend(upload, self.last_blend)
 
-
-def _prepare_model(store: SiteStore, encoder: FeatureEncoder) -> SiteModel:
-    model = store.model
-    if model is None:
-        store.replace_model(model := SiteModel(encoder))
-    elif model.encoder.feature_count != encoder.feature_count and not model.can_predict:
-        store.replace_model(model := model.create_successor(encoder))
-    elif model.encoder.space != encoder.space:
-        try:
-            model.set_encoder(encoder)
-        except ValueError as error:
-            raise StateError(f"cannot use the model in {store.directory}: {error}") from error
-    return model
+def _convert_rows(
+    model: SiteModel, features: ArrayLike, times: ArrayLike | None
+) -> tuple[NDArray[np.float32], NDArray[np.float64]]:
+    rows = convert_features(features, model.encoder.feature_count)
+    times = np.full(len(rows), time.time()) if times is None else times
+    return rows, convert_times("times", times, len(rows))
 
 
 def _require_counter(model: SiteModel) -> None:
@@ -271,9 +331,9 @@ def _require_counter(model: SiteModel) -> None:
         raise ValueError("the site has neither a labelled sample nor a blend to count with")
 
 
-def _find_invalid_rows(model: SiteModel, features: ArrayLike) -> NDArray[np.bool_]:
-    if isinstance(model.encoder, OnnxEncoder):
-        return model.encoder.find_invalid_rows(features)
+def _find_invalid_rows(encoder: FeatureEncoder, features: ArrayLike) -> NDArray[np.bool_]:
+    if isinstance(encoder, OnnxEncoder):
+        return encoder.find_invalid_rows(features)
     return np.zeros(np.shape(features)[:1], bool)
 
 

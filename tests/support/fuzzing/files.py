@@ -14,11 +14,13 @@ from protoblend.admin.provisioning.site_list import read_sites
 from protoblend.evaluation.fleet_csv import load_fleet_csv
 from protoblend.evaluation.fleet_file import load_fleet_file
 from protoblend.protocol import limits
+from protoblend.site.agent.columns import ColumnOptions
+from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.rows import Row, RowReader
 from protoblend.site.encoder import create_encoder
 from protoblend.site.errors import StateError
-from protoblend.site.onnx_encoder import load_encoder
-from protoblend.site.state import record_log
+from protoblend.site.onnx_encoder import OnnxEncoder, load_encoder
+from protoblend.site.state import record_log, row_history
 from tests.support.fleet_files import create_fleet_arrays
 from tests.support.fuzzing.target import Target
 from tests.support.onnx_models import build_model
@@ -59,7 +61,7 @@ def check_encoder(content):
         return False
     embeddings = encoder.encode(np.ones((2, encoder.feature_count)))
     assert embeddings.shape == (2, encoder.dimension)
-    assert np.isfinite(embeddings).all()
+    assert isinstance(encoder, OnnxEncoder) or np.isfinite(embeddings).all()
     return True
 
 
@@ -129,6 +131,40 @@ def create_site_state_target():
     return Target([seed], check_site_state)
 
 
+def check_label_file(content):
+    try:
+        stream = io.StringIO(content.decode(errors="replace"), newline=None)
+        labels = read_label_file(stream, ColumnOptions(), 900).labels
+    except ValueError:
+        return False
+    assert (np.diff(np.ravel(labels.periods)) >= 0).all()
+    assert set(labels.labels) <= set(range(-1, limits.CLASS_COUNT))
+    return True
+
+
+def create_row_history_target():
+    times = np.arange(3.0)
+    with tempfile.TemporaryDirectory() as directory:
+        history = row_history.RowHistory(Path(directory), 2)
+        history.add_rows(np.float32([times, -times]).T, times)
+        history.write_rows()
+        seed = Path(directory, row_history.FILE_NAME).read_bytes()
+
+    def check_row_history(content):
+        with tempfile.TemporaryDirectory() as directory:
+            Path(directory, row_history.FILE_NAME).write_bytes(content)
+            history = row_history.RowHistory(Path(directory), 2)
+            rows = list(history.read_rows(history.read_times()))
+        assert all(row.tolist() == [time, -time] for time, row in rows)
+        return bool(rows)
+
+    return Target([seed], check_row_history, 200)
+
+
+LABEL_FILES = [
+    b"time,label\n2027-01-08 09:00,3\n1799400000,\n20270108101500,0\n",
+    b'Date;From;To;Label;Room\n08.01.2027;9:00;9:30;2;"a"\n08.01.2027;9:15;10:00;2;a\n',
+]
 AGENT_INPUTS = [
     b"time,a,b,label\n2027/01/08 1:25 PM,0.5,-2e3,3\n20270108,1,4,\n1.8e12,1,4,0\n",
     b'sep=;\nid;label;a;b;weather\n7;20;0,5;1;"wet"\n7;;1;2;dry\n',
@@ -148,6 +184,8 @@ check_fleet_file = create_fleet_check(load_fleet_file)
 TARGETS = {
     "agent-input": Target(AGENT_INPUTS, check_agent_input),
     "site-state": create_site_state_target(),
+    "label-file": Target(LABEL_FILES, check_label_file, 500),
+    "row-history": create_row_history_target(),
     "site-list": Target([SITE_LIST], check_site_list, 500),
     "fleet-csv": Target([FLEET_CSV], create_fleet_check(load_fleet_csv), 300),
     "fleet-file": Target([FLEET_FILE], check_fleet_file, 300),

@@ -4,8 +4,8 @@ import contextlib
 import numpy as np
 import pytest
 
-from protoblend import AsyncSiteClient, create_upload
-from protoblend.cli.main import app
+from protoblend import AsyncSiteClient, Site, create_encoder, create_upload
+from protoblend.cli.main import create_app
 from protoblend.errors import ExpectedError
 from tests.support.mock_cluster import SITE_ID, TOKEN, MockCluster, write_server_certificates
 
@@ -34,11 +34,27 @@ def call_agent(cluster, tmp_path, capsys):
             expected_error = pytest.raises(ExpectedError, match=expected_error)
         capsys.readouterr()
         with expected_error or contextlib.nullcontext():
-            await asyncio.to_thread(app, list(map(str, arguments)), standalone_mode=False)
+            await asyncio.to_thread(
+                create_app(has_cluster_commands=False),
+                list(map(str, arguments)),
+                standalone_mode=False,
+            )
         return capsys.readouterr().out
 
     (tmp_path / "token").write_text(TOKEN)
     return call
+
+
+@pytest.fixture
+def create_site(cluster, tmp_path):
+    with contextlib.ExitStack() as stack:
+
+        def create(**overrides):
+            options = {"encoder": create_encoder(8), "state_directory": tmp_path} | overrides
+            site = Site(SITE_ID, TOKEN, cluster.urls, ca=cluster.ca_path, **options)
+            return stack.enter_context(site)
+
+        yield create
 
 
 @pytest.fixture

@@ -34,7 +34,8 @@ def test_encoder_file_round_trip(tmp_path):
     encoder = Encoder([[1, 2], [3, 4], [5, 6]], [1, -1], "v2", trains_locally=True)
     encoder.save(tmp_path / "encoder")
     loaded = Encoder.load(tmp_path / "encoder")
-    assert (loaded.space, loaded.trains_locally) == ("v2", True)
+    assert (loaded.space, loaded.trains_locally) == (encoder.space, True)
+    assert loaded.space.startswith("v2-")
     assert loaded.encode([[1, 0, 1]]).tolist() == [[7, 7]]
 
 

@@ -1,5 +1,4 @@
 import asyncio
-import contextlib
 import errno
 import os
 import shutil
@@ -7,7 +6,7 @@ import shutil
 import numpy as np
 import pytest
 
-from protoblend import ClusterUnavailableError, Site, StateError, create_encoder
+from protoblend import ClusterUnavailableError, StateError, create_encoder
 from protoblend.protocol.blends import request_compact_blend
 from protoblend.protocol.deltas import DELTA_UPLOADS_HEADER
 from protoblend.protocol.errors import ErrorCode
@@ -17,8 +16,6 @@ from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import (
-    SITE_ID,
-    TOKEN,
     answer_with,
     build_problem_response,
     lose_upload_response,
@@ -41,18 +38,6 @@ def fail_sync(descriptor):
 
 def get_latest_upload(cluster):
     return cluster.uploads[max(cluster.uploads)]
-
-
-@pytest.fixture
-def create_site(cluster, tmp_path):
-    with contextlib.ExitStack() as stack:
-
-        def create(**overrides):
-            options = {"encoder": create_encoder(8), "state_directory": tmp_path} | overrides
-            site = Site(SITE_ID, TOKEN, cluster.urls, ca=cluster.ca_path, **options)
-            return stack.enter_context(site)
-
-        yield create
 
 
 async def test_site_counts_offline_and_after_a_restart(cluster, create_site):
@@ -216,6 +201,23 @@ async def test_labelled_row_appends_a_few_kilobytes(create_site, tmp_path):
     for path, content in contents.items():
         assert path.read_bytes().startswith(content)
         assert 1024 < path.stat().st_size - len(content) < 10_000
+
+
+async def test_round_writes_little_more_than_its_blend_and_a_crash_keeps_it(
+    cluster, create_site, tmp_path
+):
+    site = create_site(encoder=create_encoder(256))
+    site.add_samples(draw_features(LABELS, seed=0, feature_count=256), LABELS)
+    sizes = []
+    for seed in range(1, 4):
+        site.estimate_counts(draw_features(np.arange(200) // 20 % 3, seed, feature_count=256))
+        await asyncio.to_thread(site.send_upload)
+        cluster.close_round()
+        blend = await asyncio.to_thread(site.fetch_blend)
+        sizes.append((tmp_path / "state-a.log").stat().st_size)
+    assert 0 < sizes[-1] - sizes[-2] - len(blend.prototypes) < 8000
+    with SiteStore(shutil.copytree(tmp_path, tmp_path / "crashed")) as store:
+        assert store.blend == blend
 
 
 async def test_unchanged_prototypes_are_sent_as_a_delta(cluster, create_site):

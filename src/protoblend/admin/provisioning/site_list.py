@@ -1,7 +1,6 @@
 """Reads sites and their inventory tags from a CSV file as spreadsheets save it."""
 
 import io
-import unicodedata
 from pathlib import Path
 
 from protoblend.admin.errors import AdminError
@@ -9,7 +8,7 @@ from protoblend.protocol.admin import Cohort
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.limits import MAX_TAG_LENGTH
-from protoblend.runtime.csv_records import RecordReader, normalize_name, require_utf8
+from protoblend.runtime.csv_records import RecordReader, normalize_name, parse_text
 
 MAX_FILE_SIZE_BYTES = 256 << 20
 _SUMMARY_LABELS = {"total", "total:", "totals", "subtotal", "sum"}
@@ -66,10 +65,9 @@ def _validate_site_id(site_id: str) -> None:
 
 def _merge_tags(column_name: str, earlier_tag: str, tag: str) -> str:
     """Return the tag of a site that may have an earlier row. Raises `ValueError`."""
-    tag = unicodedata.normalize("NFC", tag)
+    tag = parse_text(column_name, tag)
     if len(tag) > MAX_TAG_LENGTH:
         raise ValueError(f"{column_name} has {len(tag)} characters; the limit is {MAX_TAG_LENGTH}")
-    require_utf8(column_name, tag)
     if earlier_tag and tag and earlier_tag != tag:
         raise ValueError(
             f"{column_name} is {tag!r}, but {earlier_tag!r} in this site's earlier row"

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
-from protoblend.runtime.csv_records import normalize_name
+from protoblend.runtime.csv_records import normalize_name, split_cells
 from protoblend.site.agent.cells import is_missing, is_number
 
 # Noise is strictly increasing over this many rows with a probability of 1 / 32!.
@@ -104,6 +104,17 @@ class Header:
         if missing := [key for key in keys if key not in self._indices]:
             raise ValueError(f"the header lacks the column {format_names(missing)}")
         return [self._indices[key] for key in keys]
+
+    def is_comment(self, text: str, delimiter: str, feature_indices: Sequence[int] = ()) -> bool:
+        """If the first column holds names, one such as `#4 bus` starts a row."""
+        if not text.startswith("#"):
+            return False
+        if 0 in (self.label_index, *self.time_indices):
+            return True
+        first_cell, *cells = split_cells(text, delimiter)
+        is_name = 0 in (self.site_index, *self.tag_indices.values())
+        is_value = 0 in feature_indices and is_number(first_cell[1:])
+        return is_value or (text[1:2] == " " and not is_name) or not any(map(is_number, cells))
 
 
 class ColumnTypes:

@@ -21,7 +21,7 @@ def match_features(
     """
     model = store.model if store.model and store.model.can_predict else None
     if encoder is None and store.model and store.has_own_encoder:
-        encoder = store.model.encoder
+        encoder = store.encoder
     # Waiting for the first row delays the first round, so do it only if the header does not fit.
     consumer = encoder or (model and model.encoder)
     if (

@@ -3,14 +3,23 @@
 import hashlib
 import itertools
 import logging
+import math
+import time
 from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.site.agent.columns import COUNTER_ROW_COUNT, find_counter_columns, format_names
+from protoblend.site.agent.output import Count
 from protoblend.site.agent.rows import Row, RowReader
+from protoblend.site.agent.times import format_time
 from protoblend.site.site import Site
+
+# The status of a row while the site has neither a label nor a blend.
+_NO_MODEL_STATUS = "no_model"
+# A larger step between the times of two rows is reported.
+_MAX_BACKWARD_STEP_SECONDS, _MAX_FORWARD_STEP_SECONDS = 3600, 7 * 86400
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -22,18 +31,18 @@ class RowProcessor:
         self,
         site: Site,
         reader: RowReader,
-        released_row_digests: bytes | None,
+        legacy_row_digests: bytes | None,
         *,
         drops_columns: bool,
-        has_details: bool,
+        reports_arrival_times: bool,
     ) -> None:
-        self.header = "row,time,count,low,high" if has_details else "row,time,count"
         self.has_unsaved_samples = False
         self.invalid_row_count = 0
         self._site = site
         self._reader = reader
-        self._released_row_digests = np.frombuffer(released_row_digests or b"", "S8")
-        self._value_count = 3 if has_details else 1
+        self._legacy_row_digests = np.frombuffer(legacy_row_digests or b"", "S8")
+        self._reports_arrival_times = reports_arrival_times and not reader.is_file
+        self._last_time: float | None = None
         self._feature_indices: slice | list[int] = slice(None)
         # None once counters are no longer looked for.
         self._first_rows: list[Row] | None = [] if drops_columns else None
@@ -47,17 +56,29 @@ class RowProcessor:
                 _logger.info("ignoring the column %s, without numbers", format_names(text_names))
                 self._site.select_features(list(map(names.index, self._reader.feature_names)))
 
-    def process_rows(self, rows: Sequence[Row]) -> list[str]:
-        """Learn from the labelled rows, without saving. Returns a line for each other row."""
+    def process_rows(self, rows: Sequence[Row]) -> list[Count]:
+        """Learn from the labelled rows, without saving. Returns a count for each other row."""
+        self._report_time_jump(rows)
         if self._first_rows is None:
             return self._process_runs(rows)
         head_count = COUNTER_ROW_COUNT - len(self._first_rows)
         self._first_rows += rows[:head_count]
-        lines = self._process_runs(rows[:head_count])
+        counts = self._process_runs(rows[:head_count])
         if len(self._first_rows) == COUNTER_ROW_COUNT:
             self._drop_counters(self._first_rows)
             self._first_rows = None
-        return lines + self._process_runs(rows[head_count:])
+        return counts + self._process_runs(rows[head_count:])
+
+    def _report_time_jump(self, rows: Sequence[Row]) -> None:
+        """Warn about the first jump only, because a shuffled file has many."""
+        times = np.array([self._last_time, *(row.time for row in rows)], np.float64)
+        steps, self._last_time = np.diff(times), times[-1]
+        is_jump = (steps < -_MAX_BACKWARD_STEP_SECONDS) | (steps > _MAX_FORWARD_STEP_SECONDS)
+        for index in np.flatnonzero(is_jump)[:1]:
+            previous, current = map(format_time, times[index : index + 2])
+            _logger.warning(
+                "row %d: the time jumps from %s to %s", rows[index].number, previous, current
+            )
 
     def _drop_counters(self, rows: Sequence[Row]) -> None:
         is_counter = find_counter_columns(self._stack_features(rows))
@@ -69,16 +90,16 @@ class RowProcessor:
             self._feature_indices = indices = np.flatnonzero(~is_counter).tolist()
             self._site.select_features(indices)
 
-    def _process_runs(self, rows: Sequence[Row]) -> list[str]:
-        if len(self._released_row_digests):
-            rows = [row for row in rows if row.label is None or not self._is_released_row(row)]
-        lines = []
+    def _process_runs(self, rows: Sequence[Row]) -> list[Count]:
+        if len(self._legacy_row_digests):
+            rows = [row for row in rows if row.label is None or not self._is_legacy_row(row)]
+        counts = []
         for is_labelled, group in itertools.groupby(rows, lambda row: row.label is not None):
             if is_labelled:
                 self._learn_rows(list(group))
             else:
-                lines += self._count_rows(list(group))
-        return lines
+                counts += self._count_rows(list(group))
+        return counts
 
     def _learn_rows(self, rows: Sequence[Row]) -> None:
         labels = np.array([row.label for row in rows])
@@ -96,27 +117,29 @@ class RowProcessor:
                 for row in rows:
                     self._learn_rows([row])
 
-    def _count_rows(self, rows: Sequence[Row]) -> list[str]:
+    def _count_rows(self, rows: Sequence[Row]) -> list[Count]:
         features = self._stack_features(rows)
-        columns: Sequence[Sequence[int | None]] = self._value_count * [len(rows) * [None]]
+        # The rows of a file were measured at an unknown time.
+        arrival_time = math.nan if self._reader.is_file else round(time.time(), 3)
+        times = [arrival_time if row.time is None else row.time for row in rows]
+        results = len(rows) * [(None, None, None, _NO_MODEL_STATUS)]
         if self._site.can_predict:
-            estimates = self._site.estimate_counts(features)
-            columns = [values.tolist() for values in estimates[: self._value_count]]
+            estimates = self._site.estimate_counts(features, times)
+            columns = (values.tolist() for values in (*estimates, estimates.status))
+            results = list(zip(*columns, strict=True))
         else:
-            self._site.add_unlabelled_rows(features)
-        lines = []
-        for row, *values in zip(rows, *columns, strict=True):
-            time_text = "" if row.time is None else f"{row.time:.16g}"
-            value_text = ",".join("" if value is None else str(value) for value in values)
-            lines.append(f"{row.number},{time_text},{value_text}\n")
-        return lines
+            self._site.add_unlabelled_rows(features, times)
+        return [
+            Count(row.number, seconds if self._reports_arrival_times else row.time, *result)
+            for row, seconds, result in zip(rows, times, results, strict=True)
+        ]
 
     def _stack_features(self, rows: Sequence[Row]) -> NDArray[np.float64]:
         return np.array([row.features for row in rows])[:, self._feature_indices]
 
-    def _is_released_row(self, row: Row) -> bool:
+    def _is_legacy_row(self, row: Row) -> bool:
         content = f"{row.label} {row.time} ".encode() + row.features.astype(np.float32).tobytes()
         digest = hashlib.blake2b(content, digest_size=8).digest()
-        digests = self._released_row_digests
+        digests = self._legacy_row_digests
         index = np.searchsorted(digests, np.frombuffer(digest, digests.dtype))[0]
         return bool(digests[index : index + 1].tobytes() == digest)

@@ -119,7 +119,7 @@ class RowReader:
         for record in self._records:
             records.append(record)
             length += len(record.text)
-            if not self._is_comment(record.text):
+            if not self.header.is_comment(record.text, self._records.delimiter):
                 with contextlib.suppress(ValueError):
                     types.add_row(self._records.split_row(record.text))
             is_late = not self.is_file and len(records) == _MAX_PIPE_LOOKAHEAD_ROW_COUNT
@@ -144,7 +144,7 @@ class RowReader:
     def __iter__(self) -> Iterator[Row | InvalidRow]:
         row_number = 0
         for line_number, text in self._records:
-            if self._is_comment(text):
+            if self.header.is_comment(text, self._records.delimiter, self._feature_indices):
                 self._replace_header(text.lstrip("# "), is_comment=True)
                 continue
             try:
@@ -169,18 +169,6 @@ class RowReader:
 
     def _format_columns(self, indices: Sequence[int]) -> str:
         return format_names([self.header.names[index] for index in indices])
-
-    def _is_comment(self, text: str) -> bool:
-        """If the first column holds names, one such as `#4 bus` starts a row."""
-        if not text.startswith("#"):
-            return False
-        header = self.header
-        if 0 in (header.label_index, *header.time_indices):
-            return True
-        first_cell, *cells = split_cells(text, self._records.delimiter)
-        is_name = 0 in (header.site_index, *header.tag_indices.values())
-        is_value = 0 in self._feature_indices and is_number(first_cell[1:])
-        return is_value or (text[1:2] == " " and not is_name) or not any(map(is_number, cells))
 
     def _find_header(self) -> Header:
         # NumPy's `savetxt` writes the header as a comment. A comment counts only if rows follow.
@@ -281,7 +269,7 @@ class RowReader:
             index = min(indices, key=lambda index: is_missing(texts[index]))
             name, text = self.feature_names[index], texts[index].strip()
             message = f"{name[:40]} is {text[:40]!r}; expected a finite float32"
-            if is_missing(text):
+            if is_missing(text) and self._get_site(cells) != "":
                 raise _MissingValueError(message, self._get_site(cells))
             raise ValueError(message)
         return cells, features

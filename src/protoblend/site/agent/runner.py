@@ -7,11 +7,13 @@ the end of the input is raised then.
 import itertools
 import logging
 import queue
+import signal
 import threading
 import time
 from collections.abc import Iterator
 from typing import TextIO
 
+from protoblend.site.agent.output import CountFormatter
 from protoblend.site.agent.processor import RowProcessor
 from protoblend.site.agent.rows import InvalidRow, Row, RowReader
 from protoblend.site.errors import ClusterUnavailableError, SiteError, StateError
@@ -27,15 +29,23 @@ _logger = logging.getLogger("protoblend.site")
 
 
 def run_agent(
-    site: Site, reader: RowReader, processor: RowProcessor, output: TextIO, *, wait_for_blend: bool
+    site: Site,
+    reader: RowReader,
+    processor: RowProcessor,
+    formatter: CountFormatter,
+    output: TextIO,
+    *,
+    wait_for_blend: bool,
 ) -> int:
     """Process every row, then upload once more. Returns the number of invalid rows."""
+    if threading.current_thread() is threading.main_thread():
+        signal.signal(signal.SIGTERM, lambda *_: _start_termination(site))
     try:
         site.fetch_blend(SYNC_TIMEOUT_SECONDS)
     except SiteError as error:
         log_failure(error)
     site.start()
-    print(processor.header, file=output, flush=True)
+    print(formatter.header, end="", file=output, flush=True)
     processor.drop_text_columns()
     next_save_time, is_warming_up = 0.0, False
     for batch in _read_batches(reader):
@@ -45,7 +55,7 @@ def run_agent(
             elif isinstance(row, InvalidRow) and not is_warming_up:
                 _logger.warning("skipping rows until every feature has a value; %s", row.message)
             is_warming_up = isinstance(row, InvalidRow) and row.is_warm_up
-        lines = processor.process_rows([row for row in batch if isinstance(row, Row)])
+        counts = processor.process_rows([row for row in batch if isinstance(row, Row)])
         # A count is printed only after the labels before it are on disk.
         if processor.has_unsaved_samples and time.monotonic() >= next_save_time:
             try:
@@ -53,8 +63,8 @@ def run_agent(
                 processor.has_unsaved_samples = False
             except StateError:
                 next_save_time = time.monotonic() + SAVE_RETRY_SECONDS
-        output.write("".join(lines))
-        output.flush()
+        print(formatter.format_counts(counts), end="", file=output, flush=True)
+    print(formatter.format_open_periods(), end="", file=output, flush=True)
     site.stop()
     try:
         _send_last_upload(site, wait_for_blend=wait_for_blend)
@@ -65,6 +75,19 @@ def run_agent(
             if processor.has_unsaved_samples:
                 raise
     return reader.invalid_row_count + processor.invalid_row_count
+
+
+def _start_termination(site: Site) -> None:
+    """Save the state, then end by SIGTERM. The interrupted thread may hold the site's locks."""
+
+    def terminate_process() -> None:
+        try:
+            site.save_checkpoint()
+        finally:
+            signal.raise_signal(signal.SIGTERM)
+
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    threading.Thread(target=terminate_process).start()
 
 
 def _send_last_upload(site: Site, *, wait_for_blend: bool) -> None:

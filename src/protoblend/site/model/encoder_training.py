@@ -52,7 +52,7 @@ def train_encoder(
         update -= _LEARNING_RATE * inputs.T @ gradient
     update *= output_scale / input_scale
     bias = encoder.bias - feature_center @ update
-    return Encoder(encoder.weights + update, bias, encoder.space, trains_locally=True)
+    return encoder.replace(weights=encoder.weights + update, bias=bias)
 
 
 def compute_contrastive_gradient(outputs: Floats, labels: Integers, anchors: ClassMeans) -> Floats:

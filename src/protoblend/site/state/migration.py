@@ -21,7 +21,7 @@ _MIN_FULL_WINDOW_SIZE = 2000
 _logger = logging.getLogger("protoblend.site")
 
 
-class ReleasedFiles:
+class LegacyStateFiles:
     """A file that is missing or damaged reads as None."""
 
     def __init__(self, directory: Path) -> None:

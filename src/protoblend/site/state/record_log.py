@@ -2,8 +2,8 @@
 
 A file is a sequence of transactions, each of which adds and removes records. The first one holds
 the whole set. Invariants: a key always names the same content; `save` returns only once both
-copies are synced; any prefix of a copy is a state that was saved; and a damaged copy is renamed,
-never overwritten. See journal/site-state.md.
+copies are synced, or one if the medium has failed under the other; any prefix of a copy is a state
+that was saved; and a damaged copy is renamed, never overwritten. See journal/site-state.md.
 """
 
 import contextlib
@@ -12,6 +12,7 @@ import itertools
 import logging
 import os
 import struct
+import time
 import zlib
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -29,9 +30,15 @@ FORMAT_VERSION = 1
 _HEADER = struct.Struct("<6sHII")
 _HEADER_SIZE_BYTES = _HEADER.size + 4
 _MAGIC = b"PBSITE"
-# A copy is rewritten at this multiple of its live size, which adds half to the bytes written.
-_COMPACTION_RATIO = 3
+# A copy is rewritten at this multiple of its live size, which adds a third to the bytes written.
+_COMPACTION_RATIO = 4
 _MIN_GARBAGE_BYTES = 1 << 20
+# These say nothing about a file's content, so the file may hold the newest state.
+_PROCESS_ERRORS = {errno.EACCES, errno.EPERM, errno.EMFILE, errno.ENFILE, errno.ENOMEM}
+# These affect both copies alike.
+_VOLUME_ERRORS = {errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EROFS, *_PROCESS_ERRORS}
+# Each attempt to replace a failed copy writes the whole state.
+_REPAIR_INTERVAL_SECONDS = 3600.0
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -73,14 +80,21 @@ class RecordLog:
     def save(self, records: Mapping[str, bytes]) -> None:
         """Make `records` the stored set. Only the values of new keys are read and written."""
         self._serial += 1
-        keys, errors = set(records), []
-        for copy in self._copies:
-            try:
-                copy.save(records, keys, self._serial)
-            except OSError as error:
-                errors.append(f"cannot write state file {copy.path}: {error.strerror or error}")
-        if errors:
-            raise StateError(errors[0])
+        keys, now = set(records), time.monotonic()
+        errors: dict[_Copy, OSError] = {}
+        for copy in sorted(self._copies, key=lambda copy: copy.repair_time):
+            if errors or now >= copy.repair_time:
+                copy.repair_time = 0.0
+                try:
+                    copy.save(records, keys, self._serial)
+                except OSError as error:
+                    errors[copy] = error
+        for copy, failure in errors.items():
+            message = f"cannot write state file {copy.path}: {failure.strerror or failure}"
+            if len(errors) == len(self._copies) or failure.errno in _VOLUME_ERRORS:
+                raise StateError(message)
+            _logger.error("the state has only one copy: %s", message)
+            copy.repair_time = now + _REPAIR_INTERVAL_SECONDS
 
     def require_rewrite(self) -> None:
         """Make the next save rewrite both copies, so that a key may change its value."""
@@ -99,6 +113,8 @@ class _Copy:
         self.path = path
         # If set, the file is renamed with this suffix before it is replaced.
         self.archive_suffix: str | None = None
+        # Until this monotonic time, saves skip the copy unless the other one fails.
+        self.repair_time = 0.0
         # None if the file must be rewritten.
         self._keys: set[str] | None = None
         self._size_bytes = 0
@@ -112,7 +128,7 @@ class _Copy:
             # A file that appears later, as on a disk that is mounted late, must not be lost.
             content, self.archive_suffix = LogContent({}), "replaced"
         except OSError as error:
-            if error.errno not in (errno.EIO, errno.EISDIR, errno.EBADMSG):
+            if error.errno in _PROCESS_ERRORS:
                 raise StateError(f"cannot read state file {self.path}: {error.strerror}") from error
             content = LogContent({}, is_damaged=True)
         if content.is_damaged:
@@ -131,7 +147,14 @@ class _Copy:
             self._rewrite_file(records, serial)
         elif keys != self._keys:
             added = {key: records[key] for key in keys - self._keys}
-            self._append_transaction(_Transaction(serial, added, list(self._keys - keys)))
+            try:
+                self._append_transaction(_Transaction(serial, added, list(self._keys - keys)))
+            except OSError as error:
+                if error.errno in _VOLUME_ERRORS:
+                    raise
+                # A new file has other blocks.
+                self._keys = None
+                self._rewrite_file(records, serial)
             self._keys = keys
             if self._size_bytes > self._max_size_bytes:
                 # The disk may have room for appends only. Then try again after more of them.
@@ -140,7 +163,10 @@ class _Copy:
                     self._rewrite_file(records, serial)
 
     def _is_file_complete(self) -> bool:
-        return self.path.is_file() and self.path.stat().st_size >= self._size_bytes
+        try:
+            return self.path.is_file() and self.path.stat().st_size >= self._size_bytes
+        except OSError:
+            return False
 
     def _set_max_size(self, live_size_bytes: int) -> None:
         self._max_size_bytes = _COMPACTION_RATIO * live_size_bytes + _MIN_GARBAGE_BYTES
@@ -193,9 +219,11 @@ def read_log(file: IO[bytes], name: str) -> LogContent:
 
 def archive_file(path: Path, suffix: str) -> None:
     """Rename `path`, if it exists, to the first free `NAME.suffix-N`."""
-    if path.exists():
-        targets = (path.with_name(f"{path.name}.{suffix}-{n}") for n in itertools.count(1))
-        target = path.rename(next(target for target in targets if not target.exists()))
+    targets = (path.with_name(f"{path.name}.{suffix}-{n}") for n in itertools.count(1))
+    # A damaged file may fail `stat`.
+    names = os.listdir(path.parent)
+    if path.name in names:
+        target = path.rename(next(target for target in targets if target.name not in names))
         _logger.info("kept %s as %s", path, target.name)
 
 

@@ -12,11 +12,14 @@ from collections.abc import Iterator, Mapping
 import msgspec
 
 from protoblend.protocol.blends import Blend
+from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import Upload, create_upload, downgrade_upload
 from protoblend.runtime.memory import release_free_memory
 from protoblend.site.client.state import Outbox
 from protoblend.site.errors import StateError
+from protoblend.site.labels import LabelPeriods, LabelResult
 from protoblend.site.model import SiteModel
+from protoblend.site.state.label_import import import_labels
 from protoblend.site.state.store import SiteStore
 
 _logger = logging.getLogger("protoblend.site")
@@ -66,6 +69,34 @@ class SavedModel:
                 _logger.info("the state is saved again")
             self._has_failed = False
 
+    def save_checkpoint(self) -> None:
+        """Save everything, also what can be learned again. A failure is logged."""
+        with self.change_store() as store:
+            store.require_checkpoint()
+        if store.row_history:
+            store.row_history.write_rows()
+
+    @property
+    def comparable_upload(self) -> Upload | None:
+        return self._store.comparable_upload
+
+    def list_definitions(self) -> list[SpaceDefinition]:
+        with self._model_lock:
+            return self._store.list_definitions()
+
+    def set_definition(self, key: str, value: str) -> None:
+        with self.change_store() as store:
+            store.set_definition(key, value)
+
+    def add_labels(self, labels: LabelPeriods) -> LabelResult:
+        """Raises `StateError`."""
+        with self._disk_lock:
+            with self.lock_model() as model:
+                result = import_labels(self._store, labels)
+                model.fit()
+            self.save()
+        return result
+
     def build_upload(self, tags: Mapping[str, str]) -> Upload:
         """Return the current prototypes or, if they cannot be saved, the last published ones."""
         with self._disk_lock:
@@ -73,7 +104,7 @@ class SavedModel:
                 upload, shares_mean = model.build_upload(tags), model.shares_unlabelled_mean
             if not self._has_failed:
                 return upload
-            previous = self._store.upload
+            previous = self._store.comparable_upload
         if previous is None or previous.space != upload.space or not upload.classes:
             return create_upload(upload.space, [], [], [], upload.tags)
         previous = previous if shares_mean else downgrade_upload(previous, 1)
@@ -87,8 +118,6 @@ class SavedModel:
             store.set_outbox(outbox)
 
     def write_blend(self, blend: Blend) -> None:
-        with self.change_store() as store, self.lock_model() as model:
+        with self.change_store() as store:
             if store.blend is None or blend.round > store.blend.round:
-                store.blend = blend
-                if blend.round >= store.settings.min_blend_round:
-                    model.apply_blend(blend)
+                store.set_blend(blend)

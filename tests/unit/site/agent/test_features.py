@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from protoblend import create_encoder
-from protoblend.cli.main import app
+from protoblend.cli.main import create_app
 from protoblend.protocol.uploads import MODE_TAG
 from protoblend.site.agent import runner
 from tests.support.agent_rows import FEATURE_COUNT, draw_features, format_rows, parse_counts
@@ -88,9 +88,9 @@ async def test_details_and_capacity(call_agent):
     await call_agent(TRAINING_TEXT)
     text = format_rows(np.concatenate([FEATURES, np.full_like(FEATURES[:1], -128)]), time=range(7))
     output = await call_agent(text, "--details", "--capacity", "3")
-    assert output.startswith("row,time,count,low,high\n")
-    assert output.endswith("7,6,,,\n")
-    _, _, counts, low, high = np.genfromtxt(io.StringIO(output), delimiter=",")[1:-1].T
+    assert output.startswith("row,time,count,low,high,status\n")
+    assert output.endswith("7,6,,,,stuck\n")
+    _, _, counts, low, high, _ = np.genfromtxt(io.StringIO(output), delimiter=",")[1:-1].T
     assert counts.tolist() == np.minimum(COUNTS, 3).tolist()
     assert ((low <= counts) & (counts <= high) & (high <= 3)).all()
 
@@ -98,7 +98,7 @@ async def test_details_and_capacity(call_agent):
 async def test_reset_forgets_the_labels_and_their_blend(cluster, call_agent, tmp_path):
     await call_agent(TRAINING_TEXT)
     cluster.close_round()
-    app(["site", "reset", "--state", str(tmp_path / "state")], standalone_mode=False)
+    create_app()(["site", "reset", "--state", str(tmp_path / "state")], standalone_mode=False)
     assert parse_counts(await call_agent(format_rows(FEATURES))) == len(COUNTS) * [None]
     assert get_latest_upload(cluster).classes == ()
     (old_state,) = (tmp_path / "state").glob("*.replaced-1")
@@ -110,7 +110,7 @@ async def test_reset_forgets_the_labels_and_their_blend(cluster, call_agent, tmp
 async def test_labels_fed_again_after_a_reset_form_no_new_block(cluster, call_agent, tmp_path):
     await call_agent(TRAINING_TEXT)
     cluster.close_round()
-    app(["site", "reset", "--state", str(tmp_path / "state")], standalone_mode=False)
+    create_app()(["site", "reset", "--state", str(tmp_path / "state")], standalone_mode=False)
     await call_agent(format_rows(TRAINING_FEATURES[1:], LABELS[1:]))
     upload = get_latest_upload(cluster)
     assert upload.sample_counts == (6, 9, 9, 9, 9)
@@ -123,7 +123,7 @@ async def test_reset_that_keeps_labels_joins_a_new_cluster(cluster, call_agent, 
     cluster.close_round()
     await call_agent(format_rows(FEATURES))
     cluster.round, cluster.uploads = 1, {}
-    app(
+    create_app()(
         ["site", "reset", "--keep-labels", "--state", str(tmp_path / "state")],
         standalone_mode=False,
     )

@@ -1,5 +1,6 @@
 import errno
 import os
+from pathlib import Path
 
 import pytest
 
@@ -61,6 +62,34 @@ def test_save_after_a_failure_writes_what_the_failed_one_lost(paths, tmp_path, m
             log.save(state | {"d": b"4", "e": b"5"})
     log.save(state | {"d": b"4"})
     assert open_log(tmp_path)[1] == state | {"d": b"4"}
+
+
+@pytest.mark.parametrize("code", [errno.EIO, errno.EUCLEAN])
+@pytest.mark.parametrize("can_rename", [True, False])
+@pytest.mark.parametrize("is_open", [True, False])
+def test_unusable_copy_stops_neither_load_nor_save(
+    paths, tmp_path, monkeypatch, code, can_rename, is_open
+):
+    inode, log = paths[0].stat().st_ino, is_open and open_log(tmp_path)[0]
+
+    def fail_on_inode(method):
+        def call(path, *arguments, **options):
+            if os.path.exists(path) and os.stat(path).st_ino == inode:
+                raise OSError(code, os.strerror(code))
+            return method(path, *arguments, **options)
+
+        return call
+
+    for name in ["open", "stat"] + ["rename"] * (not can_rename):
+        monkeypatch.setattr(Path, name, fail_on_inode(getattr(Path, name)))
+    log = log or open_log(tmp_path)[0]
+    assert open_log(tmp_path)[1] == STATES[-1]
+    for state in STATES[:2]:
+        log.save(state)
+        assert open_log(tmp_path)[1] == state
+    if can_rename:
+        paths[1].unlink()
+        assert open_log(tmp_path)[1] == STATES[1]
 
 
 def test_file_deleted_while_open_is_written_again(paths, tmp_path):

@@ -1,0 +1,52 @@
+"""A site's schedule: its periodic writes, and its polls for labels from other processes."""
+
+import asyncio
+import logging
+from pathlib import Path
+
+from protoblend.site.state.label_import import answer_request, list_requests
+from protoblend.site.state.saved_model import SavedModel
+from protoblend.site.state.store import SiteStore
+
+ROW_WRITE_INTERVAL_SECONDS = 600.0
+# The interval grows from the first to the second, because a bus may lose power after an hour.
+CHECKPOINT_INTERVALS_SECONDS = 600.0, 12 * 3600.0
+_CHECKPOINT_INTERVAL_RATIO = 6
+_POLL_INTERVAL_SECONDS = 1.0
+
+_logger = logging.getLogger("protoblend.site")
+
+
+async def run_maintenance(state: SavedModel, store: SiteStore) -> None:
+    """Run until cancelled."""
+    await asyncio.gather(
+        _write_checkpoints(state), _write_rows(store), _answer_requests(state, store.directory)
+    )
+
+
+async def _write_checkpoints(state: SavedModel) -> None:
+    interval_seconds, max_interval_seconds = CHECKPOINT_INTERVALS_SECONDS
+    while True:
+        await asyncio.sleep(interval_seconds)
+        await asyncio.to_thread(state.save_checkpoint)
+        interval_seconds = min(_CHECKPOINT_INTERVAL_RATIO * interval_seconds, max_interval_seconds)
+
+
+async def _write_rows(store: SiteStore) -> None:
+    while True:
+        await asyncio.sleep(ROW_WRITE_INTERVAL_SECONDS)
+        if store.row_history:
+            await asyncio.to_thread(store.row_history.write_rows)
+
+
+async def _answer_requests(state: SavedModel, directory: Path) -> None:
+    failed_paths: set[Path] = set()
+    while True:
+        for path in await asyncio.to_thread(list_requests, directory):
+            try:
+                if path not in failed_paths:
+                    await asyncio.to_thread(answer_request, path, state.add_labels)
+            except OSError as error:
+                _logger.error("cannot answer the label request %s: %s", path, error)
+                failed_paths.add(path)
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)

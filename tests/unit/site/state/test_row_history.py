@@ -1,0 +1,43 @@
+import numpy as np
+import pytest
+
+from protoblend.site.state.row_history import (
+    FILE_NAME,
+    MAX_SIZE_BYTES,
+    RETENTION_SECONDS,
+    RowHistory,
+)
+
+
+def add_rows(history, times, feature_count=4):
+    times = np.array(times, np.float64)
+    history.add_rows(
+        np.broadcast_to(np.float32(times)[:, None], (len(times), feature_count)), times
+    )
+    history.write_rows()
+
+
+@pytest.mark.parametrize("feature_count", [256, 4000])
+def test_last_seven_days_fit_into_the_limit(tmp_path, feature_count):
+    history = RowHistory(tmp_path, feature_count)
+    add_rows(history, np.arange(0, 9 * 86400, 10), feature_count)
+    times = RowHistory(tmp_path, feature_count).read_times()
+    assert np.ptp(times) == pytest.approx(RETENTION_SECONDS, abs=history.interval_seconds)
+    assert times[-1] >= 9 * 86400 - history.interval_seconds
+    assert all(row[-1] == time for time, row in history.read_rows(times))
+    assert 0.9 * MAX_SIZE_BYTES < (tmp_path / FILE_NAME).stat().st_size <= MAX_SIZE_BYTES
+    assert (tmp_path / FILE_NAME).stat().st_mode & 0o777 == 0o600
+
+
+def test_wrong_time_and_repeated_interval_displace_no_row(tmp_path):
+    add_rows(RowHistory(tmp_path, 4), [10, 4e9, 20])
+    add_rows(history := RowHistory(tmp_path, 4), [20.5, 30, np.nan])
+    assert history.read_times().tolist() == [10, 20, 30, 4e9]
+
+
+def test_damage_loses_only_its_row(tmp_path):
+    add_rows(history := RowHistory(tmp_path, 4), [0, 1, 2])
+    content = (tmp_path / FILE_NAME).read_bytes()
+    (tmp_path / FILE_NAME).write_bytes(content[:50] + b"\xff" + content[51:])
+    assert history.read_times().tolist() == [0, 2]
+    assert RowHistory(tmp_path, 5).read_times().tolist() == []

@@ -1,0 +1,140 @@
+"""Labels that arrive after their rows."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from protoblend import create_encoder
+from protoblend.site.labels import SAMPLES_PER_LABEL_AND_HOUR, create_periods
+from protoblend.site.state.store import SiteStore
+from tests.support.agent_rows import draw_features, format_rows, parse_counts
+from tests.support.cluster import run_cli
+
+START = 1_800_000_000
+# Six rows of each count, a minute apart.
+COUNTS = np.repeat([0, 1, 2, 3], 6)
+TIMES = START + 60 * np.arange(len(COUNTS))
+STARTS = TIMES[::6]
+FEATURES = draw_features(COUNTS, seed=0, feature_count=8)
+
+
+def get_labels(site):
+    """Return the label of each row of `FEATURES`, or None."""
+    features, labels, _ = site._store.model.get_samples()
+    labels_by_row = dict(zip(map(bytes, features), labels.tolist(), strict=True))
+    return [labels_by_row.get(bytes(row)) for row in FEATURES]
+
+
+@pytest.fixture
+def site(create_site):
+    site = create_site()
+    site.add_unlabelled_rows(FEATURES, TIMES)
+    return site
+
+
+async def test_labels_match_rows_from_before_a_restart(site, create_site):
+    site.close()
+    site = create_site()
+    assert site.add_labels([*STARTS, START + 9000], [0, 1, 2, 3, 4])[:4] == (5, 4, 24, 24)
+    assert site.add_labels(STARTS, [0, 1, 2, 3]).changed_sample_count == 0
+    site.close()
+    assert create_site().predict(FEATURES).tolist() == COUNTS.tolist()
+
+
+async def test_corrections_can_be_undone(site):
+    for labels in [0, 1, 2, 3], [0, 7, 2, 3], [0, 1, 2, 3]:
+        site.add_labels(STARTS, labels)
+        assert get_labels(site) == np.repeat(labels, 6).tolist()
+
+
+async def test_new_version_of_a_source_removes_only_its_own_labels(site):
+    site.add_labels(STARTS, [0, 1, 2, 3], STARTS + 360, source="door")
+    site.add_labels([TIMES[14]], [2], [TIMES[15]], source="staff")
+    # The first line has left a rolling export, the third is deleted, and the last is shortened.
+    new_version = STARTS[[1, 3]], [1, 3], STARTS[[1, 3]] + [360, 60]
+    site.add_labels(*new_version, source="door")
+    expected = 6 * [1] + [None, None, 2, None, None, None] + [3] + 5 * [None]
+    assert get_labels(site) == 6 * [0] + expected
+    site.add_labels(*new_version, source="door", replace=True)
+    assert get_labels(site) == 6 * [None] + expected
+
+
+async def test_other_days_of_a_source_are_kept(site):
+    for index in 2, 3, 0, 1:
+        site.add_labels([STARTS[index]], [index], [STARTS[index] + 360], source="today.csv")
+    assert get_labels(site) == COUNTS.tolist()
+
+
+async def test_long_period_gives_few_samples_and_all_of_them_are_corrected(create_site):
+    site, times = create_site(), START + 3 * np.arange(1200)
+    site.add_unlabelled_rows(draw_features(1200 * [2], seed=0, feature_count=8), times)
+    assert site.add_labels([START], [5], [START + 600])[2:4] == (200, SAMPLES_PER_LABEL_AND_HOUR)
+    site.add_labels([START], [2], [START + 3600])
+    assert set(site._store.model.get_samples()[1]) == {2}
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_no_sequence_of_imports_isolates_a_sample(cluster, create_site, seed):
+    random, site = np.random.default_rng(seed), create_site(encoder=create_encoder(40))
+    site.add_unlabelled_rows(features := draw_features(COUNTS, seed, 40, slope=0.05), TIMES)
+    for _ in range(12):
+        starts = np.sort(random.choice(TIMES, 4, replace=False))
+        site.add_labels(
+            starts, random.integers(3, size=4), source="a", replace=random.random() < 0.3
+        )
+        await asyncio.to_thread(site.send_upload)
+    prototypes = [row for upload in cluster.uploads.values() for row in upload.get_prototypes()]
+    weights = np.linalg.lstsq(features.T, np.transpose(prototypes), rcond=None)[0].T
+    _, singular_values, directions = np.linalg.svd(weights, full_matrices=False)
+    assert 0 < np.square(directions[singular_values > 1e-3]).sum(axis=0).max() < 1 / 3 + 0.01
+
+
+def test_label_holds_until_the_next_for_a_bounded_time():
+    expected = [(0, 60), (60, 60), (60, 120), (120, 1020), (5000, 5060)], [1, 9, 2, -1, 4]
+    for step in 1, -1:
+        result = create_periods(
+            [0, 60, 60, 120, 5000][::step], [1, 9, 2, None, 4][::step], None, 900
+        )
+        assert (result.periods, result.labels) == expected
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (([0, 1], [1, 21], None), r"labels\[1\]: expected an integer from 0 to 20"),
+        (([0], [1, 2], None), "times has shape"),
+        (([0, np.nan], [1, 2], None), "not finite"),
+        (([5], [1], [5]), "not after its start"),
+        (([50, 0, 10], [2, 1, 1], [60, 55, 20]), r"labels\[0\]: its period overlaps"),
+    ],
+)
+def test_invalid_labels_are_refused(arguments, message):
+    with pytest.raises(ValueError, match=message):
+        create_periods(*arguments, 900)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+async def test_command_works_whether_or_not_the_site_runs(site, create_site, tmp_path, is_running):
+    text = "time,label\n" + "".join(f"{time},{label}\n" for label, time in enumerate(STARTS))
+    if not is_running:
+        site.close()
+    result = await asyncio.to_thread(run_cli, "site", "label", "-", "--state", tmp_path, input=text)
+    assert result.stdout == "4 of 4 labels matched 24 recorded rows. 24 samples changed.\n"
+    assert get_labels(site if is_running else create_site()) == COUNTS.tolist()
+    assert not list(tmp_path.glob("labels-*"))
+
+
+async def test_reset_forgets_the_rows_and_the_command_says_so(call_agent, tmp_path):
+    await call_agent(format_rows(FEATURES, time=TIMES))
+    options = {"input": "time,label\n2020-01-01 10:00+01:00,1\n", "expected_status": 1}
+    error = run_cli("site", "label", "-", "--state", tmp_path / "state", **options).stderr
+    assert "span 2020-01-01T09:00:00 UTC" in error
+    assert "recorded rows from 2027-01-15T08:00:00 UTC to 2027-01-15T08:23:00 UTC" in error
+    with SiteStore(tmp_path / "state") as store:
+        store.reset(keeps_labels=False)
+        store.save()
+    # A file without times is not recorded.
+    assert parse_counts(await call_agent(format_rows(FEATURES))) == 24 * [None]
+    error = run_cli("site", "label", "-", "--state", tmp_path / "state", **options).stderr
+    assert "recorded no row" in error

@@ -1,0 +1,86 @@
+"""Sites share a space only if their embeddings mean the same."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from protoblend import Encoder, StateError, create_encoder
+from protoblend.site.spaces import apply_plan, plan_space
+from tests.support.agent_rows import FEATURE_COUNT, draw_features, format_rows, parse_counts
+from tests.support.onnx_models import build_model
+
+LABELS = np.repeat(np.arange(4), 6)
+FEATURES = 5 + draw_features(LABELS, seed=0)
+ORDERS = [np.random.default_rng(seed).permutation(FEATURE_COUNT) for seed in range(2)]
+WEIGHTS = np.random.default_rng(0).normal(size=(2, FEATURE_COUNT, 6))
+
+
+def get_latest_upload(cluster):
+    return cluster.uploads[max(cluster.uploads)]
+
+
+@pytest.mark.parametrize("kind", ["default", "other names", "encoder.npz", "encoder.onnx"])
+async def test_column_order_changes_no_upload(cluster, call_agent, tmp_path, kind):
+    Encoder(WEIGHTS[0], space="named").save(tmp_path / "encoder.npz")
+    (tmp_path / "encoder.onnx").write_bytes(build_model())
+    if kind == "other names":
+        await call_agent(format_rows(FEATURES, LABELS).replace("f", "g"))
+    uploads = []
+    for index, order in enumerate(ORDERS):
+        options = ["--encoder", tmp_path / kind] * kind.startswith("encoder")
+        await call_agent(format_rows(FEATURES, LABELS, order=order), *options, state=str(index))
+        counts = await call_agent(format_rows(FEATURES[::6], order=order), state=str(index))
+        assert parse_counts(counts) == [0, 1, 2, 3]
+        uploads.append(get_latest_upload(cluster))
+    assert uploads[0].space == uploads[1].space
+    assert (uploads[0].space == create_encoder(FEATURE_COUNT).space) == (kind == "default")
+    np.testing.assert_allclose(*(upload.get_prototypes() for upload in uploads), atol=1e-4)
+    if kind == "default":
+        expected = FEATURES.reshape(4, 6, -1).mean(axis=1)[:, ORDERS[0]]
+        np.testing.assert_allclose(uploads[1].get_prototypes(), expected, atol=1e-4)
+
+
+async def test_blends_in_another_order_are_forgotten_after_a_cluster_upgrade(cluster, call_agent):
+    await call_agent(format_rows(FEATURES, LABELS, order=ORDERS[0]), state="peer")
+    cluster.close_round()
+    definitions, cluster.space_definitions = cluster.space_definitions, None
+    text = format_rows(FEATURES[:1], order=ORDERS[1])
+    assert parse_counts(await call_agent(text)) != [None]
+    cluster.space_definitions = definitions
+    await call_agent(text)
+    assert parse_counts(await call_agent(text)) == [None]
+
+
+@pytest.mark.parametrize("has_definitions", [False, True])
+async def test_retrained_encoder_gets_another_space(cluster, create_site, has_definitions):
+    cluster.space_definitions = {} if has_definitions else None
+    spaces = []
+    for weights in WEIGHTS[[0, 1, 0]]:
+        with create_site(encoder=Encoder(weights, space="v1")) as site:
+            await asyncio.to_thread(site.send_upload)
+            spaces.append(site.space)
+            assert get_latest_upload(cluster).space == site.space
+    assert spaces == ["v1", Encoder(WEIGHTS[1], space="v1").space, "v1"]
+
+
+def test_space_of_another_encoder_cannot_be_taken():
+    first = Encoder(WEIGHTS[0])
+    assert plan_space(Encoder(WEIGHTS[1], space=first.space), None, {})[0].space != first.space
+    assert Encoder(WEIGHTS[0], space=first.space).space == first.space
+
+
+@pytest.mark.parametrize("suffix", [None, "", "!", "AAAAAAAA", "é"])
+def test_absent_or_invalid_definition_gives_the_sorted_order(suffix):
+    encoder = create_encoder(3)
+    [own] = plan_space(encoder, ["c", "a", "b"], {})[1]
+    value = "" if suffix is None else f"{own.value.rpartition(':')[0]}:{suffix}"
+    planned = apply_plan(encoder, plan_space(encoder, ["c", "A", "b"], {own.key: value})[0])
+    assert planned.space != encoder.space
+    assert planned.encode([[3, 1, 2]]).tolist() == [[1, 2, 3]]
+
+
+async def test_program_cannot_reorder_the_features_of_saved_samples(create_site):
+    create_site(feature_names=list("abcdefgh")).close()
+    with pytest.raises(StateError, match="another order"):
+        create_site(feature_names=list("bacdefgh"))
