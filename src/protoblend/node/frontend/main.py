@@ -8,6 +8,7 @@ import contextlib
 import functools
 import gc
 import itertools
+import logging
 import os
 import signal
 import socket
@@ -71,6 +72,7 @@ class FrontEndServer:
         while not channel.closed.done():
             await asyncio.wait([channel.closed], timeout=messages.STATUS_INTERVAL_SECONDS)
             self._state.expire_calls()
+            self._site_api.release_held_requests()
             if (now := time.monotonic()) > maintenance_time:
                 maintenance_time = now + _MAINTENANCE_INTERVAL_SECONDS
                 self._close_stalled_connections(now)
@@ -98,7 +100,7 @@ class FrontEndServer:
                 connection.drain()
         else:
             self._listener.delay_seconds = self._choose_accept_delay(status)
-        self._state.send_report(len(self._connections))
+        self._state.send_report(len(self._connections), *self._listener.take_counts())
 
     def _choose_accept_delay(self, status: messages.Status) -> float:
         if self._admission.is_flooded:
@@ -132,6 +134,7 @@ def run_front_end(settings: messages.FrontEndSettings) -> NoReturn:
         await server.serve()
 
     uvloop.new_event_loop().run_until_complete(serve())
+    logging.shutdown()
     os._exit(0)
 
 

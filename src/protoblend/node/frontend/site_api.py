@@ -14,6 +14,7 @@ from urllib.parse import parse_qsl, unquote
 from protoblend.node.frontend import upload_content
 from protoblend.node.frontend.admission import UploadAdmission
 from protoblend.node.frontend.connection import Request, send_failure
+from protoblend.node.frontend.held_requests import FetchAdmission, NodeWatches
 from protoblend.node.frontend.state_client import StateClient
 from protoblend.node.http import inputs
 from protoblend.node.http.responses import choose_media_type, encode_message
@@ -40,6 +41,8 @@ class SiteApi:
     def __init__(self, state: StateClient, admission: UploadAdmission) -> None:
         self._state = state
         self._admission = admission
+        self._watches = NodeWatches()
+        self._fetches = FetchAdmission()
         handlers: dict[str, dict[bytes, Callable[..., None]]] = {
             UPLOAD_PATH: {b"PUT": self._put_upload, b"GET": self._get_receipt},
             BLEND_PATH: {b"GET": self._get_blend},
@@ -67,6 +70,13 @@ class SiteApi:
                 return True
         return False
 
+    def release_held_requests(self) -> None:
+        """Call this once in each status interval."""
+        status = self._state.status
+        is_serving = not (status.is_draining or self._state.is_unresponsive)
+        self._watches.release_requests(status.computing_urls if is_serving else ())
+        self._fetches.refuse_slow_fetches()
+
     def _get_current_round(self, request: Request) -> None:
         def send_round(reply: messages.RoundReply) -> None:
             headers = {} if reply.owners is None else _create_owner_headers(reply.owners)
@@ -76,18 +86,34 @@ class SiteApi:
                 headers[DELTA_UPLOADS_HEADER] = "1"
             _send_message(request, 200, headers, reply.current_round)
 
-        self._state.send_call(request, None, messages.GetRound(), send_round)
+        def request_round() -> None:
+            self._state.send_call(request, None, messages.GetRound(), send_round)
+
+        parameters = _parse_query(request)
+        try:
+            wait_seconds = inputs.parse_wait(parameters.get("wait", "0"))
+        except ProblemError as error:
+            self._refuse_request(request, None, error)
+        else:
+            url = parameters.get("watch", "")
+            self._watches.hold_request(request, url, wait_seconds, request_round)
 
     def _get_blend(self, request: Request, site_id: str) -> None:
-        # The first of a repeated parameter counts.
-        parameters = dict(reversed(parse_qsl(request.query, keep_blank_values=True)))
+        parameters = _parse_query(request)
         try:
             after = inputs.parse_integer("after", parameters.get("after", "0"), minimum=-1)
             query = messages.GetBlend(after, inputs.parse_wait(parameters.get("wait", "0")))
         except ProblemError as error:
             self._refuse_request(request, site_id, error)
+            return
+        send_blend = functools.partial(_send_blend, request)
+        if query.wait_seconds:
+            self._state.send_call(request, site_id, query, send_blend)
         else:
-            self._state.send_call(request, site_id, query, functools.partial(_send_blend, request))
+            self._fetches.admit_fetch()
+            end_fetch = functools.partial(self._fetches.end_fetch, request)
+            call_id = self._state.send_call(request, site_id, query, send_blend, end_fetch)
+            self._fetches.start_fetch(request, functools.partial(self._state.fail_call, call_id))
 
     def _get_receipt(self, request: Request, site_id: str, *texts: str) -> None:
         self._admission.admit_replay()
@@ -184,10 +210,15 @@ class SiteApi:
             self._refuse_request(request, site_id, error)
             return None
 
-    def _refuse_request(self, request: Request, site_id: str, error: ProblemError) -> None:
+    def _refuse_request(self, request: Request, site_id: str | None, error: ProblemError) -> None:
         """Answer with `error` once the token has been accepted and the request counted."""
         query = messages.Refuse(messages.Failure.from_error(error))
         self._state.send_call(request, site_id, query, lambda reply: None)
+
+
+def _parse_query(request: Request) -> dict[str, str]:
+    """The first of a repeated parameter counts."""
+    return dict(reversed(parse_qsl(request.query, keep_blank_values=True)))
 
 
 def _send_receipt(request: Request, key: _UploadKey, reply: messages.ReceiptReply) -> None:

@@ -12,16 +12,17 @@ from protoblend.node.frontend.connection import Request, send_failure
 from protoblend.node.ipc import messages
 from protoblend.node.ipc.channel import Channel
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.protocol.messages import RETRY_HERE_HEADER
 
 logger = logging.getLogger(__name__)
 
 # For every call but a long poll, which the state process times.
 _CALL_TIMEOUT_SECONDS = 8.0
 # After this long, the other nodes have taken over this node's shards.
-_MIN_SILENCE_SECONDS = 3.0
+_UNRESPONSIVE_SECONDS = 3.0
 # The status may be out of date, so a few requests reach a state process that is catching up.
 _MAX_PROBES_PER_STATUS = 32
-_SILENT_REASON = "the state process of this node does not answer"
+_UNRESPONSIVE_REASON = "the state process of this node does not answer"
 # These failures do not prove that the token is valid.
 _UNAUTHENTICATED_CODES = (ErrorCode.UNAUTHORIZED, ErrorCode.RATE_LIMITED, ErrorCode.UNAVAILABLE)
 
@@ -37,7 +38,7 @@ class StateClient:
         self.channel: Channel[messages.FrontEndMessage, messages.StateMessage] = Channel(
             messages.StateMessage, self._handle_message
         )
-        self.status = messages.Status(-1, 0, "this node is starting", False, 0.0)
+        self.status = messages.Status(-1, 0, "this node is starting", False, 0.0, True)
         self._on_status = on_status
         self._call_ids = itertools.count()
         self._calls: dict[int, _PendingCall] = {}
@@ -50,11 +51,11 @@ class StateClient:
     @property
     def is_unresponsive(self) -> bool:
         seconds = self._missed_status_count * messages.STATUS_INTERVAL_SECONDS
-        return seconds > max(_MIN_SILENCE_SECONDS, self.status.stall_seconds)
+        return seconds > _UNRESPONSIVE_SECONDS
 
     def require_answering(self) -> None:
         if self.is_unresponsive:
-            raise UnavailableError(_SILENT_REASON)
+            raise UnavailableError(_UNRESPONSIVE_REASON)
 
     def admit_request(self) -> None:
         """Raises `UnavailableError` instead of asking a state process that serves no sites."""
@@ -71,10 +72,10 @@ class StateClient:
         query: messages.Query,
         handle_reply: Callable[[Any], None],
         on_end: Callable[[], None] | None = None,
-    ) -> None:
-        """Pass the reply to `handle_reply`, or answer `request` with the failure.
+    ) -> int:
+        """Pass the reply to `handle_reply`, or answer `request` with the failure. Return the ID.
 
-        `on_end` is called first, and also if the client hangs up.
+        `on_end` is called first, and also if the client disconnects.
         """
         call_id = next(self._call_ids)
         self._calls[call_id] = _PendingCall(request, handle_reply, on_end)
@@ -84,30 +85,44 @@ class StateClient:
         authorization, is_first = request.get_header(b"authorization"), request.call_count == 0
         request.call_count += 1
         self.channel.send_message(messages.Call(call_id, authorization, site_id, is_first, query))
+        return call_id
+
+    def fail_call(self, call_id: int, error: ProblemError) -> None:
+        if (call := self._cancel_call(call_id)) is not None:
+            self.refuse_request(call.request, error)
 
     def refuse_request(self, request: Request, error: ProblemError) -> None:
         """Answer without a call. The next report counts the refusal."""
         if request.path.startswith("/v1/"):
             self._refusal_counts[error.code] += 1
-        send_failure(request, messages.Failure.from_error(error))
+        self._send_failure(request, messages.Failure.from_error(error))
 
-    def send_report(self, connection_count: int) -> None:
+    def _send_failure(self, request: Request, failure: messages.Failure) -> None:
+        status = self.status
+        is_shared = status.is_outage_shared and not (status.is_draining or self.is_unresponsive)
+        should_stay = failure.code is ErrorCode.OVERLOADED or (
+            failure.code is ErrorCode.UNAVAILABLE and is_shared
+        )
+        send_failure(request, failure, {RETRY_HERE_HEADER: "1"} if should_stay else None)
+
+    def send_report(self, connection_count: int, accepted_count: int, shed_count: int) -> None:
         counts, self._refusal_counts = self._refusal_counts, collections.Counter()
-        self.channel.send_message(messages.Report(connection_count, dict(counts)))
+        self.channel.send_message(
+            messages.Report(connection_count, dict(counts), accepted_count, shed_count)
+        )
 
     def expire_calls(self) -> None:
         """Call this once in each status interval."""
         self._missed_status_count += 1
         now = time.monotonic()
         if self.is_unresponsive:
-            call_ids, detail = list(self._calls), _SILENT_REASON
+            call_ids, detail = list(self._calls), _UNRESPONSIVE_REASON
         else:
             expired = itertools.takewhile(lambda item: item[1] < now, self._deadlines.items())
             call_ids = [call_id for call_id, _ in expired]
             detail = f"the request took over {_CALL_TIMEOUT_SECONDS:g} s; resend it"
         for call_id in call_ids:
-            if (call := self._cancel_call(call_id)) is not None:
-                self.refuse_request(call.request, UnavailableError(detail))
+            self.fail_call(call_id, UnavailableError(detail))
 
     def _cancel_call(self, call_id: int) -> _PendingCall | None:
         self.channel.send_message(messages.Cancellation(call_id))
@@ -133,7 +148,7 @@ class StateClient:
             connection.is_trusted = code not in _UNAUTHENTICATED_CODES
             connection.is_authenticated |= connection.is_trusted
             if isinstance(reply, messages.Failure):
-                send_failure(request, reply)
+                self._send_failure(request, reply)
             else:
                 self.run_step(request, call.handle_reply, reply)
 

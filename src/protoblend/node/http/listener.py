@@ -112,6 +112,7 @@ class Listener:
     ) -> None:
         # If not zero, connections are accepted one at a time, each after this delay.
         self.delay_seconds = 0.0
+        self._accepted_count = self._shed_count = 0
         self._server = server
         self._server.setblocking(False)
         if uses_tls:
@@ -122,6 +123,12 @@ class Listener:
         self._max_descriptor = get_max_connection_count()
         self._loop = asyncio.get_running_loop()
         self._watch_socket()
+
+    def take_counts(self) -> tuple[int, int]:
+        """Return how many connections were accepted and shed since the previous call."""
+        counts = self._accepted_count, self._shed_count
+        self._accepted_count = self._shed_count = 0
+        return counts
 
     def close(self) -> None:
         if self._server.fileno() >= 0:
@@ -156,7 +163,9 @@ class Listener:
                 return
             if self._uses_tls and not self._is_client_waiting(connection):
                 connection.close()
+                self._shed_count += 1
                 continue
+            self._accepted_count += 1
             is_full = connection.fileno() >= self._max_descriptor
             with contextlib.suppress(OSError):
                 self._start_connection(connection)

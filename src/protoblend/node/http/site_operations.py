@@ -59,6 +59,6 @@ SITE_OPERATIONS = {
         token="site",
         query=("after", "wait"),
         headers=(OWNERS_HEADER,),
-        errors=(ErrorCode.BLEND_EXPIRED,),
+        errors=(ErrorCode.BLEND_EXPIRED, ErrorCode.OVERLOADED),
     ),
 }

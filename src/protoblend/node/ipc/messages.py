@@ -123,6 +123,9 @@ class Report(_Message):
     connection_count: int
     # The refusals that the front end decided by itself since its last report.
     refusal_counts: dict[ErrorCode, int]
+    # New connections since the last report: those that got a handshake, and those that were shed.
+    accepted_count: int = 0
+    shed_count: int = 0
 
 
 class RoundReply(_Message):
@@ -169,8 +172,10 @@ class Status(_Message):
     is_draining: bool
     # The mean over the node's front ends.
     mean_connection_count: float
-    # For how long the state process may lag while it is healthy.
-    stall_seconds: float = 0.0
+    # Whether other nodes are probably unavailable too, if this one is.
+    is_outage_shared: bool = False
+    # The public URLs of the live nodes from which blends are due.
+    computing_urls: frozenset[str] = frozenset()
 
 
 FrontEndMessage = Call | Cancellation | Report

@@ -111,6 +111,8 @@ class FrontEnd:
                 self._calls.pop(message.call_id).end()
         else:
             self.report, self._unanswered_status_count = message, 0
+            self._metrics.connections.labels("accepted").inc(message.accepted_count)
+            self._metrics.connections.labels("shed").inc(message.shed_count)
             for code, count in message.refusal_counts.items():
                 self._metrics.refusals.labels(code.value).inc(count)
 
@@ -121,9 +123,7 @@ class FrontEndPool:
         bundle: NodeBundle,
         handle_call: CallHandler,
         metrics: Metrics,
-        get_stall_seconds: Callable[[], float],
     ) -> None:
-        self._get_stall_seconds = get_stall_seconds
         # The abstract Unix socket to which the front ends proxy every other route.
         self.api_socket_name = f"\0protoblend-{secrets.token_hex(16)}"
         self._is_draining = False
@@ -156,7 +156,14 @@ class FrontEndPool:
     def count_connections(self) -> int:
         return sum(each.report.connection_count for each in self._front_ends if each.report)
 
-    def send_statuses(self, record: RoundRecord | None, unavailable_reason: str | None) -> None:
+    def send_statuses(
+        self,
+        record: RoundRecord | None,
+        unavailable_reason: str | None,
+        computing_urls: frozenset[str],
+        *,
+        is_outage_shared: bool,
+    ) -> None:
         """`record` is that of the open round, if it is known."""
         status = messages.Status(
             record.round if record else -1,
@@ -164,7 +171,8 @@ class FrontEndPool:
             unavailable_reason,
             self._is_draining,
             self.count_connections() / max(len(self.list_pids()), 1),
-            self._get_stall_seconds(),
+            is_outage_shared,
+            computing_urls,
         )
         for front_end in self._front_ends:
             front_end.send_status(status)

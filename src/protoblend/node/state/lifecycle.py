@@ -1,12 +1,17 @@
 """Tells the front ends whether the node serves sites, and hands the sites over before a stop."""
 
 import asyncio
+import math
 import time
-from collections.abc import Callable
 
+from protoblend.commit_log.voters import get_majority_size
+from protoblend.membership.heartbeats import FailureDetector
+from protoblend.membership.roles import Role
 from protoblend.node.ipc.messages import STATUS_INTERVAL_SECONDS
 from protoblend.node.state.delivery.long_poll import Delivery
 from protoblend.node.state.front_ends import STOPPING_REASON, FrontEndPool
+from protoblend.node.state.rounds.clock import RoundClock
+from protoblend.node.state.rounds.owners import Owners
 from protoblend.node.state.rounds.scheduler import Scheduler
 from protoblend.replication.follower import LogFollower
 
@@ -14,9 +19,11 @@ from protoblend.replication.follower import LogFollower
 _HANDOVER_SECONDS = 1.0
 _DRAIN_TIMEOUT_SECONDS = 4.0
 _DRAIN_STEP_SECONDS = 0.05
-# For this long after an outage, a round that is slow to load goes before the sites' requests.
-_RECOVERY_SECONDS = 15.0
-_SLOW_LOAD_SECONDS = 0.5
+# Heartbeats need this long to show whether other nodes have lost the commit log too.
+_NEW_OUTAGE_SECONDS = 2.0
+# After an outage of the cluster, nodes return within about this time of each other.
+_SHARED_OUTAGE_MARGIN_SECONDS = 5.0
+_LATE_NODE_MARGIN_SECONDS = 1.0
 
 
 class SiteLifecycle:
@@ -26,14 +33,32 @@ class SiteLifecycle:
         follower: LogFollower,
         scheduler: Scheduler,
         delivery: Delivery,
-        get_waiting_reason: Callable[[], str | None],
+        role: Role,
+        heartbeats: FailureDetector,
+        owners: Owners,
+        clock: RoundClock,
     ) -> None:
         self._front_ends = front_ends
         self._follower = follower
         self._scheduler = scheduler
         self._delivery = delivery
-        self._get_waiting_reason = get_waiting_reason
-        self._outage_time = time.monotonic()
+        self._role = role
+        self._heartbeats = heartbeats
+        self._owners = owners
+        self._clock = clock
+        self._shared_outage_deadline = -math.inf
+        # The last times at which `is_delivering` was false before it became true, and was true.
+        self._delivery_start_time = self._delivery_end_time = self._idle_time = time.monotonic()
+
+    def is_delivering(self) -> bool:
+        """Whether a close is due, or this node has yet to compute or send blends of the last."""
+        if self._get_unavailable_reason() is not None:
+            return False
+        return (
+            self._clock.get_seconds_until_close() == 0
+            or self._scheduler.computed_round < (self._follower.state.newest_closed_round or 0)
+            or self._delivery.has_backlog
+        )
 
     async def publish_status(self) -> None:
         """Send the status, and wait until the next one is due."""
@@ -56,14 +81,40 @@ class SiteLifecycle:
     def _send_status(self) -> None:
         state = self._follower.current_state
         record = state.open_round.record if state else None
-        self._front_ends.send_statuses(record, self._get_unavailable_reason())
+        self._front_ends.send_statuses(
+            record,
+            self._get_unavailable_reason(),
+            self._list_computing_urls(),
+            is_outage_shared=self._is_outage_shared(),
+        )
 
     def _get_unavailable_reason(self) -> str | None:
-        if reason := self._get_waiting_reason() or self._follower.failure:
-            self._outage_time = time.monotonic()
-            return reason
-        # A request that is held times out, and its client comes back with a new handshake.
-        is_recovering = time.monotonic() - self._outage_time < _RECOVERY_SECONDS
-        if is_recovering and self._scheduler.get_preparing_seconds() > _SLOW_LOAD_SECONDS:
-            return "this node is loading the newest closed round"
-        return None
+        return self._role.get_waiting_reason() or self._follower.failure
+
+    def _is_outage_shared(self) -> bool:
+        now = time.monotonic()
+        if self._get_unavailable_reason() is None:
+            self._shared_outage_deadline = now + _NEW_OUTAGE_SECONDS
+            return False
+        others = self._heartbeats.get_live_heartbeats()
+        names = {address.name for address in self._role.list_aggregators()}
+        silent_names = self._heartbeats.nodes.keys() - others.keys()
+        # Without a majority in sight, one may be serving on the other side of a partition.
+        hears_majority = len(names - silent_names) >= get_majority_size(len(names))
+        if hears_majority and not any(node.is_serving for node in others.values()):
+            self._shared_outage_deadline = now + _SHARED_OUTAGE_MARGIN_SECONDS
+        return now < self._shared_outage_deadline
+
+    def _list_computing_urls(self) -> frozenset[str]:
+        """Return the nodes whose sites should keep waiting. See `NodeWatches`."""
+        now, nodes = time.monotonic(), self._owners.serving_nodes.values()
+        if self.is_delivering():
+            self._delivery_start_time, self._delivery_end_time = self._idle_time, now
+            # Answering the watches of a node that has finished would delay this node's blends.
+            return frozenset(node.address.url for node in nodes)
+        self._idle_time = now
+        own_seconds = self._delivery_end_time - self._delivery_start_time
+        if now > self._delivery_end_time + own_seconds + _LATE_NODE_MARGIN_SECONDS:
+            return frozenset()
+        round_number = self._scheduler.computed_round
+        return frozenset(node.address.url for node in nodes if node.computed_round < round_number)

@@ -25,6 +25,9 @@ class Metrics:
         self.registry = CollectorRegistry()
         self.uploads = self._create_counter("uploads", "Acknowledged uploads.", "outcome")
         self.refusals = self._create_counter("refusals", "Error responses.", "code")
+        self.connections = self._create_counter(
+            "connections", "New connections, accepted or shed before their handshake.", "outcome"
+        )
         self.blends_served = self._create_counter("blends_served", "Blends sent to sites.")
         self.blends_computed = self._create_counter("blends_computed", "Blends computed here.")
         self.front_end_restarts = self._create_counter(

@@ -32,7 +32,7 @@ from protoblend.node.state.ingest.batcher import UploadBatcher
 from protoblend.node.state.ingest.uploads import Ingest
 from protoblend.node.state.lifecycle import SiteLifecycle
 from protoblend.node.state.metrics import Metrics
-from protoblend.node.state.rounds.clock import RoundClock, estimate_blend_seconds
+from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.node.state.rounds.inputs import RoundInputs
 from protoblend.node.state.rounds.owners import Owners
 from protoblend.node.state.rounds.pool import ComputePool
@@ -62,7 +62,6 @@ logger = logging.getLogger(__name__)
 _LIVE_ROUND_NICENESS = 1
 _OLD_ROUND_NICENESS = 8
 _MAX_KERNEL_RETRY_SECONDS = 300
-_STALL_FRACTION = 0.7
 
 
 class Node:
@@ -171,15 +170,16 @@ class Node:
             ingest,
             self._delivery,
         )
-        self.front_ends = FrontEndPool(
-            bundle, dispatcher.handle_call, self.metrics, self._get_stall_seconds
-        )
+        self.front_ends = FrontEndPool(bundle, dispatcher.handle_call, self.metrics)
         self.sites = SiteLifecycle(
             self.front_ends,
             self.follower,
             self.scheduler,
             self._delivery,
-            self.role.get_waiting_reason,
+            self.role,
+            self.heartbeats,
+            self.owners,
+            self.clock,
         )
 
     async def start(self) -> list[Loop]:
@@ -268,13 +268,6 @@ class Node:
 
     def _is_following(self) -> bool:
         return self.follower.failure is None and self.role.get_waiting_reason() is None
-
-    def _get_stall_seconds(self) -> float:
-        """While a large round is computed, the event loop shares the GIL and can lag this long.
-
-        Taking that for a failure would move shards and sites just when nodes are busiest.
-        """
-        return estimate_blend_seconds(self.follower.current_state) * _STALL_FRACTION
 
     def _may_maintain(self) -> bool:
         """Work that grows with the fleet would compete with the blends for the GIL."""

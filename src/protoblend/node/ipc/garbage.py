@@ -1,0 +1,30 @@
+"""Keeps the pauses of Python's garbage collector short, and away from the delivery of blends.
+
+A full collection visits every waiting poll and the whole cluster state, and Python would start
+several during a close. Only failures leave reference cycles. See journal/recovery.md.
+"""
+
+import gc
+import sys
+from collections.abc import Callable
+
+# Python counts allocations minus frees, so a steady load would let the young objects accumulate.
+COLLECTION_INTERVAL_SECONDS = 0.5
+_YOUNG_OBJECT_THRESHOLD = 50_000
+_DISABLED_THRESHOLD = 2**31 - 1
+# A full collection is due when the heap has this many times the blocks that the last one left.
+_FULL_COLLECTION_GROWTH = 1.5
+
+
+class GarbageCollector:
+    def __init__(self, is_busy: Callable[[], bool]) -> None:
+        self._is_busy = is_busy
+        self._block_count = sys.getallocatedblocks()
+        gc.set_threshold(_YOUNG_OBJECT_THRESHOLD, 1, _DISABLED_THRESHOLD)
+
+    async def collect_garbage(self) -> None:
+        gc.collect(1)
+        is_due = sys.getallocatedblocks() > _FULL_COLLECTION_GROWTH * self._block_count
+        if is_due and not self._is_busy():
+            gc.collect()
+            self._block_count = sys.getallocatedblocks()

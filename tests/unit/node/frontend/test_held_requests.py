@@ -1,0 +1,74 @@
+import functools
+
+import pytest
+
+from protoblend.node.frontend import held_requests
+from protoblend.protocol.errors import ProblemError
+from tests.support.http_connection import open_connection
+from tests.support.scripted import Clock
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    monkeypatch.setattr(held_requests, "time", clock := Clock())
+    return clock
+
+
+def create_request(clock, is_authenticated=True):
+    requests = []
+    connection, _ = open_connection(requests.append)
+    connection.is_authenticated = is_authenticated
+    connection.data_received(b"GET / HTTP/1.1\r\nHost: n\r\n\r\n")
+    requests[0].start_time = clock.seconds
+    return requests[0]
+
+
+def test_a_watch_ends_with_its_wait_or_when_its_node_stops_computing(clock):
+    watches, released = held_requests.NodeWatches(), []
+
+    def hold_request(name, url, wait_seconds, **options):
+        request = create_request(clock, **options)
+        watches.hold_request(request, url, wait_seconds, lambda: released.append(name))
+        return request
+
+    watches.release_requests({"a", "b"})
+    hold_request("idle", "c", 20)
+    hold_request("anonymous", "a", 20, is_authenticated=False)
+    hold_request("disconnected", "a", 20).abort()
+    hold_request("failed", "a", 20)
+    hold_request("expired", "b", 5)
+    hold_request("waiting", "b", 20)
+    watches.release_requests({"a", "b"})
+    assert released == ["idle", "anonymous"]
+    watches.release_requests({"b"})
+    assert released[2:] == ["failed"]
+    clock.seconds += 6
+    watches.release_requests({"b"})
+    assert released[3:] == ["expired"]
+
+
+@pytest.mark.parametrize(("fetch_count", "refused_count"), [(100, 0), (300, 300)])
+def test_slow_fetches_are_refused_only_if_many_wait(clock, fetch_count, refused_count):
+    admission, errors = held_requests.FetchAdmission(), []
+
+    def refuse_fetch(request, error):
+        admission.end_fetch(request)
+        errors.append(error.code)
+
+    def start_fetches(count):
+        for _ in range(count):
+            admission.admit_fetch()
+            request = create_request(clock)
+            admission.start_fetch(request, functools.partial(refuse_fetch, request))
+        admission.refuse_slow_fetches()
+
+    start_fetches(fetch_count)
+    assert errors == []
+    clock.seconds += 2
+    admission.refuse_slow_fetches()
+    assert errors == refused_count * ["overloaded"]
+    if refused_count:
+        with pytest.raises(ProblemError, match="send it with wait"):
+            start_fetches(300)
+        clock.seconds += 4
+    start_fetches(300)

@@ -1,0 +1,30 @@
+import gc
+import sys
+import weakref
+
+from protoblend.node.ipc.garbage import GarbageCollector
+
+
+class Cycle:
+    def __init__(self):
+        self.reference = self
+
+
+async def test_old_cycles_are_collected_once_the_heap_has_grown_and_the_node_is_idle(monkeypatch):
+    monkeypatch.setattr(sys, "getallocatedblocks", lambda: block_count)
+    thresholds, block_count, is_busy = gc.get_threshold(), 100, False
+    try:
+        collector, cycle = GarbageCollector(lambda: is_busy), Cycle()
+        await collector.collect_garbage()
+        old, young = weakref.ref(cycle), weakref.ref(Cycle())
+        del cycle
+        await collector.collect_garbage()
+        assert young() is None
+        block_count, is_busy = 200, True
+        await collector.collect_garbage()
+        assert old() is not None
+        is_busy = False
+        await collector.collect_garbage()
+        assert old() is None
+    finally:
+        gc.set_threshold(*thresholds)

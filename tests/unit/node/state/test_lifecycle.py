@@ -1,0 +1,76 @@
+"""What the status tells the front ends about other nodes."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from protoblend.node.state import lifecycle
+from tests.support.scripted import Clock
+
+
+class Node:
+    """Stands in for everything around the `SiteLifecycle` of node `a`."""
+
+    def __init__(self):
+        self.failure = self.current_state = None
+        self.round_signal, self.has_backlog = AsyncMock(), False
+        self.state, self.computed_round = SimpleNamespace(newest_closed_round=1), 1
+        self.serving_nodes = {
+            name: SimpleNamespace(
+                address=SimpleNamespace(name=name, url=name), computed_round=1, is_serving=True
+            )
+            for name in "abc"
+        }
+        self.nodes = {name: self.serving_nodes[name] for name in "bc"}
+        self.live_names = "bc"
+        self._lifecycle = lifecycle.SiteLifecycle(*[self] * 8)
+
+    async def get_status(self, delay_seconds):
+        lifecycle.time.seconds += delay_seconds
+        await self._lifecycle.publish_status()
+        return self._status
+
+    def send_statuses(self, record, reason, urls, *, is_outage_shared):
+        self._status = SimpleNamespace(urls=urls, is_outage_shared=is_outage_shared)
+
+    def get_waiting_reason(self):
+        return None
+
+    def get_seconds_until_close(self):
+        return 600
+
+    def get_live_heartbeats(self):
+        return {name: self.nodes[name] for name in self.live_names}
+
+    def list_aggregators(self):
+        return [node.address for node in self.serving_nodes.values()]
+
+
+@pytest.fixture
+def node(monkeypatch):
+    monkeypatch.setattr(lifecycle, "time", Clock())
+    return Node()
+
+
+async def test_a_node_counts_as_computing_until_it_finishes_or_is_late(node):
+    assert (await node.get_status(100)).urls == set()
+    node.state.newest_closed_round = 2
+    assert (await node.get_status(10)).urls == set("abc")
+    for finished in (node, node.serving_nodes["a"], node.serving_nodes["b"]):
+        finished.computed_round = 2
+    assert (await node.get_status(10)).urls == {"c"}
+    assert (await node.get_status(2)).urls == set()
+
+
+@pytest.mark.parametrize(
+    ("live_names", "is_serving", "expected"),
+    [("b", False, True), ("b", True, False), ("", False, False)],
+)
+async def test_a_lasting_outage_is_shared_only_if_a_majority_has_it(
+    node, live_names, is_serving, expected
+):
+    assert not (await node.get_status(100)).is_outage_shared
+    node.failure, node.live_names, node.nodes["b"].is_serving = "no quorum", live_names, is_serving
+    assert (await node.get_status(1)).is_outage_shared
+    assert (await node.get_status(10)).is_outage_shared == expected
