@@ -17,7 +17,7 @@ from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, cre
 GOLDEN_DIGESTS = {
     1: "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2",
     2: "f77b45d35d2b643758a424a781c0d1e75d8563f7a379ad9a4841331934866e15",
-    3: "3aa0e644dd53f6737378485492bfcb636123bcdc5213896094b0ac8291797f8b",
+    3: "5e3126db2e36bb7afdaee908c876fa8732e16666373dd9225efc9b48332fa2b6",
 }
 _COHORT_COUNT = 5
 
@@ -50,6 +50,9 @@ def compute_golden_digest(algorithm_version: int) -> str:
         uploads |= _build_uploads("means", 60, 7, 1.0, separation=1, has_means=True)
         cell_uploads = _build_uploads("cells", 800, 7, 1.0, separation=2, has_means=True)
         rounds.append(("peer", {"all_pairs_limit": 0, "candidate_count": 32}, cell_uploads))
+    if algorithm_version >= 3:
+        named_uploads = _build_uploads("names", 120, 7, 1.0, separation=2, has_means=True)
+        rounds.append(("peer", {}, named_uploads))
     digest = hashlib.sha256()
     for strategy, parameters, uploads in rounds:
         record = RoundRecord(
@@ -97,6 +100,9 @@ def _build_uploads(
         # Tags-only sites match both tags, or the room type alone.
         classes = np.flatnonzero(counts >= 3) if site % 13 != 1 else np.arange(0)
         tags = {ROOM_TYPE_TAG: str(cohort), HARDWARE_TAG: str(site % 7 if site % 2 else 0)}
+        # Sites without labels whose room type is misspelled, or has no labelled site.
+        if space == "names" and site % 7 < 2:
+            classes, tags[ROOM_TYPE_TAG] = classes[:0], f"new {site}" if site % 7 else f"{cohort}."
         tags |= {PEERS_ONLY_TAG: ""} if site % 4 == 0 else {}
         values = np.clip(rows[classes] * scale, -MAX_FLOAT32, MAX_FLOAT32)
         has_mean = has_means and site % 3 != 0

@@ -249,6 +249,21 @@ def invert_counts(sample_counts: Floats) -> Floats:
     return 1 / np.clip(sample_counts, 1, SAMPLE_COUNT_CAP)
 
 
+def invert_shared_counts(table: SiteTable) -> Floats:
+    """Return `invert_counts` of the sample counts from which other sites' support is computed.
+
+    A site's counts are its occupancy histogram. From algorithm version 3, all of its classes
+    therefore have its mean count, rounded down to a power of two.
+    """
+    if table.algorithm_version < 3:
+        return invert_counts(table.sample_counts)
+    # The counts are integers, so their sums are exact in any order.
+    totals = np.minimum(table.sample_counts, SAMPLE_COUNT_CAP).sum(axis=1)
+    means = totals / np.maximum(np.count_nonzero(table.addresses, axis=1), 1)
+    inverse_means: Floats = np.ldexp(1.0, 1 - np.frexp(means)[1])
+    return inverse_means[:, None].repeat(CLASS_COUNT, axis=1)
+
+
 def allocate_tile(site_count: int, dimension: int) -> TileBlends:
     """Return uninitialized blends."""
     rows = np.empty((site_count, CLASS_COUNT, dimension), np.float32)

@@ -160,8 +160,8 @@ def _compute_settings_digest(record: RoundRecord) -> str:
     parameters = sorted((name, float(value)) for name, value in record.parameters.items())
     withdrawals: object = sorted(record.excluded_sites)
     if record.algorithm_version >= 3:
-        # Without a withdrawal it is the digest of version 2, so an upgrade voids no blend.
-        withdrawals = record.first_valid_round or []
+        # An upgrade voids earlier blends too: the former rule may have given a site unlike peers.
+        withdrawals = record.algorithm_version, record.first_valid_round or 0
     return _hash_fields((record.strategy, parameters, withdrawals))
 
 

@@ -6,7 +6,14 @@ from protoblend.aggregation.peer.rule import PeerParameters
 
 
 def compute_support(weights, sample_counts):
-    return 1 / np.sum(weights**2 / np.minimum(sample_counts, 1000), axis=-1)
+    """`weights` is `[..., holder]`, and `sample_counts` is `[holder, class]`."""
+    means = np.minimum(sample_counts, 1000).sum(axis=1) / np.count_nonzero(sample_counts, axis=1)
+    return 1 / np.sum(weights**2 / 2 ** np.floor(np.log2(means)), axis=-1)
+
+
+def round_support(support):
+    mantissas, exponents = np.frexp(support)
+    return np.ldexp(np.floor(8 * mantissas + 0.5) / 8, exponents)
 
 
 def compute_lower_median(values):
@@ -18,7 +25,7 @@ def blend_fedproto(prototypes, sample_counts):
     for label in np.flatnonzero(sample_counts.any(axis=0)):
         holders = np.flatnonzero(sample_counts[:, label])
         blends[:, label] = prototypes[holders, label].mean(axis=0, dtype=np.float64)
-        support[:, label] = compute_support(1 / len(holders), sample_counts[holders, label])
+        support[:, label] = compute_support(1 / len(holders), sample_counts[holders])
     return blends, support
 
 
@@ -31,7 +38,7 @@ def blend_fedapa(prototypes, sample_counts, temperature=0.5):
         weights = np.exp(directions @ directions.T / temperature)
         weights /= weights.sum(axis=1, keepdims=True)
         blends[holders, label] = weights @ rows
-        support[holders, label] = compute_support(weights, sample_counts[holders, label])
+        support[holders, label] = compute_support(weights, sample_counts[holders])
     return blends, support
 
 
@@ -166,7 +173,7 @@ def blend_peer(prototypes, sample_counts, is_offset_only=False, **overrides):
         is_filled = weights.any(axis=0)
         if not is_filled.any():
             continue
-        support[site, is_filled] = compute_support(weights.T[is_filled], capped_counts.T[is_filled])
+        support[site, is_filled] = compute_support(weights.T[is_filled], sample_counts)
         coupling = parameters.alignment * weights.T
         targets = np.einsum("jc,jcd->cd", weights, prototypes) - coupling @ site_means
         blend = np.linalg.solve(np.eye(class_count) - coupling @ shares, targets)
@@ -175,4 +182,4 @@ def blend_peer(prototypes, sample_counts, is_offset_only=False, **overrides):
         blends[site, is_filled] = blend[is_filled]
         norms = compute_mask_norms(weights, scaled, sample_counts, fleet_scale)
         mask_variances[site] = np.outer(norms, feature_scales**2) / len(feature_scales)
-    return blends, support, mask_variances
+    return blends, round_support(support), mask_variances

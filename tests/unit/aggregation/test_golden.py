@@ -6,7 +6,7 @@ import pytest
 from protoblend.aggregation import golden, sites, verify_golden_digest
 from protoblend.aggregation.peer import cold_start, rule, space
 from protoblend.aggregation.peer.cold_start import list_required_tags
-from protoblend.aggregation.peer.search import cells, room_types, space_statistics
+from protoblend.aggregation.peer.search import cells, room_types, space_statistics, type_classifier
 from protoblend.protocol.rounds import RoundRecord
 
 
@@ -43,7 +43,7 @@ def test_digest_depends_on_parameter(monkeypatch, name):
         (rule, "_BANDWIDTH_GROWTH", 1.0),
         (rule, "_SUFFICIENT_EVIDENCE", 5.0),
         (rule, "_FEW_LABELS_PENALTY", 1.0),
-        (room_types, "_MIN_STANDARD_SCORE", 100.0),
+        (type_classifier, "_MIN_STANDARD_SCORE", 100.0),
         (cells, "_CELL_SHARE", 0.3),
         (cells, "_CLASS_SHARE", 0.3),
         (cells, "_MAX_OUTLIER_SHARE", 0),
@@ -58,3 +58,13 @@ def test_digest_depends_on_parameter(monkeypatch, name):
 def test_digest_depends_on_branch(monkeypatch, module, name, replacement):
     monkeypatch.setattr(module, name, replacement)
     assert golden.compute_golden_digest(2) != golden.GOLDEN_DIGESTS[2]
+
+
+@pytest.mark.parametrize(
+    ("module", "name", "replacement"),
+    [(type_classifier, "_MAX_LEVERAGE_RATIO", 0.5), (room_types, "_SPELLED_TYPE_COUNT", 0)],
+    ids=["typical-means", "spellings"],
+)
+def test_digest_of_version_3_depends_on_room_types(monkeypatch, module, name, replacement):
+    monkeypatch.setattr(module, name, replacement)
+    assert golden.compute_golden_digest(3) != golden.GOLDEN_DIGESTS[3]

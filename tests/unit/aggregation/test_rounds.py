@@ -16,6 +16,7 @@ from tests.unit.aggregation.fleets import (
     generate_fleet,
     prepare_round,
 )
+from tests.unit.aggregation.reference import compute_support, round_support
 
 
 @pytest.mark.parametrize("strategy", STRATEGIES)
@@ -83,10 +84,11 @@ def test_explained_weights_reproduce_the_support(strategy):
     for label, support in zip(blend.classes, blend.support, strict=True):
         peers = explanations[label].peers
         weights = np.array([peer.weight for peer in peers])
-        counts = sample_counts[[int(peer.site_id[5:]) for peer in peers], label].clip(max=1000)
+        expected = compute_support(weights, sample_counts[[int(p.site_id[5:]) for p in peers]])
+        expected = round_support(expected) if strategy == "peer" else expected
         assert list(weights) == sorted(weights, reverse=True)
         assert weights.sum() == pytest.approx(1)
-        assert explanations[label].support == support == pytest.approx(1 / sum(weights**2 / counts))
+        assert explanations[label].support == support == pytest.approx(expected)
 
 
 @pytest.mark.parametrize(

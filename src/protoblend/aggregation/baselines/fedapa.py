@@ -51,7 +51,7 @@ from protoblend.aggregation.sites import (
     Recipients,
     SiteTable,
     TileBlends,
-    invert_counts,
+    invert_shared_counts,
 )
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -101,7 +101,7 @@ class FedApaSpace:
         self.means = ClassMeans(table, FedProtoParameters(), thread_count)
         centers = np.zeros((CLASS_COUNT, table.dimension))
         quantizer = create_quantizer(centers, np.ones(table.dimension), is_coarse=False)
-        rows = SiteRows(table.addresses, invert_counts(table.sample_counts), table.class_masks)
+        rows = SiteRows(table.addresses, invert_shared_counts(table), table.class_masks)
         peer_rows = quantize_peers(rows, quantizer, thread_count)
         self.panels = build_panels(peer_rows, np.flatnonzero(rows.masks), thread_count)
 

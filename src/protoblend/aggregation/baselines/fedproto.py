@@ -14,7 +14,7 @@ from protoblend.aggregation.sites import (
     SiteTable,
     TileBlends,
     allocate_tile,
-    invert_counts,
+    invert_shared_counts,
     split_evenly,
 )
 from protoblend.protocol.limits import CLASS_COUNT
@@ -30,14 +30,14 @@ class ClassMeans:
     def __init__(self, table: SiteTable, parameters: FedProtoParameters, thread_count: int) -> None:
         self._holders = [table.list_holders(label) for label in range(CLASS_COUNT)]
         means = np.zeros((CLASS_COUNT, table.dimension))
-        self._support = np.zeros(CLASS_COUNT)
+        self._support, inverse_counts = np.zeros(CLASS_COUNT), invert_shared_counts(table)
 
         def average_class(label: int, _: int) -> None:
             holders = self._holders[label]
             if len(holders):
                 self._support[label] = _average_rows(
                     table.addresses[holders, label],
-                    invert_counts(table.sample_counts[holders, label]),
+                    inverse_counts[holders, label],
                     np.full(len(holders), 1 / len(holders)),
                     means[label],
                 )

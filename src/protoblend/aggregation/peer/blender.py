@@ -10,7 +10,10 @@ from protoblend.aggregation.peer.blending.calibration import OwnRows
 from protoblend.aggregation.peer.blending.tiles import Reach, Tile, blend_tile
 from protoblend.aggregation.peer.cold_start import count_contributors
 from protoblend.aggregation.peer.search.distances import SITE_MASK, compute_keys, decode_distances
+from protoblend.aggregation.peer.search.room_types import SiteTypes
 from protoblend.aggregation.peer.search.signatures import list_uploaded_rows
+from protoblend.aggregation.peer.search.type_classifier import NO_TYPE
+from protoblend.aggregation.peer.search.type_limits import limit_classes, penalize_keys
 from protoblend.aggregation.peer.space import PeerSpace, compute_noise
 from protoblend.aggregation.sites import (
     NO_HOLDER_REASON,
@@ -107,7 +110,7 @@ class PeerBlender:
 
     def _get_tags(self, site: int) -> dict[str, str]:
         tags, types = self._table.tags[site], self._space.room_types
-        return types.correct_tags(self._room_types[site], tags) if types else tags
+        return types.correct_tags(self._room_types.indices[site], tags) if types else tags
 
     def _blend_sites(self, sites: Integers, panels: Panels, output: TileBlends) -> Tile:
         queries, peers = self._rows.select_sites(sites), panels.group_sites.ravel()
@@ -126,11 +129,20 @@ class PeerBlender:
             parameters,
         )
         reach = Reach(limits * preferences.limit_factors, preferences.bandwidth_factors)
-        own_types = self._room_types[sites]
-        types.penalize_keys(keys, own_types, peers, reach.limits, preferences)
+        own_types = SiteTypes._make(values[sites] for values in self._room_types)
+        has_limits = parameters.room_type_penalty > 0
+        is_strict = has_limits and fleet.algorithm_version >= 3
+        # Without an occupied class, a site cannot check a blend against its own labels.
+        needs_own_type = ~queries.addresses[:, 1:CLASS_COUNT].any(axis=1) & is_strict
+        needs_own_type &= types.is_trusted | ~own_types.has_cohort
+        peer_types = types.indices[peers]
+        penalize_keys(keys, own_types, needs_own_type, peer_types, reach.limits, preferences)
         tile = blend_tile(fleet, own, peers, keys, reach, is_offset_only, output)
-        if parameters.room_type_penalty > 0:
-            types.limit_classes(own_types, queries.addresses, tile.selection, output.support)
+        is_limited = (self._has_mean[sites] & has_limits) | (is_offset_only & is_strict)
+        limited_types = np.where(is_limited, own_types.indices, NO_TYPE)
+        limit_classes(
+            limited_types, types.indices, own.addresses, is_strict, tile.selection, output.support
+        )
         return tile
 
     def _find_refused(self, sites: Integers, tile: Tile) -> NDArray[np.bool_]:
@@ -151,7 +163,7 @@ class PeerBlender:
         if tile is None:
             return f"the site uploaded only tags, and {too_few} match them"
         if not self._has_classes[site]:
-            return f"the site has no labels, and {too_few} match its unlabelled mean or its tags"
+            return f"the site has no labels, and {too_few} match its room type and its signal"
         if tile.selection.counts.any():
             return f"no similar site holds the site's classes, and {too_few} match its mean"
         limit = self._distance_limits[site]

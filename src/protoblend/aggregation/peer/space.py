@@ -20,7 +20,7 @@ from protoblend.aggregation.peer.search.space_statistics import (
     SpaceStatistics,
     estimate_space_statistics,
 )
-from protoblend.aggregation.sites import BATCH_SIZE, SiteTable, invert_counts
+from protoblend.aggregation.sites import BATCH_SIZE, SiteTable, invert_counts, invert_shared_counts
 from protoblend.protocol.limits import CLASS_COUNT
 
 
@@ -40,9 +40,8 @@ class PeerSpace:
         self._statistics = statistics = estimate_space_statistics(
             signatures, parameters, not uses_cells, thread_count
         )
-        inverse_counts = invert_counts(table.sample_counts)
-        self.fleet = _describe_fleet(table, inverse_counts, statistics, parameters, thread_count)
-        noise = compute_noise(signatures.rows.weights, inverse_counts)
+        self.fleet = _describe_fleet(table, statistics, parameters, thread_count)
+        noise = compute_noise(signatures.rows.weights, invert_counts(table.sample_counts))
         self.typical_noise = float(compute_lower_median(noise[statistics.sample], default=1.0))
         # Without a mean, a site has no signal against which its tags could be checked.
         self.room_types = RoomTypes(table, thread_count) if table.mean_addresses.any() else None
@@ -86,13 +85,13 @@ def _average_inverse_counts(reliabilities: Floats, inverse_counts: Floats, noise
 
 def _describe_fleet(
     table: SiteTable,
-    inverse_counts: Floats,
     statistics: SpaceStatistics,
     parameters: rule.PeerParameters,
     thread_count: int,
 ) -> Fleet:
     site_count, rows = len(table.addresses), statistics.peer_rows
     holders = np.empty((CLASS_COUNT, site_count), HOLDER_DTYPE)
+    inverse_counts = invert_shared_counts(table)
     arrays = table.addresses, rows.weights, inverse_counts, rows.squared_norms, holders
     map_ranges(functools.partial(_fill_holders, *arrays), site_count, BATCH_SIZE, thread_count)
     return Fleet(

@@ -44,7 +44,7 @@ def test_small_fleets_plain_clients_and_version_1_get_no_deviations():
 
 
 def test_settings_digest_changes_with_what_an_operator_can_correct():
-    variants = [{}, {"excluded_sites": ("site-3",)}, {"parameters": {"sharpness": 2.0}}]
+    variants = [{}, {"first_valid_round": 3}, {"parameters": {"sharpness": 2.0}}]
     variants.append({"strategy": "fedproto"})
     assert len({compute_blend(**settings).settings_digest for settings in variants}) == 4
     assert compute_blend(site_count=5).settings_digest == compute_blend().settings_digest

@@ -6,6 +6,7 @@ import pytest
 from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.uploads import create_upload
 from tests.unit.aggregation.fleets import (
+    STRATEGIES,
     build_uploads,
     compute_blends,
     format_site_id,
@@ -113,6 +114,26 @@ def test_averaging_many_rounds_does_not_remove_the_noise():
         uploads = add_tags_only_site(prototypes, sample_counts, tags, tags[0])
         rows.append(prepare_round(uploads).compute_blends(["new"])[0].get_prototypes()[-1])
     assert compute_rms(np.mean(rows, axis=0) - prototypes[0, 20]) > MIN_ERROR
+
+
+@pytest.mark.parametrize("strategy", STRATEGIES)
+def test_support_does_not_depend_on_the_histogram_of_a_sole_holder(strategy):
+    prototypes, _ = generate_fleet(2, 32, cohort_count=1)
+    sample_counts = np.zeros((2, 21), int)
+    sample_counts[:, 0] = 50
+    for histogram in ([3, 9, 27, 81], [60, 40, 15, 5], [30, 30, 30, 31]):
+        sample_counts[0, 1:5] = histogram
+        blends = compute_blends(build_uploads(prototypes, sample_counts), strategy=strategy)
+        assert blends[format_site_id(1)].support[1:] == (32,) * 4
+
+
+def test_support_of_two_holders_does_not_identify_their_sample_counts():
+    prototypes, _ = generate_fleet(3, 32, cohort_count=1)
+    sample_counts = np.full((3, 21), 20)
+    sample_counts[0] = 10 + np.arange(21)
+    blend = compute_blends(build_uploads(prototypes, sample_counts))[format_site_id(2)]
+    assert len(blend.support) == 21
+    assert len(set(blend.support)) <= 2
 
 
 def build_bus(classes, rows):

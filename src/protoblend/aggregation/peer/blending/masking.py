@@ -23,6 +23,7 @@ _FALLBACK_VALUE_SHARE = 2.0**-3
 # The hash skips exponents, so that scaling every prototype by a power of two scales the noise.
 _SIGN_AND_MANTISSA_BITS = 0x807FFFFF
 _EXPONENT_STEP, _EXPONENT_BITS = np.uint64(1 << 52), np.uint64(0x7FF << 52)
+_SUPPORT_STEP = 1 << 50
 _COUNTER_STEP = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -44,6 +45,16 @@ def find_dominant_holder(
             if squared_norms[rank] == squared_norms[heaviest] and rank != heaviest:
                 max_weight += weights[rank]
     return heaviest, max_weight
+
+
+@compile_inline
+def round_support(support: float) -> float:
+    """Return `support` with 3 significant bits.
+
+    The holders' weights depend on their sample counts, which the exact value would give away.
+    """
+    bits = np.float64(support).view(np.int64) + _SUPPORT_STEP // 2
+    return float(np.int64(bits & -_SUPPORT_STEP).view(np.float64))
 
 
 @compile_subroutine

@@ -24,6 +24,7 @@ from protoblend.aggregation.peer.blending.masking import (
     MAX_UNMASKED_WEIGHT,
     find_dominant_holder,
     mask_class,
+    round_support,
 )
 from protoblend.aggregation.peer.blending.targets import (
     HolderBuffer,
@@ -228,6 +229,8 @@ def _finish_blend(fleet: Fleet, own: OwnRows, query: int, tile: Tile, work: _Wor
     row_count = 0
     for label in range(CLASS_COUNT):
         if support[label] > 0:
+            if fleet.algorithm_version >= 3:
+                support[label] = round_support(support[label])
             source, target = work.blend[label], rows[row_count]
             for index in range(len(target)):
                 target[index] = source[index]

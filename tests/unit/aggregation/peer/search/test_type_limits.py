@@ -1,0 +1,76 @@
+"""Room types keep a site from unlike peers, even if their signals are near its own."""
+
+import numpy as np
+import pytest
+
+from tests.unit.aggregation.fleets import (
+    build_uploads,
+    format_site_id,
+    generate_fleet,
+    list_peers,
+    prepare_round,
+)
+
+SITE_ID = format_site_id(0)
+
+
+def prepare_fleet(groups, cohorts=(), **record_fields):
+    """Each group is (room type, site count, classes). Types not in `cohorts` have one signal."""
+    names = [name for name, site_count, _ in groups for _ in range(site_count)]
+    classes = [labels for _, site_count, labels in groups for _ in range(site_count)]
+    prototypes, _ = generate_fleet(len(names), 32, cohort_count=1)
+    for seed, name in enumerate(cohorts):
+        prototypes[np.array(names) == name] += 0.3 * np.random.default_rng(seed).normal(size=32)
+    sample_counts = [30 * np.isin(np.arange(21), labels) for labels in classes]
+    tags, means = [{"room_type": name} for name in names], dict(enumerate(prototypes[:, 1]))
+    uploads = build_uploads(prototypes, sample_counts, "a", tags, means)
+    return prepare_round(uploads, **record_fields)
+
+
+def get_classes(prepared):
+    return prepared.compute_blends([SITE_ID])[0].classes
+
+
+@pytest.mark.parametrize("bus_count", [1, 3, 40])
+@pytest.mark.parametrize("others", [[], [("shop", 40, [])], [("bus", 1, range(21))]])
+def test_bus_without_labels_gets_no_blend_from_hotel_rooms(bus_count, others):
+    groups = [("bus", bus_count, []), ("hotel_room", 40, range(3)), *others]
+    assert get_classes(prepare_fleet(groups, ["shop"], algorithm_version=2))
+    prepared = prepare_fleet(groups, ["shop"])
+    assert get_classes(prepared) == ()
+    assert "its room type" in prepared.explain_blend(SITE_ID)[0].unfilled_reason
+
+
+def test_bus_that_labelled_only_its_empty_room_gets_no_blend_from_hotel_rooms():
+    assert get_classes(prepare_fleet([("bus", 1, [0]), ("hotel_room", 9, range(3))])) == ()
+
+
+def test_bus_in_a_small_fleet_uses_only_the_labelled_buses():
+    prepared = prepare_fleet([("bus", 1, []), ("bus", 2, range(21)), ("hotel_room", 9, range(3))])
+    assert list_peers(prepared, SITE_ID) == {1, 2}
+
+
+def test_new_kind_of_room_is_not_assigned_to_a_known_type():
+    groups = [("tram", 1, []), ("hotel_room", 40, range(3)), ("shop", 40, range(11))]
+    assert get_classes(prepare_fleet(groups, ["shop", "tram"])) == ()
+    # With the signal of a shop, `tram` is taken for another name of it.
+    assert get_classes(prepare_fleet(groups, ["hotel_room"])) == tuple(range(11))
+
+
+@pytest.mark.parametrize("name", ["Bus", "buss"])
+@pytest.mark.parametrize("own_classes", [[], [0, 1, 2]])
+def test_misspelled_tag_finds_peers_if_their_signal_is_alike(name, own_classes):
+    groups = [(name, 1, own_classes), ("bus", 3, range(21)), ("hotel_room", 3, range(3))]
+    assert get_classes(prepare_fleet(groups)) == tuple(range(21))
+    assert get_classes(prepare_fleet(groups, [name] * 100)) == ()
+
+
+@pytest.mark.parametrize(
+    ("name", "own_classes", "max_class"),
+    [("cabin", [0, 1, 2], 2), ("cabin", [2, 6], 8), ("bus", [0, 1, 2], 20)],
+)
+def test_without_peers_of_its_type_a_site_stays_near_its_highest_label(
+    name, own_classes, max_class
+):
+    prepared = prepare_fleet([(name, 1, own_classes), ("bus", 6, range(21))])
+    assert get_classes(prepared) == tuple(range(max_class + 1))
