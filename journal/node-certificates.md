@@ -1,5 +1,11 @@
 # Refusing earlier node certificates
 
+The order of a rotation below is superseded. Once nodes read the log from a majority of members, the
+first node with the new generation reached only its own member, never became ready, and the rotation
+stalled. A member now first restarts with an anchor that admits both generations, and again once every
+node has the new one. Two client certificates on each node would save a restart, but need a fallback in
+every etcd call. [certificate-cutoff.md](certificate-cutoff.md) covers server certificates.
+
 **Problem.** A removed or stolen node's certificate opened the node port and both etcd ports for up
 to two years. The CA cannot change, because sites trust it.
 

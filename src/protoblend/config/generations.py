@@ -21,6 +21,8 @@ class Generations(NamedTuple):
     # None accepts every node certificate of the CA.
     required: str | None
     presented: Sequence[str]
+    # During a rotation: the generations whose nodes may also use this node's etcd member.
+    admitted: Sequence[str | None] = ()
 
 
 def create_generation() -> str:
@@ -31,23 +33,29 @@ def format_mailbox(required_generation: str | None) -> x509.RFC822Name:
     return x509.RFC822Name(f"node@{required_generation or 'none.invalid'}")
 
 
-def get_generations(certificate: x509.Certificate) -> Generations:
-    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+def get_generations(chain: Sequence[x509.Certificate]) -> Generations:
+    """`chain` is a node certificate and, unless its etcd admits every node, the trust anchor."""
+    names = chain[0].extensions.get_extension_for_class(x509.SubjectAlternativeName).value
     presented = [name for name in names.get_values_for_type(x509.DNSName) if name.endswith(_SUFFIX)]
-    return Generations(
-        next((name for name in presented if format_mailbox(name) in names), None), presented
+    required = next((name for name in presented if format_mailbox(name) in names), None)
+    admitted = sorted(
+        mailbox.value.partition("@")[2]
+        for extension in chain[-1].extensions
+        if required and isinstance(extension.value, x509.NameConstraints)
+        for mailbox in extension.value.permitted_subtrees or ()
     )
+    return Generations(required, presented, admitted or [None])
 
 
-def read_required_generation(bundle: NodeBundle) -> str | None:
+def read_generations(bundle: NodeBundle) -> Generations:
     """Raises `ConfigError`."""
     path = bundle.resolve_path(bundle.config.files.node_certificate)
     try:
-        return _parse_required_generation(path.read_bytes())
+        return _parse_generations(path.read_bytes())
     except (OSError, ValueError, x509.ExtensionNotFound) as error:
         raise ConfigError(f"cannot load {path}: {error}") from None
 
 
 @functools.lru_cache(maxsize=1)
-def _parse_required_generation(content: bytes) -> str | None:
-    return get_generations(x509.load_pem_x509_certificate(content)).required
+def _parse_generations(content: bytes) -> Generations:
+    return get_generations(x509.load_pem_x509_certificates(content))

@@ -2,7 +2,7 @@
 
 import ssl
 
-from protoblend.config.generations import read_required_generation
+from protoblend.config.generations import read_generations
 from protoblend.config.key_pairs import KeyPairContext, load_public_key_pair
 from protoblend.config.node import NodeBundle
 
@@ -22,10 +22,10 @@ class NodeTls:
         ]
         self._bundle = bundle
         # The certificate generation that other nodes must present, or None for any.
-        self.generation = read_required_generation(bundle)
+        self.generation = read_generations(bundle).required
 
     def reload_changed_files(self) -> None:
         """Raises `ConfigError`, and keeps the old certificate, if a new one is unusable."""
         for key_pair in self._key_pairs:
             key_pair.reload_changed_files()
-        self.generation = read_required_generation(self._bundle)
+        self.generation = read_generations(self._bundle).required

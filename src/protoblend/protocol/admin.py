@@ -176,6 +176,8 @@ class NodeKeyState(msgspec.Struct):
     generation: str | None
     # None until the node has read the commit log.
     feature_level: int | None
+    # Those that its etcd member admits. A node of version 0.2.0 omits the field.
+    admitted_generations: list[str] | None = None
 
 
 class AuditEntry(msgspec.Struct, frozen=True, gc=False):

@@ -71,7 +71,7 @@ class CertificateAuthority:
         """Return the contents of `node.pem`: the certificate, then its etcd's client trust anchor.
 
         etcd's JSON gateway fails under `--client-cert-allowed-hostname`. So the anchor is a copy of
-        the CA's certificate with name constraints, which admit one generation.
+        the CA's certificate with name constraints, which name the admitted generations.
         """
         # Every certificate without a generation has all loopback names. One of them marks it.
         marker = "localhost" if any(other.host == "::1" for other in all_nodes) else "::1"
@@ -79,18 +79,19 @@ class CertificateAuthority:
         mailbox = format_mailbox(generations.required)
         names = [*(_convert_host(host) for host in hosts if host != marker), mailbox]
         leaf = self._sign_leaf(key, node.name, names, NODE_USAGES)
-        if generations.required is None:
+        admitted = dict.fromkeys([generations.required, *generations.admitted])
+        if None in admitted:
             return [leaf]
         excluded_name = (
             x509.IPAddress(ipaddress.ip_network(marker))
             if marker == "::1"
             else x509.DNSName(marker)
         )
-        subject = self.certificate.subject
+        subject, mailboxes = self.certificate.subject, list(map(format_mailbox, admitted))
         anchor = (
             _start_certificate(subject, self.key, self.key, AUTHORITY_LIFETIME, is_authority=True)
             .issuer_name(subject)
-            .add_extension(x509.NameConstraints([mailbox], [excluded_name]), critical=True)
+            .add_extension(x509.NameConstraints(mailboxes, [excluded_name]), critical=True)
             .sign(self.key, hashes.SHA256())
         )
         return [leaf, anchor]

@@ -1,9 +1,13 @@
 """Gives every node new keys, and makes the nodes refuse all earlier node certificates.
 
-First each node gets a certificate of both the old and the new generation. Then, one node at a
-time, it gets one that also requires the new generation, and restarts its etcd member. Node ports
-and etcd's peer ports accept both throughout, so an interrupted rotation is simply run again.
-The second server certificate also announces the cutoff time, which the first already satisfies.
+A node reads the commit log from a majority of etcd members, and a member loads its trust anchor
+only at start. So there are three passes, each one node at a time:
+
+1. The node presents the old and the new generation, and its member restarts to admit both.
+2. It requires the new generation, and announces the cutoff time that pass 1 has satisfied.
+3. Its member restarts to admit only the new generation.
+
+Every node can reach every member throughout, so an interrupted rotation is simply run again.
 """
 
 import asyncio
@@ -17,7 +21,7 @@ from protoblend.admin.provisioning import bundles, certificates
 from protoblend.admin.provisioning.launcher import READY_TIMEOUT_SECONDS
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.config.generations import Generations, create_generation
-from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.admin import NodeAddress, NodeKeyState
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.storage.key_pairs import install_keys
 
@@ -26,50 +30,64 @@ async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -
     """Return the nodes that did not answer. Only their bundles in the cluster directory change."""
     cluster = client.cluster
     authority = certificates.load_authority(cluster.directory).prepare_cutoff()
-    old_generations = await _collect_generations(client)
+    states = await _collect_key_states(client)
     status = await collect_status(client)
+    ready_names = set(filter(status.is_ready, states))
     new_generation = create_generation()
-    generations = [*filter(None, dict.fromkeys(old_generations.values())), new_generation]
+    # A node that missed a rotation is not ready, and its generation may be a stolen one.
+    admitted = [*(states[name].generation for name in ready_names), new_generation]
+    old_names = (
+        name
+        for state in states.values()
+        for name in (state.generation, *(state.admitted_generations or ()))
+        if name
+    )
+    presented = [*dict.fromkeys(old_names), new_generation]
     local_bundles = {bundle.config.node.name: bundle for bundle in bundles.list_bundles(cluster)}
 
-    async def replace_keys(node: NodeAddress, required_generation: str | None) -> None:
-        node_generations = Generations(required_generation, generations)
-        keys = bundles.issue_node_keys(authority, cluster.config, node, node_generations)
-        if node.name in local_bundles:
-            install_keys(local_bundles[node.name], keys)
-        if node.name in old_generations:
-            await client.set_node_keys(node, keys)
+    async def replace_keys(
+        authority: certificates.CertificateAuthority,
+        choose_generations: Callable[[str], Generations],
+    ) -> None:
+        summaries = (await collect_status(client)).nodes
+        leader_names = {node.name for node in summaries if node.is_etcd_leader}
+        # With the leader last, a pass costs one election.
+        for node in sorted(cluster.nodes, key=lambda node: node.name in leader_names):
+            keys = bundles.issue_node_keys(
+                authority, cluster.config, node, choose_generations(node.name)
+            )
+            if node.name in local_bundles:
+                install_keys(local_bundles[node.name], keys)
+            if node.name in states:
+                await client.set_node_keys(node, keys)
+            goal = "the nodes are ready with their new keys"
+            await wait_for_status(
+                client,
+                lambda status: all(map(status.is_ready, ready_names)),
+                goal,
+                READY_TIMEOUT_SECONDS,
+            )
 
-    async def wait_until_ready(names: set[str]) -> None:
-        goal = "the nodes are ready with their new keys"
-        await wait_for_status(
-            client, lambda s: all(map(s.is_ready, names)), goal, READY_TIMEOUT_SECONDS
-        )
+    def keep_requirement(name: str) -> Generations:
+        required = states[name].generation if name in ready_names else admitted[0]
+        return Generations(required, presented, admitted)
 
-    for node in cluster.nodes:
-        await replace_keys(node, old_generations.get(node.name, generations[0]))
+    report("Giving the nodes new keys...")
+    await replace_keys(authority, keep_requirement)
     bundles.write_generation(cluster.directory, new_generation)
     save_cutoff_times(cluster.directory, {authority.name: authority.next_cutoff_time})
     authority = certificates.load_authority(cluster.directory)
-    leader_names = {node.name for node in status.nodes if node.is_etcd_leader}
-    ready_names = set(filter(status.is_ready, old_generations))
-    aggregator_names = {node.name for node in cluster.aggregators}
-    # With the leader last, the whole rotation costs one election. A worker needs an etcd member of
-    # its own generation, so the workers come between the other aggregators and the leader.
-    for node in sorted(cluster.nodes, key=lambda n: (n.name in leader_names, n.role == "worker")):
-        report(f"Replacing the keys of {node.name}...")
-        await replace_keys(node, new_generation)
-        if node.role == "aggregator":
-            await wait_until_ready(aggregator_names & ready_names)
-    await wait_until_ready(ready_names)
-    return [node.name for node in cluster.nodes if node.name not in old_generations]
+    report("Making the nodes refuse the old keys...")
+    await replace_keys(authority, lambda _: Generations(new_generation, presented, admitted))
+    await replace_keys(authority, lambda _: Generations(new_generation, presented))
+    return [node.name for node in cluster.nodes if node.name not in states]
 
 
-async def _collect_generations(client: AdminClient) -> dict[str, str | None]:
-    """Return the generation that each answering node requires. It needs no quorum."""
-    generations = {}
+async def _collect_key_states(client: AdminClient) -> dict[str, NodeKeyState]:
+    """Return the state of each node that answers. It needs no quorum."""
+    states = {}
 
-    async def collect_generation(node: NodeAddress) -> None:
+    async def collect_state(node: NodeAddress) -> None:
         try:
             state = await client.get_node_key_state(node)
         except ProblemError as error:
@@ -78,11 +96,13 @@ async def _collect_generations(client: AdminClient) -> dict[str, str | None]:
             raise
         if state.name != node.name:
             raise AdminError(f"the address of {node.name} answers as {state.name}")
-        generations[node.name] = state.generation
+        if state.admitted_generations is None:
+            raise AdminError(f"upgrade {node.name}, and then run `protoblend secrets rotate nodes`")
+        states[node.name] = state
 
-    await asyncio.gather(*map(collect_generation, client.cluster.nodes))
+    await asyncio.gather(*map(collect_state, client.cluster.nodes))
     aggregator_names = {node.name for node in client.cluster.aggregators}
-    if len(aggregator_names & generations.keys()) < get_majority_size(len(aggregator_names)):
-        silent_names = ", ".join(sorted(aggregator_names - generations.keys()))
+    if len(aggregator_names & states.keys()) < get_majority_size(len(aggregator_names)):
+        silent_names = ", ".join(sorted(aggregator_names - states.keys()))
         raise AdminError(f"a majority of aggregators must answer, but {silent_names} did not")
-    return generations
+    return states

@@ -29,9 +29,9 @@ def renew_certificates(cluster: Cluster) -> list[Path]:
     for bundle in _load_bundles(cluster, []):
         files, node = bundle.config.files, bundle.config.node
         path = bundle.resolve_path(files.node_certificate)
-        if authority.has_issued(certificate := certificates.load_certificates(path)[0]):
+        if authority.has_issued((chain := certificates.load_certificates(path))[0]):
             key = certificates.load_generated_key(bundle.resolve_path(files.node_key))
-            generations = get_generations(certificate)
+            generations = get_generations(chain)
             renewed[path] = authority.issue_node_chain(key, node, cluster.nodes, generations)
         path = bundle.resolve_path(files.server_certificate)
         if authority.has_issued(certificates.load_certificates(path)[0]):

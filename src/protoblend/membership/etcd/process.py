@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from protoblend.config.generations import read_required_generation
+from protoblend.config.generations import read_generations
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.etcd.exits import find_exit_message
 from protoblend.membership.etcd.versions import SUPPORTED_VERSIONS, is_supported
@@ -112,11 +112,12 @@ class EtcdProcess:
                 f"{prefix}cert-file": bundle.resolve_path(config.files.node_certificate),
                 f"{prefix}key-file": bundle.resolve_path(config.files.node_key),
             }
-        self._bundle, self._generation = bundle, read_required_generation(bundle)
-        if self._generation is not None:
-            # The certificate's file ends with a trust anchor that admits only this generation.
+        generations = read_generations(bundle)
+        self._bundle, self._admitted_generations = bundle, generations.admitted
+        if None not in generations.admitted:
+            # The certificate's file ends with a trust anchor that admits only these generations.
             options["trusted-ca-file"] = options["cert-file"]
-            options["peer-cert-allowed-hostname"] = self._generation
+            options["peer-cert-allowed-hostname"] = generations.required
         launcher = [sys.executable, "-I", "-S", "-c", _LAUNCHER, str(os.getpid())]
         flags = [f"--{name}={value}" for name, value in options.items()]
         self._process = subprocess.Popen(
@@ -145,9 +146,9 @@ class EtcdProcess:
         return find_exit_message(self._lines.copy())
 
     def is_outdated(self) -> bool:
-        """Return whether the node requires another generation, which etcd reads only at start."""
+        """Return whether the node admits other generations, which etcd reads only at start."""
         try:
-            return read_required_generation(self._bundle) != self._generation
+            return read_generations(self._bundle).admitted != self._admitted_generations
         except ConfigError:
             # The certificate is being copied. Until it is whole, the member keeps running.
             return False

@@ -7,7 +7,7 @@ from aiohttp import web
 from cryptography import x509
 
 from protoblend.commit_log.commands import RecordAudit
-from protoblend.config.generations import read_required_generation
+from protoblend.config.generations import read_generations
 from protoblend.config.node import NodeBundle
 from protoblend.config.tls import NodeTls
 from protoblend.node.http.operations import Operation
@@ -125,10 +125,12 @@ class AccessRoutes:
     )
     async def get_node_key_state(self, request: web.Request) -> web.Response:
         state = self._follower.current_state if self._follower.failure is None else None
+        generations = read_generations(self._bundle)
         key_state = NodeKeyState(
             self._bundle.config.node.name,
-            read_required_generation(self._bundle),
+            generations.required,
             state.feature_level if state else None,
+            list(filter(None, generations.admitted)),
         )
         return context.create_response(request, key_state)
 
