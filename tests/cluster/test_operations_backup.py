@@ -10,6 +10,7 @@ from protoblend.config.cluster import load_cluster
 from protoblend.storage.parts import find_newest_checkpoint
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
 from tests.support.cluster import run_cli, run_cli_json, wait_until
+from tests.support.credentials import copy_bundle
 from tests.support.operations import (
     assert_receipts_exist,
     call_node,
@@ -190,15 +191,25 @@ def test_restore_does_not_revive_a_token_that_was_revoked_over_http(
     cluster, option, path = local.cluster, ["--cluster", local.directory], tmp_path / "backup.zip"
     tokens = enroll_sites(cluster)
     run_cli("backup", path, *option)
+    run_cli("sites", "revoke", "bus-2", *option)
+    data_directory = local.directory / "node1/data"
+    old_copy = copy_bundle(data_directory, tmp_path / "old-copy")
     change = {"action": "revoke", "site_ids": ["bus-1"]}
     assert call_node(cluster, cluster.admin_token, "POST", "/v1/admin/sites", change)[0] == 200
     assert "still listens" in run_cli("restore", path, new_directory, expected_status=1).stderr
     local.stop()
-    shutil.rmtree(local.directory / "node1/data")
 
-    for options in ([], option):
+    def assert_refusal(*options):
         result = run_cli("restore", path, new_directory, *options, expected_status=1)
         assert "cannot find every revocation" in result.stderr
+
+    checkpoint_paths = (data_directory / SEGMENT_DIRECTORY).glob("*.checkpoint")
+    max(checkpoint_paths, key=lambda item: int(item.stem)).write_bytes(b"damaged")
+    assert_refusal()
+    shutil.rmtree(data_directory)
+    assert_refusal(*option)
+    old_copy.rename(data_directory)
+    assert_refusal()
     run_cli("restore", path, new_directory, "--trust-backup-tokens")
     # The first attempt saved the registry of the running cluster.
     statuses = get_token_statuses(load_cluster(new_directory), tokens["bus-0"], tokens["bus-1"])

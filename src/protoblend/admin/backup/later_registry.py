@@ -11,7 +11,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from protoblend.admin.backup.survivors import is_intact_majority, open_stores, read_newest_state
+from protoblend.admin.backup.survivors import has_every_revocation, open_stores, read_newest_state
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.client.saved_registry import load_saved_registry, save_registry
 from protoblend.admin.client.status import collect_status
@@ -52,7 +52,9 @@ def find_later_registry(cluster: Cluster, backup: Registry) -> LaterRegistry:
     found, saved = read_newest_state(stores), load_saved_registry(cluster.directory)
     registries = [backup, *([found.state] if found else []), *([saved] if saved else [])]
     newest = max(registries, key=Registry.get_age_order)
-    return LaterRegistry(newest, cluster, "disks" if is_intact_majority(cluster, stores) else None)
+    return LaterRegistry(
+        newest, cluster, "disks" if has_every_revocation(cluster, stores, newest) else None
+    )
 
 
 def follow_successors(

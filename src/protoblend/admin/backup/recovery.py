@@ -10,7 +10,7 @@ from protoblend.admin.backup.restoration import (
     create_restored_cluster,
     require_new_directory,
 )
-from protoblend.admin.backup.survivors import is_intact_majority, open_stores, read_newest_state
+from protoblend.admin.backup.survivors import has_every_revocation, open_stores, read_newest_state
 from protoblend.admin.client.saved_registry import load_saved_registry
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.launcher import LocalCluster
@@ -40,16 +40,16 @@ def recover_cluster(
             "no surviving disk holds an intact checkpoint; copy a surviving aggregator's bundle "
             "with its data to this machine and pass it with --from, or run `protoblend restore`"
         )
-    if not trusts_tokens and not is_intact_majority(old_cluster, stores):
-        raise AdminError(
-            "a minority of the disks may have missed revocations and rotations, so revoked tokens "
-            "could work again; add more bundles with --from, or pass --trust-survivor-tokens and "
-            "repeat those changes"
-        )
     # A survivor that was cut off has missed later revocations.
     registry = load_saved_registry(old_cluster.directory)
     if registry is not None and registry.get_age_order() > saved.state.get_age_order():
         saved.state.adopt_registry(registry)
+    if not trusts_tokens and not has_every_revocation(old_cluster, stores, saved.state):
+        raise AdminError(
+            "these disks may have missed revocations and rotations, so revoked tokens "
+            "could work again; add more bundles with --from, or pass --trust-survivor-tokens and "
+            "repeat those changes"
+        )
     LocalCluster(old_cluster.directory).stop()
     restoration = create_restored_cluster(
         old_cluster, saved, _merge_segments(stores), directory, config

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from protoblend.admin.errors import AdminError
+from protoblend.commit_log.registry import Registry
 from protoblend.commit_log.snapshots import decode_state
 from protoblend.commit_log.state import ClusterState
 from protoblend.commit_log.voters import get_majority_size
@@ -14,6 +15,12 @@ from protoblend.config.cluster import Cluster
 from protoblend.config.node import NODE_CONFIG_FILE, load_node_bundle
 from protoblend.storage.parts import find_newest_checkpoint
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
+
+# A node confirms these only once a majority has stored a checkpoint.
+_CHECKPOINTED_ACTIONS = {
+    *("sites revoke", "sites rotate", "sites exclude", "sites delete"),
+    *("operators remove", "secrets rotate admin"),
+}
 
 
 class SavedState(NamedTuple):
@@ -59,14 +66,21 @@ def read_newest_state(stores: Sequence[SegmentStore]) -> SavedState | None:
     return decode_saved_state(payload, version[2] / 1e9 if version else 0.0)
 
 
-def is_intact_majority(cluster: Cluster, stores: Sequence[SegmentStore]) -> bool:
+def has_every_revocation(
+    cluster: Cluster, stores: Sequence[SegmentStore], newest: Registry
+) -> bool:
     """Return whether `stores` are sure to hold every confirmed revocation.
 
-    A disk whose last checkpoint is damaged does not count, because that may have held one.
+    A disk whose last checkpoint is damaged does not count toward the majority. Disks that lack a
+    revocation of `newest`, the newest registry from any source, are old copies.
     """
-    intact_count = sum(
-        found[0] == store.list_numbers("checkpoint")[-1]
+    revisions = [
+        decode_saved_state(found[1], 0.0).state.revision
         for store in stores
         if (found := find_newest_checkpoint(store))
-    )
-    return intact_count >= get_majority_size(len(cluster.aggregators))
+        and found[0] == store.list_numbers("checkpoint")[-1]
+    ]
+    if len(revisions) < get_majority_size(len(cluster.aggregators)):
+        return False
+    later_entries = newest.audit_log[::-1][: newest.revision - max(revisions)]
+    return not any(entry.action in _CHECKPOINTED_ACTIONS for entry in later_entries)
