@@ -1,5 +1,8 @@
 # Tokens that no bundle reveals
 
+Its rules for a restore and for a node with an empty disk are superseded by
+[token-disclosure.md](token-disclosure.md).
+
 **Problem.** Every bundle held `token.secret` and `admin.token`, so one stolen disk gave every site's
 token, and replacing them meant visiting every device. Two documented behaviours had to stay: issued
 tokens keep working, and a repeated `enroll` returns the same token, also to a plain HTTP client that

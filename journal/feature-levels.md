@@ -1,5 +1,8 @@
 # Feature levels
 
+Partly superseded: nodes of level 1 no longer run beside new ones. A node raises a stored log of level 1
+to level 2 at once, and only the readers of that level remain.
+
 **Problem.** A node of 0.1.0 exits on a log entry with an unknown tag. Worse, it silently drops
 unknown fields of known entries and of checkpoints, so it would apply them differently and then write
 a checkpoint without them. A rolling upgrade must use nothing new until no such node can read it.

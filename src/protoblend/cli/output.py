@@ -29,6 +29,7 @@ def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> Non
     """Print aligned columns. Rows are never wrapped or cut, so that they can be searched."""
     lines = [list(headers), *([_format_cell(value) for value in row] for row in rows)]
     widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
+    widths[-1] = 0
     print("\n".join("  ".join(map(str.ljust, line, widths)).rstrip() for line in lines))
 
 

@@ -27,7 +27,7 @@ class Heartbeat(msgspec.Struct, kw_only=True):
     pid: int
     # Whether the node can vote, commit and compute.
     ready: bool
-    # Whether it answers sites and computes, and so owns shards. A node of level 1 omits the field.
+    # Whether it answers sites and computes, and so owns shards.
     is_serving: bool = False
     detail: str
     unix_time: float
@@ -38,7 +38,7 @@ class Heartbeat(msgspec.Struct, kw_only=True):
     # Why the node cannot store uploads.
     disk_failure: str | None = None
     live_nodes: list[NodeAddress] = msgspec.field(default_factory=list, name="live_peers")
-    # The newest that the node supports. A node of level 1 omits the field.
+    # The newest that the node supports.
     versions: Versions = Versions()
 
 

@@ -50,6 +50,7 @@ _OVERLOADED_ACCEPT_DELAY_SECONDS = 0.05
 class FrontEndServer:
     def __init__(self, bundle: NodeBundle, settings: messages.FrontEndSettings) -> None:
         self._tls = load_public_key_pair(bundle)
+        self._key_version = 0
         self._settings = settings
         self._connections: dict[HttpConnection, None] = {}
         self._state = StateClient(self._handle_status)
@@ -76,15 +77,15 @@ class FrontEndServer:
             if (now := time.monotonic()) > maintenance_time:
                 maintenance_time = now + _MAINTENANCE_INTERVAL_SECONDS
                 self._close_stalled_connections(now)
-                # The state process logs an unusable file.
-                with contextlib.suppress(ConfigError):
-                    self._reload_certificate()
+                self._reload_certificate()
 
     def _reload_certificate(self) -> None:
         """A client learns of a rotation from the new certificate, so it must connect again."""
-        if self._tls.reload_changed_files():
-            for connection in self._connections:
-                connection.is_reusable = False
+        # The state process logs an unusable file.
+        with contextlib.suppress(ConfigError):
+            if self._tls.reload_changed_files():
+                for connection in self._connections:
+                    connection.is_reusable = False
 
     def _handle_request(self, request: Request) -> None:
         self._state.run_step(request, self._route_request, request)
@@ -100,7 +101,12 @@ class FrontEndServer:
                 connection.drain()
         else:
             self._listener.delay_seconds = self._choose_accept_delay(status)
-        self._state.send_report(len(self._connections), *self._listener.take_counts())
+        if status.key_version != self._key_version:
+            self._key_version = status.key_version
+            self._reload_certificate()
+        self._state.send_report(
+            len(self._connections), self._key_version, *self._listener.take_counts()
+        )
 
     def _choose_accept_delay(self, status: messages.Status) -> float:
         if self._admission.is_flooded:

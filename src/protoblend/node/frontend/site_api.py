@@ -82,8 +82,7 @@ class SiteApi:
             headers = {} if reply.owners is None else _create_owner_headers(reply.owners)
             if reply.highest_sequence is not None:
                 headers[HIGHEST_SEQUENCE_HEADER] = str(reply.highest_sequence)
-            if reply.accepts_deltas:
-                headers[DELTA_UPLOADS_HEADER] = "1"
+            headers[DELTA_UPLOADS_HEADER] = "1"
             _send_message(request, 200, headers, reply.current_round)
 
         def request_round() -> None:

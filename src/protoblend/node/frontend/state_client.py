@@ -105,10 +105,12 @@ class StateClient:
         )
         send_failure(request, failure, {RETRY_HERE_HEADER: "1"} if should_stay else None)
 
-    def send_report(self, connection_count: int, accepted_count: int, shed_count: int) -> None:
+    def send_report(
+        self, connection_count: int, key_version: int, accepted_count: int, shed_count: int
+    ) -> None:
         counts, self._refusal_counts = self._refusal_counts, collections.Counter()
         self.channel.send_message(
-            messages.Report(connection_count, dict(counts), accepted_count, shed_count)
+            messages.Report(connection_count, dict(counts), accepted_count, shed_count, key_version)
         )
 
     def expire_calls(self) -> None:

@@ -123,6 +123,8 @@ class Report(_Message):
     connection_count: int
     # The refusals that the front end decided by itself since its last report.
     refusal_counts: dict[ErrorCode, int]
+    # That of the last status, whose key pair the front end has loaded.
+    key_version: int = 0
     # New connections since the last report: those that got a handshake, and those that were shed.
     accepted_count: int = 0
     shed_count: int = 0
@@ -133,7 +135,6 @@ class RoundReply(_Message):
     highest_sequence: int | None
     # The value of the owners header, or None for an operator's token.
     owners: str | None
-    accepts_deltas: bool
 
 
 class ContentRequest(_Message):
@@ -176,6 +177,8 @@ class Status(_Message):
     is_outage_shared: bool = False
     # The public URLs of the live nodes from which blends are due.
     computing_urls: frozenset[str] = frozenset()
+    # Rises when the state process has written a new key pair.
+    key_version: int = 0
 
 
 FrontEndMessage = Call | Cancellation | Report

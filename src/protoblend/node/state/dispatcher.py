@@ -15,9 +15,6 @@ from protoblend.node.state.rounds.owners import Owners
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.replication.follower import LogFollower
 
-# Nodes of feature level 1 refuse a delta as a malformed body.
-_DELTA_FEATURE_LEVEL = 2
-
 
 class Dispatcher:
     def __init__(
@@ -89,8 +86,5 @@ class Dispatcher:
         if site_id is not None:
             highest_sequence = max(state.open_round.get_site_receipts(site_id), default=None)
             owners = format_owners(self._owners, site_id)
-        accepts_deltas = state.feature_level >= _DELTA_FEATURE_LEVEL
         current_round = self._clock.get_current_round()
-        call.send_reply(
-            messages.RoundReply(current_round, highest_sequence, owners, accepts_deltas)
-        )
+        call.send_reply(messages.RoundReply(current_round, highest_sequence, owners))

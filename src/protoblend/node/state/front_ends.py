@@ -127,6 +127,7 @@ class FrontEndPool:
         # The abstract Unix socket to which the front ends proxy every other route.
         self.api_socket_name = f"\0protoblend-{secrets.token_hex(16)}"
         self._is_draining = False
+        self._key_version = 0
         self._bundle = bundle
         self._handle_call = handle_call
         self._metrics = metrics
@@ -173,9 +174,18 @@ class FrontEndPool:
             self.count_connections() / max(len(self.list_pids()), 1),
             is_outage_shared,
             computing_urls,
+            key_version=self._key_version,
         )
         for front_end in self._front_ends:
             front_end.send_status(status)
+
+    async def reload_key_pair(self) -> None:
+        """Return when every front end that serves shows the bundle's new certificate."""
+        self._key_version += 1
+        while any(
+            each.report and each.report.key_version < self._key_version for each in self._front_ends
+        ):
+            await asyncio.sleep(messages.STATUS_INTERVAL_SECONDS)
 
     def start_draining(self) -> None:
         """From the next status on, refuse new connections and close each one once it is idle."""

@@ -64,7 +64,14 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
             node.get_unready_reason, registry, OutcomeCollector(follower), encode_openapi_document
         ),
         ClusterRoutes(follower, status, node.upgrader, node.owners, node.reader),
-        AccessRoutes(node.bundle, tls, follower, node.issuer, node.checkpointer),
+        AccessRoutes(
+            node.bundle,
+            tls,
+            node.front_ends.reload_key_pair,
+            follower,
+            node.issuer,
+            node.checkpointer,
+        ),
         InventoryRoutes(follower, node.issuer, node.checkpointer, explainer),
         RoundRoutes(follower, node.clock, node.archive, node.reader, node.results),
         SpaceRoutes(follower),

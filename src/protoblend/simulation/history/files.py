@@ -15,6 +15,7 @@ import msgspec
 from protoblend.admin.errors import AdminError
 from protoblend.protocol.rounds import Manifest
 from protoblend.protocol.uploads import compute_digest
+from protoblend.runtime.files import write_file
 from protoblend.simulation.history.records import Batch, Header, PayloadLocation
 
 _HEADER_FILE = "header.json"
@@ -72,7 +73,7 @@ class History:
         return HistoryPart(self.directory / f"part-{index}.records")
 
     def write_header(self, header: Header) -> None:
-        (self.directory / _HEADER_FILE).write_bytes(msgspec.json.encode(header))
+        write_file(self.directory / _HEADER_FILE, msgspec.json.encode(header))
 
     def read_header(self) -> Header:
         path = self.directory / _HEADER_FILE

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 from cryptography import x509
@@ -40,12 +41,14 @@ class AccessRoutes:
         self,
         bundle: NodeBundle,
         tls: NodeTls,
+        reload_front_ends: Callable[[], Awaitable[None]],
         follower: LogFollower,
         issuer: Issuer,
         checkpointer: Checkpointer,
     ) -> None:
         self._bundle = bundle
         self._tls = tls
+        self._reload_front_ends = reload_front_ends
         self._follower = follower
         self._issuer = issuer
         self._checkpointer = checkpointer
@@ -157,7 +160,7 @@ class AccessRoutes:
             detail = f"node {self._bundle.config.node.name} cannot write its bundle: {error}"
             raise ProblemError(ErrorCode.CHANGE_REFUSED, detail) from None
         self._tls.reload_changed_files()
-        await asyncio.sleep(_SUPERVISION_DELAY_SECONDS)
+        await asyncio.gather(self._reload_front_ends(), asyncio.sleep(_SUPERVISION_DELAY_SECONDS))
         return web.Response(status=204)
 
     @Operation("GET /v1/admin/audit", "List who changed what and when", {200: list[AuditEntry]})
