@@ -25,6 +25,13 @@ def run_failing_load(cluster, **options):
     )
 
 
+def append_segments(source_directory, target_directory):
+    for path in (source_directory / "segments").iterdir():
+        if not path.name.endswith("-index"):
+            with (target_directory / "segments" / path.name).open("ab") as file:
+                file.write(path.read_bytes())
+
+
 async def test_acknowledgement_before_replication_is_caught(create_cluster):
     cluster = await start_defective_cluster(create_cluster, "early-acknowledgement")
     faulty_node = cluster.random.choice(cluster.names)
@@ -60,12 +67,15 @@ async def test_defect_that_needs_mixed_uploads_is_caught(create_cluster, defect,
 
 async def test_stale_read_is_caught(create_cluster):
     cluster = await start_defective_cluster(create_cluster, "stale-read")
-    injector = cluster.injectors[cluster.random.choice(cluster.names)]
+    faulty_node = cluster.random.choice(cluster.names)
     async with run_failing_load(cluster) as load:
         await load.wait_for_moment("before-close")
-        await injector.inject_faults(defect=True)
-        await load.wait_for_moment("at-close")
-        injector.set_faults()
+        await cluster.injectors[faulty_node].inject_faults(defect=True)
+        # A stale answer needs a request for a blend of a round whose close the node has missed.
+        # On a busy machine, no site gets that far within one round's time.
+        status = await cluster.admin.get_status(cluster.list_others(faulty_node)[0])
+        await load.wait_for_blends(status.round + 1)
+        cluster.injectors[faulty_node].set_faults()
     assert Rule.STALE_BLEND in load.report.violation_counts
 
 
@@ -73,7 +83,10 @@ async def test_vote_from_an_empty_disk_is_caught(create_cluster):
     cluster = await start_defective_cluster(create_cluster, "empty-disk-vote")
     async with run_failing_load(cluster) as load:
         with load.declare_outage():
-            faulty_node, _, _, laggards = await isolate_recent_uploads(cluster, load)
+            faulty_node, copy, _, laggards = await isolate_recent_uploads(cluster, load)
+            # The laggard may have a receipt without its payload. The empty node would then rightly
+            # wait for the third node, which has the only other copy and stays down.
+            append_segments(copy, cluster.get_data_directory(*laggards))
             await cluster.damage_disk(faulty_node, "empty")
             cluster.injectors[faulty_node].set_faults(defect=True)
             cluster.start_nodes(faulty_node, *laggards)

@@ -18,6 +18,7 @@ from tests.support.operations import (
     send_uploads,
 )
 
+SMALL_QUOTA_SCRIPT = 'case "$1" in --name*) set -- "$@" --quota-backend-bytes=4000000;; esac'
 DOWNGRADE_LINE = (
     '{"level":"fatal","msg":"invalid downgrade; server version is lower than determined cluster '
     'version","stacktrace":"etcdserver/bootstrap.go: wal"}'
@@ -38,6 +39,13 @@ def create_etcd_wrapper(directory, script):
     path.write_text(f'#!/bin/sh\n{script}\nexec {shutil.which("etcd")} "$@"\n')
     path.chmod(0o700)
     return {"etcd_program": str(path)}
+
+
+async def fill_commit_log(cluster, etcd):
+    """Each value supersedes the last, as entries do, and no checkpoint covers any of them."""
+    with contextlib.suppress(UnavailableError):
+        while not any(cluster.count_log_lines(name, "NOSPACE") for name in cluster.names):
+            await etcd.call("kv/put", {"key": b"ballast", "value": bytes(200_000)}, dict)
 
 
 def get_wal_inode(cluster, name):
@@ -66,15 +74,11 @@ async def test_a_member_without_a_leader_is_unready_and_stops_a_rolling_restart(
 
 @pytest.mark.fault_matrix
 async def test_a_full_commit_log_is_reported_and_reclaimed(create_cluster, tmp_path_factory):
-    quota = 'case "$1" in --name*) set -- "$@" --quota-backend-bytes=4000000;; esac'
-    options = create_etcd_wrapper(tmp_path_factory.mktemp("etcd"), quota)
+    options = create_etcd_wrapper(tmp_path_factory.mktemp("etcd"), SMALL_QUOTA_SCRIPT)
     cluster = await create_cluster(node_options=options)
     tokens = enroll_sites(cluster.local.cluster)
     async with open_etcd_client(cluster) as etcd:
-        # Each value supersedes the last, as entries do, and no checkpoint covers any of them.
-        with contextlib.suppress(UnavailableError):
-            while not any(cluster.count_log_lines(name, "NOSPACE") for name in cluster.names):
-                await etcd.call("kv/put", {"key": b"ballast", "value": bytes(200_000)}, dict)
+        await fill_commit_log(cluster, etcd)
         receipts = run_round(cluster.local.cluster, tokens)
         await cluster.wait_until_ready()
         assert "alarms" not in await etcd.call("maintenance/alarm", {"action": "GET"}, dict)
@@ -82,6 +86,46 @@ async def test_a_full_commit_log_is_reported_and_reclaimed(create_cluster, tmp_p
     cluster.start_nodes(*cluster.names)
     await cluster.wait_until_ready()
     assert_receipts_exist(cluster.local.cluster, tokens, receipts)
+
+
+async def test_blends_are_served_with_a_full_commit_log_and_full_disks(
+    create_cluster, tmp_path_factory
+):
+    options = create_etcd_wrapper(tmp_path_factory.mktemp("etcd"), SMALL_QUOTA_SCRIPT)
+    cluster = await create_cluster(node_options=options)
+    config = cluster.local.cluster
+    tokens = enroll_sites(config)
+    run_round(config, tokens)
+    # Without a checkpoint, no node can free space in etcd.
+    for injector in cluster.injectors.values():
+        await injector.inject_faults(free_disk_bytes=1)
+    async with open_etcd_client(cluster) as etcd:
+        await fill_commit_log(cluster, etcd)
+        for name in cluster.names:
+            request = tokens["bus-0"], "GET", "/v1/sites/bus-0/blend"
+            assert call_node(config, *request, node_name=name)[0] == 200
+        assert "alarms" in await etcd.call("maintenance/alarm", {"action": "GET"}, dict)
+
+
+@pytest.mark.fault_matrix
+@pytest.mark.parametrize("disk", ["intact", "empty"])
+async def test_an_etcd_two_versions_ahead_never_starts(create_cluster, tmp_path_factory, disk):
+    directory = tmp_path_factory.mktemp("etcd")
+    cluster = await create_cluster(node_options=create_etcd_wrapper(directory, ""))
+    async with open_etcd_client(cluster) as etcd:
+        minor = int((await etcd.get_cluster_version()).split(".")[1])
+    await cluster.stop_nodes("node3")
+    if disk == "empty":
+        await cluster.damage_disk("node3", "empty")
+    create_etcd_wrapper(directory, f'echo "etcd Version: 3.{minor + 2}.30"; exit')
+    start_count = cluster.count_log_lines("node3", "starting the etcd member")
+    cluster.start_nodes("node3")
+    await wait_until_unready(cluster, "node3", f"install 3.{minor} or 3.{minor + 1}")
+    run_round(cluster.local.cluster, enroll_sites(cluster.local.cluster))
+    assert cluster.count_log_lines("node3", "starting the etcd member") == start_count
+    assert not cluster.count_log_lines("node3", "rejoining")
+    create_etcd_wrapper(directory, "")
+    await cluster.wait_until_ready()
 
 
 async def test_an_alarm_and_a_failed_kernel_call_show_in_readiness_and_heal(create_cluster):

@@ -1,22 +1,26 @@
-"""Every node goes from the released version to this one while sites keep running."""
+"""Every node goes from 0.2.0 to this one while sites keep running."""
 
 import pytest
 
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.provisioning.bundles import plan_cluster
 from protoblend.admin.provisioning.launcher import LocalCluster
-from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION
+from protoblend.commit_log.commands import NEWEST_VERSIONS
+from protoblend.protocol.admin import Versions
 from protoblend.simulation.history.files import History
 from tests.support.cluster import MANUAL_ROUND_SECONDS, print_node_logs, run_cli, wait_until
 from tests.support.faults.cluster import FaultCluster
 from tests.support.faults.load import run_load
+from tests.support.faults.scenarios import create_matrix
 from tests.support.released import create_released_environment
 
 
-@pytest.mark.fault_matrix
-@pytest.mark.parametrize("stop", [FaultCluster.stop_nodes, FaultCluster.kill_nodes])
-async def test_an_upgrade_loses_nothing_and_fails_no_round(tmp_path, seed, stop):
-    directory, environment = tmp_path / "cluster", create_released_environment("0.1.0")
+@pytest.mark.parametrize(
+    ("stop", "worker_order"),
+    create_matrix(["stop", "kill"], ["first", "last"], quick=["stop-last"]),
+)
+async def test_an_upgrade_loses_nothing_and_fails_no_round(tmp_path, seed, stop, worker_order):
+    directory, environment = tmp_path / "cluster", create_released_environment("0.2.0")
     nodes = plan_cluster([None] * 3, [None]).nodes
     hosts = [f"--host={node.host}:{node.port}" for node in nodes[:3]]
     options = f"--worker={nodes[3].host}:{nodes[3].port}", "--round-interval", MANUAL_ROUND_SECONDS
@@ -28,17 +32,21 @@ async def test_an_upgrade_loses_nothing_and_fails_no_round(tmp_path, seed, stop)
         local.wait_until_ready()
         async with AdminClient(local.cluster, retry_seconds=60) as admin:
             cluster = FaultCluster(local, admin, None, seed)
-            async with run_load(cluster, round_interval_seconds=4) as load:
-                for name in cluster.random.sample(local.node_names, len(local.node_names)):
+            names = cluster.random.sample(cluster.names, 3)
+            names.insert(0 if worker_order == "first" else 3, nodes[3].name)
+            # `mixed` sites send deltas, unchanged uploads and unlabelled means.
+            async with run_load(cluster, round_interval_seconds=4, uploads="mixed") as load:
+                await load.wait_for_full_round()
+                for name in names:
+                    assert (await admin.get_versions()).current == Versions(2, 2)
                     await load.wait_for_moment("before-close")
-                    await stop(cluster, name)
+                    await (cluster.stop_nodes if stop == "stop" else cluster.kill_nodes)(name)
                     cluster.start_nodes(name)
                     await cluster.wait_until_ready()
                     await load.wait_for_full_round()
 
                 async def is_upgraded():
-                    settings = await admin.get_settings()
-                    return settings.algorithm_version == NEWEST_ALGORITHM_VERSION
+                    return (await admin.get_versions()).current == NEWEST_VERSIONS
 
                 await wait_until(is_upgraded)
                 await load.wait_for_full_round()

@@ -14,7 +14,7 @@ import contextlib
 import itertools
 import struct
 import zlib
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 
 import msgspec
 
@@ -53,6 +53,10 @@ class _Range(msgspec.Struct):
     count: int = 0
 
 
+class _RangeResponse(_Range, kw_only=True):
+    header: _Header
+
+
 class _Operation(msgspec.Struct):
     response_range: _Range = msgspec.field(default_factory=_Range)
 
@@ -76,6 +80,12 @@ def _verify_items(items: Iterable[_KeyValue]) -> None:
     for item in items:
         if _append_checksum(item.key, item.value[:-_CHECKSUM_SIZE_BYTES]) != item.value:
             raise UnavailableError(f"etcd revision {item.mod_revision} fails its checksum")
+
+
+def _verify_member(header: _Header, checkpoint_range: _Range, after_index: int) -> None:
+    """`checkpoint_range` covers the checkpoint. Its count ignores any filter by revision."""
+    if not checkpoint_range.count or header.revision < after_index:
+        raise UnavailableError("the etcd member is damaged or belongs to another cluster")
 
 
 def _create_put(key: bytes, data: bytes) -> dict[str, object]:
@@ -103,14 +113,24 @@ class EtcdLog:
         self._gap_reporters: dict[int, set[int]] = {}
 
     async def append(self, entry: bytes, after_index: int) -> LogPage:
+        """A transaction with a put goes through Raft, so one member's answer is current."""
         key = self._writer_prefix + b"%d" % (next(self._append_numbers) % _KEYS_PER_WRITER)
-        return await self._read_page(after_index, [_create_put(key, entry)], 1)
+        tail = self._create_range(min_mod_revision=after_index + 1)
+        count = {"request_range": {"key": self._checkpoint_key, "count_only": True}}
+
+        def validate(result: _Transaction) -> None:
+            _verify_member(result.header, result.responses[-1].response_range, after_index)
+            _verify_items(result.get_items().values())
+
+        request = {"success": [_create_put(key, entry), tail, count]}
+        result = await self._client.call("kv/txn", request, _Transaction, validate)
+        return await self._complete_page(after_index, result.get_items(), result.header.revision)
 
     async def read(self, after_index: int) -> LogPage:
-        return await self._read_page(after_index, [], 1)
+        return await self._read_page(after_index, 1)
 
     async def read_linearizable(self, after_index: int) -> LogPage:
-        return await self._read_page(after_index, [], self._get_quorum_size())
+        return await self._read_page(after_index, self._get_quorum_size())
 
     async def list_writers(self) -> set[str]:
         """Compaction keeps the newest value of each key, so a writer's keys are permanent."""
@@ -125,8 +145,6 @@ class EtcdLog:
         return {key.split(b"/")[-2].decode() for key in keys if key.startswith(self._entry_prefix)}
 
     async def get_checkpoint(self) -> Checkpoint | None:
-        """Not a transaction, which etcd 3.4 refuses while its database exceeds the quota."""
-
         def validate(result: _Range) -> None:
             # The checkpoint is the first key that a cluster writes, and the first in byte order.
             if result.count and [item.key for item in result.kvs] != [self._checkpoint_key]:
@@ -168,24 +186,25 @@ class EtcdLog:
         """Commit a revision that is not an entry."""
         await self._client.call("kv/txn", {"success": [_create_put(self._filler_key, b"")]}, dict)
 
-    async def _read_page(
-        self, after_index: int, puts: Sequence[object], member_count: int
-    ) -> LogPage:
-        """Run one transaction on `member_count` members, and use the newest result."""
-        count = {"request_range": {"key": self._checkpoint_key, "count_only": True}}
-        request = {"success": [*puts, self._create_range(min_mod_revision=after_index + 1), count]}
+    async def _read_page(self, after_index: int, member_count: int) -> LogPage:
+        """Not a transaction, which etcd 3.4 refuses while its database exceeds the quota."""
 
-        def validate(result: _Transaction) -> None:
-            has_checkpoint = result.responses[-1].response_range.count
-            if not has_checkpoint or result.header.revision < after_index:
-                raise UnavailableError("the etcd member is damaged or belongs to another cluster")
-            _verify_items(result.get_items().values())
+        def validate(result: _RangeResponse) -> None:
+            _verify_member(result.header, result, after_index)
+            _verify_items(result.kvs)
 
+        request = {**self._key_range, "min_mod_revision": after_index + 1}
         results = await self._client.call_members(
-            member_count, "kv/txn", request, _Transaction, validate
+            member_count, "kv/range", request, _RangeResponse, validate
         )
-        result = max(results, key=lambda result: result.header.revision)
-        items, head_index = result.get_items(), result.header.revision
+        newest = max(results, key=lambda result: result.header.revision)
+        items = {item.mod_revision: item for item in newest.kvs}
+        return await self._complete_page(after_index, items, newest.header.revision)
+
+    async def _complete_page(
+        self, after_index: int, items: dict[int, _KeyValue], head_index: int
+    ) -> LogPage:
+        """Add the entries that were overwritten before `items` were read."""
         last_index = min(head_index, after_index + _ENTRIES_PER_PAGE)
         # Revision 1 is the empty store.
         revisions = range(max(after_index, 1) + 1, last_index + 1)

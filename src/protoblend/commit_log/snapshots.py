@@ -8,6 +8,7 @@ import msgspec
 
 from protoblend.commit_log.latest_uploads import LatestUploads, StoredLatestUploads
 from protoblend.commit_log.receipts import RoundReceipts, StoredReceipts
+from protoblend.commit_log.registry import SiteRecord
 from protoblend.commit_log.state import ClusterState
 
 # A chunk takes a few milliseconds to encode.
@@ -15,6 +16,7 @@ _ITEMS_PER_CHUNK = 4096
 _COLUMN_FEATURE_LEVEL = 3
 _HEADER = struct.Struct(">BI")
 _ARRAY_32, _MAP_32 = 0xDD, 0xDF
+_EMPTY_MAP = msgspec.Raw(msgspec.msgpack.encode({}))
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -43,8 +45,29 @@ def encode_state(state: ClusterState) -> bytes:
 
 
 def decode_state(payload: bytes) -> ClusterState:
-    """Raises `msgspec.DecodeError`."""
-    return msgspec.msgpack.decode(payload, type=ClusterState, dec_hook=_decode_table)
+    """Raises `msgspec.DecodeError`. No step holds the GIL for long, so a thread can call this."""
+    fields = msgspec.msgpack.decode(payload, type=dict[str, msgspec.Raw])
+    sites, latest_rounds = (fields.pop(name, _EMPTY_MAP) for name in ("sites", "latest_rounds"))
+    state = msgspec.msgpack.decode(_encode(fields), type=ClusterState, dec_hook=_decode_table)
+    for part in _split_map(sites):
+        state.sites |= msgspec.msgpack.decode(part, type=dict[str, SiteRecord])
+    for part in _split_map(latest_rounds):
+        state.latest_rounds |= msgspec.msgpack.decode(part, type=dict[str, int])
+    return state
+
+
+def _split_map(encoded: msgspec.Raw) -> Iterator[bytes]:
+    """Yield the encodings of small maps that together have the items of `encoded`."""
+    content = memoryview(encoded)
+    if content[0] != _MAP_32:
+        yield bytes(content)
+        return
+    # The same bytes are an array of alternating keys and values.
+    header = _HEADER.pack(_ARRAY_32, 2 * _HEADER.unpack_from(content)[1])
+    items = msgspec.msgpack.decode(header + content[_HEADER.size :], type=list[msgspec.Raw])
+    for start in range(0, len(items), _ITEMS_PER_CHUNK):
+        chunk = items[start : start + _ITEMS_PER_CHUNK]
+        yield _HEADER.pack(_MAP_32, len(chunk) // 2) + b"".join(chunk)
 
 
 def _decode_table(table_type: type, fields: object) -> RoundReceipts | LatestUploads:

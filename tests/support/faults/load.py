@@ -61,7 +61,9 @@ class Load:
 
         This is the availability promise, so it fails 60 s after that round's scheduled close.
         """
-        round_number = await self.get_open_round() + 1
+        await self.wait_for_blends(await self.get_open_round() + 1)
+
+    async def wait_for_blends(self, round_number):
         log_step(f"waiting for the blends of round {round_number}")
 
         def has_every_site_received_its_blend():

@@ -39,8 +39,7 @@ class ScriptedClient(etcd_client.EtcdClient):
             items[key] = {"key": key, "mod_revision": index, "value": value}
         result = {"kvs": list(items.values())[: request.get("limit")], "count": len(items)}
         header = {"member_id": int(url), "revision": revision}
-        response = result | {"header": header, "responses": [{"response_range": result}]}
-        return msgspec.convert(response, response_type)
+        return msgspec.convert(result | {"header": header}, response_type)
 
 
 def create_log(*members):
