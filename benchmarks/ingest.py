@@ -12,6 +12,7 @@ its round's manifest. The last line is the highest rate of receipts in any phase
 import argparse
 import asyncio
 import collections
+import itertools
 import multiprocessing
 import time
 
@@ -100,17 +101,17 @@ async def measure_ingest(local, arguments):
     async with AdminClient(local.cluster) as admin:
         site_ids = (f"{arguments.site_prefix}-{index:06d}" for index in range(arguments.sites))
         tokens = await admin.change_sites(site_ids)
-        sites = [
-            (index, *entry, arguments.uploads, arguments.size)
-            for index, entry in enumerate(tokens.items())
-        ]
+
+        def list_sites(kind):
+            return [(i, *entry, kind, arguments.size) for i, entry in enumerate(tokens.items())]
+
         interval_seconds = (await admin.get_settings()).round_interval_seconds
         await admin.update_settings(round_interval_seconds=ROUND_INTERVAL_SECONDS)
         usage = NodeUsage(local)
         try:
             rates = [
-                await measure_phase(admin, usage, arguments, sites, rate)
-                for rate in arguments.rates
+                await measure_phase(admin, usage, arguments, list_sites(kind), rate)
+                for rate, kind in zip(arguments.rates, itertools.cycle(arguments.uploads))
             ]
         finally:
             await admin.update_settings(round_interval_seconds=interval_seconds)
@@ -127,8 +128,9 @@ def main():
     parser.add_argument(
         "--uploads",
         choices=["new", "unchanged", "deltas"],
-        default="new",
-        help="new content, or unchanged content whole or as deltas",
+        nargs="+",
+        default=["new"],
+        help="for each phase: new content, or unchanged content whole or as deltas",
     )
     parser.add_argument("--size", choices=["full", "typical"], default="full")
     parser.add_argument("--site-prefix", default="ingest")
