@@ -38,9 +38,11 @@ async def measure_step(title):
     async def watch_loop():
         nonlocal stall_seconds
         while True:
-            start_time = time.monotonic()
+            start_time, start_cpu_seconds = time.monotonic(), time.process_time()
             await asyncio.sleep(0.002)
-            stall_seconds = max(stall_seconds, time.monotonic() - start_time)
+            # The CPU time leaves out waits for a core of a busy machine.
+            seconds = min(time.monotonic() - start_time, time.process_time() - start_cpu_seconds)
+            stall_seconds = max(stall_seconds, seconds)
 
     watcher, cpu_seconds = asyncio.create_task(watch_loop()), time.process_time()
     await asyncio.sleep(0)

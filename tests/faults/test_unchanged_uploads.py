@@ -33,18 +33,15 @@ async def restart_cluster(cluster, load, names):
     with load.declare_outage():
         await cluster.kill_nodes(*filter(cluster.local.get_pid, cluster.local.node_names))
         cluster.start_nodes(*names)
-        await cluster.wait_until_ready()
+        await cluster.wait_until_ready(*names)
     await load.wait_for_full_round()
 
 
 @pytest.mark.parametrize(
     "damage", create_matrix(("empty", "segments-deleted", "segments-corrupt"), quick=["empty"])
 )
-async def test_rejoin_after_the_rounds_of_the_payloads_have_expired(create_cluster, damage):
-    retention = dict.fromkeys(
-        ["upload_retention_rounds", "receipt_retention_rounds"], RETENTION_ROUNDS
-    )
-    cluster = await create_cluster(**retention)
+async def test_rejoin_while_the_rounds_of_the_payloads_expire(create_cluster, damage):
+    cluster = await create_cluster(upload_retention_rounds=RETENTION_ROUNDS)
     async with run_load(cluster, uploads="fleet", site_count=150) as load:
         faulty_node, survivor = await cluster.choose_nodes("leader", 2)
         for _ in range(RETENTION_ROUNDS // 2):

@@ -121,7 +121,15 @@ class Ingest:
 
     def put_delta(self, call: SiteCall, query: messages.PutDelta) -> None:
         """Commit a delta that changes nothing without its base, or else ask for its content."""
+        latest = self._follower.state.latest_uploads.get_upload(call.site_id)
+        is_applied = latest is not None and (latest.round, latest.sequence) >= query.base
+        if is_applied or query.base[0] < self._follower.state.round:
+            self._put_delta(call, query)
+        else:
+            # Another node may have committed the base just now.
+            self._read_log(call, lambda: self._put_delta(call, query))
 
+    def _put_delta(self, call: SiteCall, query: messages.PutDelta) -> None:
         def request_content() -> None:
             self.probe_upload(call, messages.ProbeUpload(query.round, query.sequence, query.base))
 
