@@ -21,6 +21,7 @@ SITE_OPERATIONS = {
         "Get the open round",
         {200: CurrentRound},
         token="any",
+        query=("watch", "wait"),
         headers=(HIGHEST_SEQUENCE_HEADER, OWNERS_HEADER),
     ),
     "put_upload": Operation(

@@ -30,6 +30,7 @@ from protoblend.protocol.messages import (
     JSON_MEDIA_TYPE,
     MSGPACK_MEDIA_TYPE,
     OWNERS_HEADER,
+    RETRY_HERE_HEADER,
 )
 
 OPERATIONS = SITE_OPERATIONS | collect_operations(
@@ -77,6 +78,10 @@ _HEADERS: dict[str, Schema] = {
     },
     OWNERS_HEADER: {
         "description": "Base URLs of the site's owner and standby nodes, separated by a comma.",
+        "schema": {"type": "string"},
+    },
+    RETRY_HERE_HEADER: {
+        "description": "Other nodes probably refuse too, so open no new connection for the retry.",
         "schema": {"type": "string"},
     },
     "Retry-After": {
@@ -151,6 +156,8 @@ def _describe_operation(name: str, operation: Operation, schemas: dict[object, S
             )
     for status, codes in _group_errors(operation, has_parameters=bool(path_names)).items():
         headers = ["Retry-After"] if status in (429, 503) else []
+        if status == 503:
+            headers.append(RETRY_HERE_HEADER)
         if HIGHEST_SEQUENCE_HEADER in operation.headers and status in (404, 409, 410, 429):
             headers.append(HIGHEST_SEQUENCE_HEADER)
         schema = {"allOf": [schemas[Problem], {"properties": {"code": {"enum": codes}}}]}

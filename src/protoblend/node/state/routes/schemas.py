@@ -43,7 +43,11 @@ PARAMETERS: dict[str, tuple[object, str]] = {
     ),
     "wait": (
         Annotated[float, Meta(ge=0)],
-        f"Seconds to wait for a newer blend, capped at {limits.MAX_WAIT_SECONDS:g}. Default: 0.",
+        f"Seconds to hold the request, capped at {limits.MAX_WAIT_SECONDS:g}. Default: 0.",
+    ),
+    "watch": (
+        str,
+        "A node's URL. The request is held for `wait` while that node is alive and computing.",
     ),
     "since": (_Integer, f"Seconds to look back. Default: {DEFAULT_REPORT_SECONDS}."),
     "prefix": (str, "How the site's identifier starts."),
