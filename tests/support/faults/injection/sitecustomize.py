@@ -9,6 +9,7 @@ import functools
 import json
 import os
 import shutil
+import ssl
 import threading
 import time
 from pathlib import Path
@@ -70,6 +71,12 @@ def _get_time(get_real_time=time.time):
     return get_real_time() + (trigger_fault("clock_offset_seconds") or 0)
 
 
+def _wrap_socket(*arguments, wrap_socket=ssl.SSLContext.wrap_socket, **options):
+    time.sleep(trigger_fault("handshake_delay_seconds") or 0)
+    return wrap_socket(*arguments, **options)
+
+
+ssl.SSLContext.wrap_socket = _wrap_socket
 os.fsync, os.fdatasync = _wrap_sync(os.fsync), _wrap_sync(os.fdatasync)
 os.pread = _read_at_offset
 shutil.disk_usage = _get_disk_usage
