@@ -1,7 +1,7 @@
 """Computes blends from uploads, bit-identically on every machine. No I/O, clock or randomness."""
 
 from protoblend.aggregation.arrays import Aggregate, aggregate
-from protoblend.aggregation.golden import verify_golden_digest
+from protoblend.aggregation.golden import verify_golden_digest, verify_version_once
 from protoblend.aggregation.references import predict_references, select_references
 from protoblend.aggregation.rounds import PreparedRound
 from protoblend.aggregation.spaces import BlendTile
@@ -17,4 +17,5 @@ __all__ = [
     "select_references",
     "validate_parameters",
     "verify_golden_digest",
+    "verify_version_once",
 ]

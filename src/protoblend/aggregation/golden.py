@@ -1,14 +1,17 @@
 """A fixed round whose blends every machine must reproduce byte for byte."""
 
+import functools
 import hashlib
+from collections.abc import Iterable
 from typing import get_args
 
+import msgspec
 import numpy as np
 
 from protoblend.aggregation.arithmetic import MAX_FLOAT32
 from protoblend.aggregation.rounds import PreparedRound
 from protoblend.aggregation.strategies import SUPPORTED_ALGORITHM_VERSIONS
-from protoblend.protocol.blends import PEERS_ONLY_TAG, encode_blend
+from protoblend.protocol.blends import COMPACT_TAG, PEERS_ONLY_TAG, encode_blend
 from protoblend.protocol.limits import CLASS_COUNT, MIN_UNLABELLED_COUNT
 from protoblend.protocol.rounds import RoundRecord, Strategy
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, create_upload
@@ -22,15 +25,21 @@ GOLDEN_DIGESTS = {
 _COHORT_COUNT = 5
 
 
-def verify_golden_digest() -> None:
-    """Compile every kernel, and raise `RuntimeError` if this machine computes other bytes."""
-    for version in sorted(SUPPORTED_ALGORITHM_VERSIONS):
+def verify_golden_digest(versions: Iterable[int] = SUPPORTED_ALGORITHM_VERSIONS) -> None:
+    """Compile the kernels, and raise `RuntimeError` if this machine computes other bytes."""
+    for version in sorted(versions):
         if (digest := compute_golden_digest(version)) != GOLDEN_DIGESTS[version]:
             raise RuntimeError(
                 f"the golden round of algorithm version {version} has digest {digest} on this "
                 f"machine; expected {GOLDEN_DIGESTS[version]}. Its blends would differ from those "
                 "of other nodes"
             )
+
+
+@functools.cache
+def verify_version_once(algorithm_version: int) -> None:
+    """Like `verify_golden_digest` for one version, which a process needs to pass only once."""
+    verify_golden_digest([algorithm_version])
 
 
 def compute_golden_digest(algorithm_version: int) -> str:
@@ -53,6 +62,12 @@ def compute_golden_digest(algorithm_version: int) -> str:
     if algorithm_version >= 3:
         named_uploads = _build_uploads("names", 120, 7, 1.0, separation=2, has_means=True)
         rounds.append(("peer", {}, named_uploads))
+        compact_uploads = {
+            site_id: msgspec.structs.replace(upload, tags=upload.tags | {COMPACT_TAG: ""})
+            for site_id, upload in uploads.items()
+            if upload.space not in ("regular", "distant")
+        }
+        rounds.append(("peer", {"reference_count": 50}, compact_uploads))
     digest = hashlib.sha256()
     for strategy, parameters, uploads in rounds:
         record = RoundRecord(

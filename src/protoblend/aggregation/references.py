@@ -29,7 +29,13 @@ _UNSAMPLED_FACTOR = 2
 # In each space, this many sites that have only an unlabelled mean help to learn the room types.
 _MEAN_ONLY_COUNT = 1024
 # The share of a sample that is spread equally over the strata, and so has all of a small one.
-_STRATIFIED_SHARE = 0.2
+_STRATIFIED_SHARE = 0.15
+# The share that goes to the sites whose rows are most unlike those of their stratum. They include
+# the small cohorts that no tag marks. See journal/reference-set.md.
+_RARE_SHARE = 0.2
+_WINDOW_BIT_COUNT = 10
+# A site with few labels looks rare by noise alone, and is of little use as a peer.
+_RARITY_BITS_PER_CLASS = 2
 
 _INDEX_BIT_COUNT = 24
 _INDEX_MASK = (1 << _INDEX_BIT_COUNT) - 1
@@ -112,18 +118,42 @@ def _sample_labelled(sketches: Sketches, count: int, strategy: str) -> Flags:
     is_sampled = np.zeros(len(sketches), np.bool_)
     # The baselines estimate means of the whole fleet, so their sample must be uniform.
     if strategy == "peer":
-        priorities //= fields.EVIDENCE.extract_values(sketches) - MEAN_ONLY_EVIDENCE
+        # Each further class, up to five, doubles a site's chance.
+        priorities >>= fields.EVIDENCE.extract_values(sketches) - (MEAN_ONLY_EVIDENCE + 1)
         strata = spaces << fields.STRATUM.bit_count | fields.STRATUM.extract_values(sketches)
-        _extend_sample(is_sampled, strata, priorities, int(_STRATIFIED_SHARE * count))
-    _extend_sample(is_sampled, spaces, priorities, count - int(is_sampled.sum()))
+        _mark_smallest(
+            is_sampled, _rank_in_groups(strata, priorities), int(_STRATIFIED_SHARE * count)
+        )
+        _mark_smallest(
+            is_sampled, _measure_frequencies(sketches, priorities), int(_RARE_SHARE * count)
+        )
+    _mark_smallest(is_sampled, _rank_in_groups(spaces, priorities), count - int(is_sampled.sum()))
     return is_sampled
 
 
-def _extend_sample(is_sampled: Flags, groups: Integers, priorities: Integers, count: int) -> None:
-    """Mark `count` more sites: from each group in turn, the one with the lowest priority value."""
+def _mark_smallest(is_sampled: Flags, keys: Integers, count: int) -> None:
+    """Mark `count` more sites: those with the smallest `keys`, and then the smallest indices."""
     sites = np.flatnonzero(~is_sampled)
-    keys = _rank_in_groups(groups[sites], priorities[sites]) << _INDEX_BIT_COUNT | sites
-    is_sampled[np.partition(keys, count)[:count] & _INDEX_MASK] = True
+    entries = keys[sites] << _INDEX_BIT_COUNT | sites
+    is_sampled[np.partition(entries, count)[:count] & _INDEX_MASK] = True
+
+
+def _measure_frequencies(sketches: Sketches, priorities: Integers) -> Integers:
+    """Return keys that order sites by how common their shape is in their stratum.
+
+    For each of some overlapping windows of the shape's bits, count the sites of the stratum that
+    agree on all of them. A key is the product of these counts, and `priorities` break ties.
+    """
+    shapes = fields.SHAPE.extract_values(sketches)
+    shapes |= shapes << fields.SHAPE.bit_count
+    strata = fields.STRATUM.extract_values(sketches) ^ fields.SPACE.extract_values(sketches)
+    strata <<= _WINDOW_BIT_COUNT
+    products = 1 + priorities * 2.0 ** -(_PRIORITY_BIT_COUNT + 4)
+    for shift in range(0, fields.SHAPE.bit_count, _WINDOW_BIT_COUNT // 2):
+        bins = strata | shapes >> shift & (1 << _WINDOW_BIT_COUNT) - 1
+        products *= np.bincount(bins)[bins]
+    products /= 1 << _RARITY_BITS_PER_CLASS * fields.EVIDENCE.extract_values(sketches)
+    return products.view(np.int64) >> _INDEX_BIT_COUNT
 
 
 def _draw_priorities(sketches: Sketches) -> Integers:

@@ -60,7 +60,7 @@ def _compute_evidence(upload: Upload) -> int:
     if not upload.classes:
         return MEAN_ONLY_EVIDENCE if upload.unlabelled_count else 0
     total = sum([16 * n // (n + _HALF_WEIGHT_SAMPLE_COUNT) for n in upload.sample_counts])
-    return MEAN_ONLY_EVIDENCE + 1 + min(total // 32, 5)
+    return MEAN_ONLY_EVIDENCE + 1 + min(total // 16, 5)
 
 
 def _compare_features(row: bytes) -> int:

@@ -113,6 +113,13 @@ def test_small_tagged_cohort_is_kept_whole():
     assert select_uploads(create_record(300), uploads).keys() >= set(list(uploads)[::100])
 
 
+def test_small_untagged_cohorts_are_kept():
+    prototypes, sample_counts = generate_fleet(5000, 64, density=0.6)
+    prototypes[::100] = generate_fleet(50, 64, cohort_count=5, seed=1)[0]
+    uploads = build_uploads(prototypes, sample_counts)
+    assert select_uploads(create_record(500), uploads).keys() >= set(list(uploads)[::100])
+
+
 def test_excluded_sites_do_not_affect_the_set(uploads):
     excluded_sites = tuple(select_uploads(create_record(100), uploads))[::2]
     remaining = {site_id: uploads[site_id] for site_id in uploads.keys() - set(excluded_sites)}

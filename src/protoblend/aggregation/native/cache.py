@@ -39,7 +39,6 @@ class KernelCache(caching.NullCache):  # type: ignore[misc]
 
     def load_overload(self, signature: Any, context: Any) -> Any:
         """Return the compiled kernel, or None if no directory has an intact file for it."""
-        context.refresh()
         for path in self._list_paths(signature, context.codegen()):
             with contextlib.suppress(OSError):
                 content = path.read_bytes()
