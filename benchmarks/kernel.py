@@ -3,8 +3,9 @@
     env -u OPENBLAS_CORETYPE python benchmarks/kernel.py
     python benchmarks/kernel.py --sites 100000 --threads 8 --nodes 2 --no-numpy --uploads full
 
-The kernel's time covers `PreparedRound` and one node's share of the blends, from uploads to
-`Blend` objects. The stall is the longest time for which another thread could not run.
+The kernel's time covers the reference set, its preparation and one node's share of the blends, from
+uploads and their receipts' sketches to `Blend` objects. The stall is the longest time for which
+another thread could not run.
 NumPy starts from dense arrays and ends with one. For AVX2 alone, set
 NUMBA_CPU_NAME=haswell NUMBA_CPU_FEATURES=+avx2 OPENBLAS_CORETYPE=Haswell.
 """
@@ -22,9 +23,11 @@ from typing import NamedTuple
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from protoblend.aggregation import PreparedRound, verify_golden_digest
+from protoblend.aggregation import BlendTile, PreparedRound, select_references, verify_golden_digest
+from protoblend.protocol.blends import request_compact_blend
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import RoundRecord
+from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.uploads import create_upload
 
 DIMENSION = 256
@@ -133,21 +136,24 @@ def blend_with_numpy(prototypes, is_present, temperature=0.5, tile_size=512):
     return blends
 
 
-def time_kernel(uploads, arguments, stalls):
+def time_kernel(uploads, sketches, arguments, stalls):
     """Return the seconds to prepare, in all and for one more site, and the classes of a blend."""
-    site_ids = list(uploads)[:: arguments.nodes]
+    site_ids = list(uploads)
+    own_uploads = {site_id: uploads[site_id] for site_id in site_ids[:: arguments.nodes]}
     start_time = CLOCKS[arguments.clock]()
-    parameters = {"all_pairs_limit": 2**31} if arguments.all_pairs else {}
+    parameters = {"all_pairs_limit": 2**31, "reference_count": 2**20} if arguments.all_pairs else {}
     record = RoundRecord(round=1, strategy=arguments.strategy, parameters=parameters)
     with record_stalls(stalls), ThreadPoolExecutor(arguments.threads) as executor:
-        prepared = PreparedRound(record, uploads, "", arguments.threads)
+        indices = np.flatnonzero(select_references(record, site_ids, sketches)).tolist()
+        references = {site_ids[index]: uploads[site_ids[index]] for index in indices}
+        prepared = PreparedRound.from_references(record, references, "", arguments.threads)
         prepared_time = CLOCKS[arguments.clock]()
-        tiles = executor.map(prepared.compute_blends, prepared.split_tiles(site_ids))
-        blends = [blend for tile in tiles for blend in tile]
+        tiles = prepared.plan_tiles(own_uploads, arguments.threads)
+        blends = [blend for tile in executor.map(BlendTile.compute_blends, tiles) for blend in tile]
         end_time = CLOCKS[arguments.clock]()
     checked = blends[:: max(len(blends) // CHECKED_SITE_COUNT, 1)]
     for blend in checked:
-        if prepared.compute_blends([blend.site_id]) != [blend]:
+        if prepared.blend_uploads({blend.site_id: uploads[blend.site_id]}) != [blend]:
             raise SystemExit(f"the blend of {blend.site_id} depends on its tile")
     single_seconds = (CLOCKS[arguments.clock]() - end_time) / len(checked)
     class_count = np.mean([len(blend.classes) for blend in blends])
@@ -162,10 +168,13 @@ def run_case(upload_kind, fleet_kind, arguments):
     uploads = generate_uploads(
         arguments.sites, upload_kind == "full", FLEET_KINDS[fleet_kind], arguments.seed
     )
+    if arguments.compact:
+        uploads = {site: request_compact_blend(upload, None) for site, upload in uploads.items()}
+    sketches = np.fromiter(map(compute_sketch, uploads.values()), np.uint64)
     arrays = convert_to_arrays(uploads) if arguments.numpy else None
     kernel_times, numpy_times, stalls, input_gib = [], [], [], get_peak_memory_gib()
     for _ in range(arguments.repeats):
-        kernel_times.append(time_kernel(uploads, arguments, stalls))
+        kernel_times.append(time_kernel(uploads, sketches, arguments, stalls))
         if arrays:
             start_time = CLOCKS[arguments.clock]()
             blend_with_numpy(*arrays)
@@ -196,6 +205,7 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--clock", choices=CLOCKS, default="wall", help="cpu: for a busy machine")
     parser.add_argument("--numpy", action=argparse.BooleanOptionalAction, default=True)
+    parser.add_argument("--compact", action="store_true", help="ask for compact blends")
     parser.add_argument("--all-pairs", action="store_true")
     for name, choices in ("uploads", ["typical", "full"]), ("fleets", [*FLEET_KINDS]):
         parser.add_argument(f"--{name}", nargs="+", choices=choices, default=choices[:2])

@@ -1,7 +1,7 @@
 """One space of a closed round: from its reference uploads to `Blend` objects."""
 
+import functools
 import hashlib
-import itertools
 import zlib
 from collections.abc import Mapping
 from typing import NamedTuple
@@ -11,8 +11,10 @@ import numpy as np
 
 from protoblend.aggregation.arithmetic import Integers
 from protoblend.aggregation.compaction import compact_blends
+from protoblend.aggregation.native.jit import start_call
 from protoblend.aggregation.peer.deviations import compute_fleet_deviations, sample_sites
 from protoblend.aggregation.sites import (
+    CLASS_BITS,
     Blender,
     TileBlends,
     build_site_table,
@@ -20,7 +22,7 @@ from protoblend.aggregation.sites import (
     split_evenly,
 )
 from protoblend.aggregation.strategies import prepare_space
-from protoblend.protocol.blends import COMPACT_TAG, PEERS_ONLY_TAG, Blend, FleetDeviations
+from protoblend.protocol.blends import COMPACT_TAG, PEERS_ONLY_TAG, Blend
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.protocol.uploads import Upload
@@ -57,15 +59,14 @@ class PreparedSpace:
             [self._indices[site] for site in record.excluded_sites if site in self._indices],
             record.algorithm_version,
         )
+        has_deviations = record.algorithm_version >= 2 and record.strategy == "peer"
+        sample = [uploads[site_ids[site]] for site in sample_sites(table) if has_deviations]
+        get_deviations = start_call(lambda: compute_fleet_deviations(sample), thread_count)
         self._factory = prepare_space(record.strategy, record.parameters, table, thread_count)
-        self._deviations: FleetDeviations | None = None
-        self._deviations_key = ""
-        if record.algorithm_version >= 2 and record.strategy == "peer":
-            sample = [uploads[site_ids[site]] for site in sample_sites(table)]
-            if deviations := compute_fleet_deviations(sample):
-                # Sites repeat the key in their uploads, so it changes only when the sample doubles.
-                identity = *key, deviations.is_logarithmic, len(sample).bit_length()
-                self._deviations, self._deviations_key = deviations, _hash_fields(identity)
+        self._deviations = get_deviations()
+        is_logarithmic = self._deviations and self._deviations.is_logarithmic
+        # Sites repeat the key in their uploads, so it changes only when the sample doubles.
+        self._deviations_key = _hash_fields((*key, is_logarithmic, len(sample).bit_length()))
 
     def create_batch(
         self, site_ids: list[str], uploads: Mapping[str, Upload], thread_count: int
@@ -91,10 +92,10 @@ class PreparedSpace:
         compact_rows = compact_blends(tile, is_compact)
         # A memoryview copies without releasing the GIL, which is slow to get back on a busy node.
         values, dimension = tile.rows.ravel().data, tile.rows.shape[2]
-        blends = []
+        blends, class_masks = [], ((tile.support > 0) @ CLASS_BITS).tolist()
         for query, support in enumerate(tile.support.tolist()):
             site_id, tags = site_ids[query], site_tags[query]
-            classes = tuple(itertools.compress(range(CLASS_COUNT), support))
+            classes = _list_classes(class_masks[query])
             start = query * CLASS_COUNT * dimension
             stop = start if compact_rows[query] else start + len(classes) * dimension
             has_model = PEERS_ONLY_TAG in tags
@@ -109,7 +110,7 @@ class PreparedSpace:
                 input_digest=self._input_digest,
                 classes=classes,
                 prototypes=values[start:stop].tobytes(),
-                support=tuple(filter(None, support)),
+                support=tuple(support if len(classes) == CLASS_COUNT else filter(None, support)),
                 settings_digest=self._settings_digest if has_model else "",
                 fleet_deviations=deviations,
                 compact_prototypes=compact_rows[query],
@@ -151,6 +152,11 @@ class BlendTile:
         space, blender, _, tags = self._batch
         site_tags = [tags[site] for site in self._sites.tolist()]
         return space.build_blends(self.site_ids, site_tags, blender.compute_tile(self._sites))
+
+
+@functools.lru_cache(4096)
+def _list_classes(class_mask: int) -> tuple[int, ...]:
+    return tuple(label for label in range(CLASS_COUNT) if class_mask >> label & 1)
 
 
 def _compute_settings_digest(record: RoundRecord) -> str:

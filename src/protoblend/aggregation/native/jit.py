@@ -49,3 +49,13 @@ def map_ranges(
         return list(map(function, starts, stops))
     with ThreadPoolExecutor(thread_count, "aggregation") as executor:
         return list(executor.map(function, starts, stops))
+
+
+def start_call(function: Callable[[], Result], thread_count: int) -> Callable[[], Result]:
+    """Return a function to call once for the result. With several threads, work starts at once."""
+    if thread_count == 1:
+        return function
+    executor = ThreadPoolExecutor(1, "aggregation")
+    future = executor.submit(function)
+    executor.shutdown(wait=False)
+    return future.result

@@ -154,8 +154,8 @@ class PeerBlender:
         is_own = self._table.addresses[sites] != 0
         is_refused: NDArray[np.bool_] = ~np.any(is_own & (tile.blends.support > 0), axis=1)
         if len(queries := np.flatnonzero(is_refused)):
-            counts = count_contributors(tile, queries)
-            is_refused[queries] = counts < self._parameters.min_cold_start_peers
+            min_count = int(self._parameters.min_cold_start_peers)
+            is_refused[queries] = count_contributors(tile, queries, min_count) < min_count
         return is_refused
 
     def _explain_refusal(self, site: int, tile: Tile | None) -> str:

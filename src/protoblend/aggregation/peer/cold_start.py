@@ -5,12 +5,14 @@ from collections import defaultdict
 
 import numpy as np
 
-from protoblend.aggregation.arithmetic import Integers
+from protoblend.aggregation.arithmetic import Floats, Integers
+from protoblend.aggregation.native.jit import compile_kernel
 from protoblend.aggregation.panels import build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.calibration import OwnRows
 from protoblend.aggregation.peer.blending.tiles import Fleet, Reach, Tile, blend_tile
 from protoblend.aggregation.peer.search.distances import SITE_MASK, compute_keys
+from protoblend.aggregation.peer.search.selection import Selection
 from protoblend.aggregation.peer.search.signatures import Centroids, Signatures
 from protoblend.aggregation.peer.search.space_statistics import compute_bandwidths
 from protoblend.aggregation.quantization import PeerRows
@@ -25,15 +27,33 @@ Tag = tuple[str, str]
 _MIN_CONTRIBUTION = 0.1
 
 
-def count_contributors(tile: Tile, queries: Integers) -> Integers:
-    """Return the number of sites that contribute to the blend of each of `queries`."""
-    is_selected = np.arange(tile.weights.shape[2]) < tile.selection.counts[:, queries, None]
-    weights = np.where(is_selected, tile.weights[:, queries], 0.0)
-    contributes = weights > _MIN_CONTRIBUTION * weights.max(axis=2, keepdims=True)
-    sites = np.where(contributes, tile.selection.keys[:, queries] & SITE_MASK, -1)
-    sites = np.sort(sites.astype(np.int32).swapaxes(0, 1).reshape(len(queries), -1))
-    counts: Integers = np.count_nonzero(np.diff(sites, prepend=np.int32(-1)), axis=1)
+def count_contributors(tile: Tile, queries: Integers, max_count: int) -> Integers:
+    """Return how many sites contribute to the blend of each of `queries`, up to `max_count`."""
+    sites, counts = np.empty(max_count, np.int64), np.empty(len(queries), np.int64)
+    _count_contributors(tile.selection, tile.weights, queries, sites, counts)
     return counts
+
+
+@compile_kernel
+def _count_contributors(
+    selection: Selection, weights: Floats, queries: Integers, sites: Integers, counts: Integers
+) -> None:
+    for position, query in enumerate(queries):
+        count = 0
+        for label in range(CLASS_COUNT):
+            holder_count = selection.counts[label, query] if count < len(sites) else 0
+            max_weight = 0.0
+            for rank in range(holder_count):
+                max_weight = max(max_weight, weights[label, query, rank])
+            for rank in range(holder_count):
+                site = selection.keys[label, query, rank] & SITE_MASK
+                is_new = weights[label, query, rank] > _MIN_CONTRIBUTION * max_weight
+                for known_site in sites[:count]:
+                    is_new &= known_site != site
+                if is_new and count < len(sites):
+                    sites[count] = site
+                    count += 1
+        counts[position] = count
 
 
 def list_required_tags(tags: dict[str, str]) -> list[tuple[Tag, ...]]:
@@ -119,8 +139,8 @@ class TagBlender:
         keys = compute_keys(panels, centroid.rows, np.array([-1]), parameters)
         scale = max(self._fleet.scale, rule.compute_finite_median(compute_bandwidths(keys)))
         tile = self._blend_keys(panels.group_sites.ravel(), keys, scale)
-        contributor_count = count_contributors(tile, np.array([0]))[0]
-        return tile if contributor_count >= parameters.min_cold_start_peers else None
+        min_count = int(parameters.min_cold_start_peers)
+        return tile if count_contributors(tile, np.array([0]), min_count)[0] == min_count else None
 
     def _blend_keys(self, peers: Integers, keys: Integers, scale: float) -> Tile:
         limits = rule.compute_distance_limits(scale, np.zeros(1), self._fleet.parameters)

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import MAX_FLOAT32, Floats, Integers, compute_lower_median
-from protoblend.aggregation.native.jit import compile_kernel, map_ranges
+from protoblend.aggregation.native.jit import compile_kernel, map_ranges, start_call
 from protoblend.aggregation.panels import Panels, build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.alignment import summarize_sites
@@ -31,6 +31,11 @@ class PeerSpace:
         self, table: SiteTable, parameters: rule.PeerParameters, thread_count: int
     ) -> None:
         self._table = table
+        # Without a mean, a site has no signal against which its tags could be checked.
+        has_means = table.mean_addresses.any()
+        get_room_types = start_call(
+            lambda: RoomTypes(table, thread_count) if has_means else None, thread_count
+        )
         signatures = Signatures(table, parameters, thread_count)
         uses_cells = (
             table.algorithm_version >= 2
@@ -43,8 +48,6 @@ class PeerSpace:
         self.fleet = _describe_fleet(table, statistics, parameters, thread_count)
         noise = compute_noise(signatures.rows.weights, invert_counts(table.sample_counts))
         self.typical_noise = float(compute_lower_median(noise[statistics.sample], default=1.0))
-        # Without a mean, a site has no signal against which its tags could be checked.
-        self.room_types = RoomTypes(table, thread_count) if table.mean_addresses.any() else None
         self.tag_blender = TagBlender(table, signatures, statistics.peer_rows, self.fleet)
         self.cells: Cells | None = None
         if uses_cells:
@@ -53,6 +56,7 @@ class PeerSpace:
         # Sites that are nearest to the same sampled site have peers in common.
         sample = signatures.rows.select_sites(statistics.sample)
         self.sample_search = CentroidSearch(signatures, sample, statistics, parameters, 1)
+        self.room_types = get_room_types()
 
     @functools.cached_property
     def holder_counts(self) -> list[int]:

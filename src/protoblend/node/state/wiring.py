@@ -11,7 +11,7 @@ import aiohttp
 from protoblend.aggregation import (
     SUPPORTED_ALGORITHM_VERSIONS,
     validate_parameters,
-    verify_golden_digest,
+    verify_version_once,
 )
 from protoblend.commit_log.commands import NEWEST_VERSIONS
 from protoblend.commit_log.etcd_client import EtcdClient
@@ -226,7 +226,8 @@ class Node:
         delay_seconds = 1
         while True:
             try:
-                await asyncio.to_thread(verify_golden_digest)
+                # An earlier version is checked before its first round is prepared.
+                await asyncio.to_thread(verify_version_once, NEWEST_VERSIONS.algorithm_version)
                 self.is_kernel_verified.set()
                 return
             except Exception as error:

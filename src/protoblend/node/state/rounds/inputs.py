@@ -18,6 +18,7 @@ from protoblend.aggregation import (
     PreparedRound,
     predict_references,
     select_references,
+    verify_version_once,
 )
 from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.node.state.rounds.index import (
@@ -72,6 +73,7 @@ class RoundData(NamedTuple):
 
     def prepare(self, thread_count: int) -> PreparedRound:
         """Return the round, prepared for the kernel. Blocking."""
+        verify_version_once(self.record.algorithm_version)
         return PreparedRound.from_references(
             self.record, self.references, self.input_digest, thread_count
         )
