@@ -186,7 +186,7 @@ async def test_without_a_quorum_no_revoked_operator_sees_sites(start_cluster):
 
     for name, paths in (("node1", ["status", "secrets/node"]), ("node2", ["sites", "report"])):
         local.start_node(name)
-        await wait_until(lambda name=name: get_status(name, "/metrics") == 200)
+        await wait_until(lambda name=name: get_status(name, "/healthz") == 200)
         assert [get_status(name, f"/v1/admin/{path}") for path in paths] == [503, 503]
 
 

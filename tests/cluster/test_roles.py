@@ -14,7 +14,7 @@ from tests.support.api_client import JSON, ApiClient, create_upload_body
 
 # A new route is for admins alone until it is listed here.
 PUBLIC_OPERATIONS = {"get_liveness", "get_readiness", "get_openapi_document"}
-SITE_OPERATIONS = {"put_upload", "get_receipt", "get_blend"}
+SITE_OPERATIONS = {"put_upload", "get_receipt", "get_blend", "define_space"}
 VIEWER_OPERATIONS = {
     *("get_status", "get_settings", "get_versions", "list_sites", "get_explanation"),
     *("list_rounds", "get_overview", "get_fleet", "list_category_sites", "get_report"),
