@@ -201,8 +201,9 @@ async def measure_day(local, admin, arguments):
             lines = enumerate(text.splitlines(True), start_time)
             agent.stdin.write("".join(f"{seconds},{line}" for seconds, line in lines).encode())
             for label in labels[labelled_count:]:
-                require_equal(int((await agent.stdout.readline()).split(b",")[2]), label, "a count")
+                errors.append(abs(int((await agent.stdout.readline()).split(b",")[2]) - label))
 
+        errors = []
         await send_rows(0, _random.integers(21, size=WINDOW_ROW_COUNT + 1), WINDOW_ROW_COUNT)
         start_bytes, door_text = read_process_value(agent.pid, "io", "write_bytes"), "time,label\n"
         start_round, start_time = (await admin.get_current_round()).round, time.monotonic()
@@ -217,7 +218,11 @@ async def measure_day(local, admin, arguments):
         size_mb = (read_process_value(agent.pid, "io", "write_bytes") - start_bytes) / 1e6
         peak_mb = read_process_value(agent.pid, "status", "VmHWM") * 1024 / 1e6
         round_count = (await admin.get_current_round()).round - start_round
-        print(f"{name}: {size_mb:.1f} MB written in {round_count} rounds, peak {peak_mb:.0f} MB")
+        print(
+            f"{name}: {size_mb:.1f} MB written in {round_count} rounds, peak {peak_mb:.0f} MB, "
+            f"MAE {np.mean(errors):.4f}",
+            flush=True,
+        )
         await agent.communicate(b"\n")
 
     await asyncio.gather(*(run_day(name, *case) for name, case in cases.items()))

@@ -43,7 +43,7 @@ def count_rows(agent, text):
         return [json.loads(agent.stdout.readline())["count"] for _ in range(text.count("\n"))]
 
 
-def measure_room(arguments, local, room, link, schedule):
+def measure_room(arguments, stack, local, room, link, schedule):
     """Return the MAE of occupied and of empty rows, without and with the file."""
     rng = np.random.default_rng([link, wical.ROOM_CAPACITIES[room]])
     recordings, capacity = wical.split_links(arguments.clone, room), wical.ROOM_CAPACITIES[room]
@@ -58,33 +58,39 @@ def measure_room(arguments, local, room, link, schedule):
         command += ["--state", local.directory / site_id, "--tag", f"room_type={room}"]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
         environment = os.environ | {"PROTOBLEND_TOKEN": token}
-        agent = subprocess.Popen(command, text=True, env=environment, **pipes)
+        agent = stack.enter_context(subprocess.Popen(command, text=True, env=environment, **pipes))
         agent.stdin.write(header)
         return agent
 
     for index in set(range(wical.LINK_COUNT)) - {link}:
         labels = wical.draw_labelled_rows(rng, capacity + 1, 300, wical.DONOR_LABELLING)[0]
         rows = day_fleets._replay_rows(recordings[index], rng, labels, 0)
-        start_agent(f"donor-{index}").communicate(format_rows(rows, START_TIME, labels))
+        print(
+            format_rows(rows, START_TIME, labels),
+            file=start_agent(f"donor-{index}").stdin,
+            flush=True,
+        )
     counts = [draw_day(rng, SCHEDULES[schedule], capacity, ROWS_PER_HOUR) for _ in range(2)]
     days = [day_fleets._replay_rows(recordings[link], rng, counts[n], n + 1) for n in range(2)]
-    with start_agent("control") as control, start_agent("labelled") as labelled:
-        for agent in control, labelled:
-            count_rows(agent, format_rows(days[0], START_TIME))
-        # Both get the blend for that day's upload.
-        time.sleep(3 * arguments.round_seconds)
-        test_text = format_rows(days[1], START_TIME + 86400)
-        results = [count_rows(control, test_text)]
-        # The door counter reports each change, and every quarter of an hour.
-        times = START_TIME + ROW_SECONDS * np.arange(len(counts[0]))
-        is_reported = (np.diff(counts[0], prepend=-1) != 0) | (times % 900 == 0)
-        lines = zip(times[is_reported].astype("datetime64[s]"), counts[0][is_reported], strict=True)
-        path = local.directory / "door.csv"
-        path.write_text("time,label\n" + "".join(f"{at}Z,{count}\n" for at, count in lines))
-        command = [arguments.program, "site", "label", path, "--state", path.with_name("labelled")]
-        subprocess.run(command, check=True)
-        results.append(count_rows(labelled, test_text))
-    errors = np.abs(np.array(results) - counts[1])
+    control, labelled = start_agent("control"), start_agent("labelled")
+    for agent in control, labelled:
+        count_rows(agent, format_rows(days[0], START_TIME))
+    # Both get the blend for that day's upload.
+    time.sleep(3 * arguments.round_seconds)
+    test_text = format_rows(days[1], START_TIME + 86400)
+    results = [count_rows(control, test_text)]
+    # The door counter reports each change, and every quarter of an hour.
+    times = START_TIME + ROW_SECONDS * np.arange(len(counts[0]))
+    is_reported = (np.diff(counts[0], prepend=-1) != 0) | (times % 900 == 0)
+    lines = zip(times[is_reported].astype("datetime64[s]"), counts[0][is_reported], strict=True)
+    path = local.directory / "door.csv"
+    path.write_text("time,label\n" + "".join(f"{at}Z,{count}\n" for at, count in lines))
+    command = [arguments.program, "site", "label", path, "--state", path.with_name("labelled")]
+    subprocess.run(command, check=True)
+    results.append(count_rows(labelled, test_text))
+    errors = np.abs(np.array(results, float) - counts[1])
+    if np.isnan(errors).any():
+        raise SystemExit(f"rows without a count: {np.isnan(errors).sum(axis=1)}")
     return [*errors[:, counts[1] > 0].mean(axis=1), *errors[:, counts[1] == 0].mean(axis=1)]
 
 
@@ -105,7 +111,7 @@ def main():
                 stack.callback(local.stop)
                 local.start()
                 local.wait_until_ready()
-                results.append(measure_room(arguments, local, room, link, schedule))
+                results.append(measure_room(arguments, stack, local, room, link, schedule))
             print(template.format(f"{room}, link {link}, {schedule}", *results[-1]), flush=True)
     print(template.format("mean", *np.mean(results, axis=0)))
 
