@@ -10,8 +10,8 @@ from protoblend.site.state.store import SiteStore
 
 ROW_WRITE_INTERVAL_SECONDS = 600.0
 # The interval grows from the first to the second, because a bus may lose power after an hour.
-CHECKPOINT_INTERVALS_SECONDS = 600.0, 12 * 3600.0
-_CHECKPOINT_INTERVAL_RATIO = 6
+CHECKPOINT_INTERVALS_SECONDS = 1800.0, 86400.0
+_CHECKPOINT_INTERVAL_RATIO = 12
 _POLL_INTERVAL_SECONDS = 1.0
 
 _logger = logging.getLogger("protoblend.site")
