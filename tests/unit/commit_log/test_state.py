@@ -196,7 +196,7 @@ def test_receipts_match_a_model_despite_repeats_and_checkpoints(log, random):
         effective = {k[1]: expected[k] for k in sorted(expected) if k[0] == round_number}
         assert manifest.get_effective_digests() == effective
         assert {
-            site: receipts.get_effective_digest(site) for site in receipts.site_ids
+            site: receipts.get_payload_key(site)[1] for site in receipts.site_ids
         } == effective
     assert actual == expected
     assert state.latest_rounds == {k[1]: k[0] for k in sorted(expected) if k[0] < open_round}
