@@ -24,6 +24,7 @@ _MAX_QUEUED_WRITE_COUNT = 256
 _WRITER_THREAD_COUNT = 4
 _SERVED_READ_COUNT = 4
 _STALL_SECONDS = 1.0
+_INDEX_SAVE_INTERVAL_SECONDS = 0.5
 
 
 class StoreRequest(msgspec.Struct):
@@ -72,13 +73,17 @@ class Replica:
         # A segment has a queue for as long as a task drains it.
         self._queues: dict[SegmentKey, list[_Write]] = {}
         self._queued_bytes = 0
-        # When each write or read of records that is in progress began.
-        self._start_times: dict[object, float] = {}
+        self._write_start_times: dict[SegmentKey, float] = {}
+        self._read_start_times: dict[object, float] = {}
+        self._unsaved_keys: set[SegmentKey] = set()
         self._executor = ThreadPoolExecutor(_WRITER_THREAD_COUNT, "segment-writer")
 
     def is_stalled(self) -> bool:
+        """Return whether a write hangs, or reads wait while none makes progress."""
         now = time.monotonic()
-        return now - min(self._start_times.copy().values(), default=now) > _STALL_SECONDS
+        read_time = min(self._read_start_times.copy().values(), default=now)
+        read_time = max(read_time, self.store.progress_time)
+        return now - min([read_time, *self._write_start_times.values()]) > _STALL_SECONDS
 
     async def buffer_records(self, request: StoreRequest) -> StoreResponse:
         """Keep uploads in memory only. A node of release 0.2.0 sends them to every worker."""
@@ -99,11 +104,11 @@ class Replica:
     async def read_records(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         def read() -> dict[bytes, bytes]:
             # In the thread, because a stalled read outlives a caller that has timed out.
-            self._start_times[token := object()] = time.monotonic()
+            self._read_start_times[token := object()] = time.monotonic()
             try:
                 return self.store.read(key, digests)
             finally:
-                del self._start_times[token]
+                del self._read_start_times[token]
 
         return await self.run_read(read)
 
@@ -160,7 +165,7 @@ class Replica:
 
     async def _write_records(self, key: SegmentKey, groups: list[Records]) -> OSError | None:
         records = {digest: payload for group in groups for digest, payload in group.items()}
-        self._start_times[key] = time.monotonic()
+        self._write_start_times[key] = time.monotonic()
         try:
             loop = asyncio.get_running_loop()
             await loop.run_in_executor(self._executor, self._append_records, key, records)
@@ -168,10 +173,21 @@ class Replica:
             self.failure = self._describe_error(error)
             return error
         finally:
-            del self._start_times[key]
+            del self._write_start_times[key]
         if key.kind == "uploads":
             self.failure = None
+            if key not in self._unsaved_keys and self.store.is_index_due(key):
+                self._unsaved_keys.add(key)
+                spawn_task(self._save_index(key))
         return None
+
+    async def _save_index(self, key: SegmentKey) -> None:
+        """After a power loss, a start scans only what was written since."""
+        try:
+            await asyncio.sleep(_INDEX_SAVE_INTERVAL_SECONDS)
+            await run_disk_call(self.store.save_index, key)
+        finally:
+            self._unsaved_keys.remove(key)
 
     def _append_records(self, key: SegmentKey, records: Records) -> None:
         # Manifests and checkpoints may use the reserve, so that retention can still free space.

@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import random
+import time
 from collections.abc import Callable, Collection, Iterable, Sequence
 
 import msgspec
@@ -31,10 +32,13 @@ from protoblend.storage.uploads import PayloadReference
 MAX_RECORDS_PER_READ = 256
 _WRITE_TIMEOUT_SECONDS = 5.0
 _READ_TIMEOUT_SECONDS = 30.0
-_LOCAL_READ_TIMEOUT_SECONDS = 2.0
+_LOCAL_READ_TIMEOUT_SECONDS = 10.0
+_STALL_CHECK_INTERVAL_SECONDS = 0.25
 # Once a quorum has answered a write, the other nodes get this long to confirm its references.
 _CONFIRMATION_TIMEOUT_SECONDS = 0.1
 _READ_HEDGE_DELAY_SECONDS = 0.3
+# Hedging a large read doubles the work of nodes that are only busy.
+_READ_HEDGE_DELAY_SECONDS_PER_RECORD = 0.003
 # A node that falls further behind is skipped, and repairs itself later.
 _MAX_WRITES_IN_FLIGHT_PER_NODE = 32
 # Each write to a silent node opens a connection and holds it until the timeout.
@@ -145,12 +149,7 @@ class Replicator:
         local_failure = None
         # A disk that hangs or fails must not block data that other nodes hold.
         try:
-            async with asyncio.timeout(self._get_local_read_timeout()):
-                records |= await self.replica.read_records(key, missing)
-        except TimeoutError:
-            local_failure = UnavailableError(
-                f"the disk of node {self.replica.node_name} is stalled"
-            )
+            records |= await self._read_local_records(key, missing)
         except UnavailableError as error:
             local_failure = error
         for batch in split_digests([digest for digest in missing if digest not in records]):
@@ -206,8 +205,11 @@ class Replicator:
             if missing:
                 raise UnavailableError(f"node {address.name} lacks {len(missing)} records")
 
+        delay_seconds = _READ_HEDGE_DELAY_SECONDS + _READ_HEDGE_DELAY_SECONDS_PER_RECORD * len(
+            missing
+        )
         try:
-            await call_hedged(fetch_from, self._list_sources(key), _READ_HEDGE_DELAY_SECONDS)
+            await call_hedged(fetch_from, self._list_sources(key), delay_seconds)
         except UnavailableError:
             raise MissingRecordsError(
                 key, set(missing), set(answered_names), dict(records)
@@ -233,10 +235,22 @@ class Replicator:
         finally:
             self._read_counts[address.name] -= 1
 
-    def _get_local_read_timeout(self) -> float | None:
-        if all(node.role == "worker" for node in self._list_live_nodes()):
-            return None
-        return 0 if self.replica.is_stalled() else _LOCAL_READ_TIMEOUT_SECONDS
+    async def _read_local_records(
+        self, key: SegmentKey, digests: list[bytes]
+    ) -> dict[bytes, bytes]:
+        """Raises `UnavailableError` if the disk is stalled and another aggregator is live."""
+        read = spawn_task(self.replica.read_records(key, digests))
+        deadline = time.monotonic() + _LOCAL_READ_TIMEOUT_SECONDS
+        try:
+            while not read.done():
+                if (self.replica.is_stalled() or time.monotonic() > deadline) and any(
+                    node.role == "aggregator" for node in self._list_live_nodes()
+                ):
+                    raise UnavailableError(f"the disk of node {self.replica.node_name} is stalled")
+                await asyncio.wait([read], timeout=_STALL_CHECK_INTERVAL_SECONDS)
+            return read.result()
+        finally:
+            read.cancel()
 
     async def _send_records(self, address: NodeAddress, request: bytes) -> StoreResponse:
         write_count = self._write_counts[address.name]

@@ -36,6 +36,8 @@ class SegmentIndex:
     def __init__(self, version: FileVersion, locations: Locations) -> None:
         # The version of the segment file that this index describes.
         self.version = version
+        # How much of the segment the index file describes.
+        self.saved_size_bytes = 0
         # False if the file may have been modified since some of these records were verified.
         self.is_verified = True
         # The offsets of records that failed a read.

@@ -7,7 +7,7 @@ skips a torn or damaged record and resumes at the next magic bytes, so damage st
 import hashlib
 import os
 import struct
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
 _MAGIC = b"\xf7PBSEG1\n"
 _HEADER = struct.Struct("<8sI32s")
@@ -48,7 +48,8 @@ def _hash_holding_gil(payload: bytes | memoryview) -> bytes:
 
 
 class _BlockReader:
-    def __init__(self, descriptor: int) -> None:
+    def __init__(self, descriptor: int, on_progress: Callable[[], None]) -> None:
+        self._on_progress = on_progress
         self._descriptor = descriptor
         self._block, self._offset = memoryview(b""), 0
 
@@ -57,6 +58,7 @@ class _BlockReader:
         if not 0 <= offset - self._offset <= len(self._block) - size_bytes:
             block = os.pread(self._descriptor, max(size_bytes, _BLOCK_SIZE_BYTES), offset)
             self._block, self._offset = memoryview(block), offset
+            self._on_progress()
         return self._block[offset - self._offset :][:size_bytes]
 
 
@@ -103,9 +105,14 @@ def split_records(content: bytes) -> tuple[list[bytes], int]:
     return payloads, offset
 
 
-def scan_records(descriptor: int, file_size_bytes: int, offset: int = 0) -> Locations:
+def scan_records(
+    descriptor: int,
+    file_size_bytes: int,
+    offset: int = 0,
+    on_progress: Callable[[], None] = lambda: None,
+) -> Locations:
     """Return the location of every intact record from `offset` on."""
-    locations, reader = {}, _BlockReader(descriptor)
+    locations, reader = {}, _BlockReader(descriptor, on_progress)
     search_offset = offset + 1
     while offset < file_size_bytes:
         header = bytes(reader.read_bytes(offset, _HEADER.size))

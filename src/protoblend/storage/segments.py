@@ -9,12 +9,13 @@ import contextlib
 import os
 import shutil
 import threading
+import time
 import weakref
 from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-from protoblend.runtime.files import create_directory, sync_path
+from protoblend.runtime.files import create_directory, sync_path, write_file
 from protoblend.storage.index import FileVersion, SegmentIndex, get_prefix
 from protoblend.storage.records import (
     Locations,
@@ -30,8 +31,11 @@ SEGMENT_DIRECTORY = "segments"
 _CACHED_INDEX_COUNT = 512
 # The limit for the indexes of all older segments together: 320 MB.
 _CACHED_RECORD_COUNT = 16_000_000
-# Bounds the memory of a growing index, and the records that a start must scan.
-_MAX_UNSAVED_RECORD_COUNT = 32768
+# Bounds the memory of a growing index.
+_MAX_UNSORTED_RECORD_COUNT = 32768
+# An index is due for saving once its segment has grown by this much, and by 16 times its own size.
+_MIN_UNSAVED_SIZE_BYTES = 4 << 20
+_UNSAVED_SIZE_BYTES_PER_RECORD = 320
 _MAX_WRITE_PART_COUNT = os.sysconf("SC_IOV_MAX")
 _CACHED_TAIL_SIZE_BYTES = 4 << 20
 
@@ -75,6 +79,8 @@ class SegmentStore:
         self._locks = weakref.WeakValueDictionary[SegmentKey, "threading.Lock"]()
         # The segments in which a read has found damage since `verify_segment` last scanned them.
         self.damaged_keys: set[SegmentKey] = set()
+        # When a read of the disk last returned, on the monotonic clock.
+        self.progress_time = 0.0
         self._indexes: dict[SegmentKey, SegmentIndex] = {}
         self._indexes_lock = threading.Lock()
 
@@ -95,8 +101,8 @@ class SegmentStore:
             finally:
                 index.version = _get_file_version(os.fstat(file.fileno()))
             index.add_locations(locations)
-            if index.unsorted_count > _MAX_UNSAVED_RECORD_COUNT:
-                self._save_index(key, index)
+            if index.unsorted_count > _MAX_UNSORTED_RECORD_COUNT:
+                index.sort_rows()
             if key.kind == "uploads":
                 _release_page_cache(file.fileno(), index.version[1])
 
@@ -112,6 +118,7 @@ class SegmentStore:
                 found for each in remaining.values() if (found := next(each, None))
             ]:
                 for (offset, _), digest, payload in read_records(file.fileno(), locations):
+                    self._record_progress()
                     if digest is None:
                         index.damaged_offsets.add(offset)
                         self.damaged_keys.add(key)
@@ -163,11 +170,23 @@ class SegmentStore:
                     self._cache_index(key, scanned)
         self.damaged_keys.discard(key)
 
+    def is_index_due(self, key: SegmentKey) -> bool:
+        if (index := self._indexes.get(key)) is None:
+            return False
+        limit_bytes = max(_MIN_UNSAVED_SIZE_BYTES, _UNSAVED_SIZE_BYTES_PER_RECORD * len(index))
+        return index.version[1] - index.saved_size_bytes > limit_bytes
+
     def save_index(self, key: SegmentKey) -> None:
         """Write the index file, with which the next start need not scan the segment."""
-        if key.kind == "uploads" and (index := self.load_index(key)) is not None:
-            with self._get_lock(key):
-                self._save_index(key, index)
+        if key.kind != "uploads" or (index := self.load_index(key)) is None:
+            return
+        with self._get_lock(key):
+            content, index.saved_size_bytes = index.encode(), index.version[1]
+        path = self._get_index_path(key)
+        # A failure only costs a scan.
+        with contextlib.suppress(OSError):
+            if not path.exists() or path.read_bytes() != content:
+                write_file(path, content)
 
     def get_version(self, key: SegmentKey) -> FileVersion | None:
         try:
@@ -236,18 +255,14 @@ class SegmentStore:
         return index
 
     def _scan_durably(self, descriptor: int, file_size_bytes: int, offset: int) -> Locations:
-        if locations := scan_records(descriptor, file_size_bytes, offset):
+        if locations := scan_records(descriptor, file_size_bytes, offset, self._record_progress):
             # A killed process may have left these records in the page cache alone.
             os.fdatasync(descriptor)
             sync_path(self.directory)
         return locations
 
-    def _save_index(self, key: SegmentKey, index: SegmentIndex) -> None:
-        """A failed or torn write only costs a scan."""
-        content, path = index.encode(), self._get_index_path(key)
-        with contextlib.suppress(OSError):
-            if not path.exists() or path.read_bytes() != content:
-                path.write_bytes(content)
+    def _record_progress(self) -> None:
+        self.progress_time = time.monotonic()
 
     def _cache_index(self, key: SegmentKey, index: SegmentIndex) -> None:
         with self._indexes_lock:

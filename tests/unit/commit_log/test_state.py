@@ -195,8 +195,6 @@ def test_receipts_match_a_model_despite_repeats_and_checkpoints(log, random):
                 actual[round_number, site_id, sequence] = digest
         effective = {k[1]: expected[k] for k in sorted(expected) if k[0] == round_number}
         assert manifest.get_effective_digests() == effective
-        assert {
-            site: receipts.get_payload_key(site)[1] for site in receipts.site_ids
-        } == effective
+        assert {site: receipts.get_payload_key(site)[1] for site in receipts.site_ids} == effective
     assert actual == expected
     assert state.latest_rounds == {k[1]: k[0] for k in sorted(expected) if k[0] < open_round}

@@ -58,7 +58,7 @@ def test_a_damaged_index_file_hides_no_record(store, tmp_path, offset):
 def test_records_whose_digests_share_a_prefix_are_all_found(tmp_path, monkeypatch):
     for module in (index, segments):
         monkeypatch.setattr(module, "get_prefix", lambda digest: digest[0] % 4)
-    monkeypatch.setattr(segments, "_MAX_UNSAVED_RECORD_COUNT", 2)
+    monkeypatch.setattr(segments, "_MAX_UNSORTED_RECORD_COUNT", 2)
     store = SegmentStore(tmp_path)
     for digest, payload in RECORDS.items():
         store.append(KEY, {digest: payload})
