@@ -10,6 +10,7 @@ import pytest
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import FEATURE_COUNT, draw_features, format_rows, parse_counts
 from tests.support.cluster import run_cli, run_cli_json
+from tests.support.onnx_models import build_model
 from tests.support.released import create_released_environment
 
 # More than the released model keeps, so only `learned-rows.sqlite` knows the first ones.
@@ -27,9 +28,9 @@ def arguments(embedded_cluster, tmp_path_factory):
     return ["site", "run", *options, "--token-file", path, "--state"]
 
 
-def run_released_agent(arguments, directory, text):
-    command = [sys.executable, "-m", "protoblend.cli", *arguments, directory]
-    environment = create_released_environment("0.1.0")
+def run_released_agent(arguments, directory, text, *options, version="0.1.0"):
+    command = [sys.executable, "-m", "protoblend.cli", *arguments, directory, *options]
+    environment = create_released_environment(version)
     subprocess.run(command, input=text, text=True, env=environment, check=True)
 
 
@@ -67,6 +68,26 @@ def test_zeroed_file_is_kept_and_counts_continue(arguments, directory, name):
     text = TRAINING_TEXT + TEST_TEXT if name == "model.npz" else TEST_TEXT
     assert parse_counts(run_cli(*arguments, directory, input=text).stdout) == COUNTS
     assert (directory / f"{name}.damaged-1").read_bytes() == zeros
+
+
+def test_state_that_both_released_versions_wrote_keeps_its_digests(arguments, directory):
+    run_released_agent(arguments, directory, TEST_TEXT, version="0.2.0")
+    expected = read_samples(directory)
+    text = "".join(TRAINING_TEXT.splitlines(True)[:100]) + TEST_TEXT
+    assert parse_counts(run_cli(*arguments, directory, input=text).stdout) == COUNTS
+    assert np.array_equal(read_samples(directory), expected)
+
+
+def test_state_keeps_its_onnx_encoder(arguments, tmp_path):
+    (path := tmp_path / "encoder.onnx").write_bytes(build_model())
+    text = format_rows(5 + draw_features(LABELS[:40], seed=0), LABELS[:40])
+    run_released_agent(arguments, tmp_path, text, "--encoder", path, version="0.2.0")
+    with SiteStore(tmp_path) as store:
+        expected = store.upload.space, store.upload.prototypes
+    text = format_rows(5 + draw_features(COUNTS, seed=1))
+    assert parse_counts(run_cli(*arguments, tmp_path, input=text).stdout) == COUNTS
+    with SiteStore(tmp_path) as store:
+        assert (store.upload.space, store.upload.prototypes) == expected
 
 
 def test_labels_from_a_downgrade_are_merged(arguments, tmp_path):

@@ -220,6 +220,17 @@ async def test_round_writes_little_more_than_its_blend_and_a_crash_keeps_it(
         assert store.blend == blend
 
 
+async def test_crash_after_an_empty_blend_keeps_the_previous_one(cluster, create_site, tmp_path):
+    peer, site = (create_site(state_directory=tmp_path / name) for name in "ab")
+    peer.add_samples(FEATURES, LABELS)
+    for sender in peer, site:
+        await asyncio.to_thread(sender.send_upload)
+        cluster.close_round()
+        blend = await asyncio.to_thread(site.fetch_blend)
+    assert blend.classes == ()
+    assert load_saved_model(tmp_path / "b").can_predict
+
+
 async def test_unchanged_prototypes_are_sent_as_a_delta(cluster, create_site):
     cluster.extra_round_headers = {DELTA_UPLOADS_HEADER: "1"}
     site = create_site(encoder=create_encoder(256))

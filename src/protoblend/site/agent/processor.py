@@ -70,7 +70,7 @@ class RowProcessor:
         return counts + self._process_runs(rows[head_count:])
 
     def _report_time_jump(self, rows: Sequence[Row]) -> None:
-        """Warn about the first jump only, because a shuffled file has many."""
+        """Warn about the first jump of `rows` only, because a shuffled file has many."""
         times = np.array([self._last_time, *(row.time for row in rows)], np.float64)
         steps, self._last_time = np.diff(times), times[-1]
         is_jump = (steps < -_MAX_BACKWARD_STEP_SECONDS) | (steps > _MAX_FORWARD_STEP_SECONDS)

@@ -1,21 +1,16 @@
-"""All of a site's durable state: the model, the outbox, the last blend and the input's columns.
+"""A site's state directory, and the changes that its content can undergo.
 
-Every save is one transaction. To spare the flash, what the model derives from unlabelled rows and
-earlier blends is written only by a checkpoint. After a crash, the last blend is applied again.
+Every save is one transaction over all of it.
 """
 
 import contextlib
 import fcntl
-import hashlib
 import os
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from os import PathLike
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Self
 
-import msgspec
-
-from protoblend.protocol.blends import Blend, FleetDeviations
 from protoblend.protocol.limits import MAX_INTEGER
 from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import Upload
@@ -24,60 +19,30 @@ from protoblend.site import spaces
 from protoblend.site.client.state import Outbox
 from protoblend.site.encoder import Encoder, FeatureEncoder, is_default_encoder
 from protoblend.site.errors import StateError
-from protoblend.site.labels import LabelSource
 from protoblend.site.model import SiteModel
-from protoblend.site.onnx_encoder import OnnxEncoder
+from protoblend.site.state.content import SiteContent, SiteSettings
 from protoblend.site.state.migration import LegacyStateFiles
 from protoblend.site.state.record_log import RecordLog
 from protoblend.site.state.row_history import RowHistory
-
-_Value = TypeVar("_Value")
-
-# The store's own records are named `site/NAME/HASH`. All others are the model's.
-_KEY_PREFIX = "site/"
-_CHECKPOINT_PREFIXES = ("unlabelled/", "history/")
 
 
 class DirectoryLockedError(StateError):
     """Another process uses the state directory."""
 
 
-class SiteSettings(msgspec.Struct):
-    site_id: str | None = None
-    # The agent's input columns, in the order of the model's features.
-    feature_names: list[str] | None = None
-    # A blend of an earlier round describes the site before a reset, or in another column order.
-    min_blend_round: int = 0
-    # The values of the cluster's space definitions, by key.
-    definitions: dict[str, str] = {}
-    # What was applied to the user's encoder, and that encoder's space.
-    applied_plan: tuple[spaces.SpacePlan, str] | None = None
-
-
-class SiteStore:
+class SiteStore(SiteContent):
     """Holds the directory's lock. Change the attributes, then call `save`. Not thread-safe.
 
     Opening writes nothing but the lock file, and succeeds without it on a read-only disk.
     """
 
     def __init__(self, directory: str | PathLike[str]) -> None:
+        super().__init__()
         self.directory = Path(directory)
-        self.settings = SiteSettings()
-        self.model: SiteModel | None = None
-        self.outbox = Outbox()
-        # The latest upload that entered the outbox.
-        self.upload: Upload | None = None
-        self.blend: Blend | None = None
-        # Sorted 8-byte digests of the rows that the agent of version 0.1 learned.
-        self.legacy_row_digests: bytes | None = None
         # Present with the model.
         self.row_history: RowHistory | None = None
-        self.label_sources: dict[str, LabelSource] = {}
-        # None if the next save is a checkpoint.
-        self._checkpoint_records: dict[str, bytes] | None = None
         self._log = RecordLog(self.directory)
         self._legacy_files: LegacyStateFiles | None = LegacyStateFiles(self.directory)
-        self._encoded_values: dict[str, tuple[object, str, bytes]] = {}
         self._lock_descriptor: int | None = None
         self.is_closed = False
         try:
@@ -114,22 +79,10 @@ class SiteStore:
             self.upload = outbox.pending
             self.settings.min_blend_round = min(self.settings.min_blend_round, outbox.round)
 
-    def set_blend(self, blend: Blend | None) -> None:
-        self.blend = blend
-        if self.model and blend and blend.round >= self.settings.min_blend_round:
-            self.model.apply_blend(blend)
-
     @property
     def comparable_upload(self) -> Upload | None:
         """The latest upload, unless the column order has changed since."""
         return self.upload if self.settings.min_blend_round < MAX_INTEGER else None
-
-    @property
-    def encoder(self) -> FeatureEncoder:
-        """The user's encoder. The model's may have another space and order of inputs."""
-        assert self.model
-        plan = self.settings.applied_plan
-        return spaces.revert_plan(self.model.encoder, *plan) if plan else self.model.encoder
 
     def set_encoder(self, encoder: FeatureEncoder) -> None:
         """Create the model, or switch it to `encoder`. Raises `StateError`."""
@@ -165,9 +118,6 @@ class SiteStore:
             self.settings.min_blend_round = MAX_INTEGER
             self.require_checkpoint()
 
-    def require_checkpoint(self) -> None:
-        self._checkpoint_records = None
-
     def replace_model(self, model: SiteModel) -> None:
         """The next save keeps the previous state in a renamed file."""
         self._log.require_rewrite()
@@ -201,40 +151,6 @@ class SiteStore:
     def has_own_encoder(self) -> bool:
         """Whether the model has another encoder than the default one."""
         return self.model is not None and not is_default_encoder(self.encoder)
-
-    def export_records(self) -> Mapping[str, bytes]:
-        """Return a snapshot for `save`, which may then run while the model changes."""
-        encoder = self.model and self.model.encoder
-        encoder = self.encoder if encoder and not isinstance(encoder, Encoder) else None
-        # A large part that seldom changes has a record of its own.
-        values: dict[str, object] = {
-            "settings": msgspec.structs.replace(
-                self.settings, feature_names=None, definitions={}, applied_plan=None
-            ),
-            "space": SiteSettings(
-                definitions=self.settings.definitions, applied_plan=self.settings.applied_plan
-            ),
-            "label_sources": self.label_sources,
-            "feature_names": self.settings.feature_names,
-            "outbox": (
-                msgspec.structs.replace(self.outbox, pending=None),
-                bool(self.outbox.pending),
-            ),
-            "blend": self.blend and msgspec.structs.replace(self.blend, fleet_deviations=None),
-            "deviations": self.blend and self.blend.fleet_deviations,
-            "onnx": encoder.content if isinstance(encoder, OnnxEncoder) else None,
-            "released_row_digests": self.legacy_row_digests,
-        }
-        if upload := self.upload:
-            # Most prototypes are the same as in the previous upload.
-            values["upload_fields"] = msgspec.structs.replace(upload, prototypes=b"")
-            rows = zip(upload.classes, upload.get_prototypes(), strict=True)
-            values |= {f"prototype_{label}": row.tobytes() for label, row in rows}
-        records = dict(self._encode_value(*item) for item in values.items() if item[1] is not None)
-        model_records = self.model.export_records() if self.model else {}
-        if self._checkpoint_records is None:
-            self._checkpoint_records = _select_checkpoint(model_records)
-        return _Snapshot(records | self._checkpoint_records, model_records)
 
     def save(self, records: Mapping[str, bytes] | None = None) -> None:
         """Raises `StateError`. A later save still writes everything that is not on disk."""
@@ -289,53 +205,13 @@ class SiteStore:
         self._lock_descriptor = descriptor
         remove_abandoned_files(self.directory)
 
-    def _encode_value(self, name: str, value: object) -> tuple[str, bytes]:
-        """Return the record of `value`, which must not be modified afterwards."""
-        if name not in self._encoded_values or self._encoded_values[name][0] is not value:
-            content = value if isinstance(value, bytes) else msgspec.msgpack.encode(value)
-            key = f"{_KEY_PREFIX}{name}/{hashlib.sha256(content).hexdigest()[:32]}"
-            self._encoded_values[name] = value, key, content
-        return self._encoded_values[name][1:]
-
     def _load_state(self, legacy_files: LegacyStateFiles) -> None:
         records = self._log.load()
         if not records:
             self._import_files(legacy_files)
             return
-        own_keys = [key for key in records if key.startswith(_KEY_PREFIX)]
-        values = {key.split("/")[1]: records.pop(key) for key in own_keys}
-
-        def decode_value(name: str, value_type: type[_Value]) -> _Value | None:
-            return msgspec.msgpack.decode(values[name], type=value_type) if name in values else None
-
         try:
-            self.settings = decode_value("settings", SiteSettings) or self.settings
-            self.settings.feature_names = decode_value("feature_names", list[str])
-            if space := decode_value("space", SiteSettings):
-                self.settings.definitions = space.definitions
-                self.settings.applied_plan = space.applied_plan
-            self.label_sources = decode_value("label_sources", dict[str, LabelSource]) or {}
-            # Version 0.2 stored the upload whole.
-            self.upload = decode_value("upload", Upload)
-            if fields := decode_value("upload_fields", Upload):
-                prototypes = b"".join(values[f"prototype_{label}"] for label in fields.classes)
-                self.upload = msgspec.structs.replace(fields, prototypes=prototypes)
-            outbox, is_pending = decode_value("outbox", tuple[Outbox, bool]) or (Outbox(), False)
-            self.outbox = msgspec.structs.replace(
-                outbox, pending=self.upload if is_pending else None
-            )
-            self.legacy_row_digests = values.get("released_row_digests")
-            encoder: FeatureEncoder | None = (
-                OnnxEncoder(values["onnx"]) if "onnx" in values else None
-            )
-            if encoder and self.settings.applied_plan:
-                encoder = spaces.apply_plan(encoder, self.settings.applied_plan[0])
-            self.model = SiteModel.from_records(records, encoder) if records else None
-            self._checkpoint_records = _select_checkpoint(records) if space else None
-            blend = decode_value("blend", Blend)
-            if blend and (deviations := decode_value("deviations", FleetDeviations)):
-                blend = msgspec.structs.replace(blend, fleet_deviations=deviations)
-            self.set_blend(blend)
+            self.import_records(records)
         except ValueError as error:
             # The checksums match, so this is no damage: a later version may have written it.
             raise StateError(f"cannot use the state in {self.directory}: {error}") from error
@@ -352,27 +228,3 @@ class SiteStore:
             self.settings.site_id, outbox, blend = client_state
             self.set_outbox(outbox)
             self.set_blend(blend)
-
-
-class _Snapshot(Mapping[str, bytes]):
-    """`records`, and the model's records outside the checkpoint, which are built on access."""
-
-    def __init__(self, records: dict[str, bytes], model_records: Mapping[str, bytes]) -> None:
-        self._records, self._model_records = records, model_records
-        self._keys = [
-            *records,
-            *(k for k in model_records if not k.startswith(_CHECKPOINT_PREFIXES)),
-        ]
-
-    def __getitem__(self, key: str) -> bytes:
-        return self._records[key] if key in self._records else self._model_records[key]
-
-    def __iter__(self) -> Iterator[str]:
-        return iter(self._keys)
-
-    def __len__(self) -> int:
-        return len(self._keys)
-
-
-def _select_checkpoint(records: Mapping[str, bytes]) -> dict[str, bytes]:
-    return {key: records[key] for key in records if key.startswith(_CHECKPOINT_PREFIXES)}

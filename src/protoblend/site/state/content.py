@@ -1,0 +1,172 @@
+"""The content of a site's durable state, and its form as records. No I/O.
+
+To spare the flash, what the model derives from unlabelled rows and earlier blends is exported only
+at a checkpoint. After a crash, the last blend is applied again. See journal/flash-writes.md.
+"""
+
+import hashlib
+from collections.abc import Iterator, Mapping
+from typing import TypeVar
+
+import msgspec
+
+from protoblend.protocol.blends import Blend, FleetDeviations
+from protoblend.protocol.uploads import Upload
+from protoblend.site import spaces
+from protoblend.site.client.state import Outbox
+from protoblend.site.encoder import Encoder, FeatureEncoder
+from protoblend.site.labels import LabelSource
+from protoblend.site.model import SiteModel
+from protoblend.site.onnx_encoder import OnnxEncoder
+
+_Value = TypeVar("_Value")
+
+# The store's own records are named `site/NAME/HASH`. All others are the model's.
+_KEY_PREFIX = "site/"
+_CHECKPOINT_PREFIXES = ("unlabelled/", "history/")
+
+
+class SiteSettings(msgspec.Struct):
+    site_id: str | None = None
+    # The agent's input columns, in the order of the model's features.
+    feature_names: list[str] | None = None
+    # A blend of an earlier round describes the site before a reset, or in another column order.
+    min_blend_round: int = 0
+    # The values of the cluster's space definitions, by key.
+    definitions: dict[str, str] = {}
+    # What was applied to the user's encoder, and that encoder's space.
+    applied_plan: tuple[spaces.SpacePlan, str] | None = None
+
+
+class SiteContent:
+    """The model, the outbox, the last blend and the settings."""
+
+    def __init__(self) -> None:
+        self.settings = SiteSettings()
+        self.model: SiteModel | None = None
+        self.outbox = Outbox()
+        # The latest upload that entered the outbox.
+        self.upload: Upload | None = None
+        self.blend: Blend | None = None
+        # Sorted 8-byte digests of the rows that the agent of version 0.1 learned.
+        self.legacy_row_digests: bytes | None = None
+        self.label_sources: dict[str, LabelSource] = {}
+        # None if the next save is a checkpoint.
+        self._checkpoint_records: dict[str, bytes] | None = None
+        self._encoded_values: dict[str, tuple[object, str, bytes]] = {}
+
+    @property
+    def encoder(self) -> FeatureEncoder:
+        """The user's encoder. The model's may have another space and order of inputs."""
+        assert self.model
+        plan = self.settings.applied_plan
+        return spaces.revert_plan(self.model.encoder, *plan) if plan else self.model.encoder
+
+    def set_blend(self, blend: Blend | None) -> None:
+        if blend and self.blend and self.blend.classes and not blend.classes:
+            # After a crash, an empty blend could not restore the previous one.
+            self.require_checkpoint()
+        self.blend = blend
+        if self.model and blend and blend.round >= self.settings.min_blend_round:
+            self.model.apply_blend(blend)
+
+    def require_checkpoint(self) -> None:
+        self._checkpoint_records = None
+
+    def export_records(self) -> Mapping[str, bytes]:
+        """Return a snapshot for `save`, which may then run while the model changes."""
+        encoder = self.model and self.model.encoder
+        encoder = self.encoder if encoder and not isinstance(encoder, Encoder) else None
+        # A large part that seldom changes has a record of its own.
+        values: dict[str, object] = {
+            "settings": msgspec.structs.replace(
+                self.settings, feature_names=None, definitions={}, applied_plan=None
+            ),
+            "space": SiteSettings(
+                definitions=self.settings.definitions, applied_plan=self.settings.applied_plan
+            ),
+            "label_sources": self.label_sources,
+            "feature_names": self.settings.feature_names,
+            "outbox": (
+                msgspec.structs.replace(self.outbox, pending=None),
+                bool(self.outbox.pending),
+            ),
+            "blend": self.blend and msgspec.structs.replace(self.blend, fleet_deviations=None),
+            "deviations": self.blend and self.blend.fleet_deviations,
+            "onnx": encoder.content if isinstance(encoder, OnnxEncoder) else None,
+            "released_row_digests": self.legacy_row_digests,
+        }
+        if upload := self.upload:
+            # Most prototypes are the same as in the previous upload.
+            values["upload_fields"] = msgspec.structs.replace(upload, prototypes=b"")
+            rows = zip(upload.classes, upload.get_prototypes(), strict=True)
+            values |= {f"prototype_{label}": row.tobytes() for label, row in rows}
+        records = dict(self._encode_value(*item) for item in values.items() if item[1] is not None)
+        model_records = self.model.export_records() if self.model else {}
+        if self._checkpoint_records is None:
+            self._checkpoint_records = _select_checkpoint(model_records)
+        return _Snapshot(records | self._checkpoint_records, model_records)
+
+    def import_records(self, records: dict[str, bytes]) -> None:
+        """Invert `export_records`, also that of version 0.2. Raises `ValueError`."""
+        own_keys = [key for key in records if key.startswith(_KEY_PREFIX)]
+        values = {key.split("/")[1]: records.pop(key) for key in own_keys}
+
+        def decode_value(name: str, value_type: type[_Value]) -> _Value | None:
+            return msgspec.msgpack.decode(values[name], type=value_type) if name in values else None
+
+        self.settings = decode_value("settings", SiteSettings) or self.settings
+        self.settings.feature_names = decode_value("feature_names", list[str])
+        if space := decode_value("space", SiteSettings):
+            self.settings.definitions = space.definitions
+            self.settings.applied_plan = space.applied_plan
+        self.label_sources = decode_value("label_sources", dict[str, LabelSource]) or {}
+        # Version 0.2 stored the upload whole.
+        self.upload = decode_value("upload", Upload)
+        if fields := decode_value("upload_fields", Upload):
+            prototypes = b"".join(values[f"prototype_{label}"] for label in fields.classes)
+            self.upload = msgspec.structs.replace(fields, prototypes=prototypes)
+        outbox, is_pending = decode_value("outbox", tuple[Outbox, bool]) or (Outbox(), False)
+        self.outbox = msgspec.structs.replace(outbox, pending=self.upload if is_pending else None)
+        self.legacy_row_digests = values.get("released_row_digests")
+        encoder: FeatureEncoder | None = OnnxEncoder(values["onnx"]) if "onnx" in values else None
+        if encoder and self.settings.applied_plan:
+            encoder = spaces.apply_plan(encoder, self.settings.applied_plan[0])
+        self.model = SiteModel.from_records(records, encoder) if records else None
+        self._checkpoint_records = _select_checkpoint(records) if space else None
+        blend = decode_value("blend", Blend)
+        if blend and (deviations := decode_value("deviations", FleetDeviations)):
+            blend = msgspec.structs.replace(blend, fleet_deviations=deviations)
+        self.set_blend(blend)
+
+    def _encode_value(self, name: str, value: object) -> tuple[str, bytes]:
+        """Return the record of `value`, which must not be modified afterwards."""
+        if name not in self._encoded_values or self._encoded_values[name][0] is not value:
+            content = value if isinstance(value, bytes) else msgspec.msgpack.encode(value)
+            key = f"{_KEY_PREFIX}{name}/{hashlib.sha256(content).hexdigest()[:32]}"
+            self._encoded_values[name] = value, key, content
+        return self._encoded_values[name][1:]
+
+
+class _Snapshot(Mapping[str, bytes]):
+    """`records`, and the model's records outside the checkpoint, which are built on access."""
+
+    def __init__(self, records: dict[str, bytes], model_records: Mapping[str, bytes]) -> None:
+        self._records, self._model_records = records, model_records
+        self._keys = [
+            *records,
+            *(k for k in model_records if not k.startswith(_CHECKPOINT_PREFIXES)),
+        ]
+
+    def __getitem__(self, key: str) -> bytes:
+        return self._records[key] if key in self._records else self._model_records[key]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._keys)
+
+    def __len__(self) -> int:
+        return len(self._keys)
+
+
+def _select_checkpoint(records: Mapping[str, bytes]) -> dict[str, bytes]:
+    return {key: records[key] for key in records if key.startswith(_CHECKPOINT_PREFIXES)}
