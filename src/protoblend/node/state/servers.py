@@ -54,7 +54,9 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     explainer = SiteExplainer(follower, node.archive, node.reader, node.results)
     report_problems = create_problem_reporter(node.metrics.refusals)
 
-    node_routes = create_node_routes(config, replica, heartbeats, node.blends, activity, fleet)
+    node_routes = create_node_routes(
+        config, follower, replica, heartbeats, node.blends, activity, fleet
+    )
     server = await _create_server(node_routes, [create_caller_check(tls), report_problems])
     node_socket = await bind_socket(config.listen_host, config.node.peer_port)
     serve_protocol(node_socket, server, tls.node_server, _NODE_BUFFER_SIZE_BYTES)

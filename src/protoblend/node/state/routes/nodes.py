@@ -17,6 +17,7 @@ from protoblend.node.state.views.dashboard.activity import Activity
 from protoblend.node.state.views.dashboard.fleet import Fleet
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend
+from protoblend.replication.follower import LogFollower
 from protoblend.replication.node_client import format_node_path
 from protoblend.replication.replica import ReadRequest, Replica, StoreRequest
 from protoblend.replication.segment_copy import RangeRequest, read_segment_range
@@ -24,6 +25,7 @@ from protoblend.replication.segment_copy import RangeRequest, read_segment_range
 
 def create_node_routes(
     config: NodeConfig,
+    follower: LogFollower,
     replica: Replica,
     heartbeats: FailureDetector,
     blends: BlendSource,
@@ -49,6 +51,7 @@ def create_node_routes(
 
     return [
         create_route("heartbeat", NodeAddress, heartbeats.answer_heartbeat),
+        create_route("apply-log", int, follower.apply_entries),
         create_route("store-records", StoreRequest, store_records),
         create_route("read-records", ReadRequest, replica.serve_records),
         create_route("read-segment", RangeRequest, functools.partial(read_segment_range, replica)),
