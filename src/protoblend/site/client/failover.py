@@ -10,7 +10,7 @@ import contextlib
 import functools
 import math
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Sequence
 from typing import Any
 
@@ -60,22 +60,20 @@ class RetryPlan:
         self._ranking = ranking
         self._retry_at: dict[str, float] = {}
         self._tried_urls: set[str] = set()
-        self._retry_here_deadline = math.inf
+        self._overload_start_time = math.inf
         # Since the last backoff delay.
         self._failure_count = 0
-        # Backoff delays so far, by their cap. A long outage must not lengthen the first delays of
-        # the overload that follows it.
-        self._backoff_counts: dict[float, int] = {}
-
-    @property
-    def has_backed_off(self) -> bool:
-        return bool(self._backoff_counts)
+        # By cap: a long outage must not lengthen the first delay after a refusal.
+        self._backoff_counts = Counter[float]()
 
     def choose_node(self, busy_urls: Collection[str]) -> str | None:
         """Return the best node whose Retry-After has passed, preferring idle and untried ones."""
         now = time.monotonic()
         urls = [url for url in self._ranking.rank_nodes() if self._retry_at.get(url, 0) <= now]
         return min(urls, key=lambda url: (url in busy_urls, url in self._tried_urls), default=None)
+
+    def record_start(self, url: str) -> None:
+        self._tried_urls.add(url)
 
     def record_failure(self, attempt: Attempt, *, is_sent: bool) -> float:
         """Return the delay before the next attempt."""
@@ -86,29 +84,38 @@ class RetryPlan:
         self._failure_count += 1
         next_urls = [url for url in urls if url not in self._tried_urls]
         blocked_seconds = max(0, min(self._retry_at.get(url, 0) for url in urls) - now)
-        is_shed = not is_sent and attempt.duration_seconds >= MAX_HANDSHAKE_DELAY_SECONDS
-        if attempt.status == 429:
-            # It applies to the site, so failing over would not help.
-            next_urls, blocked_seconds = [], retry_after_seconds
-        elif RETRY_HERE_HEADER in attempt.headers and now < self._retry_here_deadline:
-            self._retry_here_deadline = min(self._retry_here_deadline, now + MAX_RETRY_HERE_SECONDS)
-            next_urls = list(filter(self._ranking.is_connected, next_urls))
-            blocked_seconds = retry_after_seconds
-        elif is_shed and attempt.error != "timeout":
-            next_urls = []
-        if next_urls and self._failure_count < MAX_PARALLEL_ATTEMPTS and attempt.error != "timeout":
-            return 0
-        if self._tried_urls.issuperset(urls) or not (next_urls or attempt.status == 429):
-            self._tried_urls.clear()
-        is_costly = attempt.status is not None or is_shed or attempt.error == "timeout"
-        return blocked_seconds + self._draw_backoff_seconds(
-            timing.REFUSED_BACKOFF_CAP_SECONDS if is_costly else timing.OFFLINE_BACKOFF_CAP_SECONDS
+        is_timeout = attempt.error == "timeout"
+        is_slow = attempt.duration_seconds >= MAX_HANDSHAKE_DELAY_SECONDS
+        is_shed = is_slow and not is_sent and not is_timeout
+        should_stay = (
+            RETRY_HERE_HEADER in attempt.headers
+            and now < self._overload_start_time + MAX_RETRY_HERE_SECONDS
         )
-
-    def _draw_backoff_seconds(self, cap_seconds: float) -> float:
+        if should_stay:
+            next_urls = list(filter(self._ranking.is_connected, next_urls))
+        if is_shed or not next_urls:
+            # The next attempt goes to the best node again.
+            self._tried_urls.clear()
+        # A 429 applies to the site, so failing over would not help.
+        elif self._failure_count < MAX_PARALLEL_ATTEMPTS and not (
+            is_timeout or attempt.status == 429
+        ):
+            return 0
         self._failure_count = 0
-        count = self._backoff_counts[cap_seconds] = self._backoff_counts.get(cap_seconds, 0) + 1
-        return _TIMER_RESOLUTION_SECONDS + timing.draw_backoff_seconds(count, cap_seconds)
+        if should_stay or attempt.status == 429:
+            blocked_seconds = retry_after_seconds + _TIMER_RESOLUTION_SECONDS
+        if is_shed or should_stay:
+            self._overload_start_time = min(self._overload_start_time, now)
+            return blocked_seconds + timing.draw_overload_seconds(now - self._overload_start_time)
+        cap_seconds = (
+            timing.REFUSED_BACKOFF_CAP_SECONDS
+            if attempt.status or is_timeout
+            else timing.OFFLINE_BACKOFF_CAP_SECONDS
+        )
+        self._backoff_counts[cap_seconds] += 1
+        return blocked_seconds + timing.draw_backoff_seconds(
+            self._backoff_counts[cap_seconds], cap_seconds
+        )
 
 
 class Dispatcher:
@@ -147,6 +154,7 @@ class Dispatcher:
                 if timer is None:
                     url = plan.choose_node(running.values())
                     if url and len(running) < MAX_PARALLEL_ATTEMPTS:
+                        plan.record_start(url)
                         running[self._start_attempt(request, url)] = url
                     timer = asyncio.create_task(
                         self._wait_for_hedge(request, plan, dict(running), wait_for_hedge)
@@ -227,9 +235,9 @@ class Dispatcher:
     def _get_hedge_delay(self, request: Request[Any], plan: RetryPlan, urls: list[str]) -> float:
         usual_seconds = 0 if request.is_long_poll else self._latencies[request.kind].get_seconds()
         delay_seconds = max(MIN_HEDGE_DELAY_SECONDS, 2 * (usual_seconds or 0))
-        involved_urls = [*urls[-1:], plan.choose_node(urls)]
-        needs_handshake = not all(map(self.ranking.is_connected, filter(None, involved_urls)))
-        if len(urls) > 1 or (urls and needs_handshake and plan.has_backed_off):
+        involved_urls = list(filter(None, [*urls[-1:], plan.choose_node(urls)]))
+        needs_handshake = not all(map(self.ranking.is_connected, involved_urls))
+        if len(urls) > 1 or (urls and self.ranking.is_suspect(involved_urls[-1])):
             delay_seconds = max(MIN_SECOND_HEDGE_DELAY_SECONDS, len(urls) * delay_seconds)
         return delay_seconds + HANDSHAKE_ALLOWANCE_SECONDS * needs_handshake
 

@@ -38,15 +38,11 @@ class NodeRanking:
         self._answered_at: dict[str, float] = {}
 
     def rank_nodes(self) -> list[str]:
-        horizon = time.monotonic() - SUSPECT_SECONDS
         urls = dict.fromkeys(self.owner_urls + self._configured_urls)
-        return sorted(
-            urls,
-            key=lambda url: (
-                self._failed_at.get(url, horizon) > horizon,
-                not self.is_connected(url),
-            ),
-        )
+        return sorted(urls, key=lambda url: (self.is_suspect(url), not self.is_connected(url)))
+
+    def is_suspect(self, url: str) -> bool:
+        return time.monotonic() - self._failed_at.get(url, -math.inf) < SUSPECT_SECONDS
 
     def list_unconnected_owners(self) -> list[str]:
         return [url for url in self.owner_urls if not self.is_connected(url)]

@@ -8,11 +8,21 @@ BACKOFF_BASE_SECONDS = 0.2
 # comes back online resume within seconds.
 OFFLINE_BACKOFF_CAP_SECONDS = 3.0
 REFUSED_BACKOFF_CAP_SECONDS = 15.0
+MIN_OVERLOAD_BACKOFF_SECONDS = 2.0
 
 
 def draw_backoff_seconds(retry_count: int, cap_seconds: float) -> float:
     """Return a full-jitter delay: uniform between zero and an exponentially growing limit."""
     return random.uniform(0, min(cap_seconds, BACKOFF_BASE_SECONDS * 2 ** min(retry_count, 16)))
+
+
+def draw_overload_seconds(elapsed_seconds: float) -> float:
+    """Return a full-jitter delay for an overload that has lasted `elapsed_seconds`.
+
+    With a limit that doubled, the last sites would return long after the overload has ended.
+    """
+    limit_seconds = max(MIN_OVERLOAD_BACKOFF_SECONDS, elapsed_seconds / 3)
+    return random.uniform(0, min(limit_seconds, REFUSED_BACKOFF_CAP_SECONDS))
 
 
 class LatencyEstimate:

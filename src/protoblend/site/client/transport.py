@@ -83,7 +83,8 @@ def enable_keepalive(task: asyncio.Task[Attempt]) -> None:
     """Make the request of `task` fail if its host is down, or has restarted without a reset."""
 
     def set_options(_: object = None) -> None:
-        with contextlib.suppress(OSError):
+        # uvloop raises `ValueError` for a closed socket.
+        with contextlib.suppress(OSError, ValueError):
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, not task.done())
             for name, value in _KEEPALIVE_OPTIONS.items():
                 if option := getattr(socket, name, None):

@@ -10,7 +10,11 @@ from protoblend import ClusterUnavailableError
 from protoblend.protocol.errors import ErrorCode
 from protoblend.site.client.failover import RetryPlan
 from protoblend.site.client.routing import NodeRanking
-from protoblend.site.client.timing import LatencyEstimate, draw_backoff_seconds
+from protoblend.site.client.timing import (
+    LatencyEstimate,
+    draw_backoff_seconds,
+    draw_overload_seconds,
+)
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import (
     TOKEN,
@@ -160,7 +164,7 @@ def test_every_timeout_is_followed_by_a_growing_backoff(monkeypatch):
 
 def test_shed_handshake_after_an_outage_backs_off_anew_and_stays_with_the_owner(monkeypatch):
     results = fail_attempts(monkeypatch, 15 * [("refused", 0.01)] + 3 * [("reset", 1.1)])
-    assert results[12:] == [(0, 0), (1, 0), (2, 3), (0, 0.4), (0, 0.8), (0, 1.6)]
+    assert results[12:] == [(0, 0), (1, 0), (2, 3), (0, 2), (0, 2), (0, 2)]
 
 
 @pytest.mark.parametrize(("retry_count", "limit_seconds"), [(1, 0.4), (3, 1.6), (10_000, 3.0)])
@@ -169,6 +173,11 @@ def test_backoff_has_full_jitter(retry_count, limit_seconds):
     delays = [draw_backoff_seconds(retry_count, 3.0) for _ in range(500)]
     assert 0 <= min(delays) < 0.05 * limit_seconds
     assert 0.95 * limit_seconds < max(delays) <= limit_seconds
+
+
+def test_overload_delay_grows_with_the_overload(monkeypatch):
+    monkeypatch.setattr(random, "uniform", max)
+    assert list(map(draw_overload_seconds, (0, 30, 600))) == [2, 10, 15]
 
 
 def test_latency_estimate_ignores_one_outlier_and_follows_a_change():

@@ -29,6 +29,8 @@ class ReceiptIndex(NamedTuple):
     digests: NDArray[np.void]
     sketches: NDArray[np.uint64]
     payload_rounds: NDArray[np.int64]
+    # Ascending in the order of the receipts' commits, which is nearly that of a segment.
+    positions: NDArray[np.int32]
     shards: Shards
     # Whether the upload has been loaded ahead of the close.
     is_prefetched: NDArray[np.bool_]
@@ -74,13 +76,14 @@ class SiteIds(Sequence[str]):
         return self._names[row].astype(str).tolist()
 
 
-def convert_columns(columns: ReceiptColumns) -> ReceiptIndex:
+def convert_columns(columns: ReceiptColumns, first_position: int = 0) -> ReceiptIndex:
     """Return an unsorted part of an index, for `merge_indexes`."""
     return ReceiptIndex(
         np.array(columns.site_ids, np.bytes_),
         np.frombuffer(b"".join(columns.digests), f"V{DIGEST_SIZE_BYTES}"),
         np.array(columns.sketches, np.uint64),
         np.array(columns.payload_rounds, np.int64),
+        np.arange(first_position, first_position + len(columns.site_ids), dtype=np.int32),
         compute_shards(columns.site_ids),
         np.zeros(len(columns.site_ids), bool),
     )

@@ -200,8 +200,8 @@ class RoundInputs:
         self, index: ReceiptIndex, rows: Rows, *, retain: bool = False
     ) -> AsyncIterator[dict[str, Upload]]:
         """Yield the uploads of `rows` in batches, except lost ones. Raises `UnavailableError`."""
-        # A batch then reads few segments.
-        rows = rows[np.argsort(index.payload_rounds[rows], kind="stable")]
+        # A batch then reads few segments, and adjacent records.
+        rows = rows[np.lexsort((index.positions[rows], index.payload_rounds[rows]))]
         for start in range(0, len(rows), _UPLOADS_PER_STEP):
             keys = index.list_keys(rows[start : start + _UPLOADS_PER_STEP])
             yield await self._cache.load_uploads(keys, retain=retain)
@@ -217,7 +217,7 @@ class RoundInputs:
             parts, first_row = [partial.receipts], partial.row_count
         for start in range(first_row, max(row_count, 1), _RECEIPTS_PER_STEP):
             stop = min(start + _RECEIPTS_PER_STEP, row_count)
-            parts.append(convert_columns(source.get_effective_columns(start, stop)))
+            parts.append(convert_columns(source.get_effective_columns(start, stop), start))
             await asyncio.sleep(0)
         return _PartialIndex(source, row_count, await asyncio.to_thread(merge_indexes, parts))
 
