@@ -61,7 +61,8 @@ class RoundReceipts:
         self._space_keys: list[str] = []
         self._sketches = array.array("Q")
         self._payload_ages = bytearray()
-        self._effective_flags = bytearray()
+        # The number of its site's receipts in an effective row, and zero in any other.
+        self._receipt_counts = bytearray()
         # A site's rows form a list that begins with its highest sequence, the effective upload.
         self._effective_rows: dict[str, int] = {}
         self._next_rows = array.array("i")
@@ -103,7 +104,7 @@ class RoundReceipts:
     def get_effective_columns(self, start: int = 0, stop: int | None = None) -> ReceiptColumns:
         """Return the rows from `start` to `stop` that have their site's highest sequence now."""
         rows = range(self.upload_count)[start:stop]
-        rows_used = list(itertools.compress(rows, self._effective_flags[start:stop]))
+        rows_used = list(itertools.compress(rows, self._receipt_counts[start:stop]))
         return select_columns(
             self.record.round,
             rows_used,
@@ -127,13 +128,13 @@ class RoundReceipts:
         self, site_id: str, sequence: int, digest: bytes, space_key: str
     ) -> UploadOutcome:
         """Return the outcome of a commit of this upload, and change nothing."""
-        row, receipt_count = self._effective_rows.get(site_id, _NO_ROW), 0
-        while row != _NO_ROW:
-            if self._sequences[row] == sequence:
-                return classify_resend(self._get_digest(row), digest)
-            row, receipt_count = self._next_rows[row], receipt_count + 1
-        if receipt_count >= MAX_UPLOADS_PER_SITE_AND_ROUND:
-            return UploadOutcome.TOO_MANY_UPLOADS
+        if (row := self._effective_rows.get(site_id)) is not None:
+            if sequence <= self._sequences[row] and (
+                key := self.get_payload_key(site_id, sequence)
+            ):
+                return classify_resend(key[1], digest)
+            if self._receipt_counts[row] >= MAX_UPLOADS_PER_SITE_AND_ROUND:
+                return UploadOutcome.TOO_MANY_UPLOADS
         spaces = self._site_counts_by_space
         if space_key not in spaces and len(spaces) >= MAX_SPACES_PER_ROUND:
             return UploadOutcome.TOO_MANY_SPACES
@@ -199,7 +200,8 @@ class RoundReceipts:
         self._sketches.append(sketch)
         self._payload_ages.append(payload_age)
         is_effective = first_row == _NO_ROW or upload.sequence >= self._sequences[first_row]
-        self._effective_flags.append(is_effective)
+        receipt_count = 1 if first_row == _NO_ROW else min(self._receipt_counts[first_row] + 1, 255)
+        self._receipt_counts.append(receipt_count if is_effective else 0)
         if not is_effective:
             self._next_rows.append(self._next_rows[first_row])
             self._next_rows[first_row] = row
@@ -209,7 +211,7 @@ class RoundReceipts:
         counts = self._site_counts_by_space
         counts[space_key] += 1
         if first_row != _NO_ROW:
-            self._effective_flags[first_row] = False
+            self._receipt_counts[first_row] = 0
             counts[previous_key := self._space_keys[first_row]] -= 1
             if not counts[previous_key]:
                 del counts[previous_key]

@@ -24,8 +24,8 @@ from protoblend.storage.uploads import split_by_segment
 _Result = TypeVar("_Result")
 
 _CONCURRENT_READ_COUNT = 4
-# Grouping this many keys takes about 20 ms, and fills one batch for each of 256 segments.
-_KEYS_PER_STEP = 65536
+# Sorting and grouping this many keys takes about 50 ms.
+_KEYS_PER_STEP = 32768
 
 
 class LostRecordsError(ProblemError):
@@ -50,9 +50,15 @@ class RecordReader:
 
         Raises `LostRecordsError` or `UnavailableError`.
         """
-        remaining = iter(keys)
-        steps = iter(lambda: list(itertools.islice(remaining, _KEYS_PER_STEP)), [])
-        batches = (item for step in steps for item in split_by_segment(step, MAX_RECORDS_PER_READ))
+        remaining, payloads = iter(keys), {}
+        while step := list(itertools.islice(remaining, _KEYS_PER_STEP)):
+            if len(step) > MAX_RECORDS_PER_READ:
+                step = await self._replicator.replica.uploads.sort_by_offset(step)
+            payloads.update(await self._read_concurrently(step))
+        return payloads
+
+    async def _read_concurrently(self, keys: list[PayloadKey]) -> dict[bytes, bytes]:
+        batches = iter(split_by_segment(keys, MAX_RECORDS_PER_READ))
         payloads: dict[bytes, bytes] = {}
 
         async def read_batches() -> None:

@@ -17,7 +17,7 @@ _SEARCH_SIZE_BYTES = 1 << 16
 _BLOCK_SIZE_BYTES = 4 << 20
 _HASH_PART_SIZE_BYTES = 2047
 # Records that are at most this far apart share one read.
-_MAX_GAP_SIZE_BYTES = 32 << 10
+_MAX_GAP_SIZE_BYTES = 128 << 10
 
 # Payloads by digest.
 Records = Mapping[bytes, bytes]

@@ -92,24 +92,38 @@ class UploadStore:
         self, references: list[PayloadReference], open_round: int
     ) -> list[PayloadReference]:
         """Return the references whose payloads this disk is not known to hold. Reads no payload."""
-        checks = {
-            payload_round: self._check_index(payload_round, open_round)
-            for payload_round in {payload_round for payload_round, _ in references}
-        }
-        if pending := [check for check in checks.values() if not check.task.done()]:
-            deadline = max(check.start_time for check in pending) + _INDEX_TIMEOUT_SECONDS
-            tasks = [check.task for check in pending]
-            await asyncio.wait(tasks, timeout=max(deadline - time.monotonic(), 0))
-        indexes = {
-            payload_round: task.result()
-            for payload_round, (task, *_) in checks.items()
-            if task.done() and not task.exception()
-        }
+        indexes = await self._get_indexes({key[0] for key in references}, open_round)
         return [
             (payload_round, prefix)
             for payload_round, prefix in references
             if (index := indexes.get(payload_round)) is None or not index.find_location(prefix)
         ]
+
+    async def sort_by_offset(self, keys: list[PayloadKey]) -> list[PayloadKey]:
+        """Return `keys` in the order of their records, so that neighbors can share a read."""
+        indexes = await self._get_indexes({key[0] for key in keys}, 0)
+
+        def get_offset(key: PayloadKey) -> int:
+            index = indexes.get(key[0])
+            location = None if index is None else index.find_location(get_prefix(key[1]))
+            return location[0] if location else 0
+
+        return sorted(keys, key=get_offset)
+
+    async def _get_indexes(
+        self, payload_rounds: set[int], open_round: int
+    ) -> dict[int, SegmentIndex | None]:
+        """Leave out an index that fails to load, or that takes too long."""
+        checks = {number: self._check_index(number, open_round) for number in payload_rounds}
+        if pending := [check for check in checks.values() if not check.task.done()]:
+            deadline = max(check.start_time for check in pending) + _INDEX_TIMEOUT_SECONDS
+            tasks = [check.task for check in pending]
+            await asyncio.wait(tasks, timeout=max(deadline - time.monotonic(), 0))
+        return {
+            payload_round: task.result()
+            for payload_round, (task, *_) in checks.items()
+            if task.done() and not task.exception()
+        }
 
     def _check_index(self, payload_round: int, open_round: int) -> _IndexCheck:
         check, now = self._checks.get(payload_round), time.monotonic()
