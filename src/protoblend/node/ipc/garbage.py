@@ -9,7 +9,9 @@ import sys
 from collections.abc import Callable
 
 # Python counts allocations minus frees, so a steady load would let the young objects accumulate.
-COLLECTION_INTERVAL_SECONDS = 0.5
+YOUNG_INTERVAL_SECONDS = 0.5
+# Counting the blocks of a large heap takes 40 ms.
+OLD_INTERVAL_SECONDS = 17.0
 _YOUNG_OBJECT_THRESHOLD = 50_000
 _DISABLED_THRESHOLD = 2**31 - 1
 # A full collection is due when the heap has this many times the blocks that the last one left.
@@ -22,9 +24,11 @@ class GarbageCollector:
         self._block_count = sys.getallocatedblocks()
         gc.set_threshold(_YOUNG_OBJECT_THRESHOLD, 1, _DISABLED_THRESHOLD)
 
-    async def collect_garbage(self) -> None:
+    async def collect_young_objects(self) -> None:
         gc.collect(1)
-        is_due = sys.getallocatedblocks() > _FULL_COLLECTION_GROWTH * self._block_count
-        if is_due and not self._is_busy():
+
+    async def collect_old_objects(self) -> None:
+        limit = _FULL_COLLECTION_GROWTH * self._block_count
+        if not self._is_busy() and sys.getallocatedblocks() > limit:
             gc.collect()
             self._block_count = sys.getallocatedblocks()

@@ -14,7 +14,11 @@ import uvloop
 
 from protoblend.config.node import PID_FILE, NodeBundle, load_node_bundle
 from protoblend.config.tls import NodeTls
-from protoblend.node.ipc.garbage import COLLECTION_INTERVAL_SECONDS, GarbageCollector
+from protoblend.node.ipc.garbage import (
+    OLD_INTERVAL_SECONDS,
+    YOUNG_INTERVAL_SECONDS,
+    GarbageCollector,
+)
 from protoblend.node.ipc.process import configure_process
 from protoblend.node.logs import configure_logging, log_loop_error
 from protoblend.node.state.access.node_keys import create_callee_check
@@ -76,7 +80,8 @@ async def _serve_node(bundle: NodeBundle) -> None:
         collector = GarbageCollector(node.sites.is_delivering)
         loops = [
             *await node.start(),
-            run_periodically(collector.collect_garbage, COLLECTION_INTERVAL_SECONDS),
+            run_periodically(collector.collect_young_objects, YOUNG_INTERVAL_SECONDS),
+            run_periodically(collector.collect_old_objects, OLD_INTERVAL_SECONDS),
             run_periodically(maintain_servers, _MAINTENANCE_INTERVAL_SECONDS),
             run_periodically(pid_file.acquire, _MAINTENANCE_INTERVAL_SECONDS),
             run_periodically(reload_certificates, _MAINTENANCE_INTERVAL_SECONDS),

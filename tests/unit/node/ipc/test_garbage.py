@@ -15,16 +15,17 @@ async def test_old_cycles_are_collected_once_the_heap_has_grown_and_the_node_is_
     thresholds, block_count, is_busy = gc.get_threshold(), 100, False
     try:
         collector, cycle = GarbageCollector(lambda: is_busy), Cycle()
-        await collector.collect_garbage()
+        await collector.collect_young_objects()
         old, young = weakref.ref(cycle), weakref.ref(Cycle())
         del cycle
-        await collector.collect_garbage()
+        await collector.collect_young_objects()
         assert young() is None
+        await collector.collect_old_objects()
         block_count, is_busy = 200, True
-        await collector.collect_garbage()
+        await collector.collect_old_objects()
         assert old() is not None
         is_busy = False
-        await collector.collect_garbage()
+        await collector.collect_old_objects()
         assert old() is None
     finally:
         gc.set_threshold(*thresholds)
