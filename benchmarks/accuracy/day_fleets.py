@@ -15,10 +15,12 @@ from benchmarks.accuracy import wical
 from protoblend.evaluation.sources import MemoryFleet, SiteData, SiteInfo
 from protoblend.simulation.fleets.fleet import ROOM_TYPES, Scenario
 from protoblend.simulation.fleets.scenarios import GENERATORS
-from protoblend.simulation.fleets.schedules import ROWS_PER_HOUR, SCHEDULES, draw_day
+from protoblend.simulation.fleets.schedules import ROWS_PER_HOUR, SCHEDULES, draw_day, draw_schedule
 
 RECORDED_SOURCE = "wical"
 SOURCES = (RECORDED_SOURCE, *GENERATORS)
+# With `random`, every site has another schedule on each day.
+SCHEDULE_NAMES = (*SCHEDULES, "random")
 LABELLINGS = {
     "0": wical.Labelling(0),
     "10": wical.Labelling(10),
@@ -33,6 +35,14 @@ CONDITIONS = {
     "small_room": "a target holds up to 2 people, and no labelled site has its room type",
     "unlike": "no other site has a target's room type",
     "misspelled": "a target's room type is misspelled",
+    "decibels": "every site's features are in decibels",
+    "few_features": "every site has only each 7th feature",
+    "mixed": "every site's features are 32 random combinations, of either sign",
+}
+_FEATURE_MAPS = {
+    "decibels": lambda rows: 20 * np.log10(np.abs(rows) + 0.01) - 40,
+    "few_features": lambda rows: rows[:, ::7],
+    "mixed": lambda rows: rows @ np.random.default_rng(0).standard_normal((rows.shape[1], 32), "f"),
 }
 _BURST_SHARE, _BURST_GAIN = 0.02, 3.0
 _GAIN_CHANGE_DB = 2.0
@@ -137,18 +147,22 @@ def _create_site(room: Room, case: DayCase, is_target: bool, rng: np.random.Gene
         label_rng, room.capacity + 1, labelling.label_count, labelling
     )
 
+    convert_rows = _FEATURE_MAPS.get(case.condition, np.asarray)
+
     def draw_whole_day(day: int, rows_per_hour: int) -> tuple[np.ndarray, np.ndarray]:
-        counts = draw_day(day_rng, SCHEDULES[case.schedule], room.capacity, rows_per_hour)
-        rows = room.draw_rows(day_rng, counts, day)
+        schedule = SCHEDULES.get(case.schedule) or draw_schedule(day_rng)
+        counts = draw_day(day_rng, schedule, room.capacity, rows_per_hour)
+        rows = convert_rows(room.draw_rows(day_rng, counts, day))
         if case.condition == "bursts":
             _add_bursts(condition_rng, rows, counts)
         return rows, counts
 
     history, _ = draw_whole_day(1, case.rows_per_hour if is_target else _DONOR_ROWS_PER_HOUR)
+    samples = convert_rows(room.draw_rows(label_rng, labels, 0)) if len(labels) else history[:0]
     site = SiteData(
         info=SiteInfo(room.site_id, len(labels), room.tags["room_type"], room.tags["hardware"]),
         tags=room.tags,
-        train_features=room.draw_rows(label_rng, labels, 0) if len(labels) else history[:0],
+        train_features=samples,
         train_labels=labels,
         train_times=times,
         test_features=history[:0],

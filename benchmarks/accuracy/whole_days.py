@@ -20,7 +20,7 @@ from protoblend.evaluation import run_evaluation
 from protoblend.evaluation.parallel import map_batches
 from protoblend.evaluation.sources import MemoryFleet
 from protoblend.runtime.cpus import get_cpu_count
-from protoblend.simulation.fleets.schedules import ROWS_PER_HOUR, SCHEDULES
+from protoblend.simulation.fleets.schedules import ROWS_PER_HOUR
 
 MAIN_SCHEDULES = ("shop", "classroom", "hotel", "bus", "full")
 MAIN_LABELLINGS = ("0", "30", "100")
@@ -158,7 +158,7 @@ def main() -> None:
     defaults = Selection()
     parser.add_argument("--wical", type=Path, help="a clone of the Wi-CaL repository")
     add_list("--sources", day_fleets.SOURCES, [day_fleets.RECORDED_SOURCE])
-    add_list("--schedules", SCHEDULES, None)
+    add_list("--schedules", day_fleets.SCHEDULE_NAMES, None)
     add_list("--labels", day_fleets.LABELLINGS, MAIN_LABELLINGS)
     add_list("--conditions", day_fleets.CONDITIONS, ["plain"])
     add_list("--baselines", METHODS[:-1], None)
@@ -173,7 +173,9 @@ def main() -> None:
     options = parser.parse_args()
     if options.wical is None and day_fleets.RECORDED_SOURCE in options.sources:
         parser.error(f"the source {day_fleets.RECORDED_SOURCE} needs --wical")
-    schedules = options.schedules or (MAIN_SCHEDULES if options.quick else SCHEDULES)
+    schedules = options.schedules or (
+        MAIN_SCHEDULES if options.quick else day_fleets.SCHEDULE_NAMES
+    )
     baselines = options.baselines or (() if options.quick else METHODS[:-1])
     fleet_count = options.fleets or (wical.LINK_COUNT if options.quick else FULL_FLEET_COUNT)
     cases = [

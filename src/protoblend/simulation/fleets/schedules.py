@@ -56,6 +56,15 @@ SCHEDULES: Mapping[str, Sequence[Period]] = {
 }
 
 
+def draw_schedule(rng: np.random.Generator) -> list[Period]:
+    """Return 8 periods of random length, each empty, steady or a walk over a random range."""
+    periods = []
+    for quarter_count in 1 + rng.multinomial(4 * 24 - 8, rng.dirichlet(np.ones(8))):
+        low, high = map(Bound, np.sort(rng.random(2)) * (rng.random() > 1 / 3))
+        periods.append(Period(quarter_count / 4, low, high, rng.choice([0.5, 10, np.inf])))
+    return periods
+
+
 def draw_day(
     rng: np.random.Generator,
     schedule: Sequence[Period],
