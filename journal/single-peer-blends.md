@@ -88,3 +88,19 @@ The seed included the noise's size, which changes a little in every round, so av
 removed the noise. Each value's amplitude is now a power of two, and the draw depends on that power.
 Rounding to the nearest power raised the noise by up to 40% in the reference test, so each value has
 its own secret rounding threshold, which keeps the variance.
+
+## Version 3: `support` was a histogram
+
+With one holder, `support` was its sample count, class by class. With two, a search over pairs of
+integers could recover both from the exact value. MAE with the site model of 0.2.0, for `motion` /
+`latent` / `multipath`:
+
+| A holder's count in `support` | `standard`, 100 sites | `deployment`, 60 sites | `deployment`, 200 | `six_sites` |
+|---|---|---|---|---|
+| That of the class | 1.57 / 0.512 / 0.734 | 2.30 / 1.70 / 2.00 | 2.06 / 1.17 / 1.39 | 1.96 / 0.526 / 0.744 |
+| Its harmonic mean over the classes, as a power of two | 1.56 / 0.517 / 0.734 | 2.26 / 1.75 / 1.93 | 2.08 / 1.16 / 1.43 | 1.95 / 0.525 / 0.746 |
+| **Its mean, rounded down to a power of two** | 1.56 / 0.516 / 0.733 | 2.22 / 1.70 / 1.92 | 2.04 / 1.17 / 1.48 | 1.95 / 0.525 / 0.745 |
+
+I had planned to coarsen only classes with few holders. Coarsening all costs no more than the
+variation between these fleets, and needs no threshold. Clients that use a blend as it comes lose at
+most 0.7%. The weights still depend on the counts, so `support` is also rounded to 3 significant bits.

@@ -1,5 +1,7 @@
 # Peers of sites without labels
 
+Algorithm version 3 treats unknown and unverified room types differently: see [room-types.md](room-types.md).
+
 ## Problem
 
 A site without labels was served by its tags alone. With wrong tags its error on generated fleets was

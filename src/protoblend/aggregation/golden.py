@@ -20,7 +20,7 @@ from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, cre
 GOLDEN_DIGESTS = {
     1: "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2",
     2: "f77b45d35d2b643758a424a781c0d1e75d8563f7a379ad9a4841331934866e15",
-    3: "7d5be512360b16ead406f6c31d4d203e24e6fc1489fa90a0f713db226ca1b66e",
+    3: "c283632fa438258edc8717a335ca9d5c0e3e4d2a3188d529abc442ce37b2ea9b",
 }
 _COHORT_COUNT = 5
 

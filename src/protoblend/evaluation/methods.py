@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from protoblend.evaluation.baselines import predict_nearest_mean, predict_ridge
 from protoblend.evaluation.results import UNCALIBRATED_SUFFIX
 from protoblend.evaluation.sources import SiteData
-from protoblend.protocol.blends import Blend
+from protoblend.protocol.blends import Blend, request_compact_blend
 from protoblend.protocol.limits import CLASS_COUNT, MIN_UNLABELLED_COUNT
 from protoblend.protocol.uploads import Upload
 from protoblend.site.encoder import FeatureEncoder
@@ -54,7 +54,7 @@ class SiteRunner:
         has_mean = history is not None and len(history) >= MIN_UNLABELLED_COUNT
         if self.adapts and self.in_order and not has_mean:
             model.add_unlabelled_rows(site.test_features[:_FIRST_UPLOAD_ROW_COUNT])
-        return model.build_upload(site.tags if self.use_tags else None)
+        return request_compact_blend(model.build_upload(site.tags if self.use_tags else None), None)
 
     def train_model(self, site: SiteData) -> SiteModel:
         """Return the site's model before its first upload."""

@@ -20,7 +20,7 @@ from protoblend.evaluation.results import (
     Evaluation,
 )
 from protoblend.evaluation.sources import FleetSource, SiteData, SiteInfo
-from protoblend.protocol.blends import PEERS_ONLY_TAG
+from protoblend.protocol.blends import COMPACT_TAG, PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import RoundRecord, compute_input_digest
 from protoblend.protocol.uploads import Upload, compute_digest, encode_canonical
@@ -158,7 +158,7 @@ class FleetEvaluator:
                 # Compile the kernel once, before the workers are forked.
                 rounds[strategy].compute_blends([max(uploads, key=lambda i: uploads[i].dimension)])
         if "peer" + UNCALIBRATED_SUFFIX in methods:
-            plain_uploads = {site_id: _remove_model_tag(item) for site_id, item in uploads.items()}
+            plain_uploads = {site_id: _remove_model_tags(item) for site_id, item in uploads.items()}
             rounds["peer" + UNCALIBRATED_SUFFIX] = PreparedRound(
                 record, plain_uploads, input_digest, thread_count
             )
@@ -248,7 +248,7 @@ def run_evaluation(
     ).evaluate_fleet(methods)
 
 
-def _remove_model_tag(upload: Upload) -> Upload:
+def _remove_model_tags(upload: Upload) -> Upload:
     """Return `upload` as a client without the site model sends it."""
-    tags = {key: value for key, value in upload.tags.items() if key != PEERS_ONLY_TAG}
+    tags = {k: v for k, v in upload.tags.items() if k not in (PEERS_ONLY_TAG, COMPACT_TAG)}
     return msgspec.structs.replace(upload, tags=tags)

@@ -4,8 +4,8 @@ A peer without a type matches every type, and a site without one is not limited.
 """
 
 from protoblend.aggregation.arithmetic import Floats, Integers
-from protoblend.aggregation.native.jit import compile_kernel
-from protoblend.aggregation.peer.rule import Preferences
+from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
+from protoblend.aggregation.peer.rule import BANDWIDTH_RANK, Preferences
 from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
     SITE_MASK,
@@ -19,6 +19,8 @@ from protoblend.protocol.limits import CLASS_COUNT
 
 # A type's range of counts is known from this many selected prototypes of occupied rooms.
 _MIN_RANGE_EVIDENCE = 10
+# A site that needs its own type uses no other if this many peers of it are within its limit.
+_SUFFICIENT_PEER_COUNT = 16
 
 
 @compile_kernel
@@ -33,7 +35,7 @@ def penalize_keys(
     """Multiply the distances in `keys` by the factors in `preferences`.
 
     A site with too few peers of its type within its limit uses other types without a penalty. One
-    that `needs_own_type` uses them only if its cohort is beyond its limit, which shows a wrong tag.
+    that `needs_own_type` does so only if its cohort is beyond its limit, which shows a wrong tag.
     """
     for query in range(len(keys)):
         query_keys, own_type = keys[query], types.indices[query]
@@ -45,15 +47,46 @@ def penalize_keys(
             distance = decode_distance(key) * (1.0 + deficit * preferences.peer_penalties[column])
             query_keys[column] = encode_key(distance, key & SITE_MASK)
             match_count += (peer_types[column] == own_type) & (distance <= limit)
-        is_exclusive = needs_own_type[query] and (match_count > 0 or not types.has_cohort[query])
-        if own_type == NO_TYPE or (match_count < MIN_PEER_COUNT and not is_exclusive):
+        is_restricted = needs_own_type[query] and (match_count > 0 or not types.has_cohort[query])
+        if own_type == NO_TYPE:
             continue
-        factor, min_key = preferences.room_type_factors[query], NO_PEER_KEY if is_exclusive else 0
-        for column in range(len(query_keys)):
-            key, peer_type = query_keys[column], peer_types[column]
-            penalized = max(encode_key(decode_distance(key) * factor, key & SITE_MASK), min_key)
-            is_other = (peer_type != own_type) & (peer_type != NO_TYPE)
-            query_keys[column] = penalized if is_other else key
+        if match_count >= MIN_PEER_COUNT:
+            factor = preferences.room_type_factors[query]
+            for column in range(len(query_keys)):
+                key = query_keys[column]
+                penalized = encode_key(decode_distance(key) * factor, key & SITE_MASK)
+                query_keys[column] = key if _is_match(peer_types[column], own_type) else penalized
+        if is_restricted:
+            has_few_peers = MIN_PEER_COUNT <= match_count < _SUFFICIENT_PEER_COUNT
+            other_count = min(match_count, BANDWIDTH_RANK) * has_few_peers
+            _restrict_other_types(query_keys, own_type, peer_types, other_count)
+
+
+@compile_subroutine
+def _restrict_other_types(keys: Integers, own_type: int, peer_types: Integers, count: int) -> None:
+    """Keep the `count` nearest peers of other types, and none nearer than one of `own_type`.
+
+    They average out the patterns of single sites, but cannot displace the own type.
+    """
+    min_key, last_kept_key = NO_PEER_KEY, -1
+    for column in range(len(keys)):
+        if _is_match(peer_types[column], own_type):
+            min_key = min(min_key, keys[column] & ~SITE_MASK)
+    for _ in range(count):
+        next_key = NO_PEER_KEY
+        for column in range(len(keys)):
+            is_skipped = _is_match(peer_types[column], own_type) | (keys[column] <= last_kept_key)
+            next_key = min(next_key, NO_PEER_KEY if is_skipped else keys[column])
+        last_kept_key = next_key
+    for column in range(len(keys)):
+        key = keys[column]
+        raised = max(key, min_key | key & SITE_MASK) if key <= last_kept_key else NO_PEER_KEY
+        keys[column] = key if _is_match(peer_types[column], own_type) else raised
+
+
+@compile_inline
+def _is_match(peer_type: int, own_type: int) -> bool:
+    return (peer_type == own_type) | (peer_type == NO_TYPE)
 
 
 @compile_kernel
@@ -79,7 +112,7 @@ def limit_classes(
             holder_count = 0
             for rank in range(selection.counts[label, query]):
                 peer_type = peer_types[selection.keys[label, query, rank] & SITE_MASK]
-                holder_count += peer_type in (own_type, NO_TYPE)
+                holder_count += _is_match(peer_type, own_type)
             if holder_count > 0 or own_addresses[query, label] != 0:
                 max_label, class_count = max(max_label, label), class_count + 1
             evidence += holder_count

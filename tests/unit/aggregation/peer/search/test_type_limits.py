@@ -45,9 +45,12 @@ def test_bus_that_labelled_only_its_empty_room_gets_no_blend_from_hotel_rooms():
     assert get_classes(prepare_fleet([("bus", 1, [0]), ("hotel_room", 9, range(3))])) == ()
 
 
-def test_bus_in_a_small_fleet_uses_only_the_labelled_buses():
+def test_bus_in_a_small_fleet_keeps_the_labelled_buses_among_its_peers():
     prepared = prepare_fleet([("bus", 1, []), ("bus", 2, range(21)), ("hotel_room", 9, range(3))])
-    assert list_peers(prepared, SITE_ID) == {1, 2}
+    assert get_classes(prepared) == tuple(range(21))
+    assert len(list_peers(prepared, SITE_ID) - {1, 2}) <= 2
+    for item in prepared.explain_blend(SITE_ID):
+        assert sum(peer.weight for peer in item.peers if peer.site_id <= format_site_id(2)) > 0.4
 
 
 def test_new_kind_of_room_is_not_assigned_to_a_known_type():
