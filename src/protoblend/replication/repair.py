@@ -1,6 +1,7 @@
 """Makes the local disk hold every retained record."""
 
 import asyncio
+import contextlib
 import errno
 import itertools
 import logging
@@ -114,6 +115,9 @@ class Repairer:
 
     async def _repair_segment(self, key: SegmentKey) -> None:
         is_final = key.kind != "uploads" or key.number < self._follower.state.round
+        if await self._is_complete(key):
+            await self._record_verification(key)
+            return
         try:
             expected = await self._list_expected_digests(key)
             missing = await self._find_missing(key, expected, is_final=is_final)
@@ -127,9 +131,20 @@ class Repairer:
             await self._handle_missing_records(key, error)
             return
         if is_final:
-            await run_disk_call(self._store.save_index, key)
-            version = await run_disk_call(self._store.get_version, key)
-            self._verified[key] = version, time.monotonic() + self._draw_scrub_delay_seconds(key)
+            await run_disk_call(self._store.save_index, key, expected)
+            await self._record_verification(key)
+
+    async def _is_complete(self, key: SegmentKey) -> bool:
+        """After a start, the index file spares loading the manifest of each retained round."""
+        if key.kind == "uploads" and key not in self._verified:
+            with contextlib.suppress(OSError):
+                async with self._scan_lock:
+                    return await run_disk_call(self._store.is_complete, key)
+        return False
+
+    async def _record_verification(self, key: SegmentKey) -> None:
+        version = await run_disk_call(self._store.get_version, key)
+        self._verified[key] = version, time.monotonic() + self._draw_scrub_delay_seconds(key)
 
     def _draw_scrub_delay_seconds(self, key: SegmentKey) -> float:
         """The first scrubs after a start are spread over the interval."""

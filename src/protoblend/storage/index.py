@@ -20,7 +20,7 @@ FileVersion = tuple[int, int, int, int]
 
 _MAGIC = b"PBINDEX1"
 _CHECKSUM = struct.Struct("=I")
-_HEADER = struct.Struct("=8sQQqq?")
+_HEADER = struct.Struct("=8sQQqq??")
 # The prefixes in ascending order, their offsets and their sizes.
 _COLUMN_TYPES = "QQI"
 _ROW_SIZE_BYTES = 20
@@ -40,6 +40,8 @@ class SegmentIndex:
         self.saved_size_bytes = 0
         # False if the file may have been modified since some of these records were verified.
         self.is_verified = True
+        # Whether the segment was found to hold every record that its round's receipts name.
+        self.is_complete = False
         # The offsets of records that failed a read.
         self.damaged_offsets: set[int] = set()
         self._columns: list[array.array[int]] = [array.array(code) for code in _COLUMN_TYPES]
@@ -80,7 +82,8 @@ class SegmentIndex:
     def encode(self) -> bytes:
         self.sort_rows()
         is_verified = self.is_verified and not self.damaged_offsets
-        body = b"".join([_HEADER.pack(_MAGIC, *self.version, is_verified), *self._columns])
+        header = _HEADER.pack(_MAGIC, *self.version, is_verified, self.is_complete)
+        body = b"".join([header, *self._columns])
         return _CHECKSUM.pack(zlib.crc32(body)) + body
 
     @classmethod
@@ -91,9 +94,9 @@ class SegmentIndex:
         expected_start = _CHECKSUM.pack(zlib.crc32(body)) + _MAGIC
         if row_count < 0 or remainder or not content.startswith(expected_start):
             return None
-        _, inode, size_bytes, mtime_ns, ctime_ns, is_verified = _HEADER.unpack_from(body)
+        _, inode, size_bytes, mtime_ns, ctime_ns, *flags = _HEADER.unpack_from(body)
         index, body = cls((inode, size_bytes, mtime_ns, ctime_ns), {}), body[_HEADER.size :]
-        index.is_verified = is_verified
+        index.is_verified, index.is_complete = flags
         for column in index._columns:
             column.frombytes(body[: row_count * column.itemsize])
             body = body[row_count * column.itemsize :]

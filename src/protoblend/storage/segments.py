@@ -170,16 +170,27 @@ class SegmentStore:
                     self._cache_index(key, scanned)
         self.damaged_keys.discard(key)
 
+    def is_complete(self, key: SegmentKey) -> bool:
+        """Return whether the segment was saved as complete, and shows no damage since."""
+        if (index := self.load_index(key)) is None or key in self.damaged_keys:
+            return False
+        return index.is_complete and index.is_verified
+
     def is_index_due(self, key: SegmentKey) -> bool:
         if (index := self._indexes.get(key)) is None:
             return False
         limit_bytes = max(_MIN_UNSAVED_SIZE_BYTES, _UNSAVED_SIZE_BYTES_PER_RECORD * len(index))
         return index.version[1] - index.saved_size_bytes > limit_bytes
 
-    def save_index(self, key: SegmentKey) -> None:
-        """Write the index file, with which the next start need not scan the segment."""
+    def save_index(self, key: SegmentKey, complete_digests: Iterable[bytes] | None = None) -> None:
+        """Write the index file, with which the next start need not scan the segment.
+
+        The segment is complete if it holds `complete_digests`.
+        """
         if key.kind != "uploads" or (index := self.load_index(key)) is None:
             return
+        if complete_digests is not None:
+            index.is_complete = all(index.find_location(get_prefix(d)) for d in complete_digests)
         with self._get_lock(key):
             content, index.saved_size_bytes = index.encode(), index.version[1]
         path = self._get_index_path(key)

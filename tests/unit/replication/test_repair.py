@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -149,3 +150,19 @@ async def test_a_source_that_fails_during_a_copy_is_replaced(cluster):
     async with Gate(cluster, "call").hold(node.repairer.repair()):
         cluster.nodes["a"].is_reachable = False
     assert node.store.list_digests(KEY) == digests
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+async def test_a_restart_loads_a_manifest_only_if_its_segment_has_changed(cluster, is_damaged):
+    digests = await create_closed_round(cluster)
+    await create_closed_round(cluster)
+    await cluster.maintain_disks()
+    if is_damaged:
+        flip_bit_silently(cluster.nodes["c"])
+    node = await cluster.start_node("c")
+    node.archive.load_manifest = AsyncMock(wraps=node.archive.load_manifest)
+    await node.repairer.repair()
+    assert (node.archive.load_manifest.called, node.store.list_digests(KEY)) == (
+        is_damaged,
+        digests,
+    )
