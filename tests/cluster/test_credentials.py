@@ -117,6 +117,7 @@ def test_the_inventory_keeps_tags_and_forgets_deleted_sites(local, option, tmp_p
     closes_at = api.call_admin("GET", "/v1/rounds/current")["closes_at"]
     retention_rounds = api.call_admin("GET", "/v1/admin/settings")["upload_retention_rounds"]
     deletion = run_cli_json("sites", "delete", "x-3", *option)
+    retention_rounds += min(retention_rounds, 144)
     assert deletion["uploads_expire_at"] == closes_at + retention_rounds * MANUAL_ROUND_SECONDS
     api.close_round()
     assert list_site_ids("prefix=x-") == ["x-1", "x-2"]

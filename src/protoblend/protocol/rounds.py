@@ -16,6 +16,8 @@ DIGEST_SIZE_BYTES = 32
 NEWEST_ALGORITHM_VERSION = 3
 # A receipt may refer to a payload that was stored up to this many rounds before its own.
 MAX_PAYLOAD_AGE_ROUNDS = 144
+# Deltas of manifests and checkpoints grow with their base's age, which this many rounds limit.
+ROUNDS_PER_DELTA_BASE = 36
 
 # The round whose segment holds an upload's payload, and the payload's digest.
 PayloadKey = tuple[int, bytes]

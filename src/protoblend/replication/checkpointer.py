@@ -9,7 +9,7 @@ from protoblend.commit_log.commands import RecordCheckpoint, SealRound
 from protoblend.commit_log.interface import Checkpoint
 from protoblend.commit_log.snapshots import iterate_state_chunks
 from protoblend.commit_log.state import ClusterState
-from protoblend.protocol.rounds import DeltaBase
+from protoblend.protocol.rounds import ROUNDS_PER_DELTA_BASE, DeltaBase
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.payload_writer import write_compressed_payload
@@ -25,8 +25,6 @@ _MAX_UNSEALED_ROUND_COUNT = 2
 _MAX_ENTRIES_BETWEEN_CHECKPOINTS = 5000
 # The pause after a checkpoint, which keeps checkpoints at about 2% of the event loop's time.
 _CHECKPOINT_PAUSE_SECONDS_PER_ROW = 5e-5
-# Deltas grow with the age of their base, so a new base is stored after this many rounds.
-_ROUNDS_PER_BASE = 36
 
 
 class Checkpointer:
@@ -127,13 +125,17 @@ class Checkpointer:
 
 def _choose_manifest_base(state: ClusterState, round_number: int) -> DeltaBase | None:
     previous = state.get_stored_round(round_number - 1)
-    if round_number % _ROUNDS_PER_BASE == 0 or previous is None or not previous.manifest_digest:
+    if (
+        round_number % ROUNDS_PER_DELTA_BASE == 0
+        or previous is None
+        or not previous.manifest_digest
+    ):
         return None
     return previous.manifest_base or DeltaBase(round_number - 1, previous.manifest_digest)
 
 
 def _choose_checkpoint_base(state: ClusterState) -> DeltaBase | None:
-    if state.round % _ROUNDS_PER_BASE == 0:
+    if state.round % ROUNDS_PER_DELTA_BASE == 0:
         return None
     index, digest = max(state.checkpoint_digests.items())
     return state.checkpoint_bases.get(index) or DeltaBase(index, digest)

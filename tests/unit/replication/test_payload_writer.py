@@ -19,7 +19,7 @@ CONTENTS = {
 async def prepare_cluster(cluster, monkeypatch):
     monkeypatch.setattr(checkpointer, "_SEAL_DELAY_SECONDS_PER_SITE", 0)
     monkeypatch.setattr(checkpointer, "_CHECKPOINT_PAUSE_SECONDS_PER_ROW", 0)
-    monkeypatch.setattr(checkpointer, "_ROUNDS_PER_BASE", 7)
+    monkeypatch.setattr(checkpointer, "ROUNDS_PER_DELTA_BASE", 7)
     await cluster.submit(ChangeSettings(changes={"receipt_retention_rounds": 2}))
     await enroll_sites(cluster, list(CONTENTS))
     await run_rounds(cluster, 5)

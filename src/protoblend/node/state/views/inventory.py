@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Callable
 from protoblend.commit_log.state import ClusterState
 from protoblend.node.state.views.site_tags import is_same_tag
 from protoblend.protocol.admin import SiteDeletion, SiteFilter, SiteSummary
+from protoblend.protocol.rounds import MAX_PAYLOAD_AGE_ROUNDS, ROUNDS_PER_DELTA_BASE
 
 # The sites to handle between two iterations of the event loop: about 3 ms of work.
 _SITES_PER_STEP = 2000
@@ -74,7 +75,7 @@ def _is_silent(state: ClusterState, site_id: str) -> bool:
 
 
 def forecast_expiry(state: ClusterState, site_ids: list[str]) -> SiteDeletion:
-    """Return when retention ends the sites' data, if rounds keep to their schedule."""
+    """Return by when retention ends the sites' data, if rounds keep to their schedule."""
     # A restore keeps the uploads before its gap in the round numbers, but not `latest_rounds`.
     rounds = [*state.closed_rounds, state.round]
     restored_rounds = [old for old, new in itertools.pairwise(rounds) if new > old + 1]
@@ -91,7 +92,11 @@ def forecast_expiry(state: ClusterState, site_ids: list[str]) -> SiteDeletion:
         seconds = max(retention_rounds - later_count, 0) * settings.round_interval_seconds
         return state.open_round.record.closes_at + seconds
 
-    deletion = SiteDeletion(receipts_expire_at=get_expiry_time(settings.receipt_retention_rounds))
+    # Other sites' unchanged uploads keep a segment and its manifest, and deltas keep their base.
+    upload_rounds = settings.upload_retention_rounds
+    upload_rounds += min(upload_rounds, MAX_PAYLOAD_AGE_ROUNDS)
+    receipt_rounds = max(settings.receipt_retention_rounds, upload_rounds) + ROUNDS_PER_DELTA_BASE
+    deletion = SiteDeletion(receipts_expire_at=get_expiry_time(receipt_rounds))
     if last_round >= state.oldest_upload_round:
-        deletion.uploads_expire_at = get_expiry_time(settings.upload_retention_rounds)
+        deletion.uploads_expire_at = get_expiry_time(upload_rounds)
     return deletion
