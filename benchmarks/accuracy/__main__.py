@@ -18,10 +18,11 @@ from benchmarks.accuracy import (
     targets,
 )
 from benchmarks.accuracy.results import Result
+from benchmarks.accuracy.whole_days import Selection
 from protoblend.runtime.cpus import get_cpu_count
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 
-RECORDED_PARTS = ("recordings", "agents")
+RECORDED_PARTS = ("days", "recordings", "agents")
 DEFAULT_PARTS = (*RECORDED_PARTS, "generated", "footprint", "regression")
 # These run once for each of `--generators`.
 GENERATOR_PARTS = ("scenarios", "unadapted", "peers", "drift", "weekend", "rollout")
@@ -29,6 +30,8 @@ GENERATOR_PARTS = ("scenarios", "unadapted", "peers", "drift", "weekend", "rollo
 
 def measure_part(part: str, options: argparse.Namespace) -> Iterator[Result]:
     match part:
+        case "days":
+            yield from targets.check_whole_days(Selection(options.wical), options.processes)
         case "recordings":
             figures = recordings.measure_recordings(
                 options.wical,
@@ -84,7 +87,7 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=get_cpu_count())
     options = parser.parse_args()
     if options.wical is None and set(options.parts) & set(RECORDED_PARTS):
-        parser.error(f"the parts {' and '.join(RECORDED_PARTS)} need --wical")
+        parser.error(f"the parts {', '.join(RECORDED_PARTS)} need --wical")
     with threadpool_limits(1):
         for part in options.parts:
             for result in measure_part(part, options):

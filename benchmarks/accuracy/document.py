@@ -1,6 +1,7 @@
 """Measure the tables of docs/accuracy.md and its plot, and write them."""
 
 import argparse
+import itertools
 import re
 from collections.abc import Iterator
 from pathlib import Path
@@ -8,9 +9,16 @@ from pathlib import Path
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from benchmarks.accuracy import recordings, signal_statistics, wical
+from benchmarks.accuracy import recordings, signal_statistics, whole_days
+from benchmarks.accuracy.day_fleets import CONDITIONS, RECORDED_SOURCE, SCHEDULE_NAMES, DayCase
 from benchmarks.accuracy.references import measure_central_trees
 from benchmarks.accuracy.results import format_table
+from benchmarks.accuracy.whole_days import (
+    MAIN_LABELLINGS,
+    MAIN_SCHEDULES,
+    SiteScore,
+    average_figures,
+)
 from protoblend.evaluation import SyntheticFleet, run_evaluation
 from protoblend.evaluation.plots import draw_label_curve
 from protoblend.runtime.cpus import get_cpu_count
@@ -19,29 +27,63 @@ from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 PAGE_PATH = Path(__file__).parents[2] / "docs" / "accuracy.md"
 PLOT_PATH = PAGE_PATH.with_name("images") / "accuracy.png"
 _METHODS = ("constant", "ridge", "none", "peer")
-_ROWS = ("constant", "ridge", "best local", "best central", "none", "peer")
-_DETAIL_ROWS = ("peer, worst site", "peer, coverage", "peer, interval width")
+_RECORDED_ROWS = ("ridge", "best local", "best central", "none", "peer", "peer, coverage")
 _SCENARIOS = ("deployment", "standard", "wrong_tags", "gain_change", "mostly_empty", "faulty")
 _SEEDS = (401, 402)
 
 
-def measure_recorded_tables(options: argparse.Namespace) -> Iterator[tuple[str, str]]:
+def measure_day_tables(options: argparse.Namespace) -> Iterator[tuple[str, str]]:
     """Yield the name and text of each table, and write the plot."""
+
+    def measure(schedules, conditions, methods, fleet_count=whole_days.FULL_FLEET_COUNT):
+        cases = itertools.product([RECORDED_SOURCE], schedules, MAIN_LABELLINGS, conditions)
+        selection = whole_days.Selection(options.clone_directory, fleet_count)
+        return whole_days.measure_days(
+            itertools.starmap(DayCase, cases), selection, methods, options.processes
+        )
+
+    scores = measure(MAIN_SCHEDULES, ["plain"], whole_days.METHODS)
+    means = [average_figures(scores, labelling=name) for name in MAIN_LABELLINGS]
+    columns = {
+        f"{subset} {name}": {method: mean[f"{method} {subset}"] for method in whole_days.METHODS}
+        for subset in ("occupied", "empty")
+        for name, mean in zip(MAIN_LABELLINGS, means, strict=True)
+    }
+    yield "days", format_table("Rows and labels", columns, whole_days.METHODS)
+    curves = {method: [mean[f"{method} occupied"] for mean in means] for method in _METHODS}
+    draw_label_curve([*map(int, MAIN_LABELLINGS)], curves).savefig(PLOT_PATH, dpi=100)
+
+    scores += measure([s for s in SCHEDULE_NAMES if s not in MAIN_SCHEDULES], ["plain"], ["peer"])
+    figures = {name: f"peer {name}" for name in ("occupied", "empty", "coverage")}
+    yield "schedules", _format_day_table(scores, "schedule", figures)
+    scores = measure(["random"], CONDITIONS, ["none", "peer"], whole_days.FULL_FLEET_COUNT // 2)
+    figures = {name: f"{name} occupied" for name in ("none", "peer")}
+    yield "conditions", _format_day_table(scores, "condition", figures)
+
+
+def _format_day_table(scores: list[SiteScore], field: str, figures: dict[str, str]) -> str:
+    """Return a row for each value of the cases' `field`. `figures` maps headings to figures."""
+    values = [*dict.fromkeys(getattr(score.case, field) for score in scores)]
+    columns = {
+        f"{heading} {name}": {
+            value: average_figures(scores, labelling=name, **{field: value}).get(figure, np.nan)
+            for value in values
+        }
+        for heading, figure in figures.items()
+        for name in MAIN_LABELLINGS
+    }
+    return format_table(field.capitalize(), columns, values)
+
+
+def measure_recorded_table(options: argparse.Namespace) -> str:
     figures = recordings.measure_recordings(
         options.clone_directory, process_count=options.processes, cache_directory=options.cache
     )
-    links = {case.name: column for case, column in figures.items() if case.split == "links"}
-    yield "links", format_table("Labels", links, [*_ROWS, *_DETAIL_ROWS])
-    rows = [*_ROWS[:2], "local boosted", *_ROWS[2:], *_DETAIL_ROWS]
-    for name, splits in (("others", ("days", "paper")), ("stress", wical.STRESS_SPLITS)):
-        columns = {" ".join(case): figures[case] for case in figures if case.split in splits}
-        yield name, format_table("Split and labels", columns, rows)
-
-    del links["30 empty"]
-    curves = {row: [column[row] for column in links.values()] for row in _METHODS}
-    curves["central model on raw rows"] = [column["best central"] for column in links.values()]
-    label_counts = [wical.LABELLINGS[name].label_count for name in links]
-    draw_label_curve(label_counts, curves).savefig(PLOT_PATH, dpi=100)
+    columns = {
+        name: {" ".join(case): column.get(name, np.nan) for case, column in figures.items()}
+        for name in _RECORDED_ROWS
+    }
+    return format_table("Split and labels", columns, [*columns["peer"]])
 
 
 def measure_generated_table(options: argparse.Namespace) -> str:
@@ -68,13 +110,22 @@ def main() -> None:
     parser.add_argument("clone_directory", type=Path, help="a clone of the Wi-CaL repository")
     parser.add_argument("--cache", type=Path, default=recordings.DEFAULT_CACHE_DIRECTORY)
     parser.add_argument("--processes", type=int, default=get_cpu_count())
+    parts = ("days", "recorded", "generated", "statistics")
+    parser.add_argument("--parts", nargs="+", choices=parts, default=parts)
     options = parser.parse_args()
+    tables = {}
     with threadpool_limits(1):
-        tables = dict(measure_recorded_tables(options))
-        tables["generated"] = measure_generated_table(options)
-        tables["statistics"] = signal_statistics.measure_table(options.clone_directory)
-    pattern = r"(<!-- table: (\w+) -->\n)(?:\|.*\n)*"
-    text = re.sub(pattern, lambda match: f"{match[1]}{tables[match[2]]}\n", PAGE_PATH.read_text())
+        if "days" in options.parts:
+            tables.update(measure_day_tables(options))
+        if "recorded" in options.parts:
+            tables["recorded"] = measure_recorded_table(options)
+        if "generated" in options.parts:
+            tables["generated"] = measure_generated_table(options)
+        if "statistics" in options.parts:
+            tables["statistics"] = signal_statistics.measure_table(options.clone_directory)
+    text = PAGE_PATH.read_text()
+    for name, table in tables.items():
+        text = re.sub(rf"(<!-- table: {name} -->\n)(?:\|.*\n)*", rf"\1{table}\n", text)
     PAGE_PATH.write_text(text)
 
 

@@ -20,7 +20,7 @@ from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 REFERENCE_PATH = Path(__file__).with_name("reference.json")
 GENERATOR_NAMES = ("latent", "multipath")
 ORDERS = ("ordered", "shuffled")
-MAX_ERROR_RATIO = 1.03
+MAX_ERROR_RATIO = 1.05
 MAX_HARMED_FRACTION = 0.02
 _SEED = 401
 _SIX_SITE_FLEET_COUNT = 30

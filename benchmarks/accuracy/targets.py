@@ -7,36 +7,63 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks.accuracy.day_fleets import RECORDED_SOURCE, DayCase
 from benchmarks.accuracy.recordings import Figures
 from benchmarks.accuracy.references import measure_central_trees
 from benchmarks.accuracy.results import Result
+from benchmarks.accuracy.whole_days import MAIN_SCHEDULES, Selection, average_figures, measure_days
 from benchmarks.accuracy.wical import CASES, LABELLINGS, STRESS_SPLITS, Case
 from protoblend.evaluation import SyntheticFleet, run_evaluation
 from protoblend.simulation.fleets.fleet import Scenario
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 
 TARGET_CASES = [case for case in CASES if case.split not in STRESS_SPLITS]
-_MAX_MAES = {
-    Case("links", "0"): 1.4,
-    Case("links", "30 empty"): 1.4,
-    Case("links", "3"): 1.4,
-    Case("links", "10"): 1.15,
-    Case("links", "30"): 1.05,
-    Case("links", "100 all"): 1.0,
-    Case("days", "30"): 0.75,
-}
+# The figures of release 0.2.0, in the order of `TARGET_CASES`.
+_MAX_MAES = (1.31, 1.40, 1.35, 1.27, 1.20, 1.04, 0.93, 0.82, 0.80, 0.73, 0.34, 0.46)
+# Through whole days, by labelling: of occupied rows, and of empty rows.
+_MAX_DAY_MAES = {"0": (1.8, 0.3), "30": (1.15, 0.15), "100": (1.05, 0.15)}
+MAX_ADAPTATION_LOSS = 0.15
+MIN_COVERAGE = 0.7
+_MAX_HARMED_SHARE = 0.05
 _FEW_LABEL_CASES = [Case("links", name) for name in ("3", "10", "30")]
 _MAX_LOCAL_RATIO = 0.8
-_COVERAGE_RANGE = (0.7, 0.9)
+_COVERAGE_RANGE = (MIN_COVERAGE, 0.9)
 MAX_WRONG_TAG_RATIO = 1.15
+
+
+def check_whole_days(selection: Selection, process_count: int) -> Iterator[Result]:
+    def measure(labellings: Sequence[str], conditions: Sequence[str], baseline: str):
+        cases = itertools.product([RECORDED_SOURCE], MAIN_SCHEDULES, labellings, conditions)
+        methods = [baseline, "peer"]
+        return measure_days(itertools.starmap(DayCase, cases), selection, methods, process_count)
+
+    scores = measure([*_MAX_DAY_MAES], ["plain"], "unadapted")
+    for labelling, max_maes in _MAX_DAY_MAES.items():
+        name, means = (
+            f"whole days, {labelling} labels",
+            average_figures(scores, labelling=labelling),
+        )
+        for subset, max_mae in zip(("occupied", "empty"), max_maes, strict=True):
+            yield _compare_maes(f"{name}: {subset} rows", means[f"peer {subset}"], max_mae)
+        columns = [average_figures(scores, labelling=labelling, schedule=s) for s in MAIN_SCHEDULES]
+        coverage = min(column["peer coverage"] for column in columns)
+        yield Result(f"{name}: worst coverage", f"{coverage:.0%}", coverage >= MIN_COVERAGE)
+        if labelling != "0":
+            loss = max(column["peer occupied"] - column["unadapted occupied"] for column in columns)
+            is_met = loss <= MAX_ADAPTATION_LOSS
+            yield Result(f"{name}: worst loss from adapting", f"{loss:.2f}", is_met)
+    share = average_figures(measure(["100"], ["small_room", "unlike"], "none"))["harmed"]
+    yield Result(
+        "well-labelled sites that unlike peers harm", f"{share:.1%}", share <= _MAX_HARMED_SHARE
+    )
 
 
 def check_recordings(figures: Figures) -> Iterator[Result]:
     """`figures` needs the `TARGET_CASES`, with the scikit-learn models."""
     for case, column in figures.items():
         name, mae = " ".join(case), column["peer"]
-        if case in _MAX_MAES:
-            yield _compare_maes(f"{name}: peer against the target", mae, _MAX_MAES[case])
+        max_mae = _MAX_MAES[TARGET_CASES.index(case)]
+        yield _compare_maes(f"{name}: peer against the target", mae, max_mae)
         if case in _FEW_LABEL_CASES:
             for method in ("ridge", "none"):
                 title = f"{name}: peer 20% below {method}"

@@ -117,12 +117,13 @@ def score_fleet(fleet: MemoryFleet, methods: Sequence[str]) -> list[dict[str, fl
     return sites
 
 
-def average_figures(scores: Iterable[SiteScore]) -> dict[str, float]:
-    """Return each figure's mean over the sites that have it."""
+def average_figures(scores: Iterable[SiteScore], **case_fields: str) -> dict[str, float]:
+    """Return each figure's mean over the sites that have it, and whose case has `case_fields`."""
     values = defaultdict(list)
     for score in scores:
-        for name, value in score.figures.items():
-            values[name].append(value)
+        if score.case == score.case._replace(**case_fields):
+            for name, value in score.figures.items():
+                values[name].append(value)
     return {name: float(np.mean(site_values)) for name, site_values in values.items()}
 
 
