@@ -98,7 +98,7 @@ async def test_blends_are_served_with_a_full_commit_log_and_full_disks(
     run_round(config, tokens)
     # Without a checkpoint, no node can free space in etcd.
     for injector in cluster.injectors.values():
-        await injector.inject_faults(free_disk_bytes=1)
+        await injector.inject_faults(fsync_error="ENOSPC")
     async with open_etcd_client(cluster) as etcd:
         await fill_commit_log(cluster, etcd)
         for name in cluster.names:
@@ -120,6 +120,8 @@ async def test_an_etcd_two_versions_ahead_never_starts(create_cluster, tmp_path_
     create_etcd_wrapper(directory, f'echo "etcd Version: 3.{minor + 2}.30"; exit')
     start_count = cluster.count_log_lines("node3", "starting the etcd member")
     cluster.start_nodes("node3")
+    await wait_until(lambda: cluster.count_log_lines("node3", "the cluster runs etcd"))
+    await wait_until(lambda: cluster.get_own_summary("node3"))
     await wait_until_unready(cluster, "node3", f"install 3.{minor} or 3.{minor + 1}")
     run_round(cluster.local.cluster, enroll_sites(cluster.local.cluster))
     assert cluster.count_log_lines("node3", "starting the etcd member") == start_count

@@ -41,8 +41,10 @@ logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 0.5
 STALE_AFTER_SECONDS = 2.0
+# A busy node appends at this interval.
+APPEND_INTERVAL_SECONDS = 0.04
 # For this long after an append starts, requests wait for the next append instead of a read.
-_APPEND_WAIT_SECONDS = 0.03
+_APPEND_WAIT_SECONDS = APPEND_INTERVAL_SECONDS + 0.005
 # On a slow link, this many more reads may overlap the loop's, evenly spaced, so that a request
 # does not wait for one read to end before its own can begin.
 _MAX_OVERLAP_COUNT = 8

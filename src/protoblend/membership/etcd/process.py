@@ -4,6 +4,7 @@ import asyncio
 import collections
 import functools
 import logging
+import math
 import os
 import platform
 import re
@@ -21,6 +22,7 @@ from protoblend.config.generations import read_generations
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.etcd.exits import find_exit_message
 from protoblend.membership.etcd.versions import SUPPORTED_VERSIONS, is_supported
+from protoblend.runtime.cpus import get_cpu_count
 
 logger = logging.getLogger("protoblend.etcd")
 
@@ -33,6 +35,7 @@ sys.exit(1)
 """
 _STOP_TIMEOUT_SECONDS = 2.0
 _POLL_INTERVAL_SECONDS = 0.02
+_CPUS_PER_THREAD = 4
 # The largest that etcd recommends. The log between two checkpoints stays far below it.
 _QUOTA_BYTES = 8 << 30
 # A Go panic prints a stack for each goroutine after its message.
@@ -99,6 +102,8 @@ class EtcdProcess:
             # It would refuse a learner while any voter is down. A rejoin proves the quorum itself.
             "strict-reconfig-check": "false",
             "snapshot-count": 5000,
+            # The WAL makes a write durable, so the database can follow in larger batches.
+            "backend-batch-interval": "500ms",
             "quota-backend-bytes": _QUOTA_BYTES,
             "logger": "zap",
             "log-level": "debug" if config.log_level == "debug" else "error",
@@ -125,7 +130,8 @@ class EtcdProcess:
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
-            env=_ENVIRONMENT,
+            # With more threads, each message wakes several, which costs CPU time.
+            env=_ENVIRONMENT | {"GOMAXPROCS": str(math.ceil(get_cpu_count() / _CPUS_PER_THREAD))},
         )
         self._lines: collections.deque[str] = collections.deque(maxlen=_MAX_KEPT_LINE_COUNT)
         self._reader = threading.Thread(target=self._forward_output, name="etcd", daemon=True)

@@ -19,6 +19,7 @@ from protoblend.commit_log.commands import (
 )
 from protoblend.commit_log.receipts import UploadOutcome
 from protoblend.node.state.calls import SiteCall
+from protoblend.node.state.ingest.pacing import BatchPacer
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.replicator import Replicator
 from protoblend.runtime.tasks import spawn_task
@@ -65,10 +66,13 @@ class UploadBatcher:
         self._queue: collections.deque[PendingUpload] = collections.deque()
         self._in_flight_count = 0
         self._start_time = float("-inf")
+        self._arrival_time = float("-inf")
+        self._pacer = BatchPacer()
         self._timer: asyncio.Handle | None = None
 
     def add_upload(self, upload: PendingUpload) -> None:
         self._queue.append(upload)
+        self._arrival_time = time.monotonic()
         if self._timer is None or len(self._queue) == _MAX_BATCH_UPLOAD_COUNT:
             # Uploads that arrive in this iteration of the loop join the batch.
             self._schedule_batches(0)
@@ -81,29 +85,32 @@ class UploadBatcher:
     def _start_batches(self) -> None:
         self._timer = None
         while self._queue and self._in_flight_count < _MAX_BATCHES_IN_FLIGHT:
-            delay_seconds = self._start_time + self._get_spacing_seconds() - time.monotonic()
+            delay_seconds = self._get_next_start_time() - time.monotonic()
             if delay_seconds > 0:
                 self._schedule_batches(max(delay_seconds, _TIMER_RESOLUTION_SECONDS))
                 return
             if batch := self._take_batch():
                 self._in_flight_count += 1
                 self._start_time = time.monotonic()
+                self._pacer.record_batch(self._start_time, self._arrival_time)
                 spawn_task(self._run_batch(batch))
         # Uploads of disconnected clients must not pile up behind a stalled commit.
         while self._queue and not self._queue[0].call.is_pending:
             self._queue.popleft()
 
-    def _get_spacing_seconds(self) -> float:
+    def _get_next_start_time(self) -> float:
         if len(self._queue) >= _MAX_BATCH_UPLOAD_COUNT:
-            return 0.0
+            return self._start_time
         node_count = self._count_other_nodes()
         # Every node reads every entry, so the log's work grows with the square of the node count.
         spacing_seconds = (
             _SPACING_SECONDS_PER_NODE * node_count * max(1, node_count / _LINEAR_NODE_COUNT)
         )
         if self._in_flight_count >= _BUSY_BATCH_COUNT:
-            return max(spacing_seconds, _BUSY_SPACING_SECONDS)
-        return spacing_seconds
+            spacing_seconds = max(spacing_seconds, _BUSY_SPACING_SECONDS)
+        start_time = self._start_time + spacing_seconds
+        # A batch of a one-node cluster is cheap.
+        return max(start_time, self._pacer.get_start_time()) if node_count else start_time
 
     def _take_batch(self) -> list[PendingUpload]:
         """Take uploads of one round whose clients still wait."""
