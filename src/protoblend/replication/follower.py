@@ -35,6 +35,7 @@ from protoblend.commit_log.state import ClusterState, Outcome
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.replicator import Replicator
 from protoblend.runtime.tasks import Signal, spawn_task
+from protoblend.runtime.utilization import UtilizationMeter
 from protoblend.storage.segments import SegmentKey
 
 logger = logging.getLogger(__name__)
@@ -51,6 +52,8 @@ _MAX_OVERLAP_COUNT = 8
 _MIN_OVERLAP_SPACING_SECONDS = 0.02
 # Bounds the rate of reads that etcd gets from all nodes together.
 _READ_SPACING_SECONDS_PER_WORKER = 0.01
+# Consecutive reads would fill a busy event loop, and starve the threads that load a round.
+_BUSY_UTILIZATION = 0.7
 _ANNOUNCEMENT_FEATURE_LEVEL = 3
 # Other tasks run after entries have been applied for this long.
 _APPLY_STEP_SECONDS = 0.02
@@ -82,6 +85,7 @@ class LogFollower:
         self._replicator = replicator
         self._read_signal = Signal()
         self._count_workers = count_workers
+        self._meter = UtilizationMeter()
         self._announce_index = announce_index
         # The waiting calls of `synchronize`, numbered from 1 in their order of arrival.
         self._barriers: collections.deque[_Barrier] = collections.deque()
@@ -216,7 +220,10 @@ class LogFollower:
         return max(append_time + _APPEND_WAIT_SECONDS, self._read_time + self._get_read_spacing())
 
     def _get_read_spacing(self) -> float:
-        return min(_READ_SPACING_SECONDS_PER_WORKER * self._count_workers(), _POLL_INTERVAL_SECONDS)
+        seconds = _READ_SPACING_SECONDS_PER_WORKER * self._count_workers()
+        if len(self._barriers) > 1 and self._meter.get_utilization() > _BUSY_UTILIZATION:
+            seconds = max(seconds, APPEND_INTERVAL_SECONDS)
+        return min(seconds, _POLL_INTERVAL_SECONDS)
 
     async def _overlap_reads(self, spacing_seconds: float) -> None:
         """Only the loop's own read decides `failure`, so errors of these are ignored."""

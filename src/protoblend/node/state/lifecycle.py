@@ -24,6 +24,9 @@ _NEW_OUTAGE_SECONDS = 2.0
 # After an outage of the cluster, nodes return within about this time of each other.
 _SHARED_OUTAGE_MARGIN_SECONDS = 5.0
 _LATE_NODE_MARGIN_SECONDS = 1.0
+# A round may be unable to finish without a repair.
+_MAX_DEFERRAL_SECONDS = 60.0
+_MAX_DEFERRAL_FRACTION = 0.4
 
 
 class SiteLifecycle:
@@ -59,6 +62,11 @@ class SiteLifecycle:
             or self._scheduler.computed_round < (self._follower.state.newest_closed_round or 0)
             or self._delivery.has_backlog
         )
+
+    def should_defer_maintenance(self) -> bool:
+        round_seconds = self._follower.state.settings.round_interval_seconds
+        limit_seconds = min(_MAX_DEFERRAL_SECONDS, _MAX_DEFERRAL_FRACTION * round_seconds)
+        return self.is_delivering() and time.monotonic() < self._idle_time + limit_seconds
 
     async def publish_status(self) -> None:
         """Send the status, and wait until the next one is due."""
@@ -114,6 +122,7 @@ class SiteLifecycle:
             return frozenset(node.address.url for node in nodes)
         self._idle_time = now
         own_seconds = self._delivery_end_time - self._delivery_start_time
+        self._clock.delivery_seconds = round(own_seconds, 2)
         if now > self._delivery_end_time + own_seconds + _LATE_NODE_MARGIN_SECONDS:
             return frozenset()
         round_number = self._scheduler.computed_round

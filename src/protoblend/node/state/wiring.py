@@ -272,7 +272,7 @@ class Node:
 
     def _may_maintain(self) -> bool:
         """Work that grows with the fleet would compete with the blends for the GIL."""
-        return self._is_following() and not self.clock.is_delivery_expected()
+        return self._is_following() and not self.sites.should_defer_maintenance()
 
     def _is_first_aggregator(self) -> bool:
         nodes = self.owners.serving_nodes.values()

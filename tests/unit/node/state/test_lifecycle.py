@@ -61,6 +61,7 @@ async def test_a_node_counts_as_computing_until_it_finishes_or_is_late(node):
         finished.computed_round = 2
     assert (await node.get_status(10)).urls == {"c"}
     assert (await node.get_status(2)).urls == set()
+    assert node.delivery_seconds == 10
 
 
 @pytest.mark.parametrize(

@@ -7,25 +7,18 @@ failover stands between a deadline and its close.
 import time
 
 from protoblend.commit_log.commands import AuditRecord, CloseRound
-from protoblend.commit_log.state import ClusterState
 from protoblend.membership.heartbeats import FailureDetector
 from protoblend.protocol.messages import CurrentRound
 from protoblend.replication.follower import LogFollower
 
 # The estimate of the other nodes' clocks can change during a wait.
 _MAX_WAIT_SECONDS = 0.5
-# The delivery time in a cluster that is sized according to docs/performance.md.
-_BLEND_SECONDS_PER_SITE = 1e-4
-_MAX_EXPECTED_BLEND_SECONDS = 25.0
-
-
-def estimate_blend_seconds(state: ClusterState | None) -> float:
-    site_count = 0 if state is None else len(state.sites)
-    return min(site_count * _BLEND_SECONDS_PER_SITE, _MAX_EXPECTED_BLEND_SECONDS)
 
 
 class RoundClock:
     def __init__(self, follower: LogFollower, heartbeats: FailureDetector) -> None:
+        # How long this node took to deliver the blends of the previous close.
+        self.delivery_seconds = 0.0
         self._follower = follower
         self._heartbeats = heartbeats
         self._timed_round = 0
@@ -52,18 +45,8 @@ class RoundClock:
             record.closes_at,
             self.get_seconds_until_close(),
             record.algorithm_version,
-            estimate_blend_seconds(self._follower.state),
+            self.delivery_seconds,
         )
-
-    def is_delivery_expected(self) -> bool:
-        """Return whether sites probably still await the newest close's blends."""
-        state = self._follower.state
-        if state.newest_closed_round is None:
-            return False
-        limit_seconds = min(
-            2 * estimate_blend_seconds(state), state.settings.round_interval_seconds / 3
-        )
-        return 0 <= self.get_seconds_since_close(state.newest_closed_round) < limit_seconds
 
     async def close_round_when_due(self) -> None:
         if (remaining_seconds := self.get_seconds_until_close()) > 0:
