@@ -22,7 +22,9 @@ def api(three_node_cluster):
 
 
 def scrape_text(api):
-    response = api.send_request("GET", "/metrics", url=api.cluster.urls[0])
+    response = api.send_request(
+        "GET", "/metrics", token=api.cluster.admin_token, url=api.cluster.urls[0]
+    )
     assert response.status == 200
     return response.body.decode()
 

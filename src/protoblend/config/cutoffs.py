@@ -1,7 +1,7 @@
 """The cutoff times of server certificates, as a cluster directory knows them."""
 
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -13,7 +13,7 @@ CUTOFF_FILE = "certificates.cutoff"
 class Cutoffs(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
     format_version: Literal[1] = 1
     # In Unix seconds, by the CA's common name. A certificate that starts earlier is refused.
-    times: dict[str, int]
+    times: dict[str, Annotated[int, msgspec.Meta(ge=0, le=2**37)]]
 
 
 def read_cutoff_times(directory: Path) -> dict[str, int]:

@@ -11,9 +11,12 @@ import numpy as np
 
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.site_list import read_sites
+from protoblend.config.cutoffs import Cutoffs
+from protoblend.config.node import ConfigError, load_toml
 from protoblend.evaluation.fleet_csv import load_fleet_csv
 from protoblend.evaluation.fleet_file import load_fleet_file
 from protoblend.protocol import limits
+from protoblend.protocol.certificates import format_cutoff_name, parse_cutoff_name
 from protoblend.site.agent.columns import ColumnOptions
 from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.rows import Row, RowReader
@@ -181,7 +184,20 @@ ENCODER_FILES = [encode_archive(ENCODER_ARRAYS, save) for save in (np.savez, np.
 FLEET_FILE = encode_archive(create_fleet_arrays(site_count=2, feature_count=1), np.savez_compressed)
 check_fleet_file = create_fleet_check(load_fleet_file)
 
+
+def check_cutoff_file(content):
+    with open_memory_file(content) as path:
+        try:
+            cutoffs = load_toml(path, Cutoffs)
+        except ConfigError:
+            return False
+    for cutoff_time in cutoffs.times.values():
+        assert parse_cutoff_name(format_cutoff_name(cutoff_time)) == cutoff_time
+    return True
+
+
 TARGETS = {
+    "cutoff-file": Target([b'[times]\n"protoblend CA 1" = 1799431653\n'], check_cutoff_file, 300),
     "agent-input": Target(AGENT_INPUTS, check_agent_input),
     "site-state": create_site_state_target(),
     "label-file": Target(LABEL_FILES, check_label_file, 500),

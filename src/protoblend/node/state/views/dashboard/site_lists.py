@@ -135,8 +135,7 @@ def _create_row(
             f"Its last upload was in round {number}" if number else "It has no upload on record"
         )
     elif category == "excluded":
-        is_pending = site_id not in state.open_round.record.excluded_sites
-        reason = "It is nobody's peer" + (f" from round {state.round + 1} on" if is_pending else "")
+        reason = "It is nobody's peer"
     else:
         reason = findings.reasons[category][site_id]
         if site_id in state.excluded_sites:
