@@ -40,6 +40,7 @@ def parse_arguments():
     parser.add_argument("--uploads", choices=["typical", "full", "model"], default="typical")
     parser.add_argument("--scenario", choices=["steady", "burst", "storm"], default="steady")
     parser.add_argument("--plain-fraction", type=float, default=0.0)
+    parser.add_argument("--json-fraction", type=float, default=0.5, help="of the plain clients")
     parser.add_argument("--offline-rounds", type=int, default=48)
     parser.add_argument(
         "--fault",
@@ -100,6 +101,7 @@ def main():
             uploads=arguments.uploads,
             scenario=arguments.scenario,
             plain_fraction=arguments.plain_fraction,
+            json_fraction=arguments.json_fraction,
             offline_round_count=arguments.offline_rounds,
             fault=NodeFault(fault, "close") if fault in ("kill", "pause") else None,
             seed=arguments.seed,

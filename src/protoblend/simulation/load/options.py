@@ -40,6 +40,8 @@ class SimulationOptions:
     uploads: UploadKind = "model"
     # The share of sites that speak plain HTTP; in a storm, the share of the buses.
     plain_fraction: float = 0.0
+    # The share of plain clients that use JSON instead of MessagePack.
+    json_fraction: float = 0.5
     # A plain client's timeout for the first attempt of a request. It doubles after each timeout.
     plain_timeout_seconds: float = 3.0
     seed: int = 0
