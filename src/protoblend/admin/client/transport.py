@@ -18,6 +18,7 @@ from protoblend.config.cluster import Cluster
 from protoblend.config.cutoffs import read_cutoff_times
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError, decode_problem
+from protoblend.protocol.limits import MAX_HANDSHAKE_DELAY_SECONDS
 from protoblend.protocol.messages import JSON_MEDIA_TYPE
 from protoblend.site.client.cutoffs import CutoffConnector, OutdatedCertificateError
 
@@ -123,6 +124,7 @@ class AdminTransport:
     ) -> bytes:
         """Return one node's or balancer's response body. Raises `ProblemError`."""
         url = node if isinstance(node, str) else self._cluster.get_direct_url(node)
+        start_time = time.monotonic()
         try:
             async with self._session.request(
                 method,
@@ -144,7 +146,10 @@ class AdminTransport:
         except OutdatedCertificateError as error:
             raise NodeUnreachableError(str(error), is_timeout=False) from None
         except aiohttp.ClientConnectorError:
-            raise NodeUnreachableError(f"cannot connect to {url}", is_timeout=False) from None
+            # An overloaded node closes a connection that has queued for this long.
+            is_shed = time.monotonic() - start_time >= MAX_HANDSHAKE_DELAY_SECONDS
+            detail = f"cannot connect to {url}" + ", which may be overloaded" * is_shed
+            raise NodeUnreachableError(detail, is_timeout=is_shed) from None
         except aiohttp.ConnectionTimeoutError:
             detail = f"no TLS connection to {url} within {connect_timeout_seconds:g} s"
             raise NodeUnreachableError(detail, is_timeout=True) from None

@@ -8,12 +8,10 @@ import gc
 import sys
 from collections.abc import Callable
 
-# Python counts allocations minus frees, so a steady load would let the young objects accumulate.
+# Python's own trigger counts allocations minus frees, which bounds nothing under a steady load.
 YOUNG_INTERVAL_SECONDS = 0.5
 # Counting the blocks of a large heap takes 40 ms.
 OLD_INTERVAL_SECONDS = 17.0
-_YOUNG_OBJECT_THRESHOLD = 50_000
-_DISABLED_THRESHOLD = 2**31 - 1
 # A full collection is due when the heap has this many times the blocks that the last one left.
 _FULL_COLLECTION_GROWTH = 1.5
 
@@ -22,13 +20,17 @@ class GarbageCollector:
     def __init__(self, is_busy: Callable[[], bool]) -> None:
         self._is_busy = is_busy
         self._block_count = sys.getallocatedblocks()
-        gc.set_threshold(_YOUNG_OBJECT_THRESHOLD, 1, _DISABLED_THRESHOLD)
+        gc.disable()
 
     async def collect_young_objects(self) -> None:
-        gc.collect(1)
+        """Whatever survives, or is created during a delivery, waits for a full collection."""
+        if not self._is_busy():
+            gc.collect(0)
+        gc.freeze()
 
     async def collect_old_objects(self) -> None:
         limit = _FULL_COLLECTION_GROWTH * self._block_count
         if not self._is_busy() and sys.getallocatedblocks() > limit:
+            gc.unfreeze()
             gc.collect()
             self._block_count = sys.getallocatedblocks()

@@ -1,7 +1,6 @@
 """The node process: start-up, process settings and shutdown."""
 
 import asyncio
-import gc
 import logging
 import os
 import signal
@@ -61,12 +60,6 @@ async def _serve_node(bundle: NodeBundle) -> None:
         # Not in a thread: a handshake fails if its context changes meanwhile.
         tls.reload_changed_files()
 
-    async def verify_kernel() -> None:
-        await node.verify_kernel()
-        # Modules and compiled code are permanent, so later collections can skip them.
-        gc.collect()
-        gc.freeze()
-
     async with aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(ssl=tls.node_client, limit=0, keepalive_timeout=60),
         timeout=aiohttp.ClientTimeout(),
@@ -88,7 +81,7 @@ async def _serve_node(bundle: NodeBundle) -> None:
         ]
         logger.info("listening at %s", bundle.config.node.url)
         async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(loop) for loop in (*loops, verify_kernel())]
+            tasks = [group.create_task(loop) for loop in (*loops, node.verify_kernel())]
             await stop_event.wait()
             logger.info("stopping")
             await node.sites.drain_sites()
