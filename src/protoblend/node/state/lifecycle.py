@@ -64,9 +64,11 @@ class SiteLifecycle:
         )
 
     def should_defer_maintenance(self) -> bool:
+        if not self.is_delivering():
+            return False
         round_seconds = self._follower.state.settings.round_interval_seconds
         limit_seconds = min(_MAX_DEFERRAL_SECONDS, _MAX_DEFERRAL_FRACTION * round_seconds)
-        return self.is_delivering() and time.monotonic() < self._idle_time + limit_seconds
+        return time.monotonic() < self._idle_time + limit_seconds
 
     async def publish_status(self) -> None:
         """Send the status, and wait until the next one is due."""

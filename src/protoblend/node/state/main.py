@@ -70,7 +70,7 @@ async def _serve_node(bundle: NodeBundle) -> None:
     ) as session:
         node = Node(bundle, session)
         maintain_servers = await start_servers(node, tls)
-        collector = GarbageCollector(node.sites.is_delivering)
+        collector = GarbageCollector(node.sites.should_defer_maintenance)
         loops = [
             *await node.start(),
             run_periodically(collector.collect_young_objects, YOUNG_INTERVAL_SECONDS),

@@ -12,7 +12,7 @@ class Cycle:
 
 async def test_old_cycles_are_collected_once_the_heap_has_grown_and_the_node_is_idle(monkeypatch):
     monkeypatch.setattr(sys, "getallocatedblocks", lambda: block_count)
-    thresholds, block_count, is_busy = gc.get_threshold(), 100, False
+    block_count, is_busy = 100, False
     try:
         collector, cycle = GarbageCollector(lambda: is_busy), Cycle()
         await collector.collect_young_objects()
@@ -28,4 +28,5 @@ async def test_old_cycles_are_collected_once_the_heap_has_grown_and_the_node_is_
         await collector.collect_old_objects()
         assert old() is None
     finally:
-        gc.set_threshold(*thresholds)
+        gc.unfreeze()
+        gc.enable()
