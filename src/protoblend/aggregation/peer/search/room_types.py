@@ -145,7 +145,15 @@ class RoomTypes:
         def classify_range(start: int, stop: int) -> None:
             block = positions[start:stop]
             is_tagged = tagged[block, None] == self._learned_types
-            labels[block] = self._classifier.predict(_read_means(table, sites[block]), is_tagged)
+            means = _read_means(table, sites[block])
+            labels[block] = predictions = self._classifier.predict(means, is_tagged)
+            is_changed = is_tagged.any(axis=1) & (predictions != is_tagged.argmax(axis=1))
+            # A small cohort of a large fleet is not in the sample, and so keeps its tags.
+            if self._presumes_tags and is_changed.any():
+                is_kept = self._classifier.find_extrapolated(
+                    means[is_changed], predictions[is_changed]
+                )
+                labels[block[is_changed][is_kept]] = NO_TYPE
 
         map_ranges(classify_range, len(positions), _BLOCK_SIZE, thread_count)
         return labels

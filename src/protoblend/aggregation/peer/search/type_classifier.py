@@ -30,6 +30,9 @@ _MIN_STANDARD_SCORE = 4.0
 _MAX_RESIDUAL_RATIO = 7.0
 _MAX_LEVERAGE_RATIO = 2.0
 _LEVERAGE_RIDGE_SHARE = 0.1
+# A prediction is an extrapolation if its squared score residual times its leverage exceeds this
+# multiple of a typical sampled site's. See journal/reference-set.md.
+_MAX_EXTRAPOLATION_RATIO = 4.0
 
 
 class TypeClassifier:
@@ -70,7 +73,7 @@ class TypeClassifier:
                 labels = self._choose_types(scores, is_tagged)
         self.held_out_labels = labels
         self._weights = multiply_exactly(features.T, coefficients)
-        self._features, self._ridge = features, ridge
+        self._features, self._ridge, self._inverse = features, ridge, inverse
         self._confirmed_labels = np.where(labels == tags, labels, NO_TYPE)
 
     def predict(self, means: Floats, is_tagged: Flags) -> Integers:
@@ -90,13 +93,26 @@ class TypeClassifier:
         max_residual = _MAX_RESIDUAL_RATIO * (residuals.shape[1] - 1) * self._variance
         gram = multiply_exactly(members, members.T)
         inverse = invert_positive_definite(gram + ridge * np.eye(len(members)))
-        explained = multiply_exactly(features, members.T)
-        explained *= multiply_exactly(features, multiply_exactly(members.T, inverse))
-        leverages = _sum_columns(np.square(features)) + ridge - _sum_columns(explained)
+        projection = multiply_exactly(members.T, inverse)
+        leverages = _compute_leverages(features, members, projection, ridge)
         # The diagonal gives each member's leverage with that member left out.
         max_leverage = _MAX_LEVERAGE_RATIO / compute_lower_median(inverse.diagonal(), default=1.0)
         is_near = _sum_columns(np.square(residuals)) <= max_residual
         return np.asarray(is_near & (leverages <= max_leverage))
+
+    def find_extrapolated(self, means: Floats, labels: Integers) -> Flags:
+        """Mark the `means` whose `labels` are unreliable, because no sampled site is like them."""
+        features, ridge = self._standardize_means(means), self._ridge
+        residuals = multiply_exactly(features, self._weights) - self._type_scores[labels]
+        leverages = _compute_leverages(features, self._features, self._projection, 0.0)
+        typical_leverage = 1 / compute_lower_median(self._inverse.diagonal(), default=1.0) - ridge
+        typical_product = typical_leverage * (residuals.shape[1] - 1) * self._variance
+        products = leverages * _sum_columns(np.square(residuals))
+        return np.asarray(products > _MAX_EXTRAPOLATION_RATIO * typical_product)
+
+    @functools.cached_property
+    def _projection(self) -> Floats:
+        return multiply_exactly(self._features.T, self._inverse)
 
     def _compress_magnitudes(self, means: Floats) -> Floats:
         """Take the 8th root of magnitudes. Like a logarithm, it turns a gain into an offset."""
@@ -121,6 +137,14 @@ class TypeClassifier:
 def _exceeds_chance(is_correct: Flags, majority_count: float) -> bool:
     standard_error = math.sqrt(majority_count * (1 - majority_count / len(is_correct)))
     return bool(is_correct.sum() - majority_count > _MIN_STANDARD_SCORE * standard_error)
+
+
+def _compute_leverages(
+    features: Floats, sample: Floats, projection: Floats, ridge: float
+) -> Floats:
+    """Return `ridge` plus the part of each row's squared norm that `sample` does not explain."""
+    explained = multiply_exactly(features, sample.T) * multiply_exactly(features, projection)
+    return _sum_columns(np.square(features)) + ridge - _sum_columns(explained)
 
 
 def _sum_columns(values: Floats) -> Floats:
