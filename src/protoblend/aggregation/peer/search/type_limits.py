@@ -108,11 +108,12 @@ def limit_classes(
         own_type, max_label, class_count, evidence = types[query], 0, 0, 0
         if own_type == NO_TYPE:
             continue
+        max_key = _find_range_key(selection, query) if estimates_range else NO_PEER_KEY
         for label in range(CLASS_COUNT - 1, 0, -1):
             holder_count = 0
             for rank in range(selection.counts[label, query]):
-                peer_type = peer_types[selection.keys[label, query, rank] & SITE_MASK]
-                holder_count += _is_match(peer_type, own_type)
+                key = selection.keys[label, query, rank]
+                holder_count += key <= max_key and _is_match(peer_types[key & SITE_MASK], own_type)
             if holder_count > 0 or own_addresses[query, label] != 0:
                 max_label, class_count = max(max_label, label), class_count + 1
             evidence += holder_count
@@ -124,3 +125,16 @@ def limit_classes(
             max_label += max_label // class_count - 1
         for label in range(max_label + 1, CLASS_COUNT):
             support[query, label] = selection.counts[label, query] = 0
+
+
+@compile_subroutine
+def _find_range_key(selection: Selection, query: int) -> int:
+    """Return the key at which the first list of an occupied class is full.
+
+    Holders beyond it do not extend the range: a large fleet always has one with a wrong type.
+    """
+    max_key, list_size = NO_PEER_KEY, selection.keys.shape[2]
+    for label in range(1, CLASS_COUNT):
+        if selection.counts[label, query] == list_size:
+            max_key = min(max_key, selection.keys[label, query, list_size - 1])
+    return max_key
