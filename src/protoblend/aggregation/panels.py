@@ -6,6 +6,7 @@ import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import compile_kernel, map_ranges
+from protoblend.aggregation.native.products import LEVEL_OFFSETS
 from protoblend.aggregation.native.simd import (
     LANE_COUNT,
     allocate_aligned,
@@ -16,8 +17,6 @@ from protoblend.aggregation.quantization import PeerRows, Quantizer, Words
 from protoblend.aggregation.sites import ROW_BITS, ROW_COUNT
 from protoblend.protocol.limits import CLASS_COUNT
 
-# XOR with this adds BYTE_OFFSET to each of the four int8 levels in a word.
-_BYTE_SIGN_BITS = 0x80808080
 _MIN_GROUPS_PER_THREAD = 16
 
 
@@ -107,7 +106,7 @@ def _pack_groups(
     panels: Panels, rows: PeerRows, start: int, stop: int, indices: Integers, addresses: Integers
 ) -> None:
     """`indices` and `addresses` are scratch space: each lane's next row in `rows.values`."""
-    sign_bits = _BYTE_SIGN_BITS if panels.quantizer.uses_bytes else 0
+    level_offset = LEVEL_OFFSETS[panels.quantizer.layout]
     base_address, stride = np.int64(rows.values.ctypes.data), rows.values.strides[0]
     for group in range(start, stop):
         sites = panels.group_sites[group]
@@ -130,4 +129,4 @@ def _pack_groups(
                     addresses[lane] += indices[lane] * stride
                     indices[lane] += 1
                     prefetch_row(addresses[lane] + stride, rows.values.shape[1])
-            transpose_words(addresses, sign_bits, panels.values[panel])
+            transpose_words(addresses, level_offset, panels.values[panel])

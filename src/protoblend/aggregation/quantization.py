@@ -5,7 +5,7 @@ keeps every dot product below 2^31, so it is exact in any order of summation.
 """
 
 import math
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,16 +20,33 @@ from protoblend.aggregation.native.jit import (
 from protoblend.aggregation.native.products import (
     BLOCK_PANEL_COUNT,
     BLOCK_ROW_COUNT,
-    BYTE_OFFSET,
-    has_byte_products,
+    BYTE_LAYOUT,
+    INT16_LAYOUT,
+    LEVEL_OFFSETS,
+    MAX_HALF_NORM,
+    MAX_NARROW_LEVEL,
+    NARROW_LAYOUT,
+    get_fastest_layout,
 )
-from protoblend.aggregation.native.simd import LANE_COUNT, allocate_aligned, prefetch_row, view_row
+from protoblend.aggregation.native.simd import (
+    LANE_COUNT,
+    allocate_aligned,
+    fill_lanes,
+    load_lanes,
+    prefetch_row,
+    sum_lanes,
+    view_row,
+)
 from protoblend.aggregation.sites import ROW_BITS, ROW_COUNT
 
 Words = NDArray[np.int32]
+# About 7 bits (see `products`), 8 bits, or all that fit: 12 to 16.
+Precision = Literal["narrow", "coarse", "fine"]
 
 _ROUNDING_OFFSET = 1.5 * 2.0**52
 _MIN_SITES_PER_THREAD = 256
+# `[half, lane]`: 1 if the lane's level is in that half of its word.
+_HALF_LANES = (np.arange(LANE_COUNT) >> 1 & 1 == np.arange(2)[:, None]).astype(np.float64)
 
 
 class SiteRows(NamedTuple):
@@ -53,10 +70,11 @@ class Quantizer(NamedTuple):
     centers: Floats
     # `[dimension]`: multiplies each centred row.
     feature_weights: Floats
-    # The level of a row's largest magnitude.
+    # The level of a row's largest magnitude, unless its norm is the limit.
     max_level: int
-    # Only the layout, which does not change any product: int8 instead of int16.
-    uses_bytes: bool
+    # For narrow levels, the largest norm of each half before rounding. Otherwise it is 0.
+    max_half_norm: float
+    layout: int
     word_count: int
 
 
@@ -83,7 +101,7 @@ class Queries(NamedTuple):
     row_counts: Integers
     # `[class, row, word]`
     values: Words
-    # `[class, row]`: the query that the row belongs to, and what cancels BYTE_OFFSET.
+    # `[class, row]`: the query that the row belongs to, and what cancels the level offset.
     members: Integers
     biases: Words
     # `[class, row]`
@@ -93,13 +111,26 @@ class Queries(NamedTuple):
     products: Words
 
 
-def create_quantizer(centers: Floats, feature_weights: Floats, is_coarse: bool) -> Quantizer:
-    """Return a quantizer with 8 bits if `is_coarse`, else with all that fit (12 to 16)."""
-    dimension = centers.shape[1]
-    max_level = min(127 if is_coarse else 32767, math.isqrt((2**31 - 1) // dimension))
-    uses_bytes = is_coarse and has_byte_products()
-    word_count = -(-dimension // (4 if uses_bytes else 2))
-    return Quantizer(centers, feature_weights, max_level, uses_bytes, word_count)
+def create_quantizer(centers: Floats, feature_weights: Floats, precision: Precision) -> Quantizer:
+    dimension, layout = centers.shape[1], get_fastest_layout()
+    max_level = {"narrow": MAX_NARROW_LEVEL, "coarse": 127, "fine": 32767}[precision]
+    max_level = min(max_level, math.isqrt((2**31 - 1) // dimension))
+    if precision == "fine" or (precision == "coarse" and layout != BYTE_LAYOUT):
+        layout = INT16_LAYOUT
+    # Rounding moves each level by at most 1/2.
+    max_half_norm = (
+        MAX_HALF_NORM - math.sqrt(dimension // 2 + 1) / 2 if precision == "narrow" else 0.0
+    )
+    word_count = -(-dimension // (2 if layout == INT16_LAYOUT else 4))
+    return Quantizer(centers, feature_weights, max_level, max_half_norm, layout, word_count)
+
+
+def _allocate_centered_row(quantizer: Quantizer) -> Floats:
+    """Return scratch space for one row, padded with zeros to whole vectors."""
+    size = -(-len(quantizer.feature_weights) // LANE_COUNT) * LANE_COUNT
+    row = allocate_aligned((size,), np.float64)
+    row.fill(0.0)
+    return row
 
 
 def allocate_queries(query_count: int, quantizer: Quantizer) -> Queries:
@@ -113,7 +144,7 @@ def allocate_queries(query_count: int, quantizer: Quantizer) -> Queries:
         biases=np.empty(shape, np.int32),
         scales=np.empty(shape),
         squared_norms=np.empty(shape),
-        centered_row=allocate_aligned(quantizer.feature_weights.shape, np.float64),
+        centered_row=_allocate_centered_row(quantizer),
         products=allocate_aligned((BLOCK_ROW_COUNT, BLOCK_PANEL_COUNT * LANE_COUNT), np.int32),
     )
 
@@ -153,7 +184,7 @@ def quantize_peers(rows: SiteRows, quantizer: Quantizer, thread_count: int = 1) 
     peers = PeerRows(quantizer, rows.weights, rows.masks, starts, values, scales, squared_norms)
 
     def quantize_range(start: int, stop: int) -> None:
-        centered = allocate_aligned(quantizer.feature_weights.shape, np.float64)
+        centered = _allocate_centered_row(quantizer)
         _quantize_peers(rows.addresses, start, stop, centered, peers)
 
     range_size = max(-(-len(rows.masks) // thread_count), _MIN_SITES_PER_THREAD)
@@ -187,26 +218,49 @@ def _quantize_row(
     for index in range(len(center)):
         centered[index] = (prototype[index] - center[index]) * quantizer.feature_weights[index]
         max_bits = max(max_bits, get_magnitude_bits(centered[index]))
-    scale = np.int64(max_bits).view(np.float64) / quantizer.max_level
-    inverse_scale = 1.0 / scale if scale > 0 else 0.0
+    scale: float = np.int64(max_bits).view(np.float64) / quantizer.max_level
+    if quantizer.max_half_norm > 0:
+        scale = max(scale, _measure_larger_half(centered) / quantizer.max_half_norm)
+    factor, values = 1.0 / scale if scale > 0 else 0.0, centered[: len(center)]
     words[-1] = 0
-    if quantizer.uses_bytes:
-        level_sum, squared_norm = _round_levels(centered, inverse_scale, words.view(np.int8))
-    else:
-        level_sum, squared_norm = _round_levels(centered, inverse_scale, words.view(np.int16))
-    bias = -BYTE_OFFSET * level_sum if quantizer.uses_bytes else 0
-    return scale, scale * scale * squared_norm, bias
+    if quantizer.layout == INT16_LAYOUT:
+        return scale, scale * scale * _round_levels(values, factor, words.view(np.int16)), 0
+    squared_norm = _round_levels(values, factor, words.view(np.int8))
+    return scale, scale * scale * squared_norm, _compute_bias(words, quantizer.layout)
 
 
 @compile_inline
-def _round_levels(values: Floats, factor: float, levels: NDArray[np.integer]) -> tuple[int, int]:
-    """Write the rounded multiples of `values` to `levels`. Return their sum and squared norm."""
-    # Both sums fit in 32 bits, which doubles the lanes of a vector.
-    level_sum = squared_norm = np.int32(0)
+def _measure_larger_half(centered: Floats) -> float:
+    squares = fill_lanes(0.0)
+    for index in range(0, len(centered), LANE_COUNT):
+        values = load_lanes(centered, index)
+        squares = squares + values * values
+    lower = sum_lanes(squares * load_lanes(_HALF_LANES, 0))
+    return math.sqrt(max(lower, sum_lanes(squares * load_lanes(_HALF_LANES, LANE_COUNT))))
+
+
+@compile_inline
+def _round_levels(values: Floats, factor: float, levels: NDArray[np.integer]) -> int:
+    """Write the rounded multiples of `values` to `levels`. Return their squared norm."""
+    # The sum fits in 32 bits, which doubles the lanes of a vector.
+    squared_norm = np.int32(0)
     for index in range(len(values)):
         # The sum is rounded to an integer, ties to even, which its low bits then hold.
         level = np.int32(np.float64(values[index] * factor + _ROUNDING_OFFSET).view(np.int64))
         levels[index] = level
-        level_sum = np.int32(level_sum + level)
         squared_norm = np.int32(squared_norm + level * level)
-    return int(level_sum), int(squared_norm)
+    return int(squared_norm)
+
+
+@compile_inline
+def _compute_bias(words: Words, layout: int) -> int:
+    """Return the initial sum that cancels a panel's offset in its product with int8 `words`."""
+    lower = upper = np.int32(0)
+    for index in range(len(words)):
+        word = words[index]
+        lower = np.int32(lower + np.int8(word) + np.int8(word >> 8))
+        upper = np.int32(upper + np.int8(word >> 16) + np.int8(word >> 24))
+    offset = -LEVEL_OFFSETS[layout]
+    if layout == NARROW_LAYOUT:
+        return offset * int(lower) & 0xFFFF | offset * int(upper) << 16
+    return offset * int(lower + upper)

@@ -100,7 +100,7 @@ class FedApaSpace:
         self.temperature = parameters.temperature
         self.means = ClassMeans(table, FedProtoParameters(), thread_count)
         centers = np.zeros((CLASS_COUNT, table.dimension))
-        quantizer = create_quantizer(centers, np.ones(table.dimension), is_coarse=False)
+        quantizer = create_quantizer(centers, np.ones(table.dimension), "fine")
         rows = SiteRows(table.addresses, invert_shared_counts(table), table.class_masks)
         peer_rows = quantize_peers(rows, quantizer, thread_count)
         self.panels = build_panels(peer_rows, np.flatnonzero(rows.masks), thread_count)
@@ -191,7 +191,7 @@ def _blend_softmax(
             _list_holders(panels, addresses, label, first_panel, len(block), work)
             for first_row in range(0, row_count, BLOCK_ROW_COUNT):
                 rows, biases = queries.values[label, first_row:], queries.biases[label, first_row:]
-                multiply_block(rows, biases, block, queries.products, False)
+                multiply_block(rows, biases, block, queries.products, panels.quantizer.layout)
                 _add_block(queries, label, first_row, temperature, work)
             if work.explained_distances.shape[1]:
                 for column in range(_BLOCK_SIZE):

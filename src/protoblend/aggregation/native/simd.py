@@ -21,7 +21,7 @@ from protoblend.aggregation.native.jit import compile_subroutine, define_intrins
 LANE_COUNT = 16
 _CACHE_LINE_SIZE_BYTES = 64
 
-INT16, INT32, INT64 = ir.IntType(16), ir.IntType(32), ir.IntType(64)
+INT8, INT16, INT32, INT64 = map(ir.IntType, (8, 16, 32, 64))
 FLOAT32 = ir.FloatType()
 _LANES_IR = ir.VectorType(ir.DoubleType(), LANE_COUNT)
 
@@ -214,8 +214,8 @@ def multiply_rows(typing_context: Any, first: Any, second: Any) -> Any:
 
 
 @define_intrinsic
-def transpose_words(typing_context: Any, addresses: Any, xor_mask: Any, output: Any) -> Any:
-    """Set `output[word, lane]` to that int32 word of the row at `addresses[lane]`, XOR a mask."""
+def transpose_words(typing_context: Any, addresses: Any, addend: Any, output: Any) -> Any:
+    """Set `output[word, lane]` from the row at `addresses[lane]`, plus `addend` in each byte."""
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         address_data = emit_data_pointer(context, builder, addresses, arguments[0])
@@ -227,7 +227,7 @@ def transpose_words(typing_context: Any, addresses: Any, xor_mask: Any, output: 
         ]
         target = context.make_array(output)(context, builder, arguments[2])
         word_count, start = cgutils.unpack_tuple(builder, target.shape)[0], INT64(0)
-        masks = emit_broadcast(builder, builder.trunc(arguments[1], INT32), LANE_COUNT)
+        addends = emit_broadcast(builder, builder.trunc(arguments[1], INT8), 4 * LANE_COUNT)
         for width in 4, 1:
             stop, vector_type = builder.and_(word_count, INT64(-width)), ir.VectorType(INT32, width)
             with cgutils.for_range_slice(builder, start, stop, INT64(width)) as (word, _):
@@ -236,8 +236,9 @@ def transpose_words(typing_context: Any, addresses: Any, xor_mask: Any, output: 
                 for offset in range(width):
                     lanes = emit_shuffle(builder, block, [*range(offset, block.type.count, width)])
                     index = builder.mul(builder.add(word, INT64(offset)), INT64(LANE_COUNT))
-                    pointer = emit_element_pointer(builder, target.data, index, lanes.type)
-                    builder.store(builder.xor(lanes, masks), pointer, align=4)
+                    pointer = emit_element_pointer(builder, target.data, index, addends.type)
+                    lanes = builder.add(builder.bitcast(lanes, addends.type), addends)
+                    builder.store(lanes, pointer, align=4)
             start = stop
 
     return types.void(addresses, types.int64, output), generate

@@ -174,7 +174,7 @@ def _add_class(
         groups = panels.groups[first_panel:]
         for first_row in range(0, row_count, BLOCK_ROW_COUNT):
             rows, biases = queries.values[label, first_row:], queries.biases[label, first_row:]
-            multiply_block(rows, biases, block, queries.products, panels.quantizer.uses_bytes)
+            multiply_block(rows, biases, block, queries.products, panels.quantizer.layout)
             for offset in range(len(block)):
                 panel_index, group = (first_panel + offset) * LANE_COUNT, groups[offset]
                 scales = load_lanes(panels.scales, panel_index)

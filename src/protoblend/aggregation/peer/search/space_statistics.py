@@ -18,6 +18,7 @@ from protoblend.aggregation.peer.search.distances import (
 from protoblend.aggregation.peer.search.signatures import Signatures
 from protoblend.aggregation.quantization import (
     PeerRows,
+    Precision,
     Quantizer,
     SiteRows,
     create_quantizer,
@@ -32,6 +33,8 @@ _MIN_COARSE_PEER_COUNT = 512
 # class is below this share of the site's bandwidth. See journal/exact-arithmetic.md.
 _MAX_COARSE_ERROR = 0.01
 _COARSE_SITE_SHARE = 0.95
+# In order of speed. The first needs algorithm version 3.
+_COARSE_PRECISIONS: tuple[Precision, ...] = ("narrow", "coarse")
 # The peers that one thread packs at a time, if the space's panels are not kept.
 _BLOCK_SIZE = 2048
 
@@ -56,9 +59,9 @@ def estimate_space_statistics(
     feature_weights, ranks = _compare_sample(signatures, sample, centers, parameters)
     sample = sample[np.argsort(ranks)]
 
-    def build_statistics(is_coarse: bool) -> tuple[SpaceStatistics, bool]:
+    def build_statistics(precision: Precision) -> tuple[SpaceStatistics, bool]:
         """Return the statistics, and whether its levels resolve the sample's distances."""
-        quantizer = create_quantizer(centers, feature_weights, is_coarse)
+        quantizer = create_quantizer(centers, feature_weights, precision)
         peer_rows = quantize_peers(signatures.rows, quantizer, thread_count)
         panels, bandwidths = _scan_peers(
             signatures, sample, peer_rows, parameters, keeps_panels, thread_count
@@ -74,11 +77,12 @@ def estimate_space_statistics(
         return statistics, bool(resolved_count >= _COARSE_SITE_SHARE * len(sample))
 
     if len(signatures.peers) >= _MIN_COARSE_PEER_COUNT:
-        statistics, is_resolved = build_statistics(is_coarse=True)
-        if is_resolved:
-            return statistics
-        del statistics
-    return build_statistics(is_coarse=False)[0]
+        for precision in _COARSE_PRECISIONS[signatures.algorithm_version < 3 :]:
+            statistics, is_resolved = build_statistics(precision)
+            if is_resolved:
+                return statistics
+            del statistics
+    return build_statistics("fine")[0]
 
 
 def compute_bandwidths(keys: Integers) -> Floats:
@@ -143,7 +147,7 @@ def _compare_sample(
     signatures: Signatures, sample: Integers, centers: Floats, parameters: rule.PeerParameters
 ) -> tuple[Floats, Integers]:
     """Return the feature weights and the sites' ranks, from the distances within `sample`."""
-    quantizer = create_quantizer(centers, np.ones(signatures.dimension), False)
+    quantizer = create_quantizer(centers, np.ones(signatures.dimension), "fine")
     keys = _compare_pairs(signatures, sample, quantizer, parameters)
     ranks = np.full(len(keys), -1)
     _rank_sites(keys, np.full(len(keys), NO_PEER_KEY), ranks)
