@@ -10,6 +10,7 @@ import pytest
 from protoblend import AsyncSiteClient, AuthenticationError, Site, create_encoder, create_upload
 from protoblend.admin.client.api import AdminClient
 from protoblend.protocol.messages import OWNERS_HEADER
+from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION
 from tests.support.cluster import wait_until
 
 
@@ -66,6 +67,8 @@ async def test_unlabelled_mean_is_sent_only_to_rounds_that_accept_it(admin, crea
         receipt = await client.send_upload(upload)
         await admin.close_round()
         assert await admin.get_uploads(receipt.round, ["unlabelled"]) == {"unlabelled": expected}
+    await admin.update_settings(algorithm_version=NEWEST_ALGORITHM_VERSION)
+    await admin.close_round()
 
 
 async def test_upload_follows_an_early_close(admin, create_client, attempts):

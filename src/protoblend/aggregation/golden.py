@@ -20,7 +20,7 @@ from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, cre
 GOLDEN_DIGESTS = {
     1: "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2",
     2: "f77b45d35d2b643758a424a781c0d1e75d8563f7a379ad9a4841331934866e15",
-    3: "a54d415bf3bde1e40370bbf235de211e6666c0e5463eb873ebb570e7ea3f1e7e",
+    3: "dd16d9a5e3513cec2bc29660dfe553d6b6eb31a1ce6a47a2342eb86620e55bee",
 }
 _COHORT_COUNT = 5
 

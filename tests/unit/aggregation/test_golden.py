@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from protoblend.aggregation import golden, sites, verify_golden_digest
-from protoblend.aggregation.peer import cold_start, rule, space
+from protoblend.aggregation.peer import cold_start, rule
 from protoblend.aggregation.peer.cold_start import list_required_tags
 from protoblend.aggregation.peer.search import cells, room_types, space_statistics, type_classifier
 from protoblend.protocol.rounds import RoundRecord
@@ -50,7 +50,7 @@ def test_digest_depends_on_parameter(monkeypatch, name):
         (cells, "_LISTS_PER_REMOTE_SITE", 1),
         (cells, "_ITERATION_COUNT", 1),
         (cells, "_OUTLIER_RATIO", 3.0),
-        (space, "invert_counts", lambda counts: 1 / np.maximum(counts, 1)),
+        (sites, "invert_counts", lambda counts: 1 / np.maximum(counts, 1)),
         (golden, "RoundRecord", lambda excluded_sites, **fields: RoundRecord(**fields)),
     ],
     ids=lambda value: value if isinstance(value, str) else "",

@@ -58,8 +58,10 @@ class PeerBlender:
         if self._space.cells:
             tile_size *= _CELL_TILE_FACTOR
         elif len(sort_keys) > tile_size:
-            keys = self._space.sample_search.find_nearest(self._rows, self._thread_count)
-            sort_keys = np.where(self._cells == _TAGS_ONLY_CELL, self._cells, keys & SITE_MASK)
+            keys = self._space.find_nearest_samples(
+                self._rows, self._reference_indices, self._thread_count
+            )
+            sort_keys = np.where(self._cells == _TAGS_ONLY_CELL, self._cells, keys)
         sites = np.argsort(sort_keys, kind="stable")
         groups = np.split(sites, np.flatnonzero(np.diff(self._cells[sites])) + 1)
         return [tile for group in groups for tile in split_evenly(group, tile_size)]

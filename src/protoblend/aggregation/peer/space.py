@@ -14,12 +14,14 @@ from protoblend.aggregation.peer.blending.targets import HOLDER_DTYPE
 from protoblend.aggregation.peer.blending.tiles import Fleet
 from protoblend.aggregation.peer.cold_start import TagBlender
 from protoblend.aggregation.peer.search.cells import Cells, CentroidSearch
+from protoblend.aggregation.peer.search.distances import SITE_MASK
 from protoblend.aggregation.peer.search.room_types import RoomTypes
 from protoblend.aggregation.peer.search.signatures import Signatures
 from protoblend.aggregation.peer.search.space_statistics import (
     SpaceStatistics,
     estimate_space_statistics,
 )
+from protoblend.aggregation.quantization import SiteRows
 from protoblend.aggregation.sites import BATCH_SIZE, SiteTable, invert_counts, invert_shared_counts
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -53,14 +55,23 @@ class PeerSpace:
         if uses_cells:
             relative_noise = noise / self.typical_noise
             self.cells = Cells(signatures, statistics, relative_noise, parameters, thread_count)
-        # Sites that are nearest to the same sampled site have peers in common.
         sample = signatures.rows.select_sites(statistics.sample)
-        self.sample_search = CentroidSearch(signatures, sample, statistics, parameters, 1)
+        self._sample_search = CentroidSearch(signatures, sample, statistics, parameters, 1)
         self.room_types = get_room_types()
 
     @functools.cached_property
     def holder_counts(self) -> list[int]:
         return [len(self._table.list_holders(label)) for label in range(CLASS_COUNT)]
+
+    def find_nearest_samples(
+        self, queries: SiteRows, reference_indices: Integers, thread_count: int
+    ) -> Integers:
+        """Return each site's nearest sampled site. Sites with the same one have peers in common."""
+        positions = np.append(self._statistics.nearest_samples, -1)[reference_indices]
+        others = np.flatnonzero(positions < 0)
+        keys = self._sample_search.find_nearest(queries.select_sites(others), thread_count)
+        positions[others] = keys & SITE_MASK
+        return positions
 
     def pack_candidates(self, cell: int) -> Panels:
         """Return the peers with which the sites of `cell` are compared."""

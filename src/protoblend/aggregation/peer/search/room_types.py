@@ -14,9 +14,10 @@ import numpy as np
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import compile_kernel, map_ranges
 from protoblend.aggregation.native.simd import view_row
+from protoblend.aggregation.peer.search.tag_vote import MIN_MISFIT, TagVote, select_voters
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE, Flags, TypeClassifier
 from protoblend.aggregation.peer.search.type_names import SpellingIndex
-from protoblend.aggregation.sites import Recipients, SiteTable, sample_irregularly
+from protoblend.aggregation.sites import Recipients, SiteTable, sample_irregularly, split_evenly
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
 
 # A type with fewer labelled sites cannot serve a site.
@@ -28,6 +29,8 @@ _MIN_TYPE_SIZE = 6
 _MIN_REFUTING_SAMPLE_SIZE = 100
 # Only the most labelled types are recognized in other spellings.
 _SPELLED_TYPE_COUNT = 256
+# The vote is used only if it upholds at most this share of deliberately wrong tags.
+_MAX_UPHELD_SHARE = 0.06
 _BLOCK_SIZE = 1024
 
 
@@ -73,10 +76,16 @@ class RoomTypes:
             is_refuted = len(sample) >= _MIN_REFUTING_SAMPLE_SIZE
         # Whether they confirm them, or are too few to refute them.
         self.is_trusted = self.is_verified or (self._presumes_tags and not is_refuted)
+        self._vote: TagVote | None = None
         if self.is_verified:
-            labels = self._classify_sites(table, sites, tagged, thread_count)
+            labels, misfits = self._classify_sites(table, sites, tagged, thread_count)
             held_out_labels = self._classifier.held_out_labels
             labels[sample] = np.where(labels[sample] == NO_TYPE, NO_TYPE, held_out_labels)
+            if self._presumes_tags and np.count_nonzero(is_eligible) > _SAMPLE_SIZE:
+                self._vote = self._create_vote(table, sample, tagged, misfits * is_eligible)
+            labels[
+                self._list_confirmed(Recipients(table, sites), sites, tagged, labels, misfits)
+            ] = NO_TYPE
             self.indices = self._choose_types(table, sites, tagged, labels)
 
     def infer_types(self, recipients: Recipients, thread_count: int) -> SiteTypes:
@@ -84,7 +93,8 @@ class RoomTypes:
         types, others = self.indices[reference_indices], np.flatnonzero(reference_indices < 0)
         types[others] = tagged = self._read_tags(table, others)
         if self.is_verified and len(others):
-            labels = self._classify_sites(table, others, tagged, thread_count)
+            labels, misfits = self._classify_sites(table, others, tagged, thread_count)
+            labels[self._list_confirmed(recipients, others, tagged, labels, misfits)] = NO_TYPE
             types[others] = self._choose_types(table, others, tagged, labels)
         cohorts = zip(types.tolist(), (tags.get(HARDWARE_TAG) for tags in table.tags), strict=True)
         has_cohort = np.fromiter((cohort in self._cohorts for cohort in cohorts), np.bool_)
@@ -133,30 +143,57 @@ class RoomTypes:
 
     def _classify_sites(
         self, table: SiteTable, sites: Integers, tagged: Integers, thread_count: int
-    ) -> Integers:
-        """Return an index into `_learned_types` for each of `sites`, or NO_TYPE.
+    ) -> tuple[Integers, Floats]:
+        """Return for each of `sites` an index into `_learned_types` or NO_TYPE, and its misfit.
 
         A type that is too rare to be learned keeps its sites if it has peers.
         """
         labels, has_mean = np.full(len(sites), NO_TYPE), table.mean_addresses[sites] != 0
         is_rare = (tagged != NO_TYPE) & ~np.isin(tagged, self._learned_types)
         positions = np.flatnonzero(has_mean & ~(is_rare & self._has_peers[tagged]))
+        misfits = np.zeros(len(sites))
 
         def classify_range(start: int, stop: int) -> None:
             block = positions[start:stop]
             is_tagged = tagged[block, None] == self._learned_types
             means = _read_means(table, sites[block])
-            labels[block] = predictions = self._classifier.predict(means, is_tagged)
-            is_changed = is_tagged.any(axis=1) & (predictions != is_tagged.argmax(axis=1))
-            # A small cohort of a large fleet is not in the sample, and so keeps its tags.
-            if self._presumes_tags and is_changed.any():
-                is_kept = self._classifier.find_extrapolated(
-                    means[is_changed], predictions[is_changed]
-                )
-                labels[block[is_changed][is_kept]] = NO_TYPE
+            labels[block], misfits[block] = self._classifier.predict(means, is_tagged)
 
         map_ranges(classify_range, len(positions), _BLOCK_SIZE, thread_count)
-        return labels
+        return labels, misfits
+
+    def _create_vote(
+        self, table: SiteTable, sample: Integers, tagged: Integers, misfits: Floats
+    ) -> TagVote | None:
+        """Return None if near sites differ in type so often that a vote would uphold wrong tags."""
+        voters = select_voters(misfits, sample)
+        features = self._classifier.standardize_means(_read_means(table, voters))
+        vote = TagVote(voters, features, tagged[voters])
+        wrong_types = self._learned_types[self._classifier.held_out_labels - 1]
+        is_upheld = vote.confirm_tags(sample, features[voters.searchsorted(sample)], wrong_types)
+        return vote if is_upheld.sum() <= _MAX_UPHELD_SHARE * len(sample) else None
+
+    def _list_confirmed(
+        self,
+        recipients: Recipients,
+        sites: Integers,
+        tagged: Integers,
+        labels: Integers,
+        misfits: Floats,
+    ) -> Integers:
+        """Return the positions of `sites` whose tags the vote upholds against their `labels`."""
+        is_disputed = (misfits > MIN_MISFIT) & (labels != NO_TYPE) & (tagged != NO_TYPE)
+        positions = np.flatnonzero(is_disputed & (self._learned_types[labels] != tagged))
+        if self._vote is None or not len(positions):
+            return positions[:0]
+        confirmed = []
+        for block in split_evenly(positions, _BLOCK_SIZE):
+            features = self._classifier.standardize_means(
+                _read_means(recipients.table, sites[block])
+            )
+            indices = recipients.reference_indices[sites[block]]
+            confirmed.append(block[self._vote.confirm_tags(indices, features, tagged[block])])
+        return np.concatenate(confirmed)
 
     def _choose_types(
         self, table: SiteTable, sites: Integers, tagged: Integers, labels: Integers

@@ -1,5 +1,6 @@
 """Statistics of a whole space, estimated from a sample of its sites before any blend."""
 
+import functools
 from typing import NamedTuple
 
 import numpy as np
@@ -45,6 +46,8 @@ class SpaceStatistics(NamedTuple):
     peer_rows: PeerRows
     # Every peer's rows, if they were requested.
     panels: Panels | None
+    # `[site]`, with `panels`: the position in `sample` of the nearest sampled site, or -1.
+    nearest_samples: Integers
     fleet_scale: float
     # The median distance between sampled sites.
     typical_distance: float
@@ -63,7 +66,7 @@ def estimate_space_statistics(
         """Return the statistics, and whether its levels resolve the sample's distances."""
         quantizer = create_quantizer(centers, feature_weights, precision)
         peer_rows = quantize_peers(signatures.rows, quantizer, thread_count)
-        panels, bandwidths = _scan_peers(
+        panels, nearest_samples, bandwidths = _scan_peers(
             signatures, sample, peer_rows, parameters, keeps_panels, thread_count
         )
         pair_keys = _compare_pairs(signatures, sample, quantizer, parameters)
@@ -73,7 +76,9 @@ def estimate_space_statistics(
         # Rounding to a step of `scale` has variance scale^2 / 12 in each coordinate.
         errors = np.square(peer_rows.scales[sample].max(axis=1)) * (signatures.dimension / 12)
         resolved_count = np.count_nonzero(errors <= _MAX_COARSE_ERROR * bandwidths)
-        statistics = SpaceStatistics(sample, peer_rows, panels, fleet_scale, typical_distance)
+        statistics = SpaceStatistics(
+            sample, peer_rows, panels, nearest_samples, fleet_scale, typical_distance
+        )
         return statistics, bool(resolved_count >= _COARSE_SITE_SHARE * len(sample))
 
     if len(signatures.peers) >= _MIN_COARSE_PEER_COUNT:
@@ -106,31 +111,28 @@ def _scan_peers(
     parameters: rule.PeerParameters,
     keeps_panels: bool,
     thread_count: int,
-) -> tuple[Panels | None, Floats]:
-    """Return the panels if `keeps_panels`, and the bandwidths of `sample`."""
-    peers = signatures.peers
+) -> tuple[Panels | None, Integers, Floats]:
+    """Return the panels if `keeps_panels`, the nearest samples, and the bandwidths of `sample`."""
+    peers, nearest_samples = signatures.peers, np.full(len(peer_rows.masks), -1)
 
-    def find_nearest(panels: Panels, sites: Integers) -> Integers:
-        queries = signatures.select_queries(sites)
-        return _select_nearest(compute_keys(panels, queries, sites, parameters))
+    def compare_sample(panels: Panels, start: int, stop: int) -> Integers:
+        sites = sample[start:stop]
+        return compute_keys(panels, signatures.select_queries(sites), sites, parameters)
 
-    if keeps_panels:
-        panels = build_panels(peer_rows, peers, thread_count)
-        parts = map_ranges(
-            lambda start, stop: find_nearest(panels, sample[start:stop]),
-            len(sample),
-            -(-len(sample) // thread_count),
-            thread_count,
-        )
-        keys = np.concatenate(parts) if parts else np.empty((0, 0), np.int64)
-        return panels, compute_bandwidths(keys)
-    parts = map_ranges(
-        lambda start, stop: find_nearest(build_panels(peer_rows, peers[start:stop]), sample),
-        len(peers),
-        _BLOCK_SIZE,
-        thread_count,
-    )
-    return None, compute_bandwidths(np.concatenate(parts, axis=1))
+    def scan_block(start: int, stop: int) -> Integers:
+        panels = build_panels(peer_rows, peers[start:stop])
+        return _select_nearest(compare_sample(panels, 0, len(sample)))
+
+    if not keeps_panels:
+        parts = map_ranges(scan_block, len(peers), _BLOCK_SIZE, thread_count)
+        return None, nearest_samples, compute_bandwidths(np.concatenate(parts, axis=1))
+    panels = build_panels(peer_rows, peers, thread_count)
+    if not len(sample):
+        return panels, nearest_samples, np.empty(0)
+    compare, range_size = functools.partial(compare_sample, panels), -(-len(sample) // thread_count)
+    keys = np.concatenate(map_ranges(compare, len(sample), range_size, thread_count))
+    nearest_samples[panels.group_sites.ravel()[: len(peers)]] = keys.argmin(axis=0)[: len(peers)]
+    return panels, nearest_samples, compute_bandwidths(keys)
 
 
 def _compare_pairs(

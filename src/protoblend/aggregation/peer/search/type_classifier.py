@@ -30,9 +30,6 @@ _MIN_STANDARD_SCORE = 4.0
 _MAX_RESIDUAL_RATIO = 7.0
 _MAX_LEVERAGE_RATIO = 2.0
 _LEVERAGE_RIDGE_SHARE = 0.1
-# A prediction is an extrapolation if its squared score residual times its leverage exceeds this
-# multiple of a typical sampled site's. See journal/reference-set.md.
-_MAX_EXTRAPOLATION_RATIO = 4.0
 
 
 class TypeClassifier:
@@ -50,7 +47,7 @@ class TypeClassifier:
         self._center = compute_lower_median(values, default=0.0)
         deviations = compute_lower_median(np.abs(values - self._center), default=0.0)
         self._deviations = np.where(deviations > 0, deviations, np.inf)
-        features = self._standardize_means(means)
+        features = self.standardize_means(means)
         gram = multiply_exactly(features, features.T)
         variance = math.fsum(gram.diagonal()) / features.size
         ridge = variance * (_RIDGE_PER_SITE * site_count + _RIDGE_PER_FEATURE * dimension)
@@ -73,52 +70,45 @@ class TypeClassifier:
                 labels = self._choose_types(scores, is_tagged)
         self.held_out_labels = labels
         self._weights = multiply_exactly(features.T, coefficients)
-        self._features, self._ridge, self._inverse = features, ridge, inverse
+        self._features, self._ridge = features, ridge
         self._confirmed_labels = np.where(labels == tags, labels, NO_TYPE)
 
-    def predict(self, means: Floats, is_tagged: Flags) -> Integers:
-        """Return each site's type, or -1 if its mean is unlike those of the sample."""
-        features = self._standardize_means(means)
-        labels = self._choose_types(multiply_exactly(features, self._weights), is_tagged)
+    def predict(self, means: Floats, is_tagged: Flags) -> tuple[Integers, Floats]:
+        """Return each site's type, or -1 if its mean is unlike those of the sample, and its misfit.
+
+        That is the squared distance of its scores from the nearest type's, over the sample's mean.
+        """
+        features = self.standardize_means(means)
+        scores = multiply_exactly(features, self._weights)
         clipped_counts = np.count_nonzero(np.abs(features[:, :-1]) == _MAX_DEVIATION, axis=1)
-        return np.where(2 * clipped_counts > means.shape[1], NO_TYPE, labels)
+        labels = self._choose_types(scores, is_tagged)
+        labels[2 * clipped_counts > means.shape[1]] = NO_TYPE
+        squares = self._compute_costs(scores, np.zeros_like(is_tagged)).min(axis=1)
+        return labels, squares / max((scores.shape[1] - 1) * self._variance, 1e-30)
 
     def find_typical(self, means: Floats, label: int) -> Flags:
         """Mark the `means` that resemble the sites of type `label` as those resemble each other."""
         members = self._features[self._confirmed_labels == label]
         if not len(members):
             return np.zeros(len(means), np.bool_)
-        features, ridge = self._standardize_means(means), _LEVERAGE_RIDGE_SHARE * self._ridge
+        features, ridge = self.standardize_means(means), _LEVERAGE_RIDGE_SHARE * self._ridge
         residuals = multiply_exactly(features, self._weights) - self._type_scores[label]
         max_residual = _MAX_RESIDUAL_RATIO * (residuals.shape[1] - 1) * self._variance
         gram = multiply_exactly(members, members.T)
         inverse = invert_positive_definite(gram + ridge * np.eye(len(members)))
-        projection = multiply_exactly(members.T, inverse)
-        leverages = _compute_leverages(features, members, projection, ridge)
+        explained = multiply_exactly(features, members.T)
+        explained *= multiply_exactly(features, multiply_exactly(members.T, inverse))
+        leverages = sum_columns(np.square(features)) + ridge - sum_columns(explained)
         # The diagonal gives each member's leverage with that member left out.
         max_leverage = _MAX_LEVERAGE_RATIO / compute_lower_median(inverse.diagonal(), default=1.0)
-        is_near = _sum_columns(np.square(residuals)) <= max_residual
+        is_near = sum_columns(np.square(residuals)) <= max_residual
         return np.asarray(is_near & (leverages <= max_leverage))
-
-    def find_extrapolated(self, means: Floats, labels: Integers) -> Flags:
-        """Mark the `means` whose `labels` are unreliable, because no sampled site is like them."""
-        features, ridge = self._standardize_means(means), self._ridge
-        residuals = multiply_exactly(features, self._weights) - self._type_scores[labels]
-        leverages = _compute_leverages(features, self._features, self._projection, 0.0)
-        typical_leverage = 1 / compute_lower_median(self._inverse.diagonal(), default=1.0) - ridge
-        typical_product = typical_leverage * (residuals.shape[1] - 1) * self._variance
-        products = leverages * _sum_columns(np.square(residuals))
-        return np.asarray(products > _MAX_EXTRAPOLATION_RATIO * typical_product)
-
-    @functools.cached_property
-    def _projection(self) -> Floats:
-        return multiply_exactly(self._features.T, self._inverse)
 
     def _compress_magnitudes(self, means: Floats) -> Floats:
         """Take the 8th root of magnitudes. Like a logarithm, it turns a gain into an offset."""
         return np.where(self._is_magnitude, np.sqrt(np.sqrt(np.sqrt(np.abs(means)))), means)
 
-    def _standardize_means(self, means: Floats) -> Floats:
+    def standardize_means(self, means: Floats) -> Floats:
         """The last column is constant, so it is both the intercept and the largest magnitude."""
         features = np.full((len(means), means.shape[1] + 1), _MAX_DEVIATION)
         deviations = (self._compress_magnitudes(means) - self._center) / self._deviations
@@ -127,11 +117,14 @@ class TypeClassifier:
 
     def _choose_types(self, scores: Floats, is_tagged: Flags) -> Integers:
         """Return the most probable types, if scores are normal around those of their type."""
-        costs = -2 * self._variance * _TAG_LOG_ODDS * is_tagged
+        labels: Integers = self._compute_costs(scores, is_tagged).argmin(axis=1)
+        return labels
+
+    def _compute_costs(self, scores: Floats, is_tagged: Flags) -> Floats:
+        costs: Floats = -2 * self._variance * _TAG_LOG_ODDS * is_tagged
         for column, type_scores in zip(scores.T, self._type_scores.T, strict=True):
             costs += np.square(column[:, None] - type_scores)
-        labels: Integers = costs.argmin(axis=1)
-        return labels
+        return costs
 
 
 def _exceeds_chance(is_correct: Flags, majority_count: float) -> bool:
@@ -139,15 +132,7 @@ def _exceeds_chance(is_correct: Flags, majority_count: float) -> bool:
     return bool(is_correct.sum() - majority_count > _MIN_STANDARD_SCORE * standard_error)
 
 
-def _compute_leverages(
-    features: Floats, sample: Floats, projection: Floats, ridge: float
-) -> Floats:
-    """Return `ridge` plus the part of each row's squared norm that `sample` does not explain."""
-    explained = multiply_exactly(features, sample.T) * multiply_exactly(features, projection)
-    return _sum_columns(np.square(features)) + ridge - _sum_columns(explained)
-
-
-def _sum_columns(values: Floats) -> Floats:
+def sum_columns(values: Floats) -> Floats:
     """Unlike `sum`, this fixes the order of the additions."""
     sums: Floats = functools.reduce(np.add, values.T)
     return sums
