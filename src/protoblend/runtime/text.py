@@ -8,6 +8,6 @@ CONTROL_CHARACTER = re.compile("[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069\ud
 
 def escape_text(value: object) -> str:
     """Return `value` as one line that holds no terminal escape sequence."""
-    return CONTROL_CHARACTER.sub(
-        lambda match: match[0].encode("unicode_escape").decode(), str(value)
-    )
+    if (text := str(value)).isprintable():
+        return text
+    return CONTROL_CHARACTER.sub(lambda match: match[0].encode("unicode_escape").decode(), text)
