@@ -110,7 +110,7 @@ def test_export_verifies_offline_and_any_change_is_detected(cluster, tokens, tmp
     wrong_upload = rewrite_member(
         path,
         tmp_path / "upload.zip",
-        f"rounds/{round_number}/uploads/0",
+        f"segments/{round_number}.uploads/2",
         lambda content: content[:-1] + bytes([content[-1] ^ 1]),
     )
     assert "do not match" in run_cli("rounds", "verify", wrong_upload, expected_status=1).stderr

@@ -92,6 +92,9 @@ class RoundReceipts:
             row = self._next_rows[row]
         return receipts
 
+    def get_highest_sequence(self, site_id: str) -> int:
+        return self._sequences[self._effective_rows[site_id]]
+
     def get_payload_key(self, site_id: str, sequence: int | None = None) -> PayloadKey | None:
         """Return where the site's upload with `sequence` is, by default its effective one."""
         row = self._effective_rows.get(site_id, _NO_ROW)

@@ -29,11 +29,12 @@ class DeltaBases:
 
     def is_unchanged(self, query: messages.PutDelta, latest: LatestUpload) -> bool:
         """Return whether the delta is known to expand to `latest`."""
-        if query.base != (latest.round, latest.sequence):
-            return False
         if query.upload_digest is not None:
             return query.upload_digest == latest.digest
-        return self._unchanged_deltas.get(latest.site_id) == query.delta_hash + latest.digest
+        return (
+            query.base == (latest.round, latest.sequence)
+            and self._unchanged_deltas.get(latest.site_id) == query.delta_hash + latest.digest
+        )
 
     def read_base(
         self, key: PayloadKey, call: SiteCall, step: Callable[[bytes | None], None]

@@ -121,17 +121,14 @@ class Ingest:
 
     def put_delta(self, call: SiteCall, query: messages.PutDelta) -> None:
         """Commit a delta that changes nothing without its base, or else ask for its content."""
-        latest = self._follower.state.latest_uploads.get_upload(call.site_id)
-        is_applied = latest is not None and (latest.round, latest.sequence) >= query.base
-        if is_applied or query.base[0] < self._follower.state.round:
-            self._put_delta(call, query)
-        else:
-            # Another node may have committed the base just now.
-            self._read_log(call, lambda: self._put_delta(call, query))
 
-    def _put_delta(self, call: SiteCall, query: messages.PutDelta) -> None:
         def request_content() -> None:
-            self.probe_upload(call, messages.ProbeUpload(query.round, query.sequence, query.base))
+            probe = messages.ProbeUpload(query.round, query.sequence, query.base)
+            if query.base[0] < state.round:
+                self.probe_upload(call, probe)
+            else:
+                # Another node may have committed the base just now.
+                self._read_log(call, lambda: self.probe_upload(call, probe))
 
         state = self._follower.state
         latest = state.latest_uploads.get_upload(call.site_id)
@@ -284,7 +281,13 @@ class Ingest:
         if outcome is UploadOutcome.TOKEN_REVOKED:
             raise create_token_error()
         self._acknowledgement_seconds.observe(time.monotonic() - start_time)
-        self._answer_upload(call, query, outcome)
+        receipts = self._follower.state.get_unsealed_receipts(query.round)
+        if outcome is UploadOutcome.CREATED and receipts is not None:
+            self._created_uploads.inc()
+            highest_sequence = receipts.get_highest_sequence(call.site_id)
+            call.send_reply(messages.ReceiptReply(query.content.digest, highest_sequence, True))
+        else:
+            self._answer_upload(call, query, outcome)
 
     def _answer_upload(
         self, call: SiteCall, query: messages.PutUpload, outcome: UploadOutcome
