@@ -13,7 +13,7 @@ from protoblend.aggregation.native.simd import (
     prefetch_row,
     transpose_words,
 )
-from protoblend.aggregation.quantization import PeerRows, Quantizer, Words
+from protoblend.aggregation.quantization import PeerRows, Words
 from protoblend.aggregation.sites import ROW_BITS, ROW_COUNT
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -23,7 +23,7 @@ _MIN_GROUPS_PER_THREAD = 16
 class Panels(NamedTuple):
     """Some peers' rows. Peers form groups of LANE_COUNT, with a panel for each row they hold."""
 
-    quantizer: Quantizer
+    rows: PeerRows
     # `[group, lane]`: the site index, or -1 for padding.
     group_sites: Integers
     # `[row, group + 1]`: the first panel of the row in this group or a later one.
@@ -52,7 +52,7 @@ def build_panels(rows: PeerRows, peers: Integers, thread_count: int = 1) -> Pane
     starts = np.concatenate([[0], has_panel.cumsum()])
     panel_count = int(starts[-1])
     panels = Panels(
-        quantizer,
+        rows,
         group_sites,
         starts[np.arange(ROW_COUNT)[:, None] * group_count + np.arange(group_count + 1)],
         np.nonzero(has_panel)[1].copy(),
@@ -63,7 +63,7 @@ def build_panels(rows: PeerRows, peers: Integers, thread_count: int = 1) -> Pane
     )
 
     def pack_range(start: int, stop: int) -> None:
-        _pack_groups(panels, rows, start, stop, *np.empty((2, LANE_COUNT), np.int64))
+        _pack_groups(panels, start, stop, *np.empty((2, LANE_COUNT), np.int64))
 
     range_size = max(-(-group_count // thread_count), _MIN_GROUPS_PER_THREAD)
     map_ranges(pack_range, group_count, range_size, thread_count)
@@ -103,10 +103,11 @@ def _order_peers(masks: Integers, peers: Integers, stops: Integers) -> None:
 
 @compile_kernel
 def _pack_groups(
-    panels: Panels, rows: PeerRows, start: int, stop: int, indices: Integers, addresses: Integers
+    panels: Panels, start: int, stop: int, indices: Integers, addresses: Integers
 ) -> None:
     """`indices` and `addresses` are scratch space: each lane's next row in `rows.values`."""
-    level_offset = LEVEL_OFFSETS[panels.quantizer.layout]
+    rows = panels.rows
+    level_offset = LEVEL_OFFSETS[rows.quantizer.layout]
     base_address, stride = np.int64(rows.values.ctypes.data), rows.values.strides[0]
     for group in range(start, stop):
         sites = panels.group_sites[group]

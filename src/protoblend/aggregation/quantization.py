@@ -151,28 +151,38 @@ def allocate_queries(query_count: int, quantizer: Quantizer) -> Queries:
 
 @compile_subroutine
 def quantize_queries(
-    queries: Queries, sites: Integers, addresses: Integers, quantizer: Quantizer
+    queries: Queries, addresses: Integers, own_sites: Integers, peers: PeerRows
 ) -> None:
-    """Fill `queries` with the rows at `addresses[sites]`."""
+    """Fill `queries` with the rows at `addresses`.
+
+    `own_sites` has each query's index in `peers`, whose levels it then copies, or -1.
+    """
+    quantizer, centered = peers.quantizer, queries.centered_row
     queries.row_counts[:] = 0
-    for query in range(len(sites)):
+    for query, site in enumerate(own_sites):
+        mask, index = (peers.masks[site], peers.starts[site]) if site >= 0 else (0, 0)
         for label in range(addresses.shape[1]):
-            if query + 1 < len(sites):
-                prefetch_row(addresses[sites[query + 1], label], len(queries.centered_row))
-            if addresses[sites[query], label] != 0:
-                row = queries.row_counts[label]
-                scale, squared_norm, bias = _quantize_row(
-                    quantizer,
-                    addresses[sites[query], label],
-                    label,
-                    queries.centered_row,
-                    queries.values[label, row],
-                )
+            if query + 1 < len(own_sites) and own_sites[query + 1] < 0:
+                prefetch_row(addresses[query + 1, label], len(centered))
+            address, row = addresses[query, label], queries.row_counts[label]
+            if address != 0:
+                words = queries.values[label, row]
+                if mask >> label & 1:
+                    scale, squared_norm = (
+                        peers.scales[site, label],
+                        peers.squared_norms[site, label],
+                    )
+                    source = peers.values[index]
+                    for word in range(len(words)):
+                        words[word] = source[word]
+                else:
+                    scale, squared_norm = _quantize_row(quantizer, address, label, centered, words)
                 queries.members[label, row] = query
-                queries.biases[label, row] = bias
+                queries.biases[label, row] = _compute_bias(words, quantizer.layout)
                 queries.scales[label, row] = scale
                 queries.squared_norms[label, row] = squared_norm
                 queries.row_counts[label] += 1
+            index += mask >> label & 1
 
 
 def quantize_peers(rows: SiteRows, quantizer: Quantizer, thread_count: int = 1) -> PeerRows:
@@ -202,7 +212,7 @@ def _quantize_peers(
             if site + 1 < stop:
                 prefetch_row(addresses[site + 1, label], len(centered))
             if peers.masks[site] >> label & 1:
-                peers.scales[site, label], peers.squared_norms[site, label], _ = _quantize_row(
+                peers.scales[site, label], peers.squared_norms[site, label] = _quantize_row(
                     peers.quantizer, addresses[site, label], label, centered, peers.values[index]
                 )
                 index += 1
@@ -211,8 +221,8 @@ def _quantize_peers(
 @compile_inline
 def _quantize_row(
     quantizer: Quantizer, address: int, label: int, centered: Floats, words: Words
-) -> tuple[float, float, int]:
-    """Write the levels of the row at `address` to `words`. Return its scale, norm and bias."""
+) -> tuple[float, float]:
+    """Write the levels of the row at `address` to `words`. Return its scale and squared norm."""
     center = quantizer.centers[label]
     prototype, max_bits = view_row(address, len(center)), 0
     for index in range(len(center)):
@@ -224,9 +234,8 @@ def _quantize_row(
     factor, values = 1.0 / scale if scale > 0 else 0.0, centered[: len(center)]
     words[-1] = 0
     if quantizer.layout == INT16_LAYOUT:
-        return scale, scale * scale * _round_levels(values, factor, words.view(np.int16)), 0
-    squared_norm = _round_levels(values, factor, words.view(np.int8))
-    return scale, scale * scale * squared_norm, _compute_bias(words, quantizer.layout)
+        return scale, scale * scale * _round_levels(values, factor, words.view(np.int16))
+    return scale, scale * scale * _round_levels(values, factor, words.view(np.int8))
 
 
 @compile_inline
@@ -254,9 +263,9 @@ def _round_levels(values: Floats, factor: float, levels: NDArray[np.integer]) ->
 
 @compile_inline
 def _compute_bias(words: Words, layout: int) -> int:
-    """Return the initial sum that cancels a panel's offset in its product with int8 `words`."""
+    """Return the initial sum that cancels a panel's offset in its product with `words`."""
     lower = upper = np.int32(0)
-    for index in range(len(words)):
+    for index in range(0 if layout == INT16_LAYOUT else len(words)):
         word = words[index]
         lower = np.int32(lower + np.int8(word) + np.int8(word >> 8))
         upper = np.int32(upper + np.int8(word >> 16) + np.int8(word >> 24))

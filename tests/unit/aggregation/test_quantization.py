@@ -29,7 +29,9 @@ def test_distances_are_those_of_the_rounded_rows(precision, dimension):
     rows = SiteRows(addresses, weights, np.ones_like(sites))
     quantizer = create_quantizer(np.zeros((ROW_COUNT, dimension)), np.ones(dimension), precision)
     peer_rows = quantize_peers(rows, quantizer)
-    keys = compute_keys(build_panels(peer_rows, sites), rows, sites - 99, PeerParameters())
+    keys = compute_keys(
+        build_panels(peer_rows, sites), rows, np.full_like(sites, -1), PeerParameters()
+    )
     scales = np.maximum(peer_rows.scales[:, :1], 1e-300)
     levels = np.rint(values * (1 / scales))
     rounded = levels * scales

@@ -111,7 +111,7 @@ class FedApaBlender:
 
     def __init__(self, space: FedApaSpace, recipients: Recipients, thread_count: int) -> None:
         self._space = space
-        self._table = recipients.table
+        self._table, self._reference_indices = recipients
         self._means = FedProtoBlender(space.means, recipients, thread_count)
 
     def split_tiles(self, tile_size: int) -> list[Integers]:
@@ -151,12 +151,12 @@ class FedApaBlender:
             explained_distances=explained_distances,
         )
         blends = self._means.compute_tile(sites)
-        queries = allocate_queries(len(sites), space.panels.quantizer)
+        queries = allocate_queries(len(sites), space.panels.rows.quantizer)
         _blend_softmax(
             space.panels,
             space.table.addresses,
-            table.addresses,
-            sites,
+            table.addresses[sites],
+            self._reference_indices[sites],
             queries,
             space.temperature,
             workspace,
@@ -170,13 +170,13 @@ def _blend_softmax(
     panels: Panels,
     addresses: Integers,
     own_addresses: Integers,
-    sites: Integers,
+    reference_indices: Integers,
     queries: Queries,
     temperature: float,
     work: _Workspace,
     blends: TileBlends,
 ) -> None:
-    quantize_queries(queries, sites, own_addresses, panels.quantizer)
+    quantize_queries(queries, own_addresses, reference_indices, panels.rows)
     row_index = 0
     for label in range(CLASS_COUNT):
         start_panel, stop_panel = panels.offsets[label, 0], panels.offsets[label, -1]
@@ -191,7 +191,7 @@ def _blend_softmax(
             _list_holders(panels, addresses, label, first_panel, len(block), work)
             for first_row in range(0, row_count, BLOCK_ROW_COUNT):
                 rows, biases = queries.values[label, first_row:], queries.biases[label, first_row:]
-                multiply_block(rows, biases, block, queries.products, panels.quantizer.layout)
+                multiply_block(rows, biases, block, queries.products, panels.rows.quantizer.layout)
                 _add_block(queries, label, first_row, temperature, work)
             if work.explained_distances.shape[1]:
                 for column in range(_BLOCK_SIZE):

@@ -58,20 +58,20 @@ def compute_keys(
 ) -> Integers:
     """Return `[query, peer]` keys, with peers in the order of `panels.group_sites`.
 
-    Query q is not its own peer `own_sites[q]`.
+    Query q is site `own_sites[q]` of `panels.rows`, and not its own peer, unless that is -1.
     """
-    rows = np.arange(len(own_sites))
-    keys = allocate_aligned((len(rows), panels.group_sites.size), np.int64)
+    query_count = len(own_sites)
+    keys = allocate_aligned((query_count, panels.group_sites.size), np.int64)
     workspace = _Workspace(
-        allocate_queries(len(rows), panels.quantizer),
-        np.empty(len(rows)),
-        np.empty(len(rows), np.int64),
-        np.empty((len(rows), ROW_COUNT), np.int64),
-        allocate_aligned((len(rows), _CHUNK_SIZE), np.float64),
+        allocate_queries(query_count, panels.rows.quantizer),
+        np.empty(query_count),
+        np.empty(query_count, np.int64),
+        np.empty((query_count, ROW_COUNT), np.int64),
+        allocate_aligned((query_count, _CHUNK_SIZE), np.float64),
         allocate_aligned((_CHUNK_SIZE,), np.float64),
     )
     _compute_keys(
-        panels, queries.addresses, queries.weights, rows, own_sites, parameters, workspace, keys
+        panels, queries.addresses, queries.weights, own_sites, parameters, workspace, keys
     )
     return keys
 
@@ -95,15 +95,14 @@ def _compute_keys(
     panels: Panels,
     addresses: Integers,
     reliabilities: Floats,
-    rows: Integers,
     sites: Integers,
     parameters: PeerParameters,
     workspace: _Workspace,
     keys: Integers,
 ) -> None:
     queries, own_evidence, label_counts, labels, sums, evidence = workspace
-    quantize_queries(queries, rows, addresses, panels.quantizer)
-    for query in range(len(rows)):
+    quantize_queries(queries, addresses, sites, panels.rows)
+    for query in range(len(sites)):
         own_evidence[query], label_counts[query] = 0.0, 0
         for label in range(ROW_COUNT):
             reliability = reliabilities[query, label]
@@ -174,7 +173,7 @@ def _add_class(
         groups = panels.groups[first_panel:]
         for first_row in range(0, row_count, BLOCK_ROW_COUNT):
             rows, biases = queries.values[label, first_row:], queries.biases[label, first_row:]
-            multiply_block(rows, biases, block, queries.products, panels.quantizer.layout)
+            multiply_block(rows, biases, block, queries.products, panels.rows.quantizer.layout)
             for offset in range(len(block)):
                 panel_index, group = (first_panel + offset) * LANE_COUNT, groups[offset]
                 scales = load_lanes(panels.scales, panel_index)
