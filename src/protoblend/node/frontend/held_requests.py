@@ -1,8 +1,8 @@
 """Requests that wait in a front end while a round is computed. See journal/recovery.md."""
 
+import collections
 import functools
 import itertools
-import math
 import time
 from collections.abc import Callable, Collection
 from typing import NamedTuple
@@ -16,6 +16,7 @@ _MAX_RELEASED_WATCH_COUNT = 1024
 _MAX_FETCH_SECONDS = 1.5
 # Fewer waiting fetches are no overload: their clients' next handshakes would take a moment.
 _MIN_OVERLOAD_FETCH_COUNT = 128
+_MAX_SLOW_FETCH_COUNT = 1024
 _FETCH_RETRY_SECONDS = 2
 
 
@@ -63,39 +64,34 @@ class FetchAdmission:
     """Refuses fetches, which are requests for a blend without `wait`, while many are slow.
 
     Their clients may have short timeouts. A refusal keeps the connection, and a timeout does not.
+    The node still computes the blend of a refused fetch, or no retry would ever find it ready.
     """
 
     def __init__(self) -> None:
-        # Oldest first, each with the function that refuses it.
-        self._fetches: dict[Request, Callable[[ProblemError], None]] = {}
-        self._overload_time = -math.inf
+        # Both oldest first. An unanswered fetch has the function that refuses it.
+        self._fetches: dict[Request, None] = collections.OrderedDict()
+        self._unanswered: dict[Request, Callable[[ProblemError], None]] = {}
 
     def admit_fetch(self) -> None:
         """Raises `ProblemError`."""
-        if self._is_overloaded() and len(self._fetches) >= 2 * _MIN_OVERLOAD_FETCH_COUNT:
+        if len(self._fetches) >= _MAX_SLOW_FETCH_COUNT and _is_slow(next(iter(self._fetches))):
             raise _create_fetch_error()
 
     def start_fetch(self, request: Request, refuse: Callable[[ProblemError], None]) -> None:
-        self._fetches[request] = refuse
+        self._fetches[request], self._unanswered[request] = None, refuse
 
     def end_fetch(self, request: Request) -> None:
         del self._fetches[request]
+        self._unanswered.pop(request, None)
 
     def refuse_slow_fetches(self) -> None:
-        now = time.monotonic()
-        slow_requests = list(
-            itertools.takewhile(
-                lambda request: now - request.start_time > _MAX_FETCH_SECONDS, self._fetches
-            )
-        )
-        if slow_requests and len(self._fetches) >= _MIN_OVERLOAD_FETCH_COUNT:
-            self._overload_time = now
-        if self._is_overloaded():
-            for request in slow_requests:
-                self._fetches[request](_create_fetch_error())
+        if len(self._fetches) >= _MIN_OVERLOAD_FETCH_COUNT:
+            for request in list(itertools.takewhile(_is_slow, self._unanswered)):
+                self._unanswered.pop(request)(_create_fetch_error())
 
-    def _is_overloaded(self) -> bool:
-        return time.monotonic() - self._overload_time < 2 * _MAX_FETCH_SECONDS
+
+def _is_slow(request: Request) -> bool:
+    return time.monotonic() - request.start_time > _MAX_FETCH_SECONDS
 
 
 def _create_fetch_error() -> ProblemError:

@@ -87,9 +87,10 @@ class StateClient:
         self.channel.send_message(messages.Call(call_id, authorization, site_id, is_first, query))
         return call_id
 
-    def fail_call(self, call_id: int, error: ProblemError) -> None:
-        if (call := self._cancel_call(call_id)) is not None:
-            self.refuse_request(call.request, error)
+    def detach_call(self, call_id: int, error: ProblemError) -> None:
+        """Refuse the request now. The call still runs to its end."""
+        self.channel.send_message(messages.Detachment(call_id))
+        self.refuse_request(self._calls[call_id].request, error)
 
     def refuse_request(self, request: Request, error: ProblemError) -> None:
         """Answer without a call. The next report counts the refusal."""
@@ -124,7 +125,8 @@ class StateClient:
             call_ids = [call_id for call_id, _ in expired]
             detail = f"the request took over {_CALL_TIMEOUT_SECONDS:g} s; resend it"
         for call_id in call_ids:
-            self.fail_call(call_id, UnavailableError(detail))
+            if (call := self._cancel_call(call_id)) and not call.request.is_finished:
+                self.refuse_request(call.request, UnavailableError(detail))
 
     def _cancel_call(self, call_id: int) -> _PendingCall | None:
         self.channel.send_message(messages.Cancellation(call_id))
@@ -143,7 +145,7 @@ class StateClient:
         if isinstance(message, messages.Status):
             self.status, self._probe_count = message, 0
             self._on_status(message)
-        elif (call := self._end_call(message.call_id)) is not None:
+        elif (call := self._end_call(message.call_id)) and not call.request.is_finished:
             request, reply = call.request, message.reply
             code = reply.code if isinstance(reply, messages.Failure) else None
             connection = request.connection

@@ -23,7 +23,7 @@ _Answer = TypeVar("_Answer")
 _EXCLUSION_SECONDS = 5.0
 _MAX_RETRY_DELAY_SECONDS = 1.0
 # The backoff after a sign of overload: a slow failure, or the advice to retry on the same node.
-_MIN_OVERLOAD_DELAY_SECONDS, _MAX_OVERLOAD_DELAY_SECONDS = 0.4, 15.0
+_MIN_OVERLOAD_DELAY_SECONDS, _MAX_OVERLOAD_DELAY_SECONDS = 2.0, 15.0
 # A node holds a request for up to 30 s while it computes the blend.
 _MAX_TIMEOUT_SECONDS = 35.0
 
@@ -66,7 +66,7 @@ class RoundRobinSession:
     ) -> Attempt:
         """GET `path`, or PUT `body`, until a node answers with success or one of `final_codes`."""
         delay_seconds, timeout_seconds = 0.02, self._initial_timeout_seconds
-        overload_delay_seconds, url = _MIN_OVERLOAD_DELAY_SECONDS, None
+        start_time, url = time.monotonic(), None
         while True:
             attempt = await self.send_request(
                 site_id, token, path, body, timeout_seconds, base, url
@@ -80,10 +80,11 @@ class RoundRobinSession:
             url = attempt.node_url if RETRY_HERE_HEADER in attempt.headers else None
             if url or (attempt.error and attempt.duration_seconds >= MAX_HANDSHAKE_DELAY_SECONDS):
                 retry_after_seconds = int(attempt.headers.get("Retry-After", 0))
-                await asyncio.sleep(retry_after_seconds + random.uniform(0, overload_delay_seconds))
-                overload_delay_seconds = min(
-                    2 * overload_delay_seconds, _MAX_OVERLOAD_DELAY_SECONDS
+                limit_seconds = max(
+                    (time.monotonic() - start_time) / 3, _MIN_OVERLOAD_DELAY_SECONDS
                 )
+                limit_seconds = min(limit_seconds, _MAX_OVERLOAD_DELAY_SECONDS)
+                await asyncio.sleep(retry_after_seconds + random.uniform(0, limit_seconds))
             else:
                 await asyncio.sleep(random.uniform(0, delay_seconds))
                 delay_seconds = min(2 * delay_seconds, _MAX_RETRY_DELAY_SECONDS)

@@ -1,5 +1,3 @@
-import functools
-
 import pytest
 
 from protoblend.node.frontend import held_requests
@@ -47,28 +45,22 @@ def test_a_watch_ends_with_its_wait_or_when_its_node_stops_computing(clock):
     assert released[3:] == ["expired"]
 
 
-@pytest.mark.parametrize(("fetch_count", "refused_count"), [(100, 0), (300, 300)])
-def test_slow_fetches_are_refused_only_if_many_wait(clock, fetch_count, refused_count):
+@pytest.mark.parametrize(("fetch_count", "refused_count"), [(100, 0), (1100, 1100)])
+def test_slow_fetches_are_refused_once_and_only_if_many_wait(clock, fetch_count, refused_count):
     admission, errors = held_requests.FetchAdmission(), []
-
-    def refuse_fetch(request, error):
-        admission.end_fetch(request)
-        errors.append(error.code)
-
-    def start_fetches(count):
-        for _ in range(count):
-            admission.admit_fetch()
-            request = create_request(clock)
-            admission.start_fetch(request, functools.partial(refuse_fetch, request))
-        admission.refuse_slow_fetches()
-
-    start_fetches(fetch_count)
-    assert errors == []
-    clock.seconds += 2
+    requests = [create_request(clock) for _ in range(fetch_count)]
+    for request in requests:
+        admission.admit_fetch()
+        admission.start_fetch(request, errors.append)
     admission.refuse_slow_fetches()
-    assert errors == refused_count * ["overloaded"]
+    assert errors == []
+    for _ in range(2):
+        clock.seconds += 2
+        admission.refuse_slow_fetches()
+    assert [error.code for error in errors] == refused_count * ["overloaded"]
     if refused_count:
         with pytest.raises(ProblemError, match="send it with wait"):
-            start_fetches(300)
-        clock.seconds += 4
-    start_fetches(300)
+            admission.admit_fetch()
+        for request in requests[:100]:
+            admission.end_fetch(request)
+    admission.admit_fetch()

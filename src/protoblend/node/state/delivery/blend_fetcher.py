@@ -15,7 +15,8 @@ from protoblend.replication.node_client import NodeClient
 from protoblend.runtime.tasks import spawn_task
 
 _TIMEOUT_SECONDS = 0.5
-_MAX_BLENDS_PER_CALL = 128
+_TIMEOUT_SECONDS_PER_BLEND = 0.005
+_MAX_BLENDS_PER_CALL = 512
 
 
 class BlendKey(msgspec.Struct, frozen=True):
@@ -34,13 +35,17 @@ class BlendFetcher:
         # A node has a queue for as long as a task drains it.
         self._queues: dict[NodeAddress, list[_Request]] = {}
 
-    async def fetch_blend(self, key: BlendKey, address: NodeAddress) -> Blend:
-        """Raises `UnavailableError` if the node is silent or does not hold the blend."""
+    def request_blend(self, key: BlendKey, address: NodeAddress) -> asyncio.Future[Blend | None]:
+        """The result is None if the node is unresponsive or does not hold the blend."""
         request = _Request(key, asyncio.get_running_loop().create_future())
         if address not in self._queues:
             spawn_task(self._drain_queue(address))
         self._queues.setdefault(address, []).append(request)
-        if (blend := await request.blend) is None:
+        return request.blend
+
+    async def fetch_blend(self, key: BlendKey, address: NodeAddress) -> Blend:
+        """Raises `UnavailableError`."""
+        if (blend := await self.request_blend(key, address)) is None:
             raise UnavailableError(f"node {address.name} did not supply the blend")
         return blend
 
@@ -48,9 +53,10 @@ class BlendFetcher:
         queue = self._queues[address]
         try:
             while keys := [request.key for request in queue[:_MAX_BLENDS_PER_CALL]]:
+                timeout_seconds = _TIMEOUT_SECONDS + _TIMEOUT_SECONDS_PER_BLEND * len(keys)
                 try:
                     blends = await self._client.call(
-                        address, "read-blends", keys, list[Blend | None], _TIMEOUT_SECONDS
+                        address, "read-blends", keys, list[Blend | None], timeout_seconds
                     )
                 except ProblemError:
                     blends = [None] * len(queue)

@@ -182,7 +182,9 @@ class Delivery:
         self, poll: _Poll, blend: asyncio.Future[Blend], error: BaseException | None
     ) -> None:
         poll.blend = None
-        if error is None:
+        if poll.call.is_detached:
+            self._send_reply(poll.call, None)
+        elif error is None:
             self._send_blend(poll, blend.result())
         elif isinstance(error, ProblemError) and error.code is ErrorCode.BLEND_EXPIRED:
             self._stop_waiting(poll)

@@ -1,6 +1,5 @@
 """The routes that other nodes call. Mutual TLS on the node port is their authentication."""
 
-import asyncio
 import functools
 from collections.abc import Awaitable, Callable
 from typing import Any
@@ -36,7 +35,7 @@ def create_node_routes(
     store_records = replica.buffer_records if is_worker else replica.store_records
 
     async def read_blends(keys: list[BlendKey]) -> list[Blend | None]:
-        return await asyncio.gather(*map(blends.get_stored_blend, keys))
+        return [await blends.get_stored_blend(key) for key in keys]
 
     def create_route(
         method: str, request_type: object, answer: Callable[[Any], Awaitable[object]]

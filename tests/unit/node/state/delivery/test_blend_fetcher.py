@@ -28,7 +28,7 @@ async def fetch_blends(fetcher, keys):
 
 
 async def test_concurrent_requests_share_calls_and_get_their_own_blends():
-    peers, keys = FakePeers(), [BlendKey(7, str(index)) for index in range(300)]
+    peers, keys = FakePeers(), [BlendKey(7, str(index)) for index in range(1200)]
     results = await fetch_blends(BlendFetcher(peers), keys)
     assert results[::2] == keys[::2]
     assert {type(result) for result in results[1::2]} == {UnavailableError}
@@ -36,7 +36,7 @@ async def test_concurrent_requests_share_calls_and_get_their_own_blends():
 
 
 async def test_one_timeout_releases_every_queued_request():
-    peers, keys = FakePeers(is_silent=True), [BlendKey(7, "0")] * 300
+    peers, keys = FakePeers(is_silent=True), [BlendKey(7, "0")] * 1200
     fetcher = BlendFetcher(peers)
     assert {type(result) for result in await fetch_blends(fetcher, keys)} == {UnavailableError}
     assert peers.call_count == 1

@@ -236,3 +236,10 @@ async def test_no_iteration_of_the_loop_serves_a_whole_fleet(node, is_log_stalle
     for key in node.blends:
         node.finish_blend(*key)
     assert await get_largest_step(node.replies) <= 2 * MAX_STEPS_PER_ITERATION
+
+
+async def test_the_blend_of_a_refused_fetch_is_still_computed_but_not_sent(node):
+    (await request_first_blend(node, wait_seconds=0)).is_detached = True
+    node.finish_blend(1, "a")
+    await run_iterations()
+    assert node.replies == {"a": [None]}
