@@ -1,5 +1,6 @@
 """Computes the blends of one closed round from its uploads."""
 
+import functools
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
@@ -43,12 +44,10 @@ class PreparedRound:
         self._input_digest = input_digest
         self._uploads = uploads
         references = uploads if is_reference_set else select_reference_uploads(record, uploads)
-        self._default_dimensions = _find_default_dimensions(references.values())
+        self._references = references
         self._spaces = {
-            key: PreparedSpace(
-                record, input_digest, key, sorted(site_ids), references, thread_count
-            )
-            for key, site_ids in self._group_by_space(references).items()
+            key: PreparedSpace(record, input_digest, key, group, thread_count)
+            for key, group in self._group_by_space(references).items()
         }
 
     @classmethod
@@ -124,22 +123,28 @@ class PreparedRound:
 
     def _list_batches(self, uploads: Mapping[str, Upload], thread_count: int) -> list[Batch]:
         batches = []
-        for key, site_ids in self._group_by_space(uploads).items():
+        for key, group in self._group_by_space(uploads).items():
             space = self._spaces.get(key) or PreparedSpace(
-                self._record, self._input_digest, key, [], {}, 1
+                self._record, self._input_digest, key, {}, 1
             )
-            batches.append(space.create_batch(site_ids, uploads, thread_count))
+            batches.append(space.create_batch(group, thread_count))
         return batches
 
-    def _group_by_space(self, uploads: Mapping[str, Upload]) -> dict[SpaceKey, list[str]]:
-        groups: dict[SpaceKey, list[str]] = defaultdict(list)
+    def _group_by_space(
+        self, uploads: Mapping[str, Upload]
+    ) -> Mapping[SpaceKey, Mapping[str, Upload]]:
+        keys = {(upload.space, upload.dimension) for upload in uploads.values()}
+        spaces = {key: (key[0], key[1] or self._default_dimensions.get(key[0], 1)) for key in keys}
+        if len(set(spaces.values())) == 1:
+            return dict.fromkeys(spaces.values(), uploads)
+        groups: dict[SpaceKey, dict[str, Upload]] = defaultdict(dict)
         for site_id, upload in uploads.items():
-            dimension = upload.dimension or self._default_dimensions.get(upload.space, 1)
-            groups[upload.space, dimension].append(site_id)
+            groups[spaces[upload.space, upload.dimension]][site_id] = upload
         return groups
 
-
-def _find_default_dimensions(references: Iterable[Upload]) -> dict[str, int]:
-    """Return the dimension that tags-only uploads join: the most common, the smallest on a tie."""
-    counts = Counter((upload.space, upload.dimension) for upload in references if upload.dimension)
-    return dict(sorted(counts, key=lambda key: (counts[key], -key[1])))
+    @functools.cached_property
+    def _default_dimensions(self) -> dict[str, int]:
+        """The dimension that tags-only uploads join: the most common, the smallest on a tie."""
+        uploads = self._references.values()
+        counts = Counter((upload.space, upload.dimension) for upload in uploads if upload.dimension)
+        return dict(sorted(counts, key=lambda key: (counts[key], -key[1])))

@@ -1,5 +1,6 @@
 """One space of a closed round: from its reference uploads to `Blend` objects."""
 
+import bisect
 import functools
 import hashlib
 import zlib
@@ -36,50 +37,53 @@ _DEVIATIONS_INTERVAL_ROUNDS = 6
 
 
 class PreparedSpace:
-    """The reference sites of one space, whose `site_ids` are sorted."""
+    """The reference sites of one space."""
 
     def __init__(
         self,
         record: RoundRecord,
         input_digest: str,
         key: SpaceKey,
-        site_ids: list[str],
         uploads: Mapping[str, Upload],
         thread_count: int,
     ) -> None:
-        self.site_ids = site_ids
+        self.site_ids = site_ids = sorted(uploads)
         self._record = record
         self._name, dimension = key
         self._input_digest = input_digest
         self._settings_digest = _compute_settings_digest(record)
-        self._indices = {site_id: index for index, site_id in enumerate(site_ids)}
-        self._table = table = build_site_table(
-            [uploads[site_id] for site_id in site_ids],
-            dimension,
-            [self._indices[site] for site in record.excluded_sites if site in self._indices],
-            record.algorithm_version,
+        ordered = list(uploads.values())
+        if site_ids != list(uploads):
+            ordered = [uploads[site_id] for site_id in site_ids]
+        excluded_sites = [
+            bisect.bisect_left(site_ids, site_id)
+            for site_id in record.excluded_sites
+            if site_id in uploads
+        ]
+        table = build_site_table(ordered, dimension, excluded_sites, record.algorithm_version)
+        get_indices = start_call(
+            lambda: {site_id: index for index, site_id in enumerate(site_ids)}, thread_count
         )
         has_deviations = record.algorithm_version >= 2 and record.strategy == "peer"
-        sample = [uploads[site_ids[site]] for site in sample_sites(table) if has_deviations]
+        sample = [ordered[site] for site in sample_sites(table) if has_deviations]
         get_deviations = start_call(lambda: compute_fleet_deviations(sample), thread_count)
         self._factory = prepare_space(record.strategy, record.parameters, table, thread_count)
-        self._deviations = get_deviations()
+        self._table, self._indices, self._deviations = table, get_indices(), get_deviations()
         is_logarithmic = self._deviations and self._deviations.is_logarithmic
         # Sites repeat the key in their uploads, so it changes only when the sample doubles.
         self._deviations_key = _hash_fields((*key, is_logarithmic, len(sample).bit_length()))
 
-    def create_batch(
-        self, site_ids: list[str], uploads: Mapping[str, Upload], thread_count: int
-    ) -> "Batch":
-        reference_ids = [site_id for site_id in site_ids if site_id in self._indices]
-        other_ids = [site_id for site_id in site_ids if site_id not in self._indices]
-        table = self._table
-        others = [uploads[site_id] for site_id in other_ids]
-        recipients = list_recipients(
-            table,
-            np.array([self._indices[site_id] for site_id in reference_ids], np.int64),
-            build_site_table(others, table.dimension, [], table.algorithm_version),
-        )
+    def create_batch(self, uploads: Mapping[str, Upload], thread_count: int) -> "Batch":
+        reference_ids, indices, other_ids, others, table = [], [], [], [], self._table
+        for site_id, upload in uploads.items():
+            if (index := self._indices.get(site_id)) is None:
+                other_ids.append(site_id)
+                others.append(upload)
+            else:
+                reference_ids.append(site_id)
+                indices.append(index)
+        other_table = build_site_table(others, table.dimension, [], table.algorithm_version)
+        recipients = list_recipients(table, np.array(indices, np.int64), other_table)
         blender = self._factory(recipients, thread_count)
         return Batch(self, blender, reference_ids + other_ids, recipients.table.tags)
 

@@ -4,6 +4,7 @@ Each is exact integer arithmetic or one IEEE operation per lane, so the instruct
 the speed and never the result. Arrays must be C-contiguous; indices are flat and unchecked.
 """
 
+import ctypes
 import math
 import operator
 from collections.abc import Callable
@@ -40,8 +41,8 @@ def allocate_aligned(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
     """Return an uninitialized array that starts on a cache line, so vector loads do not split."""
     size_bytes = np.dtype(dtype).itemsize * math.prod(shape)
     buffer = np.empty(size_bytes + _CACHE_LINE_SIZE_BYTES, np.uint8)
-    start = -buffer.ctypes.data % _CACHE_LINE_SIZE_BYTES
-    return buffer[start : start + size_bytes].view(dtype).reshape(shape)
+    start = -ctypes.addressof(ctypes.c_char.from_buffer(buffer.data)) % _CACHE_LINE_SIZE_BYTES
+    return np.ndarray(shape, dtype, buffer.data, start)
 
 
 def get_target_features(context: Any) -> set[str]:

@@ -62,7 +62,7 @@ _REMOTE_OVERLAP = 2.0
 _MAX_REMOTE_RADIUS_SHARE = 1 / 3
 _RANK_BIT_COUNT = 16
 # The sites that one thread compares with the centroids at a time.
-_BLOCK_SIZE = 384
+_BLOCK_SIZE = 768
 
 
 class CentroidSearch:
