@@ -12,12 +12,12 @@ import numpy as np
 from protoblend.evaluation.methods import SiteRunner
 from protoblend.evaluation.runner import run_evaluation
 from protoblend.evaluation.sources import SyntheticFleet
-from protoblend.node.state.views.report.visits import VISIT_COUNT, VisitPlanner
-from protoblend.node.state.views.site_tags import get_cohort
+from protoblend.node.state.views.report.visits import VISIT_COUNT, plan_visits
 from protoblend.runtime.cpus import get_cpu_count
 from protoblend.simulation.fleets.fleet import Samples, Scenario, SiteGenerator, SyntheticSite
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 from protoblend.site.encoder import create_encoder
+from tests.support.site_tables import create_table
 
 LABELS_PER_VISIT = 80
 # Test rows of `motion` are counted one by one, which is slow. Other generators need 256 or more,
@@ -53,15 +53,13 @@ def add_visits(generator: SiteGenerator, visits: Visits) -> SiteGenerator:
 
 def create_policies(fleet: SyntheticFleet) -> dict[str, Visits]:
     encoder = create_encoder(fleet.load_site(0).train_features.shape[1])
-    runner, planner = SiteRunner(encoder, use_tags=True, adapts=True), VisitPlanner()
-    site_ids, unlabelled_ids = [], []
-    for site in map(fleet.load_site, range(fleet.site_count)):
-        upload = runner.train_model(site)[1]
-        planner.add_site(site.info.site_id, get_cohort(upload.tags), upload)
-        site_ids.append(site.info.site_id)
-        if not upload.classes:
-            unlabelled_ids.append(site.info.site_id)
-    listed = {visit.site_id: visit.counts for visit in planner.plan_visits()}
+    runner = SiteRunner(encoder, use_tags=True, adapts=True)
+    sites = map(fleet.load_site, range(fleet.site_count))
+    uploads = {site.info.site_id: runner.train_model(site)[1] for site in sites}
+    site_ids = list(uploads)
+    unlabelled_ids = [site_id for site_id in site_ids if not uploads[site_id].classes]
+    table = create_table(list(uploads.values()))
+    listed = {site_ids[table.find_rows([v.site_id])[0]]: v.counts for v in plan_visits(table)}
     rng = np.random.default_rng(fleet.seed)
     return {
         "no visits": {},

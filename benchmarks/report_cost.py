@@ -1,28 +1,39 @@
-"""Time the summary of one round, and the report on the largest possible history, in one process."""
+"""Time the summary of a round, the dashboard's lists and the report, in one process.
+
+One node summarizes every changed upload here, from memory. In a cluster the nodes share them.
+"""
 
 import argparse
 import asyncio
+import gc
 import itertools
 import time
 from collections.abc import Awaitable, Callable
-from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 
-from protoblend.commit_log.commands import CloseRound
-from protoblend.commit_log.initial_state import create_initial_state
-from protoblend.commit_log.outcomes import MAX_COHORT_COUNT, OutcomeHistory, Period, Tally
-from protoblend.commit_log.registry import SiteRecord
-from protoblend.commit_log.voters import Membership
+from protoblend.commit_log.commands import FEATURE_LEVEL
+from protoblend.commit_log.outcomes import (
+    MAX_COHORT_COUNT,
+    OutcomeHistory,
+    Period,
+    Shortlists,
+    Tally,
+)
+from protoblend.node.state.views.dashboard.measurer import Measures
+from protoblend.node.state.views.dashboard.site_checks import MEASURE_COUNT
+from protoblend.node.state.views.dashboard.site_lists import SiteLists, merge_measures
 from protoblend.node.state.views.report.builder import build_report
 from protoblend.node.state.views.report.gauges import build_metrics
-from protoblend.node.state.views.report.recorder import OutcomeRecorder
-from protoblend.protocol.rounds import RoundSettings
+from protoblend.node.state.views.report.recorder import summarize_round
 from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG, Upload, create_upload
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
+from tests.support.site_tables import MemoryCluster
 
 DISTINCT_UPLOAD_COUNT = 5000
 SILENT_FRACTION = 0.1
+CHANGED_FRACTION = 0.03
 REPEAT_COUNT = 3
 
 
@@ -57,23 +68,37 @@ def create_site_upload(index: int) -> Upload:
 
 
 async def measure_summary(site_count: int) -> None:
-    uploads = [create_site_upload(index) for index in range(DISTINCT_UPLOAD_COUNT)]
-    state = create_initial_state(RoundSettings(), Membership(voters={}), 0.0, None)
-    state.sites = {f"site-{index:07}": SiteRecord(1) for index in range(site_count)}
-    site_ids = list(state.sites)[round(SILENT_FRACTION * site_count) :]
-    job = SimpleNamespace(
-        round=1, data=SimpleNamespace(uploads=dict(zip(site_ids, itertools.cycle(uploads))))
-    )
-    state.apply(CloseRound(round=1, closed_at=600.0, is_scheduled=True))
+    contents = [create_site_upload(index) for index in range(DISTINCT_UPLOAD_COUNT)]
+    rng, cluster = np.random.default_rng(0), MemoryCluster()
+    site_ids = [f"site-{index:07}" for index in rng.permutation(site_count)]
+    cluster.enroll_sites(site_ids)
+    del site_ids[: round(SILENT_FRACTION * site_count)]
+    uploads, node = dict(zip(site_ids, itertools.cycle(contents))), cluster.start_node()
 
-    async def submit_command(command: object) -> None:
-        assert command.period.compute_total().enrolled_count == site_count
+    async def summarize_newest_round() -> None:
+        table = await node.tables.load_table(cluster.state.round - 1)
+        command = await asyncio.to_thread(summarize_round, table, cluster.time, FEATURE_LEVEL)
+        total = command.period.compute_total()
+        assert (total.enrolled_count, total.participating_count) == (site_count, len(uploads))
 
-    follower = SimpleNamespace(state=state, submit_or_raise=submit_command)
-    scheduler = SimpleNamespace(computed_round=1, get_live_job=lambda: job)
-    for _ in range(REPEAT_COUNT):
-        recorder = OutcomeRecorder(follower, None, None, scheduler, lambda: True)
-        await measure_step(f"summary of {site_count:,} sites", recorder.record_outcomes)
+    for name in ["all new", *[f"{CHANGED_FRACTION:.0%} changed"] * REPEAT_COUNT]:
+        # The round's own work builds the index, and a node freezes its long-lived objects.
+        index = await node.results.load_index(cluster.run_round(uploads))
+        gc.freeze()
+        await measure_step(f"summary of {site_count:,} sites, {name}", summarize_newest_round)
+        for row in rng.choice(len(site_ids), round(CHANGED_FRACTION * len(site_ids))):
+            uploads[site_ids[row]] = contents[rng.integers(len(contents))]
+
+    table = await node.tables.load_table(cluster.state.round - 1)
+    values = rng.lognormal(size=(len(uploads), MEASURE_COUNT)).astype("<f4")
+    measures = [Measures(np.arange(len(uploads), dtype="<i4").tobytes(), values.tobytes())]
+
+    async def build_lists() -> None:
+        merged = await asyncio.to_thread(merge_measures, table, index, measures)
+        lists = await asyncio.to_thread(SiteLists, table, merged)
+        await lists.get_page(cluster.state, "silent", slice(10))
+
+    await measure_step("the dashboard's lists", build_lists)
 
 
 async def measure_history() -> None:
@@ -85,7 +110,9 @@ async def measure_history() -> None:
     print(f"history: {len(msgspec.msgpack.encode(history)):,} bytes")
     periods = history.list_periods()
     for _ in range(REPEAT_COUNT):
-        await measure_step("report", lambda: asyncio.to_thread(build_report, periods, [], 0))
+        await measure_step(
+            "report", lambda: asyncio.to_thread(build_report, periods, Shortlists(), 0)
+        )
 
         async def run_on_loop() -> None:
             build_metrics(history)

@@ -7,6 +7,7 @@ import contextlib
 import itertools
 import re
 import shutil
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -66,11 +67,11 @@ def create_fleet():
         "stuck": create_body("bus", np.tile(centers["bus"][0], (4, 1))),
         "huge": create_body("bus", 1000 * centers["bus"]),
         "unique": create_body("bus", rng.normal(size=(4, 32))),
-        "helped": create_body("bus", mode="shadow", gain="0.25"),
-        "undecided": create_body(MARKUP, mode="shadow", gain="nan"),
-        "harmed": create_body("hotel", mode="fallback", gain="-0.5"),
+        "helped": create_body("bus", mode="shadow", gain="0.25", error="0.6", status="ok"),
+        "undecided": create_body(MARKUP, mode="shadow", gain="nan", status="uncalibrated"),
+        "harmed": create_body("hotel", mode="fallback", gain="-0.5", error="2.8", status="ok"),
         "cloned": create_body("bus", mode="duplicate", gain="0.25"),
-        "moved": create_body("hotel", mode="moved"),
+        "moved": create_body("hotel", mode="moved", status="moved"),
     }
 
 
@@ -169,7 +170,8 @@ def expect_sites(page, category, site_ids):
 
 
 def expect_status_sentences(local, page):
-    lines = run_cli("status", "--cluster", local.directory).stdout.splitlines()
+    result = run_cli("status", "--check", "--cluster", local.directory, expected_status=1)
+    lines = result.stdout.splitlines()
     sentences = [line for line in lines if not re.match(r"(NAME|node\d) {2}", line)]
     expect(page.locator("#quorum-note p")).to_have_text(sentences)
 
@@ -181,12 +183,14 @@ def wait_until_listening(node):
         time.sleep(0.1)
 
 
-def fetch_summary(api, url):
+def fetch_summary(api, url, round_number=1):
     deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not (summary := api.call_admin("GET", "/v1/admin/dashboard/fleet", url=url)["summary"]):
+    while True:
+        summary = api.call_admin("GET", "/v1/admin/dashboard/fleet", url=url)["summary"]
+        if summary and summary["round"] >= round_number:
+            return summary
         assert time.monotonic() < deadline
         time.sleep(0.1)
-    return summary
 
 
 def test_only_an_operator_token_shows_data(api, anonymous_page):
@@ -194,7 +198,7 @@ def test_only_an_operator_token_shows_data(api, anonymous_page):
     for token in ("wrong", api.tokens["bus-0"], "“pasted”"):
         page.reload()
         sign_in(page, token)
-        expect(page.get_by_role("alert")).to_contain_text("not this cluster's admin token")
+        expect(page.get_by_role("alert")).to_contain_text("not a viewer or admin token")
         expect(page.locator("main")).to_be_hidden()
     sign_in(page, api.cluster.admin_token)
     expect(page.locator("#quorum")).to_have_text("Healthy")
@@ -230,7 +234,9 @@ def test_the_overview_covers_the_whole_cluster(page):
 def test_the_heat_map_shows_each_cohort_learning_from_itself(page):
     diagonal = ["100" if row == column else "" for row in range(3) for column in range(3)]
     expect(page.locator(".heat-map td")).to_have_text(diagonal)
-    expect(page.locator("#heat-map-note")).to_contain_text("round 1, from all 44 sites")
+    expect(page.locator("#heat-map-note")).to_contain_text(
+        "all 44 sites that uploaded in the last day"
+    )
 
 
 def test_each_problem_is_listed_in_its_category(api, page):
@@ -248,6 +254,8 @@ def test_each_problem_is_listed_in_its_category(api, page):
     expect_sites(page, "Excluded", ["stuck"])
     expect_sites(page, "Device fault", ["cloned", "moved"])
     expect(page.locator("#sites td:last-child")).to_contain_text(["Two devices", "Label it again"])
+    expect_sites(page, "Unreliable counts", ["moved", "harmed", "undecided"])
+    expect(page.locator("#sites td:last-child")).to_contain_text(["again", "2.80", "calibrated"])
     expect_sites(page, "Silent", SILENT_SITES)
     expect(page.locator("#sites tbody tr").first).to_contain_text("bus intel-ax200")
     page.get_by_role("button", name="Next").click()
@@ -285,14 +293,20 @@ def test_every_node_builds_the_same_view(api):
 
 
 def test_the_top_says_whether_sharing_helps(local, page):
-    expect(page.locator("#report li").first).to_contain_text("5% of the participating sites are")
+    expect(page.locator("#report li")).to_contain_text(
+        ["error is 1.70 people", "unreliable at 3 of", "5% of the participating sites are"]
+    )
     expect(page.locator("#report")).to_contain_text("2 of the sites reported a duplicate site ID")
     expect(page.locator("#report .answer")).to_be_in_viewport()
     sentences = run_cli("report", "--cluster", local.directory).stdout.split("\n\n")[0]
     expect(page.locator("#report :is(.answer, li)")).to_have_text(sentences.splitlines())
-    expect(page.locator("#cohorts tbody tr").first).to_contain_text("hotel intel-ax210\u22120.50")
+    expect(page.locator("#cohorts tbody tr").first).to_contain_text(
+        "hotel intel-ax210no clear effect \u22120.50"
+    )
     bus_cells = page.locator("#cohorts tr", has_text="bus intel-ax200").locator("td")
-    expect(bus_cells).to_contain_text(["+0.25", "12%", "0%", "88%", "18", "94%"])
+    expect(bus_cells).to_contain_text(
+        ["helps +0.25 ± 0.00", "0.60", "0%", "12%", "0%", "18", "94%"]
+    )
 
 
 def test_the_url_holds_the_view(page):
@@ -324,6 +338,36 @@ def test_a_clicked_site_comes_into_view_and_takes_the_focus(page, width):
     expect(page.locator("#explanation h3")).to_have_text("huge: blend of round 1")
     expect(page.locator("#explanation h3")).to_be_in_viewport()
     expect(page.locator("#site-details")).to_be_focused()
+    page.go_back()
+    expect(page.locator("#sites").get_by_role("button", name="huge")).to_be_focused()
+    expect(page.locator("#sites").get_by_role("button", name="huge")).to_be_in_viewport()
+    page.locator("#visits").get_by_role("button", name="moved").click()
+    expect(page.locator("#site-details")).to_be_focused()
+    page.go_back()
+    expect(page.locator("#visits").get_by_role("button", name="moved")).to_be_focused()
+
+
+def test_an_unknown_site_is_requested_once_for_each_lookup(page):
+    requests = []
+    page.on("request", lambda request: "/explanation" in request.url and requests.append(request))
+    for lookup_count in (1, 2):
+        page.get_by_label("Site ID").fill("unknown")
+        page.get_by_label("Site ID").press("Enter")
+        expect(page.locator("#explanation")).to_contain_text("'unknown' is not enrolled")
+        for _ in range(3):
+            page.wait_for_event("response", lambda response: response.url.endswith("/overview"))
+        assert len(requests) == lookup_count
+
+
+def test_a_removed_viewer_is_told_that_their_access_has_ended(api, anonymous_page):
+    page, operator = anonymous_page, {"name": "intern", "role": "viewer"}
+    sign_in(page, api.call_admin("POST", "/v1/admin/operators", operator)["token"])
+    expect(page.locator("main")).to_be_visible()
+    run_cli("operators", "remove", "intern", "--cluster", api.cluster.directory)
+    expect(page.get_by_role("alert")).to_contain_text("Your access has ended")
+    expect(page.locator("main")).to_be_hidden()
+    sign_in(page, "wrong")
+    expect(page.get_by_role("alert")).to_contain_text("not a viewer or admin token")
 
 
 def test_labels_are_whole_on_a_narrow_screen(page):
@@ -381,7 +425,7 @@ def test_the_page_works_when_each_request_reaches_another_node(api, page):
     expect_sites(page, "Silent", SILENT_SITES)
     page.locator("#sites").get_by_role("button", name="silent-03").click()
     expect(page.locator("#explanation h3")).to_have_text("silent-03")
-    expect(page.locator("#heat-map-note")).to_contain_text("round 1, from all 44 sites")
+    expect(page.locator("#heat-map-note")).to_contain_text("from all 44 sites")
     page.unroute_all(behavior="wait")
     page.route("**/v1/**", lambda route: route.fulfill(status=503, body="<h1>No server</h1>"))
     expect(page.get_by_role("alert")).to_contain_text("Open it on another node")
@@ -396,13 +440,61 @@ def test_a_large_fleet_is_sampled_and_its_small_cohorts_are_left_out(api, page):
         api.put_upload(site_id, 2, 0, bodies[index % COHORT_SIZE] | {"tags": tags})
     api.close_round()
     note = page.locator("#heat-map-note")
-    expect(note).to_contain_text("round 2, from a sample of 33 of 60 sites")
-    expect(note).to_contain_text("Smaller cohorts left out: 7")
+    expect(note).to_contain_text("of the 104 sites that uploaded in the last day, up to round 2")
+    expect(note).to_contain_text("Smaller cohorts left out: 10")
     expect(page.locator(".heat-map thead")).to_contain_text("untagged")
     page.get_by_role("button", name="Silent 57").click()
     expect(page.locator("#sites tbody tr").first).to_contain_text("last upload was in round 1")
+
+
+def test_the_heat_map_and_the_visits_rest_on_the_fleet_of_the_last_day(api, page):
+    visits = page.locator("#visits td:nth-child(2)")
+    expect(page.locator("#report h3")).to_contain_text("over 2 rounds")
+    expect(visits).to_have_text(["moved"])
+    expected = fetch_summary(api, api.cluster.urls[0])["heat_map"]
+    assert api.put_upload("bus-0", 3, 0, create_fleet()["bus-0"]).status == 201
+    for round_number in (3, 4):
+        api.close_round()
+        expect(page.locator("#heat-map-note")).to_contain_text(f"up to round {round_number}")
+        expect(page.locator("#heat-map-note")).to_contain_text("as it was in an earlier round")
+        expect(page.locator("#report h3")).to_contain_text(f"over {round_number} rounds")
+        expect(visits).to_have_text(["moved"])
+    # The other nodes built no view while these sites were uploading.
+    for url in api.cluster.urls:
+        assert fetch_summary(api, url, round_number=4)["heat_map"] == expected
+        for category, site_id, room_type in [
+            ("excluded", "stuck", "bus"),
+            ("silent", "many-7", "room-7"),
+        ]:
+            rows = api.call_admin("GET", f"/v1/admin/dashboard/sites/{category}?limit=999", url=url)
+            assert {row["site_id"]: row["room_type"] for row in rows["sites"]}[site_id] == room_type
+    api.change_sites(["moved"], "exclude")
+    expect(page.locator("#visits")).to_have_text("No labelling visit is suggested.")
+
+
+def test_the_gain_chart_spans_the_rounds_that_have_been_merged(api, page):
+    while (round_number := api.close_round()) < 40:
+        while api.call_admin("GET", "/v1/admin/report")["newest_round"] < round_number - 8:
+            time.sleep(0.05)
+    expect(page.locator("#report h3")).to_contain_text("over 40 rounds")
+    expect(page.locator("#report svg path").last).to_have_attribute("d", re.compile(r"^M0\.0,"))
+
+
+def test_the_longest_site_id_fits_a_phone(api, page):
+    site_ids = [f"{'W' * 63}{index}" for index in range(3)]
+    api.change_sites(site_ids)
+    for site_id in site_ids:
+        assert (
+            api.put_upload(site_id, api.get_open_round(), 0, create_fleet()["moved"]).status == 201
+        )
     api.close_round()
-    expect(page.locator("#heat-map")).to_have_text("No site took part in round 3.")
+    page.set_viewport_size({"width": 360, "height": 700})
+    expect_sites(page, "Device fault", site_ids)
+    page.locator("#visits").get_by_role("button", name=site_ids[0]).click()
+    page.get_by_title("All peers of class 0").click()
+    expect(page.locator("#explanation .peers")).to_be_visible()
+    for panel in ("#sites", "#visits", "#explanation", "html"):
+        assert page.locator(panel).evaluate("item => item.scrollWidth <= item.clientWidth"), panel
 
 
 def test_an_explanation_has_its_round_all_classes_and_all_peers(api, page):
@@ -433,13 +525,38 @@ def test_an_explanation_has_its_round_all_classes_and_all_peers(api, page):
     assert set(explanation.locator(".peers .link").all_inner_texts()) == set(site_ids)
 
 
+def test_the_health_is_unknown_within_5_seconds_of_the_nodes_last_answer(local, api, browser):
+    """The page's clock is simulated, so that the machine's speed does not matter."""
+    with browser.new_context(ignore_https_errors=True) as context:
+        page = context.new_page()
+        page.clock.install(time=0)
+        page.clock.pause_at(3600)
+        page.goto(api.cluster.urls[0])
+        sign_in(page, api.cluster.admin_token)
+        expect(page.locator("#quorum")).to_have_text("Healthy")
+        local.signal_node("node1", signal.SIGSTOP)
+        try:
+            page.clock.run_for(5000)
+            expect(page.locator("#quorum")).to_have_text("Unknown")
+            expect(page.locator("#nodes .state")).to_have_text(["unknown"] * 3)
+            expect(page.locator("#countdown")).to_have_text("Unknown")
+        finally:
+            local.signal_node("node1", signal.SIGCONT)
+        page.clock.resume()
+        expect(page.locator("#quorum")).to_have_text("Healthy")
+        expect(page.get_by_role("alert")).to_be_hidden()
+
+
 def test_the_headline_says_that_full_disks_refuse_uploads(local, api, injectors, page):
     expect(page.locator("#quorum")).to_have_text("Healthy")
     for name in ("node2", "node3"):
         injectors[name].set_faults(free_disk_bytes=1 << 20)
     expect(page.locator("#quorum")).to_have_text("Uploads refused")
     expect(page.locator("#quorum-note")).to_contain_text("node2 and node3 cannot write to disk")
-    response = api.put_upload("bus-0", api.get_open_round(), 0, create_fleet()["bus-0"])
+    # An unchanged upload refers to its stored payload, and needs no space on these disks.
+    response = api.put_upload(
+        "bus-0", api.get_open_round(), 0, create_fleet()["bus-0"] | {"tags": {}}
+    )
     assert response.outcome == (503, "disk_full")
     expect_status_sentences(local, page)
     for injector in injectors.values():
@@ -449,8 +566,11 @@ def test_the_headline_says_that_full_disks_refuse_uploads(local, api, injectors,
 
 def test_an_outage_names_the_missing_nodes_and_gives_the_advice_of_status(local, page):
     expect(page.locator("#quorum")).to_have_text("Healthy")
+    run_cli("status", "--check", "--cluster", local.directory)
     local.kill_node("node3")
     expect(page.locator("#quorum")).to_have_text("Degraded")
+    run_cli("status", "--cluster", local.directory)
+    run_cli("status", "--check", "--json", "--cluster", local.directory, expected_status=1)
     expect(page.locator("#outcomes-note")).to_contain_text("leave out node3")
     local.kill_node("node2")
     expect(page.locator("#quorum")).to_have_text("No quorum")

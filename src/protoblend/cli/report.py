@@ -17,10 +17,16 @@ from protoblend.cli.output import (
 )
 
 if TYPE_CHECKING:
-    from protoblend.protocol.reports import GroupOutcome, Report
+    from protoblend.protocol.reports import FleetReport, GroupOutcome
 
 _UNIT_SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400, "w": 7 * 86400}
-_LISTED_VISIT_COUNT = 10
+_LISTED_SITE_COUNT = 10
+_VERDICTS = {
+    "helping": "helps",
+    "hurting": "hurts",
+    "unclear": "no clear effect",
+    "unmeasured": "not measured",
+}
 
 
 def show_report(
@@ -37,7 +43,7 @@ def show_report(
         bool, typer.Option("--csv", help="Print CSV: one row for each cohort and period.")
     ] = False,
 ) -> None:
-    """Show whether sharing helps, for which cohorts, and where to label next."""
+    """Show whether sharing helps, how well each cohort counts, and where to label next."""
     if as_json and as_csv:
         raise typer.BadParameter("pass --json or --csv, not both")
     since_seconds = _parse_duration(since)
@@ -51,7 +57,8 @@ def show_report(
     else:
         _print_outcomes(report)
         print_line()
-        _print_visits(report, _LISTED_VISIT_COUNT)
+        _print_unreliable_sites(report)
+        _print_visits(report, _LISTED_SITE_COUNT)
 
 
 def _parse_duration(text: str) -> int:
@@ -65,7 +72,7 @@ def _parse_duration(text: str) -> int:
     return seconds
 
 
-def _print_outcomes(report: "Report") -> None:
+def _print_outcomes(report: "FleetReport") -> None:
     for sentence in report.summary:
         print_line(sentence)
     if not (history := report.fleet.history):
@@ -74,12 +81,12 @@ def _print_outcomes(report: "Report") -> None:
     print_line(
         f"{format_count(report.round_count, 'round')}, closed from "
         f"{format_time(history[0].first_closed_at)} to {format_time(history[-1].last_closed_at)}. "
-        "GAIN is the error that blends remove, in people."
+        "ERROR is the held-out MAE and GAIN what blends remove from it, in people."
     )
     print_table(
         [
-            *("ROOM_TYPE", "HARDWARE", "SITES", "PARTICIPATION", "GAIN", "HELPED", "HURT"),
-            *("UNCHANGED", "UNMEASURED", "VERDICT", "TREND"),
+            *("ROOM_TYPE", "HARDWARE", "SITES", "PARTICIPATION", "ERROR", "UNRELIABLE", "SHARING"),
+            *("GAIN", "HELPED", "HURT", "UNMEASURED", "TREND"),
         ],
         map(_format_group, [report.fleet, *report.cohorts]),
     )
@@ -89,26 +96,44 @@ def _format_group(group: "GroupOutcome") -> list[str | None]:
     def format_share(share: float | None) -> str | None:
         return None if share is None else f"{share:.0%}"
 
-    shares = group.helped_share, group.hurt_share, group.unchanged_share, group.unmeasured_share
+    shares = group.helped_share, group.hurt_share, group.unmeasured_share
+    site_count = group.enrolled_site_count if group.site_count is None else group.site_count
+    margin = "" if group.gain_margin is None else f" ± {group.gain_margin:.2f}"
     return [
         {"fleet": "(all)", "other": "(other)"}.get(group.scope, group.room_type or None),
         group.hardware or None,
-        f"{group.enrolled_site_count:,.0f}",
+        f"{site_count:,.0f}",
         format_share(group.participation),
-        None if group.gain is None else f"{group.gain:+.2f}",
+        None if group.error is None else f"{group.error:.2f}",
+        format_share(group.unreliable_share),
+        _VERDICTS[group.verdict],
+        None if group.gain is None else f"{group.gain:+.2f}{margin}",
         *map(format_share, shares),
-        group.verdict,
         group.trend + ("" if group.gain_change is None else f" ({group.gain_change:+.2f})"),
     ]
 
 
-def _print_visits(report: "Report", visit_count: int) -> None:
+def _print_unreliable_sites(report: "FleetReport") -> None:
+    if not (sites := report.unreliable_sites[:_LISTED_SITE_COUNT]):
+        return
+    print_line(f"Sites with unreliable counts, {len(sites)} of {report.unreliable_site_count:,}:")
+    print_table(
+        ["SITE_ID", "ROOM_TYPE", "HARDWARE", "WHY"],
+        (
+            [site.site_id, site.room_type or None, site.hardware or None, site.reason]
+            for site in sites
+        ),
+    )
+    print_line()
+
+
+def _print_visits(report: "FleetReport", visit_count: int) -> None:
     from protoblend.protocol.reports import format_ranges
 
     if not report.labelling_visits:
         print_line("No labelling visit is suggested.")
         return
-    print_line("Labelling visits that would help most:")
+    print_line("Labelling visits that would help most, among the sites of the last day:")
     print_table(
         ["RANK", "SITE_ID", "ROOM_TYPE", "HARDWARE", "COUNTS_TO_LABEL", "WHY"],
         (
@@ -121,7 +146,7 @@ def _print_visits(report: "Report", visit_count: int) -> None:
     )
 
 
-def _list_history_rows(report: "Report") -> list[list[object]]:
+def _list_history_rows(report: "FleetReport") -> list[list[object]]:
     from protoblend.protocol.reports import Outcome
 
     rounds = "first_round", "last_round", "round_count"
@@ -140,7 +165,7 @@ def _list_history_rows(report: "Report") -> list[list[object]]:
     return rows
 
 
-def _list_visit_rows(report: "Report") -> list[list[object]]:
+def _list_visit_rows(report: "FleetReport") -> list[list[object]]:
     rows: list[list[object]] = [
         ["rank", "site_id", "room_type", "hardware", "counts", "score", "reason"]
     ]

@@ -2,26 +2,42 @@
 
 import time
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Annotated
+
+import typer
 
 from protoblend.cli.options import ClusterOption, JsonOption, call_cluster
 from protoblend.cli.output import format_time, print_json, print_line, print_table
 
 if TYPE_CHECKING:
     from protoblend.admin.client.status import ClusterStatus
+    from protoblend.protocol.health import Health
 
 
-def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
+def show_status(
+    cluster: ClusterOption,
+    as_json: JsonOption = False,
+    check: Annotated[
+        bool, typer.Option("--check", help="Exit with 1 unless the cluster is healthy.")
+    ] = False,
+) -> None:
     """Show the open round and the state of every node."""
     from protoblend.admin.client.status import collect_status
     from protoblend.protocol.health import describe_health
 
     status = call_cluster(cluster, collect_status)
-    if as_json:
-        print_json(status)
-        return
     silent_names = status.silent_aggregators + status.silent_workers
     health = describe_health(status.nodes, silent_names, has_quorum=status.has_quorum)
+    if as_json:
+        print_json(status)
+    else:
+        _print_status(status, health)
+        _warn_of_expiry(cluster)
+    if check and health.level != "good":
+        raise typer.Exit(1)
+
+
+def _print_status(status: "ClusterStatus", health: "Health") -> None:
     print_line(_describe_round(status) + health.headline)
     print_table(
         ["NAME", "ROLE", "URL", "PID", "READY", "DETAIL"],
@@ -36,7 +52,6 @@ def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
     )
     for sentence in health.details:
         print_line(sentence)
-    _warn_of_expiry(cluster)
 
 
 def _warn_of_expiry(directory: Path) -> None:

@@ -10,7 +10,7 @@ from typing import Annotated, Any, ClassVar
 
 import msgspec
 
-from protoblend.commit_log.outcomes import Period
+from protoblend.commit_log.outcomes import Period, Shortlists
 from protoblend.protocol.admin import (
     AuditEntry,
     Cohort,
@@ -217,6 +217,14 @@ class RecordOutcomes(_Command, frozen=True, tag="outcomes/1"):
     visits: list[LabellingVisit]
 
 
+class RecordReport(_Command, frozen=True, tag="outcomes/2"):
+    """Replaces `RecordOutcomes`. Its period also has the sites' errors."""
+
+    feature_level: ClassVar[int] = 3
+    period: Period
+    shortlists: Shortlists
+
+
 class DefineSpace(_Command, frozen=True, tag="space/1"):
     """Store `definition`, unless its space already has one."""
 
@@ -297,6 +305,7 @@ Command = (
     | RaiseVersions
     | DefineSpace
     | RecordOutcomes
+    | RecordReport
 )
 
 _DECODER: "msgspec.msgpack.Decoder[Command]" = msgspec.msgpack.Decoder(Command)

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from protoblend.protocol.reports import LabellingVisit
+from protoblend.protocol.reports import LabellingVisit, UnreliableSite
 
 HOUR_SECONDS = 3600
 DAY_SECONDS = 86400
@@ -21,6 +21,8 @@ MAX_COHORT_COUNT = 64
 _MAX_ROUND_COUNT = 36
 _MAX_HOUR_COUNT = 48
 _MAX_DAY_COUNT = 90
+# The fields of a `Tally` that a node of feature level 2 decodes.
+_LEVEL_2_FIELD_COUNT = 12
 
 # `room_type` and `hardware`, or None for all cohorts beyond the largest `MAX_COHORT_COUNT`.
 CohortKey = tuple[str, str] | None
@@ -42,6 +44,16 @@ class Tally(NamedTuple):
     device_fault_count: int = 0
     gain_sum: float = 0.0
     squared_gain_sum: float = 0.0
+    # Level 3. Sites that report a held-out error, and sites that report that or a status.
+    error_count: int = 0
+    error_sum: float = 0.0
+    rated_count: int = 0
+    unreliable_count: int = 0
+
+
+# The leading fields of each cohort's `Tally`, by descending `enrolled_count`.
+StoredTallies = tuple[tuple[CohortKey, tuple[int | float, ...]], ...]
+_ZEROS: tuple[int | float, ...] = Tally()
 
 
 class Period(msgspec.Struct, frozen=True, array_like=True):
@@ -52,12 +64,32 @@ class Period(msgspec.Struct, frozen=True, array_like=True):
     round_count: int
     first_closed_at: float
     last_closed_at: float
-    # By descending `enrolled_count`.
-    cohorts: tuple[tuple[CohortKey, Tally], ...]
+    cohorts: StoredTallies
+
+    def __post_init__(self) -> None:
+        for _, values in self.cohorts:
+            if len(values) not in (_LEVEL_2_FIELD_COUNT, len(Tally._fields)):
+                raise ValueError(f"a tally has {len(values)} fields")
+
+    def get_tallies(self) -> dict[CohortKey, Tally]:
+        return {key: Tally._make(values + _ZEROS[len(values) :]) for key, values in self.cohorts}
 
     def compute_total(self) -> Tally:
-        total = add_tallies(tally for _, tally in self.cohorts)
-        return total._replace(round_count=self.round_count)
+        return add_tallies(self.get_tallies().values())._replace(round_count=self.round_count)
+
+    def drop_accuracy(self) -> "Period":
+        """Return the period without the fields of feature level 3."""
+        cohorts = tuple((key, values[:_LEVEL_2_FIELD_COUNT]) for key, values in self.cohorts)
+        return msgspec.structs.replace(self, cohorts=cohorts)
+
+
+class Shortlists(msgspec.Struct, frozen=True):
+    """The sites that the report names, from the fleet of the last day."""
+
+    visits: list[LabellingVisit] = []
+    # The first few of `unreliable_site_count`.
+    unreliable_sites: list[UnreliableSite] = []
+    unreliable_site_count: int = 0
 
 
 class OutcomeHistory(msgspec.Struct):
@@ -66,8 +98,10 @@ class OutcomeHistory(msgspec.Struct):
     days: list[Period] = []
     hours: list[Period] = []
     rounds: list[Period] = []
-    # From the newest round that suggested any.
+    # Level 2: from the newest round that suggested any.
     visits: list[LabellingVisit] = []
+    # Level 3, in place of `visits`.
+    shortlists: Shortlists | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def newest_round(self) -> int:
@@ -77,12 +111,18 @@ class OutcomeHistory(msgspec.Struct):
     def list_periods(self) -> list[Period]:
         return self.days + self.hours + self.rounds
 
-    def add_round(self, period: Period, visits: list[LabellingVisit]) -> None:
+    def get_shortlists(self) -> Shortlists:
+        return Shortlists(self.visits) if self.shortlists is msgspec.UNSET else self.shortlists
+
+    def add_round(self, period: Period, sites: Shortlists | list[LabellingVisit]) -> None:
         """Ignore a round that is not newer than `newest_round`."""
         if period.last_round <= self.newest_round:
             return
         self.rounds.append(period)
-        self.visits = visits or self.visits
+        if isinstance(sites, Shortlists):
+            self.visits, self.shortlists = [], sites
+        else:
+            self.visits = sites or self.visits
         if len(self.rounds) > _MAX_ROUND_COUNT:
             append_period(self.hours, self.rounds.pop(0), HOUR_SECONDS)
         if len(self.hours) > _MAX_HOUR_COUNT:
@@ -94,23 +134,31 @@ def add_tallies(tallies: Iterable[Tally]) -> Tally:
     return Tally(*map(_add_values, zip(*tallies, strict=True)))
 
 
-def select_cohorts(
-    tallies: Mapping[CohortKey, Tally], round_count: int
-) -> tuple[tuple[CohortKey, Tally], ...]:
+def store_tallies(tallies: Mapping[CohortKey, Tally]) -> StoredTallies:
+    """Omit level 3's fields if all are 0, so that merging periods of level 2 never adds them."""
+    return tuple(
+        (key, tally if any(tally[_LEVEL_2_FIELD_COUNT:]) else tally[:_LEVEL_2_FIELD_COUNT])
+        for key, tally in tallies.items()
+    )
+
+
+def _select_cohorts(tallies: Mapping[CohortKey, Tally], round_count: int) -> StoredTallies:
     """Keep the largest cohorts, the earlier one on a tie, and pool the others under None."""
     keys = (key for key in tallies if key is not None)
     largest = heapq.nlargest(MAX_COHORT_COUNT, keys, key=lambda key: tallies[key].enrolled_count)
     selected: dict[CohortKey, Tally] = {key: tallies[key] for key in largest}
     if others := [tally for key, tally in tallies.items() if key not in selected]:
         selected[None] = add_tallies(others)._replace(round_count=round_count)
-    return tuple(selected.items())
+    return store_tallies(selected)
 
 
 def merge_periods(periods: Sequence[Period]) -> Period:
     """`periods` ascend, and there is at least one."""
+    if len(periods) == 1:
+        return periods[0]
     groups: dict[CohortKey, list[Tally]] = defaultdict(list)
     for period in periods:
-        for key, tally in period.cohorts:
+        for key, tally in period.get_tallies().items():
             groups[key].append(tally)
     round_count = sum(period.round_count for period in periods)
     return Period(
@@ -119,7 +167,7 @@ def merge_periods(periods: Sequence[Period]) -> Period:
         round_count,
         periods[0].first_closed_at,
         periods[-1].last_closed_at,
-        select_cohorts({key: add_tallies(group) for key, group in groups.items()}, round_count),
+        _select_cohorts({key: add_tallies(group) for key, group in groups.items()}, round_count),
     )
 
 

@@ -92,6 +92,11 @@ class ClusterState(Registry, kw_only=True):
     def newest_closed_round(self) -> int | None:
         return next(reversed(self.closed_rounds), None)
 
+    @property
+    def registry_version(self) -> object:
+        """Differs after every command of an operator."""
+        return self.admin_request_ids[-1:]
+
     def is_token_known_to(self, site_id: str, operator_name: str) -> bool:
         # Below level 3, nothing records who was shown a token.
         if self.feature_level < 3:
@@ -137,6 +142,8 @@ class ClusterState(Registry, kw_only=True):
                 self.space_definitions.add_definition(command.site_id, command.definition)
             case commands.RecordOutcomes():
                 self.outcomes.add_round(command.period, command.visits)
+            case commands.RecordReport():
+                self.outcomes.add_round(command.period, command.shortlists)
             case _ if command.epoch != self.membership.epoch:
                 return STALE_EPOCH
             case commands.CommitUploads():

@@ -9,6 +9,8 @@ from typing import Literal
 import msgspec
 
 DEFAULT_REPORT_SECONDS = 7 * 86400
+# The counts of a site with a higher held-out MAE, in people, are unreliable.
+MAX_RELIABLE_ERROR = 2.0
 
 Verdict = Literal["helping", "hurting", "unclear", "unmeasured"]
 Trend = Literal["improving", "worsening", "steady", "unknown"]
@@ -18,6 +20,7 @@ class Outcome(msgspec.Struct, kw_only=True):
     """Some sites over some rounds. A ratio is None if its denominator is 0."""
 
     # Means over the rounds: sites with a valid token, with an upload, and with a reported gain.
+    # Those of the cohorts add up to the fleet's.
     enrolled_site_count: float
     participating_site_count: float
     measured_site_count: float
@@ -37,6 +40,10 @@ class Outcome(msgspec.Struct, kw_only=True):
     fallback_share: float | None
     # The share that report a duplicate site ID, a moved device or a stuck sensor.
     device_fault_share: float | None
+    # The mean held-out MAE of the sites that report one, in people.
+    error: float | None = None
+    # Of the sites that report an error or a status, the share whose counts are unreliable.
+    unreliable_share: float | None = None
 
 
 class PeriodOutcome(Outcome, kw_only=True):
@@ -62,6 +69,8 @@ class GroupOutcome(Outcome, kw_only=True):
     gain_change: float | None
     trend: Trend
     history: list[PeriodOutcome]
+    # The sites in the report's last round. None from a node of version 0.2.0.
+    site_count: int | None = None
 
 
 class LabellingVisit(msgspec.Struct, frozen=True):
@@ -77,7 +86,14 @@ class LabellingVisit(msgspec.Struct, frozen=True):
     reason: str
 
 
-class Report(msgspec.Struct, kw_only=True):
+class UnreliableSite(msgspec.Struct, frozen=True):
+    site_id: str
+    room_type: str
+    hardware: str
+    reason: str
+
+
+class FleetReport(msgspec.Struct, kw_only=True):
     # The answer in plain sentences. They can contain tags, which are untrusted text.
     summary: list[str]
     round_count: int
@@ -86,7 +102,11 @@ class Report(msgspec.Struct, kw_only=True):
     fleet: GroupOutcome
     # By descending size.
     cohorts: list[GroupOutcome]
+    # These three cover the sites that uploaded in the day before the newest round closed.
     labelling_visits: list[LabellingVisit]
+    # At most 20: faulty devices first, then by descending error.
+    unreliable_sites: list[UnreliableSite] = []
+    unreliable_site_count: int = 0
 
 
 def format_cohort(room_type: str, hardware: str) -> str:

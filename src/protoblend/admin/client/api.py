@@ -36,7 +36,7 @@ from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES, MAX_SITES_PER_ADMIN_REQUEST
 from protoblend.protocol.messages import CurrentRound
-from protoblend.protocol.reports import DEFAULT_REPORT_SECONDS, Report
+from protoblend.protocol.reports import DEFAULT_REPORT_SECONDS, FleetReport
 from protoblend.protocol.rounds import Manifest, RoundSettings
 from protoblend.protocol.tokens import create_operator_token
 
@@ -205,10 +205,10 @@ class AdminClient:
         body = await self._transport.request("GET", path, timeout_seconds=_COMPUTE_TIMEOUT_SECONDS)
         return msgspec.json.decode(body, type=SiteExplanation)
 
-    async def get_report(self, since_seconds: int = DEFAULT_REPORT_SECONDS) -> Report:
+    async def get_report(self, since_seconds: int = DEFAULT_REPORT_SECONDS) -> FleetReport:
         """Return the outcomes of the rounds that closed in the last `since_seconds`."""
         body = await self._transport.request("GET", f"/v1/admin/report?since={since_seconds}")
-        return msgspec.json.decode(body, type=Report)
+        return msgspec.json.decode(body, type=FleetReport)
 
     async def get_current_round(self) -> CurrentRound:
         body = await self._transport.request("GET", "/v1/rounds/current")

@@ -22,7 +22,7 @@ from protoblend.node.state.routes.router import Router
 from protoblend.node.state.routes.spaces import SpaceRoutes
 from protoblend.node.state.views.dashboard.activity import Activity
 from protoblend.node.state.views.dashboard.fleet import Fleet
-from protoblend.node.state.views.dashboard.live_nodes import LiveNodes
+from protoblend.node.state.views.dashboard.idle_runner import IdleRunner
 from protoblend.node.state.views.explanation import SiteExplainer
 from protoblend.node.state.views.gauges import NodeCollector, RoundCollector
 from protoblend.node.state.views.report.gauges import OutcomeCollector
@@ -46,16 +46,16 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
         )
     )
     registry.register(RoundCollector(follower, heartbeats, node.clock, node.scheduler))
-    live_nodes = LiveNodes(node.client, heartbeats.list_live_nodes)
     activity = Activity(
-        status, live_nodes, follower, node.clock, node.scheduler, node.store, node.metrics
+        status, node.live_nodes, follower, node.clock, node.scheduler, node.store, node.metrics
     )
-    fleet = Fleet(follower, node.results, node.clock, live_nodes, node.is_kernel_verified)
+    runner = IdleRunner(follower, node.results, node.clock, node.is_kernel_verified)
+    fleet = Fleet(follower, node.results, node.tables, runner, node.live_nodes)
     explainer = SiteExplainer(follower, node.archive, node.reader, node.results)
     report_problems = create_problem_reporter(node.metrics.refusals)
 
     node_routes = create_node_routes(
-        config, follower, replica, heartbeats, node.blends, activity, fleet
+        config, follower, replica, heartbeats, node.blends, activity, fleet, node.summarizer
     )
     server = await _create_server(node_routes, [create_caller_check(tls), report_problems])
     node_socket = await bind_socket(config.listen_host, config.node.peer_port)

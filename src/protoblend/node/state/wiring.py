@@ -40,7 +40,10 @@ from protoblend.node.state.rounds.recomputer import BlendRecomputer
 from protoblend.node.state.rounds.results import RoundResults
 from protoblend.node.state.rounds.scheduler import Scheduler
 from protoblend.node.state.rounds.upload_cache import UploadCache
+from protoblend.node.state.views.live_nodes import LiveNodes
 from protoblend.node.state.views.report.recorder import OutcomeRecorder
+from protoblend.node.state.views.summaries import Summarizer
+from protoblend.node.state.views.table_loader import TableLoader
 from protoblend.replication.announcements import announce_index
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.checkpointer import Checkpointer
@@ -150,6 +153,9 @@ class Node:
         )
         recomputer = BlendRecomputer(self.follower, self.inputs, old_pool, cache)
         self.results = RoundResults(self.scheduler, recomputer, self.inputs)
+        self.live_nodes = LiveNodes(self.client, self.heartbeats.list_live_nodes)
+        self.summarizer = Summarizer(self.results, self.live_nodes)
+        self.tables = TableLoader(self.follower, self.results, self.summarizer)
         self.blends = BlendSource(
             self.name, self.follower, self.scheduler, recomputer, self.owners, cache, self.client
         )
@@ -206,7 +212,9 @@ class Node:
             (self.issuer.import_secrets, 1.0),
         ]
         if self.config.node.role == "aggregator":
-            recorder = OutcomeRecorder(self.follower, self.results, self._is_first_aggregator)
+            recorder = OutcomeRecorder(
+                self.follower, self.results, self.tables, self._is_first_aggregator
+            )
             steps += [
                 (self.clock.close_round_when_due, 0.001),
                 (self.upgrader.raise_versions, 1.0),

@@ -66,6 +66,10 @@ class RoundJob:
         )
 
     @property
+    def assigned_shards(self) -> ShardMask:
+        return self._assigned_shards
+
+    @property
     def is_lost(self) -> bool:
         return self._loss_detail is not None
 

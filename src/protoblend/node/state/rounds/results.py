@@ -1,20 +1,33 @@
 """What views and routes may ask of a closed round."""
 
+import array
+import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterable
+from collections import defaultdict
+from collections.abc import AsyncIterator, Iterable, Mapping
 
 import numpy as np
+from numpy.typing import NDArray
 
+from protoblend.commit_log.state import ClusterState
+from protoblend.node.state.rounds.index import ReceiptIndex, Rows, convert_columns
 from protoblend.node.state.rounds.inputs import RoundInputs
 from protoblend.node.state.rounds.loaded import LoadedRound
 from protoblend.node.state.rounds.recomputer import BlendRecomputer
 from protoblend.node.state.rounds.scheduler import Scheduler
+from protoblend.node.state.rounds.shards import NO_SHARDS
 from protoblend.protocol.blends import Blend
+from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.explanations import ClassExplanation
+from protoblend.protocol.rounds import ReceiptColumns
 from protoblend.protocol.uploads import Upload
 from protoblend.runtime.tasks import iterate_batches
 
 _BLENDS_PER_BATCH = 16384
+_UPLOADS_PER_BATCH = 1024
+# `RoundInputs` sorts the rows of one call on the event loop.
+_ROWS_PER_READ = 65536
+_SITES_PER_LOOKUP = 4096
 
 
 class RoundResults:
@@ -40,19 +53,61 @@ class RoundResults:
         job = self._scheduler.get_live_job()
         return job is not None and job.round == round_number == self.computed_round and job.is_idle
 
-    def list_computed_blends(self, round_number: int) -> list[Blend]:
+    def get_computed_blends(self, round_number: int) -> Mapping[str, Blend]:
         """Return the blends of the newest closed round that this node holds."""
         job = self._scheduler.get_live_job()
-        return list(job.blends.values()) if job and job.round == round_number else []
+        return job.blends if job and job.round == round_number else {}
+
+    def select_computed_rows(self, round_number: int, index: ReceiptIndex) -> NDArray[np.bool_]:
+        """Return whether this node computes each row's blend, and so holds its upload."""
+        job = self._scheduler.get_live_job()
+        shards = job.assigned_shards if job and job.round == round_number else NO_SHARDS
+        return shards[index.shards]
+
+    async def load_index(self, round_number: int) -> ReceiptIndex:
+        """Round 0 has no receipt."""
+        if not round_number:
+            return convert_columns(_create_columns())
+        return (await self._inputs.load_index(round_number))[1]
 
     async def iterate_uploads(
-        self, round_number: int, site_ids: Iterable[str] | None = None
+        self, index: ReceiptIndex, rows: Rows
     ) -> AsyncIterator[dict[str, Upload]]:
         """Yield effective uploads in batches. Those of this node's shards need no I/O."""
-        _, index = await self._inputs.load_index(round_number)
-        rows = np.arange(len(index.site_ids)) if site_ids is None else index.find_rows(site_ids)
-        async for uploads in self._inputs.iterate_uploads(index, rows):
-            yield uploads
+        if len(rows) > _ROWS_PER_READ:
+            rows = await asyncio.to_thread(_sort_by_payload, index, rows)
+        for start in range(0, len(rows), _ROWS_PER_READ):
+            read_rows = rows[start : start + _ROWS_PER_READ]
+            async for uploads in self._inputs.iterate_uploads(index, read_rows):
+                async for batch in iterate_batches(uploads.items(), _UPLOADS_PER_BATCH):
+                    yield dict(batch)
+
+    async def iterate_latest_uploads(
+        self, state: ClusterState, site_ids: Iterable[str]
+    ) -> AsyncIterator[dict[str, Upload]]:
+        """Yield each site's latest upload, unless it has expired or cannot be read now."""
+        # The state has no entry for a site that last uploaded under another algorithm version.
+        unlisted_sites: dict[int, list[str]] = defaultdict(list)
+        async for batch in iterate_batches(site_ids, _SITES_PER_LOOKUP):
+            columns, oldest_round = _create_columns(), state.oldest_payload_round
+            for site_id in batch:
+                if (latest := state.latest_uploads.get_upload(site_id)) is None:
+                    unlisted_sites[state.latest_rounds.get(site_id, 0)].append(site_id)
+                elif latest.payload_round >= oldest_round:
+                    columns.site_ids.append(site_id)
+                    columns.digests.append(latest.digest)
+                    columns.sketches.append(latest.sketch)
+                    columns.payload_rounds.append(latest.payload_round)
+            index = convert_columns(columns)
+            with contextlib.suppress(ProblemError):
+                async for uploads in self.iterate_uploads(index, np.arange(len(index.site_ids))):
+                    yield uploads
+        for round_number, round_sites in unlisted_sites.items():
+            with contextlib.suppress(ProblemError):
+                index = await self.load_index(round_number)
+                async for batch in iterate_batches(round_sites, _SITES_PER_LOOKUP):
+                    async for uploads in self.iterate_uploads(index, index.find_rows(batch)):
+                        yield uploads
 
     async def iterate_blends(
         self, round_number: int, site_ids: Iterable[str]
@@ -77,3 +132,11 @@ class RoundResults:
         else:
             async with self._recomputer.open_round(round_number) as loaded:
                 yield loaded
+
+
+def _create_columns() -> ReceiptColumns:
+    return ReceiptColumns([], [], array.array("Q"), [])
+
+
+def _sort_by_payload(index: ReceiptIndex, rows: Rows) -> Rows:
+    return rows.take(np.lexsort((index.positions[rows], index.payload_rounds[rows])))

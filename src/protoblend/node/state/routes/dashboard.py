@@ -21,9 +21,9 @@ from protoblend.node.state.views.dashboard.messages import (
     SiteCategory,
     SitePage,
 )
-from protoblend.node.state.views.report.builder import build_report
+from protoblend.node.state.views.report.builder import build_report, select_shortlists
 from protoblend.protocol.errors import ErrorCode, ProblemError
-from protoblend.protocol.reports import DEFAULT_REPORT_SECONDS, Report
+from protoblend.protocol.reports import DEFAULT_REPORT_SECONDS, FleetReport
 from protoblend.replication.follower import LogFollower
 
 _MEDIA_TYPES = {
@@ -59,8 +59,8 @@ class DashboardRoutes:
 
     @Operation(
         "GET /v1/admin/report",
-        "Get the gain and participation by cohort, and the best labelling visits",
-        {200: Report},
+        "Get the gain and error by cohort, unreliable sites and the best labelling visits",
+        {200: FleetReport},
         token="viewer",
         query=("since",),
     )
@@ -69,10 +69,9 @@ class DashboardRoutes:
             "since", request.query.get("since", str(DEFAULT_REPORT_SECONDS))
         )
         state = await self._follower.synchronize()
-        visits = [visit for visit in state.outcomes.visits if state.has_token(visit.site_id)]
         start_time = self._heartbeats.get_cluster_time() - since
         report = await asyncio.to_thread(
-            build_report, state.outcomes.list_periods(), visits, start_time
+            build_report, state.outcomes.list_periods(), select_shortlists(state), start_time
         )
         return context.create_response(request, report, headers=_DATA_HEADERS)
 

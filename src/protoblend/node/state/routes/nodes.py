@@ -14,6 +14,7 @@ from protoblend.node.state.delivery.blend_source import BlendSource
 from protoblend.node.state.routes.context import create_msgpack_response
 from protoblend.node.state.views.dashboard.activity import Activity
 from protoblend.node.state.views.dashboard.fleet import Fleet
+from protoblend.node.state.views.summaries import Summarizer, SummaryRequest
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend
 from protoblend.replication.follower import LogFollower
@@ -30,6 +31,7 @@ def create_node_routes(
     blends: BlendSource,
     activity: Activity,
     fleet: Fleet,
+    summarizer: Summarizer,
 ) -> list[web.RouteDef]:
     is_worker = config.node.role == "worker"
     store_records = replica.buffer_records if is_worker else replica.store_records
@@ -57,5 +59,6 @@ def create_node_routes(
         create_route("read-blends", list[BlendKey], read_blends),
         create_route("cache-blends", list[Blend], blends.cache_blends),
         create_route("read-activity", None, activity.read_activity),
-        create_route("measure-sites", int, fleet.measure_sites),
+        create_route("measure-blends", int, fleet.measurer.measure_sites),
+        create_route("summarize-uploads", SummaryRequest, summarizer.summarize_own_uploads),
     ]

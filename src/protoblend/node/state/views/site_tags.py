@@ -7,6 +7,8 @@ from protoblend.protocol.admin import Cohort
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.uploads import GAIN_TAG, HARDWARE_TAG, ROOM_TYPE_TAG
 
+ERROR_TAG = "protoblend.error"
+STATUS_TAG = "protoblend.status"
 # Values of `MODE_TAG` with which a site reports a fault of its device, and their descriptions.
 DEVICE_FAULTS = {
     "duplicate": "Two devices use this site ID and replace each other's uploads. "
@@ -30,13 +32,23 @@ def is_same_tag(first: str, second: str) -> bool:
     return first == second or _fold_tag(first) == _fold_tag(second)
 
 
-def parse_gain(tags: dict[str, str]) -> float | None:
-    """Return None unless the tag is a number that a difference of two MAEs can be."""
+def parse_gain(tags: dict[str, str]) -> float:
+    """Return NaN unless the tag is a number that a difference of two MAEs can be."""
+    gain = _parse_number(tags.get(GAIN_TAG))
+    return gain if abs(gain) < CLASS_COUNT else math.nan
+
+
+def parse_error(tags: dict[str, str]) -> float:
+    """Return NaN unless the tag is a number that an MAE can be."""
+    error = _parse_number(tags.get(ERROR_TAG))
+    return error if 0 <= error < CLASS_COUNT else math.nan
+
+
+def _parse_number(text: str | None) -> float:
     try:
-        gain = float(tags.get(GAIN_TAG, math.nan))
+        return float(text or math.nan)
     except ValueError:
-        return None
-    return gain if abs(gain) < CLASS_COUNT else None
+        return math.nan
 
 
 def _select_tag(uploaded: str | None, enrolled: str) -> str:

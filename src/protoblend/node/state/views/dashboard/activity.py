@@ -11,8 +11,8 @@ import prometheus_client
 from protoblend.node.state.metrics import RECENT_ROUND_COUNT, Metrics
 from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.node.state.rounds.scheduler import Scheduler
-from protoblend.node.state.views.dashboard.live_nodes import LiveNodes
 from protoblend.node.state.views.dashboard.messages import NodeLoad, Overview, RoundLatency
+from protoblend.node.state.views.live_nodes import LiveNodes
 from protoblend.node.state.views.status import StatusReader, list_round_summaries
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.health import describe_health
@@ -93,6 +93,7 @@ class Activity:
             health=describe_health(status.nodes, silent_names, has_quorum=status.has_quorum),
             node_urls=_map_node_urls(self._status.list_addresses()),
             summarized_round=state.outcomes.newest_round if state else 0,
+            registry_revision=state.revision if state else 0,
             seconds_until_close=self._clock.get_seconds_until_close() if state else None,
             duration_seconds=state.open_round.record.duration_seconds if state else None,
             rounds=list_round_summaries(state)[-RECENT_ROUND_COUNT:] if state else [],

@@ -7,7 +7,9 @@ import msgspec
 from protoblend.protocol.admin import NodeStatus, RoundSummary
 from protoblend.protocol.health import Health
 
-SiteCategory = Literal["suspect", "device", "silent", "isolated", "fallback", "shadow", "excluded"]
+SiteCategory = Literal[
+    "suspect", "device", "unreliable", "silent", "isolated", "fallback", "shadow", "excluded"
+]
 
 DEFAULT_PAGE_SIZE = 25
 MAX_PAGE_SIZE = 1000
@@ -38,6 +40,8 @@ class Overview(msgspec.Struct, kw_only=True):
     node_urls: dict[str, str]
     # The newest round in the report, or 0.
     summarized_round: int
+    # Rises with each change by an operator.
+    registry_revision: int
     # None until the answering node has read the commit log.
     seconds_until_close: float | None
     duration_seconds: float | None
@@ -59,13 +63,17 @@ class Cohort(msgspec.Struct):
     # The share of the sampled sites' blend weight that comes from each cohort of the heat map.
     # The rest comes from smaller cohorts, or from peers whose weight is too low to be listed.
     shares: list[float]
+    # The round of the sample: an earlier one if the cohort is mostly absent from the newest.
+    round: int
 
 
 class HeatMap(msgspec.Struct):
-    """Blend weights between the largest cohorts."""
+    """Blend weights between the largest cohorts of the last day."""
 
     cohorts: list[Cohort]
     omitted_cohort_count: int
+    # The sites that took part in the last day.
+    site_count: int
 
 
 class FleetSummary(msgspec.Struct, kw_only=True):
@@ -73,7 +81,7 @@ class FleetSummary(msgspec.Struct, kw_only=True):
 
     round: int
     site_count: int
-    # Below `site_count` if a node did not report: `suspect` and `isolated` are then incomplete.
+    # Below `site_count` until every node has reported: `suspect` and `isolated` are incomplete.
     examined_site_count: int
     category_counts: dict[SiteCategory, int]
     heat_map: HeatMap
@@ -100,7 +108,7 @@ class SitePage(msgspec.Struct):
     round: int | None
     total_count: int
     sites: list[SiteRow]
-    # While `round` is None, it has only `silent` and `excluded`, which follow the state at once.
+    # Empty until the node has built its first view.
     category_counts: dict[SiteCategory, int]
-    # Above 0 if a node did not report: `suspect` and `isolated` are then incomplete.
+    # Above 0 until every node has reported: `suspect` and `isolated` are incomplete.
     unexamined_site_count: int

@@ -1,6 +1,7 @@
 """Builds a report from the stored periods. Every node builds the same one from the same state."""
 
 import math
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from typing import Any
 
@@ -11,17 +12,20 @@ from protoblend.commit_log.outcomes import (
     HOUR_SECONDS,
     CohortKey,
     Period,
+    Shortlists,
     Tally,
-    append_period,
+    add_tallies,
     merge_periods,
+    store_tallies,
 )
+from protoblend.commit_log.state import ClusterState
 from protoblend.protocol.health import join_words
 from protoblend.protocol.reports import (
+    MAX_RELIABLE_ERROR,
+    FleetReport,
     GroupOutcome,
-    LabellingVisit,
     Outcome,
     PeriodOutcome,
-    Report,
     Trend,
     Verdict,
     format_cohort,
@@ -35,23 +39,29 @@ _T_QUANTILES = (12.71, 4.30, 3.18, 2.78)
 _MAX_NAMED_COHORT_COUNT = 3
 _MIN_NAMED_SHARE = 0.01
 _DECIMAL_COUNT = 4
+# A larger change of the gain that is within its margin is no evidence that the gain is steady.
+_MAX_STEADY_CHANGE = 0.1
+_MIN_POINT_COUNT = 24
 
 # The tallies of a period by cohort. The fleet's is under `_FLEET`.
 _Tallies = dict[CohortKey | str, Tally]
 _FLEET = "fleet"
 
 
-def build_report(history: list[Period], visits: list[LabellingVisit], start_time: float) -> Report:
+def build_report(history: list[Period], shortlists: Shortlists, start_time: float) -> FleetReport:
     """Report on the periods of `history` that end at or after Unix time `start_time`."""
-    periods = [period for period in history if period.last_closed_at >= start_time]
-    total = _merge_tallies(periods)
+    periods = _drop_unused_cohorts([item for item in history if item.last_closed_at >= start_time])
+    total, newest = _merge_tallies(periods), _merge_tallies(periods[-1:])
     split_index = _find_middle_index(periods)
     halves = _merge_tallies(periods[:split_index]), _merge_tallies(periods[split_index:])
     points = [(period, _merge_tallies([period])) for period in _resample_periods(periods)]
+    site_counts: Counter[CohortKey | str] = Counter()
+    for key, tally in newest.items():
+        site_counts[key if key in total else None] += tally.enrolled_count
 
     def build_group(key: CohortKey | str) -> GroupOutcome:
-        outcome = compute_outcome(total[key])
-        change, trend = _compute_trend(*(compute_outcome(h.get(key, Tally())) for h in halves))
+        outcome = _compute_outcome(total, key)
+        change, trend = _compute_trend(*(_compute_outcome(half, key) for half in halves))
         room_type, hardware = key if isinstance(key, tuple) else ("", "")
         return GroupOutcome(
             **msgspec.structs.asdict(outcome),
@@ -61,28 +71,66 @@ def build_report(history: list[Period], visits: list[LabellingVisit], start_time
             verdict=_judge_gain(outcome),
             gain_change=change,
             trend=trend,
-            history=[_build_point(p, tallies[key]) for p, tallies in points if key in tallies],
+            history=[
+                _build_point(period, _compute_outcome(tallies, key))
+                for period, tallies in points
+                if key in tallies
+            ],
+            site_count=site_counts[key],
         )
 
     fleet, *cohorts = map(build_group, total)
-    return Report(
-        summary=_describe_outcomes(fleet, cohorts) + _describe_device_faults(periods),
-        round_count=total[_FLEET].round_count,
+    answer, *details = _describe_outcomes(fleet, cohorts)
+    accuracy = _describe_accuracy(fleet, cohorts, shortlists.unreliable_site_count)
+    return FleetReport(
+        summary=[answer, *accuracy, *details, *_describe_device_faults(periods)],
+        round_count=sum(period.round_count for period in periods),
         newest_round=history[-1].last_round if history else None,
         fleet=fleet,
         cohorts=cohorts,
-        labelling_visits=visits,
+        labelling_visits=shortlists.visits,
+        unreliable_sites=shortlists.unreliable_sites,
+        unreliable_site_count=shortlists.unreliable_site_count,
     )
 
 
-def compute_outcome(tally: Tally) -> Outcome:
+def select_shortlists(state: ClusterState) -> Shortlists:
+    """Apply the exclusions and revocations since the newest round was summarized."""
+    stored = state.outcomes.get_shortlists()
+    sites = [site for site in stored.unreliable_sites if state.has_token(site.site_id)]
+    return Shortlists(
+        [visit for visit in stored.visits if state.is_shared(visit.site_id)],
+        sites,
+        stored.unreliable_site_count - len(stored.unreliable_sites) + len(sites),
+    )
+
+
+def _drop_unused_cohorts(periods: list[Period]) -> list[Period]:
+    """Drop the cohorts that never took part and have no site left.
+
+    Sites are in such a cohort from their enrollment until their first upload brings their tags.
+    """
+    tallies = [period.get_tallies() for period in periods]
+    used_keys = {key for item in tallies for key in item if item[key].participating_count}
+    used_keys.update(*tallies[-1:])
+    return [
+        period
+        if used_keys.issuperset(item)
+        else msgspec.structs.replace(
+            period, cohorts=store_tallies({key: item[key] for key in item if key in used_keys})
+        )
+        for period, item in zip(periods, tallies, strict=True)
+    ]
+
+
+def _compute_outcome(tallies: _Tallies, key: CohortKey | str) -> Outcome:
+    tally, round_count = tallies.get(key) or Tally(), tallies[_FLEET].round_count
     participating_count, measured_count = tally.participating_count, tally.measured_count
     unchanged_count = measured_count - tally.helped_count - tally.hurt_count
     return Outcome(
-        enrolled_site_count=_compute_rounded_ratio(tally.enrolled_count, tally.round_count) or 0.0,
-        participating_site_count=_compute_rounded_ratio(participating_count, tally.round_count)
-        or 0.0,
-        measured_site_count=_compute_rounded_ratio(measured_count, tally.round_count) or 0.0,
+        enrolled_site_count=_compute_rounded_ratio(tally.enrolled_count, round_count) or 0.0,
+        participating_site_count=_compute_rounded_ratio(participating_count, round_count) or 0.0,
+        measured_site_count=_compute_rounded_ratio(measured_count, round_count) or 0.0,
         participation=_compute_rounded_ratio(participating_count, tally.enrolled_count),
         gain=_compute_rounded_ratio(tally.gain_sum, measured_count),
         gain_margin=_compute_margin(tally),
@@ -96,6 +144,8 @@ def compute_outcome(tally: Tally) -> Outcome:
         shadow_share=_compute_rounded_ratio(tally.shadow_count, participating_count),
         fallback_share=_compute_rounded_ratio(tally.fallback_count, participating_count),
         device_fault_share=_compute_rounded_ratio(tally.device_fault_count, participating_count),
+        error=_compute_rounded_ratio(tally.error_sum, tally.error_count),
+        unreliable_share=_compute_rounded_ratio(tally.unreliable_count, tally.rated_count),
     )
 
 
@@ -131,16 +181,18 @@ def _compute_trend(earlier: Outcome, later: Outcome) -> tuple[float | None, Tren
     if earlier.gain_margin is None or later.gain_margin is None:
         return change, "unknown"
     if abs(change) <= max(math.hypot(earlier.gain_margin, later.gain_margin), _MIN_GAIN):
-        return change, "steady"
+        return change, "steady" if abs(change) <= _MAX_STEADY_CHANGE else "unknown"
     return change, "improving" if change > 0 else "worsening"
 
 
 def _merge_tallies(periods: Sequence[Period]) -> _Tallies:
     if not periods:
         return {_FLEET: Tally()}
-    period = periods[0] if len(periods) == 1 else merge_periods(periods)
-    tallies: _Tallies = {_FLEET: period.compute_total()}
-    tallies.update(period.cohorts)
+    cohorts = merge_periods(periods).get_tallies()
+    # The rounds in which the fleet had a site.
+    round_count = sum(max((int(tally[0]) for _, tally in p.cohorts), default=0) for p in periods)
+    tallies: _Tallies = {_FLEET: add_tallies(cohorts.values())._replace(round_count=round_count)}
+    tallies.update(cohorts.items())
     return tallies
 
 
@@ -151,21 +203,20 @@ def _find_middle_index(periods: Sequence[Period]) -> int:
 
 
 def _resample_periods(periods: list[Period]) -> list[Period]:
-    """Return `periods` in one unit: rounds if all are rounds, else hours or days."""
-    span_seconds = periods[-1].last_closed_at - periods[0].first_closed_at if periods else 0
-    if span_seconds <= DAY_SECONDS and all(period.round_count == 1 for period in periods):
-        return periods
-    length_seconds = HOUR_SECONDS if span_seconds <= 2 * DAY_SECONDS else DAY_SECONDS
-    resampled: list[Period] = []
-    for period in periods:
-        append_period(resampled, period, length_seconds)
-    return resampled
+    """Merge `periods` into days, or else into hours, unless that leaves too few for a chart."""
+    for length_seconds in (DAY_SECONDS, HOUR_SECONDS):
+        groups: dict[float, list[Period]] = defaultdict(list)
+        for period in periods:
+            groups[period.first_closed_at // length_seconds].append(period)
+        if len(groups) >= _MIN_POINT_COUNT:
+            return list(map(merge_periods, groups.values()))
+    return periods
 
 
-def _build_point(period: Period, tally: Tally) -> PeriodOutcome:
+def _build_point(period: Period, outcome: Outcome) -> PeriodOutcome:
     fields: dict[str, Any] = msgspec.structs.asdict(period)
     del fields["cohorts"]
-    return PeriodOutcome(**fields, **msgspec.structs.asdict(compute_outcome(tally)))
+    return PeriodOutcome(**fields, **msgspec.structs.asdict(outcome))
 
 
 def _describe_outcomes(fleet: GroupOutcome, cohorts: list[GroupOutcome]) -> list[str]:
@@ -215,6 +266,29 @@ def _describe_outcomes(fleet: GroupOutcome, cohorts: list[GroupOutcome]) -> list
     ]:
         if selected and len(cohorts) > 1:
             sentences.append(f"{opening} {_join_cohorts(selected)}.")
+    return sentences
+
+
+def _describe_accuracy(
+    fleet: GroupOutcome, cohorts: list[GroupOutcome], unreliable_count: int
+) -> list[str]:
+    sentences = []
+    if fleet.error is not None:
+        ranked = sorted(
+            (cohort.error, format_cohort(cohort.room_type, cohort.hardware))
+            for cohort in cohorts
+            if cohort.scope == "cohort" and cohort.error is not None
+        )
+        ends = [f"{error:.2f} for {name}" for error, name in ranked]
+        extent = f": from {ends[0]} to {ends[-1]}" if len(ends) > 1 else ""
+        sentences.append(
+            f"The counting error is {fleet.error:.2f} people at the sites that measure it{extent}."
+        )
+    if unreliable_count:
+        sentences.append(
+            f"Counts are unreliable at {unreliable_count:,} of the last day's sites: uncalibrated, "
+            f"moved, stuck, or with an error above {MAX_RELIABLE_ERROR:g} people."
+        )
     return sentences
 
 

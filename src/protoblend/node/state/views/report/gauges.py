@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from protoblend.commit_log.outcomes import CohortKey, OutcomeHistory, Tally, merge_periods
+from protoblend.commit_log.outcomes import OutcomeHistory, Tally, merge_periods
 from protoblend.replication.follower import LogFollower
 from protoblend.runtime.text import escape_text
 
@@ -33,8 +33,8 @@ def build_metrics(history: OutcomeHistory) -> list[Metric]:
     cohorts: dict[tuple[str, ...], Tally] = {}
     if history.rounds:
         fleet[()] = history.rounds[-1].compute_total()
-        largest: dict[CohortKey, Tally] = dict(merge_periods(history.list_periods()).cohorts)
-        for key, tally in history.rounds[-1].cohorts:
+        largest = dict(merge_periods(history.list_periods()).cohorts)
+        for key, tally in history.rounds[-1].get_tallies().items():
             if key is not None and key in largest:
                 cohorts[tuple(map(_escape_label, key))] = tally
     return [
@@ -64,6 +64,16 @@ def _build_families(
         "Mean held-out MAE without blends minus with them, over the sites that report it.",
         labels=label_names,
     )
+    errors = GaugeMetricFamily(
+        f"protoblend_{scope}_error",
+        "Mean held-out MAE in people, over the sites that report it.",
+        labels=label_names,
+    )
+    unreliable_sites = GaugeMetricFamily(
+        f"protoblend_{scope}_unreliable_sites",
+        "Sites in the newest summarized round whose counts are unreliable.",
+        labels=label_names,
+    )
     for labels, tally in tallies.items():
         for outcome, count in {
             "helped": tally.helped_count,
@@ -75,7 +85,11 @@ def _build_families(
             sites.add_metric([*labels, outcome], count)
         if tally.measured_count:
             gains.add_metric(labels, tally.gain_sum / tally.measured_count)
-    return [sites, gains]
+        if tally.error_count:
+            errors.add_metric(labels, tally.error_sum / tally.error_count)
+        if tally.rated_count:
+            unreliable_sites.add_metric(labels, tally.unreliable_count)
+    return [sites, gains, errors, unreliable_sites]
 
 
 def _escape_label(tag: str) -> str:

@@ -1,58 +1,52 @@
 """Sums the outcomes of one round's sites by cohort."""
 
-import math
-from collections import defaultdict
-from dataclasses import dataclass, field
+import numpy as np
+from numpy.typing import NDArray
 
-from protoblend.commit_log.outcomes import CohortKey, Period, Tally, select_cohorts
-from protoblend.node.state.views.site_tags import DEVICE_FAULTS, parse_gain
-from protoblend.protocol.uploads import MODE_TAG
-
-
-@dataclass(slots=True)
-class _Cohort:
-    silent_count: int = 0
-    unlabelled_count: int = 0
-    modes: list[str | None] = field(default_factory=list)
-    gains: list[float] = field(default_factory=list)
-
-    def compute_tally(self) -> Tally:
-        return Tally(
-            round_count=1,
-            enrolled_count=len(self.modes) + self.silent_count,
-            participating_count=len(self.modes),
-            measured_count=len(self.gains),
-            helped_count=sum(gain > 0 for gain in self.gains),
-            hurt_count=sum(gain < 0 for gain in self.gains),
-            unlabelled_count=self.unlabelled_count,
-            shadow_count=self.modes.count("shadow"),
-            fallback_count=self.modes.count("fallback"),
-            device_fault_count=sum(map(self.modes.count, DEVICE_FAULTS)),
-            gain_sum=math.fsum(self.gains),
-            squared_gain_sum=math.fsum(gain * gain for gain in self.gains),
-        )
+from protoblend.commit_log.outcomes import MAX_COHORT_COUNT, CohortKey, Period, Tally, store_tallies
+from protoblend.node.state.views.reliability import select_unreliable_sites
+from protoblend.node.state.views.site_table import Mask, SiteTable
+from protoblend.node.state.views.site_tags import DEVICE_FAULTS
 
 
-class RoundTallies:
-    def __init__(self) -> None:
-        self._cohorts: dict[tuple[str, str], _Cohort] = defaultdict(_Cohort)
+def build_period(table: SiteTable, closed_at: float) -> Period:
+    is_present = table.is_participating
+    is_enrolled = is_present | table.sites.has_token
+    sizes = np.bincount(table.cohort_codes[is_enrolled], minlength=len(table.cohorts))
+    largest = np.argsort(-sizes, kind="stable")[:MAX_COHORT_COUNT]
+    keys: list[CohortKey] = [*(table.cohorts[code] for code in largest), None]
+    key_indices = np.full(len(sizes), len(largest), np.uint8)
+    key_indices[largest] = np.arange(len(largest))
+    groups = key_indices.take(table.cohort_codes)
 
-    def add_silent_site(self, cohort: tuple[str, str]) -> None:
-        self._cohorts[cohort].silent_count += 1
+    def count_sites(mask: Mask) -> list[int]:
+        return list(map(int, np.bincount(groups[mask], minlength=len(keys))))
 
-    def add_site(
-        self, cohort: tuple[str, str], tags: dict[str, str], *, has_labels: bool = True
-    ) -> None:
-        sites = self._cohorts[cohort]
-        sites.modes.append(tags.get(MODE_TAG))
-        if (gain := parse_gain(tags)) is not None:
-            sites.gains.append(gain)
-        elif not has_labels:
-            sites.unlabelled_count += 1
+    def sum_values(mask: Mask, values: NDArray[np.float64]) -> list[float]:
+        return list(map(float, np.bincount(groups[mask], values[mask], len(keys))))
 
-    def build_period(self, round_number: int, closed_at: float) -> Period:
-        tallies: dict[CohortKey, Tally] = {
-            key: self._cohorts[key].compute_tally() for key in sorted(self._cohorts)
-        }
-        cohorts = select_cohorts(tallies, round_count=1)
-        return Period(round_number, round_number, 1, closed_at, closed_at, cohorts)
+    gains, errors = table.summaries["gain"], table.summaries["error"]
+    has_error = is_present & ~np.isnan(errors)
+    has_status = is_present & table.select_sites(lambda item: item.status != "")
+    is_measured = is_present & ~np.isnan(gains)
+    columns = zip(
+        count_sites(is_enrolled),
+        count_sites(is_present),
+        count_sites(is_measured),
+        count_sites(is_present & (gains > 0)),
+        count_sites(is_present & (gains < 0)),
+        count_sites(is_present & ~is_measured & (table.summaries["class_mask"] == 0)),
+        count_sites(is_present & table.select_sites(lambda item: item.mode == "shadow")),
+        count_sites(is_present & table.select_sites(lambda item: item.mode == "fallback")),
+        count_sites(is_present & table.select_sites(lambda item: item.mode in DEVICE_FAULTS)),
+        sum_values(is_measured, gains),
+        sum_values(is_measured, gains * gains),
+        count_sites(has_error),
+        sum_values(has_error, errors),
+        count_sites(has_error | has_status),
+        count_sites(is_present & select_unreliable_sites(table)),
+        strict=True,
+    )
+    tallies = zip(keys, (Tally(1, *values) for values in columns), strict=True)
+    cohorts = store_tallies({key: tally for key, tally in tallies if tally.enrolled_count})
+    return Period(table.round, table.round, 1, closed_at, closed_at, cohorts)

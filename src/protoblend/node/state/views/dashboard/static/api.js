@@ -1,14 +1,25 @@
 // Reads the admin API of the node, or the load balancer, that served the page.
 
 const TOKEN_KEY = "protoblend-admin-token";
+// Set once a node has accepted the token.
+const ACCEPTED_KEY = "protoblend-token-accepted";
 
 export class AuthenticationError extends Error {}
 /** The node answered with a problem document. */
-export class ProblemError extends Error {}
+export class ProblemError extends Error {
+  constructor(message, status) {
+    super(message);
+    this.isRetryable = status >= 500 || [408, 429].includes(status);
+  }
+}
 
 export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 export const saveToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
-export const deleteToken = () => sessionStorage.removeItem(TOKEN_KEY);
+
+export function deleteToken() {
+  sessionStorage.removeItem(TOKEN_KEY);
+  sessionStorage.removeItem(ACCEPTED_KEY);
+}
 
 export async function fetchJson(path, timeoutSeconds = 10) {
   // A header cannot hold every character that can be pasted. A valid token is left as it is.
@@ -19,9 +30,14 @@ export async function fetchJson(path, timeoutSeconds = 10) {
     signal: AbortSignal.timeout(1000 * timeoutSeconds),
   });
   if ([401, 403].includes(response.status)) {
-    throw new AuthenticationError("That is not this cluster's admin token, nor an operator's.");
+    throw new AuthenticationError(
+      sessionStorage.getItem(ACCEPTED_KEY)
+        ? "Your access has ended: your token was removed or replaced. Ask an admin for a new one."
+        : "That is not a viewer or admin token of this cluster.",
+    );
   }
   const body = await response.json();
-  if (!response.ok) throw new ProblemError(body.detail);
+  if (!response.ok) throw new ProblemError(body.detail, response.status);
+  if (hasToken()) sessionStorage.setItem(ACCEPTED_KEY, "true");
   return body;
 }

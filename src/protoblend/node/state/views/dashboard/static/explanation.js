@@ -29,6 +29,11 @@ export function revealExplanation() {
   getElement("site-details").scrollIntoView({ block: "start" });
 }
 
+/** A site that the node refused, such as an unknown one, is requested again only after this. */
+export function allowExplanationRetry() {
+  selection.isRefused = false;
+}
+
 export async function refreshExplanation({ status }) {
   const { site } = getView();
   if (selection.siteId !== site) {
@@ -37,7 +42,7 @@ export async function refreshExplanation({ status }) {
     const prompt = "Select a site to see the peers behind each class of its blend.";
     setContent("explanation", createPlaceholder(site ? "Loading…" : prompt));
   }
-  if (!site) return;
+  if (!site || selection.isRefused) return;
   if (!status.has_commit_log) return setContent("explanation", createPlaceholder(UNKNOWN_ROUNDS));
   if (selection.explanation) renderExplanation(selection.explanation);
   const round = selection.explanation?.site.latest_round ?? 0;
@@ -74,6 +79,7 @@ async function updateExplanation(query, merge) {
   } catch (error) {
     if (!(error instanceof ProblemError)) throw error;
     current.explanation = null;
+    current.isRefused = !error.isRetryable;
     if (current === selection) setContent("explanation", createPlaceholder(error.message));
   } finally {
     current.isLoading = false;

@@ -24,7 +24,7 @@ export async function refreshHeatMap({ status }) {
   const examining = `Examining round ${fleet.newest_closed_round}…`;
   if (fleet.newest_closed_round === null) return renderPlaceholder("No round has closed yet.");
   if (!summary) return renderPlaceholder(examining);
-  if (!summary.site_count) return renderPlaceholder(`No site took part in round ${summary.round}.`);
+  if (!summary.heat_map.site_count) return renderPlaceholder("No site took part in the last day.");
   const hasOther = summary.heat_map.cohorts.some((cohort) => getOtherShare(cohort) >= 0.005);
   setContent("heat-map", createHeatMap(summary.heat_map.cohorts, hasOther));
   const progress = summary.round < fleet.newest_closed_round ? ` ${examining}` : "";
@@ -72,7 +72,8 @@ function getOtherShare({ shares }) {
 function createCell(cohort, source, share) {
   const title =
     `${formatCohort(cohort)} takes ${formatPercent(share, 1)} from ${source} ` +
-    `(${cohort.sampled_site_count} of ${formatCount(cohort.site_count)} sites sampled)`;
+    `(${cohort.sampled_site_count} of ${formatCount(cohort.site_count)} sites sampled ` +
+    `in round ${cohort.round})`;
   // The square root keeps a small leak between cohorts visible.
   const intensity = Math.sqrt(Math.min(share, 1));
   return createElement(
@@ -82,13 +83,20 @@ function createCell(cohort, source, share) {
   );
 }
 
-function describeSample({ round, site_count, heat_map }, hasOther) {
-  const sampledCount = heat_map.cohorts.reduce((sum, cohort) => sum + cohort.sampled_site_count, 0);
-  const sample = sampledCount < site_count ? `a sample of ${sampledCount} of` : "all";
+function describeSample({ round, heat_map }, hasOther) {
+  const { cohorts, site_count } = heat_map;
+  const sampledCount = cohorts.reduce((sum, cohort) => sum + cohort.sampled_site_count, 0);
+  const sample = sampledCount < site_count ? `a sample of ${sampledCount} of the` : "all";
   const sentences = [
-    `Percent of blend weight in round ${round}, from ${sample} ${formatCount(site_count)} sites,`,
-    "grouped by the room type and hardware tags that they report.",
+    `Percent of blend weight, from ${sample} ${formatCount(site_count)} sites that uploaded in the`,
+    `last day, up to round ${round}. They are grouped by their room type and hardware tags.`,
   ];
+  if (cohorts.some((cohort) => cohort.round < round)) {
+    sentences.push("A cohort that is mostly absent now is shown as it was in an earlier round.");
+  }
+  if (cohorts.some((cohort) => !cohort.sampled_site_count)) {
+    sentences.push("A row is empty if that round has expired.");
+  }
   if (heat_map.omitted_cohort_count) {
     sentences.push(`Smaller cohorts left out: ${formatCount(heat_map.omitted_cohort_count)}.`);
   }

@@ -9,14 +9,21 @@ import {
   saveToken,
 } from "./api.js";
 import { createElement, getElement, setContent } from "./dom.js";
-import { loadMorePeers, refreshExplanation, revealExplanation } from "./explanation.js";
+import {
+  allowExplanationRetry,
+  loadMorePeers,
+  refreshExplanation,
+  revealExplanation,
+} from "./explanation.js";
 import { refreshHeatMap } from "./heat-map.js";
-import { renderCountdown, renderOverview } from "./overview.js";
+import { renderCountdown, renderOverview, renderUnknownOverview } from "./overview.js";
 import { refreshReport } from "./report.js";
 import { refreshSites } from "./sites.js";
 import { changeView, getView } from "./view.js";
 
 const REFRESH_INTERVAL_MILLISECONDS = 2000;
+// The page is marked out of date after this long, while the request continues.
+const STALE_TIMEOUT_MILLISECONDS = 2500;
 const COUNTDOWN_INTERVAL_MILLISECONDS = 250;
 // The function that refreshes each panel, by the panel's ID.
 const PANELS = {
@@ -30,19 +37,30 @@ let overview = null;
 let shownSiteId = "";
 
 async function refreshPage() {
-  let failure = [];
+  const timer = setTimeout(renderOutage, STALE_TIMEOUT_MILLISECONDS);
   try {
     overview = await fetchJson("dashboard/overview");
     renderOverview(overview);
     getElement("dashboard").hidden = false;
+    renderBanner();
     refreshPanels();
   } catch (error) {
-    failure = error instanceof AuthenticationError ? [error.message] : describeOutage(error);
-    if (error instanceof AuthenticationError) {
-      deleteToken();
-      getElement("dashboard").hidden = true;
-    }
+    if (!(error instanceof AuthenticationError)) return renderOutage(error);
+    deleteToken();
+    overview = null;
+    getElement("dashboard").hidden = true;
+    renderBanner(error.message);
+  } finally {
+    clearTimeout(timer);
   }
+}
+
+function renderOutage(error) {
+  if (overview) renderUnknownOverview(overview);
+  renderBanner(...describeOutage(error));
+}
+
+function renderBanner(...failure) {
   setContent("banner", ...failure);
   getElement("banner").hidden = !failure.length;
   getElement("dashboard").classList.toggle("stale", failure.length > 0);
@@ -92,11 +110,26 @@ function renderSession() {
   getElement("sign-out").hidden = !hasToken();
 }
 
-function navigate(changes) {
-  changeView(changes);
-  // Selecting the shown site again reveals it too.
-  if (changes.site) shownSiteId = "";
+/** `source` is the element that the user activated. */
+function navigate(changes, source) {
+  const panelId = source.closest("#sites, #visits, #site-id")?.id;
+  changeView(changes, changes.site && panelId ? { panelId, siteId: changes.site } : null);
+  if (changes.site) {
+    // Selecting the shown site again requests and reveals it too.
+    shownSiteId = "";
+    allowExplanationRetry();
+  }
   refreshPanels();
+}
+
+/** Going back from a site returns the focus to where the site was selected. */
+function restoreView({ state }) {
+  if (state) shownSiteId = getView().site;
+  refreshPanels();
+  if (!state) return;
+  const panel = getElement(state.panelId);
+  const links = [...panel.querySelectorAll("button.link")];
+  (links.find((link) => link.dataset.key === state.siteId) ?? panel).focus();
 }
 
 function handleSubmit(id, handler) {
@@ -111,12 +144,15 @@ handleSubmit("sign-in", () => {
   getElement("token").value = "";
   refreshPage();
 });
-handleSubmit("explain", () => navigate({ site: getElement("site-id").value.trim(), class: "" }));
-window.addEventListener("popstate", refreshPanels);
+handleSubmit("explain", () => {
+  const input = getElement("site-id");
+  navigate({ site: input.value.trim(), class: "" }, input);
+});
+window.addEventListener("popstate", restoreView);
 
 document.addEventListener("click", ({ target }) => {
   const button = target.closest("button");
-  if (button?.dataset.view) navigate(JSON.parse(button.dataset.view));
+  if (button?.dataset.view) navigate(JSON.parse(button.dataset.view), button);
   if (button?.id === "more-peers") runUpdate("explanation", loadMorePeers);
   if (button?.id === "sign-out") {
     deleteToken();

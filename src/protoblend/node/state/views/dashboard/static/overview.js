@@ -29,6 +29,16 @@ export function renderOverview(overview) {
   renderOutcomes(overview);
 }
 
+/** Withdraws what the last `overview` said about the present. */
+export function renderUnknownOverview({ status }) {
+  const headline = "The node that serves this page gives no status.";
+  renderHealth({ level: "warning", title: "Unknown", headline, details: [] });
+  const nodes = status.nodes.map(({ name, url, role }) => ({ name, url, role, detail: "unknown" }));
+  renderNodes({ status: { nodes }, loads: {} });
+  renderRound({ status: { has_commit_log: false } });
+  setContent("site-count-note");
+}
+
 export function renderCountdown() {
   if (schedule === null) return setContent("countdown", "Unknown");
   const seconds = Math.max(0, (schedule.deadline - performance.now()) / 1000);

@@ -18,9 +18,15 @@ import {
 import { PERIOD_DAYS, getView } from "./view.js";
 
 const LEVELS = { helping: "good", hurting: "bad", improving: "good", worsening: "bad" };
+const VERDICTS = {
+  helping: "helps",
+  hurting: "hurts",
+  unclear: "no clear effect",
+  unmeasured: "not measured",
+};
 const SHARE_LEVELS = { helped: "good", hurt: "bad", unchanged: "muted", unmeasured: "faint" };
 
-// The report changes only with the period and the newest summarized round.
+// The report changes only with the period, the newest summarized round and an operator's changes.
 let shown = null;
 
 export async function refreshReport(overview) {
@@ -29,7 +35,8 @@ export async function refreshReport(overview) {
     createViewButton({ since: name }, { "aria-pressed": name === since }, name),
   );
   setContent("periods", ...tabs);
-  if (shown?.since === since && shown.round >= overview.summarized_round) return;
+  const { summarized_round: round, registry_revision: revision = 0 } = overview;
+  if (shown?.since === since && shown.round >= round && shown.revision >= revision) return;
   if (!overview.status.has_commit_log) {
     shown = null;
     for (const id of ["report", "cohorts", "visits"])
@@ -38,7 +45,7 @@ export async function refreshReport(overview) {
   }
   const report = await fetchJson(`report?since=${86400 * PERIOD_DAYS[since]}`);
   if (since !== getView().since) return;
-  shown = { since, round: report.newest_round ?? 0 };
+  shown = { since, revision, round: report.newest_round ?? 0 };
   renderSummary(report);
   renderCohorts(report);
   renderVisits(report);
@@ -46,6 +53,8 @@ export async function refreshReport(overview) {
 
 const formatGain = (gain) =>
   gain === null ? "–" : `${gain < 0 ? "−" : "+"}${Math.abs(gain).toFixed(2)}`;
+
+const formatError = (error) => error?.toFixed(2) ?? "–";
 
 const formatTime = (seconds) =>
   `${new Date(1000 * seconds).toISOString().slice(0, 16).replace("T", " ")} UTC`;
@@ -72,7 +81,7 @@ function renderSummary({ summary, fleet, round_count }) {
     );
     content.push(createShareBar(fleet), createElement("p", { class: "keys" }, ...legend));
   }
-  if (fleet.gain !== null && fleet.history.length > 1) {
+  if (fleet.gain !== null && round_count > 1) {
     const range = getGainRange([fleet]);
     const times = [fleet.history[0].first_closed_at, fleet.history.at(-1).last_closed_at];
     content.push(
@@ -95,35 +104,45 @@ function renderCohorts({ fleet, cohorts }) {
   const rows = ranked.map((cohort) =>
     createRow(JSON.stringify([cohort.scope, cohort.room_type, cohort.hardware]), [
       cohort.scope === "other" ? "Smaller cohorts" : createCohortLabel(cohort),
-      createElement(
-        "b",
-        { class: LEVELS[cohort.verdict] ?? "muted", title: cohort.verdict },
-        formatGain(cohort.gain),
-      ),
+      createVerdict(cohort),
+      formatError(cohort.error),
+      formatPercent(cohort.unreliable_share ?? null),
       createElement(
         "span",
         { class: `trend ${LEVELS[cohort.trend] ?? "muted"}` },
         createGainLine(cohort, fleet, range),
         cohort.trend,
       ),
-      ...["helped", "hurt", "unmeasured"].map((name) => formatPercent(cohort[`${name}_share`])),
-      formatCount(cohort.enrolled_site_count),
+      ...["helped", "hurt"].map((name) => formatPercent(cohort[`${name}_share`])),
+      formatCount(cohort.site_count ?? cohort.enrolled_site_count),
       formatPercent(cohort.participation),
     ]),
   );
   const headings = [
     "Cohort",
-    "Gain",
+    "Sharing",
+    "Error",
+    "Unreliable",
     "Trend",
     "Helped",
     "Hurt",
-    "Unmeasured",
     "Sites",
     "Took part",
   ];
   setContent(
     "cohorts",
     rows.length ? createTable(headings, rows) : createPlaceholder("No cohort yet."),
+  );
+}
+
+function createVerdict({ verdict, gain, gain_margin }) {
+  const margin = gain_margin === null ? "" : ` ± ${gain_margin.toFixed(2)}`;
+  return createElement(
+    "span",
+    { class: "verdict" },
+    createElement("b", { class: LEVELS[verdict] ?? "muted" }, VERDICTS[verdict]),
+    " ",
+    createElement("span", { class: "muted" }, gain === null ? "" : formatGain(gain) + margin),
   );
 }
 
@@ -156,13 +175,16 @@ function getGainRange(groups) {
 
 /** Every line spans the times of `fleet`, and has a gap where no gain was measured. */
 function createGainLine({ history }, fleet, { low, high }) {
-  const [start, end] = [fleet.history[0].last_closed_at, fleet.history.at(-1).last_closed_at];
+  const [start, end] = [fleet.history[0].first_closed_at, fleet.history.at(-1).last_closed_at];
+  const getX = (time) => (end > start ? (100 * (time - start)) / (end - start) : 50).toFixed(1);
   const getY = (gain) => ((100 * (high - gain)) / (high - low)).toFixed(1);
-  const steps = history.map(({ gain, last_closed_at }, index) => {
+  const hasGain = (index) => (history[index]?.gain ?? null) !== null;
+  // A period's point is at its middle. The line extends to the outer periods' ends.
+  const steps = history.map(({ gain, first_closed_at: first, last_closed_at: last }, index) => {
     if (gain === null) return "";
-    const x = end > start ? (100 * (last_closed_at - start)) / (end - start) : 50;
-    const point = `${x.toFixed(1)},${getY(gain)}`;
-    return (history[index - 1]?.gain ?? null) === null ? `M${point}h0` : `L${point}`;
+    const head = hasGain(index - 1) ? "" : `M${getX(first)},${getY(gain)}`;
+    const tail = hasGain(index + 1) ? "" : `H${getX(last)}`;
+    return `${head}L${getX((first + last) / 2)},${getY(gain)}${tail}`;
   });
   const label = `Gain from ${formatGain(history[0].gain)} to ${formatGain(history.at(-1).gain)}`;
   return createElement(

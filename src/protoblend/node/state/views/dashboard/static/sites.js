@@ -64,11 +64,12 @@ function renderPage({ round, total_count, sites, category_counts, unexamined_sit
   const offset = (view.page - 1) * PAGE_SIZE;
   const range = `${formatCount(offset + 1)} to ${formatCount(offset + rows.length)} of `;
   let note = `${rows.length ? range : ""}${formatCount(total_count)}`;
-  note +=
-    round === null || ["silent", "excluded"].includes(view.list) ? "." : ` in round ${round}.`;
+  if (view.list === "unreliable") note += " among the sites of the last day";
+  else if (round && !["silent", "excluded"].includes(view.list)) note += ` in round ${round}`;
+  note += ".";
   if (unexamined_site_count) {
     const count = formatCount(unexamined_site_count);
-    note += ` A node did not report, so ${count} sites were not checked for faults or peers.`;
+    note += ` Sites not yet checked for faults or peers: ${count}.`;
   }
   const pageCount = Math.max(1, Math.ceil(total_count / PAGE_SIZE));
   // A disabled button would lose the focus.

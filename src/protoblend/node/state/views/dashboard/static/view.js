@@ -4,6 +4,7 @@ export const PERIOD_DAYS = { "1d": 1, "7d": 7, "30d": 30, "90d": 90 };
 export const CATEGORY_LABELS = {
   suspect: "Suspect",
   device: "Device fault",
+  unreliable: "Unreliable counts",
   silent: "Silent",
   isolated: "No similar peer",
   fallback: "Fallen back",
@@ -29,11 +30,13 @@ export function getView() {
   return { ...DEFAULTS, ...Object.fromEntries(entries) };
 }
 
-/** Adds a history entry, unless nothing changes. */
-export function changeView(changes) {
+/** Adds a history entry, unless nothing changes. Going back finds `state` in `history.state`. */
+export function changeView(changes, state) {
   const entries = Object.entries({ ...getView(), ...changes });
   const parameters = new URLSearchParams(
     entries.filter(([name, value]) => value !== DEFAULTS[name]),
   );
-  if (`${parameters}` !== location.hash.slice(1)) history.pushState(null, "", `#${parameters}`);
+  if (`${parameters}` === location.hash.slice(1)) return;
+  history.replaceState(state, "");
+  history.pushState(null, "", `#${parameters}`);
 }

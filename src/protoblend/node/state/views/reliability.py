@@ -1,0 +1,37 @@
+"""Finds the sites whose counts are unreliable, by their own status or by their held-out error."""
+
+import numpy as np
+
+from protoblend.node.state.rounds.index import Rows
+from protoblend.node.state.views.site_table import Mask, SiteTable
+from protoblend.node.state.views.site_tags import DEVICE_FAULTS
+from protoblend.protocol.reports import MAX_RELIABLE_ERROR
+
+# By the value of `STATUS_TAG`.
+_REASONS = {
+    "uncalibrated": "It is not calibrated yet",
+    "moved": DEVICE_FAULTS["moved"],
+    "stuck": DEVICE_FAULTS["stuck"],
+}
+
+
+def select_unreliable_sites(table: SiteTable) -> Mask:
+    has_reason = table.select_sites(lambda profile: profile.status in _REASONS)
+    return has_reason | (table.summaries["error"] > MAX_RELIABLE_ERROR)
+
+
+def rank_unreliable_sites(table: SiteTable) -> Rows:
+    """Return those of the last day: faulty devices first, then by descending error."""
+    rows = np.flatnonzero(table.is_recent & select_unreliable_sites(table))
+    is_faulty = table.select_sites(lambda profile: profile.status in DEVICE_FAULTS)[rows]
+    errors = np.where(is_faulty, np.inf, table.summaries["error"][rows])
+    return rows[np.argsort(-errors, kind="stable")]
+
+
+def describe_unreliable_site(table: SiteTable, row: int) -> str:
+    error = table.summaries["error"][row]
+    reasons = (
+        _REASONS.get(table.get_profile(row).status),
+        f"Its held-out error is {error:.2f} people" if error > MAX_RELIABLE_ERROR else None,
+    )
+    return ". ".join(filter(None, reasons))

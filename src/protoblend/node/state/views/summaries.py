@@ -1,0 +1,115 @@
+"""Reduces uploads to the 24 bytes that the report and the dashboard need of each.
+
+A node holds the uploads of its own shards in memory, so the nodes share a large request.
+"""
+
+import math
+from collections.abc import AsyncIterator, Iterable
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.node.state.rounds.index import ReceiptIndex, Rows
+from protoblend.node.state.rounds.results import RoundResults
+from protoblend.node.state.views.live_nodes import LiveNodes
+from protoblend.node.state.views.site_tags import STATUS_TAG, get_cohort, parse_error, parse_gain
+from protoblend.protocol.uploads import MODE_TAG, Upload
+
+# `gain` and `error` are NaN unless reported. `class_mask` has a bit for each labelled class.
+SUMMARY = np.dtype([("profile", "<i4"), ("class_mask", "<u4"), ("gain", "<f8"), ("error", "<f8")])
+
+# Reading this many uploads takes less time than one call to an unresponsive node would.
+_MAX_LOCAL_ROW_COUNT = 8192
+_NODE_TIMEOUT_SECONDS = 30.0
+
+
+class Profile(NamedTuple):
+    """The strings of an upload, which many sites have in common."""
+
+    room_type: str = ""
+    hardware: str = ""
+    space: str = ""
+    dimension: int = 0
+    mode: str = ""
+    status: str = ""
+
+
+class Summaries(msgspec.Struct):
+    # Little-endian int64: rows of the round's index.
+    rows: bytes
+    # A `SUMMARY` for each row, whose `profile` is an index into `profiles`.
+    records: bytes
+    profiles: list[Profile]
+
+
+class SummaryRequest(msgspec.Struct):
+    round: int
+    # One bit for each row of the round's index, which is the same on every node.
+    row_bits: bytes
+
+
+def summarize_uploads(rows: Rows, uploads: Iterable[Upload]) -> Summaries:
+    codes: dict[tuple[str, str, str, int, str, str], int] = {}
+    records = []
+    for upload in uploads:
+        tags = upload.tags
+        mode, status = tags.get(MODE_TAG, ""), tags.get(STATUS_TAG, "")
+        profile = *get_cohort(tags), upload.space, upload.dimension, mode, status
+        class_mask = sum([1 << label for label in upload.classes])
+        code = codes.setdefault(profile, len(codes))
+        records.append((code, class_mask, parse_gain(tags), parse_error(tags)))
+    return _pack_summaries(rows, records, list(map(Profile._make, codes)))
+
+
+def summarize_cohorts(rows: Rows, cohorts: list[tuple[str, str]]) -> Summaries:
+    """Return the summaries of uploads of which only the cohort is known."""
+    codes: dict[tuple[str, str], int] = {}
+    records = [(codes.setdefault(item, len(codes)), 0, math.nan, math.nan) for item in cohorts]
+    return _pack_summaries(rows, records, [Profile(*cohort) for cohort in codes])
+
+
+def _pack_summaries(
+    rows: Rows, records: list[tuple[int, int, float, float]], profiles: list[Profile]
+) -> Summaries:
+    return Summaries(rows.astype("<i8").tobytes(), np.array(records, SUMMARY).tobytes(), profiles)
+
+
+class Summarizer:
+    def __init__(self, results: RoundResults, live_nodes: LiveNodes) -> None:
+        self._results = results
+        self._live_nodes = live_nodes
+
+    async def collect_summaries(
+        self,
+        round_number: int,
+        index: ReceiptIndex,
+        is_requested: NDArray[np.bool_],
+        feature_level: int,
+    ) -> list[Summaries]:
+        """Summarize the requested rows of the round's index, except those of lost uploads."""
+        parts: list[Summaries] = []
+        if feature_level >= 3 and np.count_nonzero(is_requested) > _MAX_LOCAL_ROW_COUNT:
+            request = SummaryRequest(round_number, np.packbits(is_requested).tobytes())
+            responses = await self._live_nodes.call_all(
+                "summarize-uploads", request, list[Summaries], _NODE_TIMEOUT_SECONDS
+            )
+            parts = [part for response in responses.values() for part in response]
+        is_missing = is_requested.copy()
+        for part in parts:
+            is_missing[np.frombuffer(part.rows, "<i8")] = False
+        return parts + [part async for part in self._iterate_summaries(index, is_missing)]
+
+    async def summarize_own_uploads(self, request: SummaryRequest) -> list[Summaries]:
+        """Summarize the requested rows whose blends this node has computed."""
+        index = await self._results.load_index(request.round)
+        is_own = self._results.select_computed_rows(request.round, index)
+        bits = np.unpackbits(np.frombuffer(request.row_bits, np.uint8), count=len(is_own))
+        return [part async for part in self._iterate_summaries(index, is_own & (bits > 0))]
+
+    async def _iterate_summaries(
+        self, index: ReceiptIndex, is_selected: NDArray[np.bool_]
+    ) -> AsyncIterator[Summaries]:
+        async for uploads in self._results.iterate_uploads(index, np.flatnonzero(is_selected)):
+            yield summarize_uploads(index.find_rows(uploads), uploads.values())

@@ -1,0 +1,115 @@
+"""A node's `TableLoader` on the real state machine, with uploads in memory."""
+
+from types import SimpleNamespace
+
+import numpy as np
+
+from protoblend.commit_log import commands
+from protoblend.commit_log.initial_state import create_initial_state
+from protoblend.commit_log.registry import SiteRecord
+from protoblend.commit_log.voters import Membership
+from protoblend.node.state.rounds.inputs import RoundInputs
+from protoblend.node.state.rounds.results import RoundResults
+from protoblend.node.state.rounds.shards import NO_SHARDS
+from protoblend.node.state.rounds.upload_cache import UploadCache
+from protoblend.node.state.views.report.recorder import summarize_round
+from protoblend.node.state.views.site_table import Enrollment, TableBuilder
+from protoblend.node.state.views.summaries import Summarizer, summarize_uploads
+from protoblend.node.state.views.table_loader import TableLoader
+from protoblend.protocol.admin import Cohort
+from protoblend.protocol.rounds import RoundSettings
+from protoblend.protocol.sketches import compute_sketch
+from protoblend.protocol.uploads import compute_digest, create_upload, encode_canonical
+
+
+def create_site_upload(room_type, classes=(), space="test", **status):
+    tags = {f"protoblend.{name}": str(value) for name, value in status.items()}
+    prototypes = np.ones((len(classes), 4))
+    return create_upload(
+        space, classes, [9] * len(classes), prototypes, tags | {"room_type": room_type}
+    )
+
+
+def create_table(uploads, round_number=1, silent_count=0):
+    """The sites are `site-0000` and so on: one for each of `uploads`, then the silent ones."""
+    count = len(uploads) + silent_count
+    is_present = np.arange(count) < len(uploads)
+    sites = Enrollment(
+        np.array([f"site-{index:04}" for index in range(count)], np.bytes_),
+        np.zeros(count, np.int32),
+        np.ones(count, bool),
+        np.zeros(count, bool),
+        round_number * is_present,
+    )
+    builder = TableBuilder(sites, None, np.full(count, -1))
+    builder.add_summaries([summarize_uploads(np.arange(len(uploads)), uploads)])
+    return builder.build_table(round_number, 1, is_present, [Cohort()])
+
+
+class MemoryCluster:
+    def __init__(self, **settings):
+        self.state = create_initial_state(
+            RoundSettings(**settings), Membership(voters={}), 0.0, None
+        )
+        self.state.raise_versions(commands.NEWEST_VERSIONS)
+        self.state.start_round(1, 0.0, 600.0)
+        self.time = 0.0
+        self._payloads = {}
+
+    def enroll_sites(self, site_ids):
+        self.state.sites.update(dict.fromkeys(site_ids, SiteRecord(1)))
+        self.state.admin_request_ids.append(commands.create_request_id())
+
+    def run_round(self, uploads, duration_seconds=600.0):
+        """Commit `uploads`, close the round and return its number."""
+        state, number, fields = self.state, self.state.round, {}
+        for key, upload in {id(upload): upload for upload in uploads.values()}.items():
+            payload = encode_canonical(upload)
+            self._payloads[digest := compute_digest(payload)] = payload
+            fields[key] = {"digest": digest, "sketch": compute_sketch(upload), "space_key": "a/4"}
+        receipts = [
+            commands.NewReceipt(
+                site_id=site_id, sequence=0, token_generation=1, **fields[id(upload)]
+            )
+            for site_id, upload in uploads.items()
+        ]
+        epoch = state.membership.epoch
+        state.apply(commands.CommitReceipts(epoch=epoch, round=number, new=receipts, unchanged=[]))
+        self.time += duration_seconds
+        state.apply(commands.CloseRound(round=number, closed_at=self.time, is_scheduled=True))
+        return number
+
+    async def record_round(self, node, uploads, duration_seconds=600.0):
+        """Run a round, commit its summary, and return `node`'s table."""
+        table = await node.tables.load_table(self.run_round(uploads, duration_seconds))
+        self.state.apply(summarize_round(table, self.time, self.state.feature_level))
+        return table
+
+    def start_node(self, shards=NO_SHARDS, other_nodes=()):
+        """The node computes `shards`, and counts the uploads that it reads in `read_count`."""
+        state = self.state
+        node = SimpleNamespace(read_count=0, follower=SimpleNamespace(state=state))
+
+        async def read_uploads(keys):
+            node.read_count += len(keys)
+            return {digest: self._payloads[digest] for _, digest in keys}
+
+        async def get_receipts(round_number):
+            return state.unsealed_rounds[round_number]
+
+        async def call_all(_method, request, *_):
+            return {
+                index: await other.summarizer.summarize_own_uploads(request)
+                for index, other in enumerate(other_nodes)
+            }
+
+        def get_live_job():
+            return SimpleNamespace(round=state.newest_closed_round, assigned_shards=shards)
+
+        archive = SimpleNamespace(get_receipts=get_receipts)
+        cache = UploadCache(SimpleNamespace(read_uploads=read_uploads))
+        inputs = RoundInputs(node.follower, archive, cache, lambda: shards, lambda: 600.0)
+        node.results = RoundResults(SimpleNamespace(get_live_job=get_live_job), None, inputs)
+        node.summarizer = Summarizer(node.results, SimpleNamespace(call_all=call_all))
+        node.tables = TableLoader(node.follower, node.results, node.summarizer)
+        return node

@@ -1,0 +1,108 @@
+"""A node's site table reads few uploads, and is the same after a restart."""
+
+import numpy as np
+import pytest
+
+from protoblend.commit_log import commands
+from protoblend.node.state.rounds.shards import get_shard_map
+from protoblend.node.state.views.report.recorder import summarize_round
+from tests.support.site_tables import MemoryCluster, create_site_upload
+
+BUSES = {f"bus-{index}": create_site_upload("bus", gain=index / 100) for index in range(30)}
+HOTELS = {"hotel-0": create_site_upload("hotel")}
+
+
+def start_cluster(**settings):
+    cluster = MemoryCluster(**settings)
+    cluster.enroll_sites([*BUSES, *HOTELS, "new"])
+    return cluster, cluster.start_node()
+
+
+def list_room_types(table, site_ids):
+    return [table.get_cohort(row)[0] for row in table.find_rows(site_ids)]
+
+
+async def test_only_changed_uploads_are_read_again():
+    cluster, node = start_cluster()
+    await cluster.record_round(node, BUSES | HOTELS)
+    await cluster.record_round(node, HOTELS)
+    cluster.enroll_sites(["a-site-with-a-longer-name"])
+    table = await cluster.record_round(node, BUSES | {"bus-3": create_site_upload("tram")})
+    assert node.read_count == len(BUSES | HOTELS) + 1
+    site_ids = ["bus-2", "bus-3", "hotel-0", "new"]
+    assert list_room_types(table, site_ids) == ["bus", "tram", "hotel", ""]
+    assert table.find_rows(["bus", "zoo", "a-site-with-a-longer-name-2"]).tolist() == [-1] * 3
+
+
+@pytest.mark.parametrize("retention_rounds", [2, 576])
+async def test_a_silent_site_keeps_its_cohort_after_a_restart(retention_rounds):
+    cluster, node = start_cluster(upload_retention_rounds=retention_rounds)
+    for uploads in (BUSES, HOTELS, {}, {}):
+        await cluster.record_round(node, uploads)
+    table = await cluster.start_node().tables.load_table(4)
+    assert list_room_types(table, ["bus-0", "hotel-0", "new"]) == ["bus", "hotel", ""]
+
+
+@pytest.mark.parametrize("retention_rounds", [2, 576])
+async def test_the_visits_rest_on_the_fleet_of_the_last_day(retention_rounds):
+    cluster, node = start_cluster(
+        upload_retention_rounds=retention_rounds, receipt_retention_rounds=retention_rounds
+    )
+    await cluster.record_round(node, BUSES | HOTELS)
+    expected = cluster.state.outcomes.get_shortlists().visits
+    assert len(expected) == 20
+    for uploads in (HOTELS, {}, HOTELS, {}):
+        await cluster.record_round(node, uploads, duration_seconds=5 * 3600)
+        assert cluster.state.outcomes.get_shortlists().visits == expected
+    await cluster.record_round(node, {}, duration_seconds=5 * 3600)
+    assert [visit.site_id for visit in cluster.state.outcomes.get_shortlists().visits] == [*HOTELS]
+    cluster.state.apply(commands.ChangeSites(action="exclude", site_ids=[*HOTELS]))
+    await cluster.record_round(node, HOTELS)
+    assert cluster.state.outcomes.get_shortlists().visits == []
+
+
+async def test_a_site_that_is_deleted_and_enrolled_again_has_no_summary():
+    cluster, node = start_cluster()
+    await cluster.record_round(node, BUSES)
+    cluster.state.apply(commands.DeleteSites(site_ids=["bus-0", "bus-1"]))
+    cluster.enroll_sites(["bus-0"])
+    table = await cluster.record_round(node, {})
+    assert list_room_types(table, ["bus-0", "bus-2"]) == ["", "bus"]
+    assert table.find_rows(["bus-1"]) == [-1]
+
+
+async def test_an_updated_table_gives_the_summary_of_a_fresh_one():
+    rng = np.random.default_rng(0)
+    cluster, node = start_cluster()
+    for number in range(1, 30):
+        if number % 7 == 0:
+            cluster.enroll_sites([f"added-{number}"])
+        uploads = {
+            site_id: create_site_upload(f"room-{rng.integers(number)}", error=rng.integers(4))
+            for site_id in cluster.state.sites
+            if rng.random() < 0.4
+        }
+        cluster.run_round(uploads, duration_seconds=8 * 3600)
+        if number % 4:
+            table = await node.tables.load_table(number)
+            fresh_table = await cluster.start_node().tables.load_table(number)
+            assert summarize_round(table, 0, 3).period == summarize_round(fresh_table, 0, 3).period
+            assert set(table.profiles) == set(fresh_table.profiles)
+            assert np.array_equal(table.is_recent, fresh_table.is_recent)
+
+
+@pytest.mark.parametrize(("feature_level", "expected_share"), [(3, 2 / 3), (2, 1)])
+async def test_nodes_share_a_large_request_and_the_caller_covers_a_missing_one(
+    feature_level, expected_share
+):
+    cluster, uploads = MemoryCluster(), {f"site-{n}": BUSES[f"bus-{n % 30}"] for n in range(9000)}
+    cluster.enroll_sites(uploads)
+    other_node = cluster.start_node(get_shard_map(frozenset("abc")).select_shards("b"))
+    node = cluster.start_node(other_nodes=[other_node])
+    number = cluster.run_round(uploads)
+    cluster.state.feature_level = feature_level
+    table = await node.tables.load_table(number)
+    assert node.read_count + other_node.read_count == len(uploads)
+    assert node.read_count / len(uploads) == pytest.approx(expected_share, abs=0.05)
+    gains = table.summaries["gain"][table.find_rows(uploads)]
+    assert gains.tolist() == [n % 30 / 100 for n in range(9000)]
