@@ -1,5 +1,8 @@
 # The commit log in etcd
 
+[stale-reads.md](stale-reads.md) supersedes the linearizable read, and
+[commit-log-cpu.md](commit-log-cpu.md) the polling and the number of keys.
+
 ## Problem
 
 Every node must apply the same entries in the same order, learn of a close within milliseconds, and

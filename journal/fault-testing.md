@@ -174,3 +174,17 @@ conda-forge offered nothing newer than 3.4.16, and 3.6 was not run.
 Power loss, since a killed process keeps its page cache. Packet-level loss. A wrong clock inside
 etcd or TLS. Damage to only the last second of the WAL, which the guard cannot tell from a torn
 write; `docs/guarantees.md` states it as a limit.
+
+## Two injected-defect tests that depended on timing
+
+`test_vote_from_an_empty_disk_is_caught` sometimes waited 180 s for a node that was "not a voter
+yet". The node that is killed first can hold a receipt without its payload. With one other copy
+erased and the last on a node that stays down, the backfill rightly waits. Refusing that node's
+writes for 2 s before its kill reproduced it: "no reachable node holds 67 records". The test now
+gives it those payloads. It still lacks the receipts that the defect loses.
+
+`test_stale_read_is_caught` ended its defect after a fixed time of about one round. A stale answer
+needs a site that has a receipt in a round whose close the node missed, and that then asks this
+node. Sites that are slow or are retrying an upload there may not get that far. The defect now lasts
+until every site has the blend of a later round. This cause comes from reading the test: it did not
+fail in three runs on one core of a busy machine.

@@ -5,25 +5,39 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from protoblend.commit_log.commands import CloseRound, encode_command
+from protoblend.commit_log.commands import (
+    NEWEST_VERSIONS,
+    AdmitDisk,
+    CloseRound,
+    CommitReceipts,
+    encode_command,
+)
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.interface import LogPage
 from protoblend.commit_log.voters import Membership
+from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import RoundSettings
+from protoblend.replication import follower as follower_module
 from protoblend.replication.follower import LogFollower
 
 
 class SteppedLog:
     def __init__(self):
         self.reads = asyncio.Queue()
+        self.linearizable_read_count = 0
 
     async def read(self, after_index):
         answer = asyncio.get_running_loop().create_future()
         self.reads.put_nowait(answer)
         return await answer
 
-    read_linearizable = read
+    async def read_linearizable(self, after_index):
+        self.linearizable_read_count += 1
+        return await self.read(after_index)
+
+    async def append(self, entry, after_index):
+        return LogPage({after_index + 1: entry}, after_index + 1, after_index + 1)
 
 
 @pytest.fixture
@@ -70,3 +84,49 @@ async def test_a_failed_read_fails_the_request(follower):
     read.set_exception(UnavailableError("no quorum"))
     with pytest.raises(UnavailableError, match="no quorum"):
         await barrier
+
+
+async def test_only_a_read_that_a_request_waits_for_is_linearizable(follower):
+    (await follower.log.reads.get()).set_result(LogPage({}, 0, 0))
+    assert follower.log.linearizable_read_count == 1
+    barrier = asyncio.create_task(follower.synchronize())
+    (await follower.log.reads.get()).set_result(LogPage({}, 0, 0))
+    await barrier
+    assert follower.log.linearizable_read_count == 2
+
+
+async def test_a_read_that_finds_a_membership_change_is_repeated(follower):
+    barrier = asyncio.create_task(follower.synchronize())
+    address = NodeAddress(name="d", host="d", port=1, peer_port=2)
+    entry = encode_command(AdmitDisk(epoch=0, address=address, disk_id="d"))
+    (await follower.log.reads.get()).set_result(LogPage({1: entry}, 1, 1))
+    second_read = await follower.log.reads.get()
+    assert not barrier.done()
+    second_read.set_result(LogPage({}, 1, 1))
+    await barrier
+
+
+async def test_a_lazy_barrier_shares_the_next_append(follower, monkeypatch):
+    monkeypatch.setattr(follower_module, "_POLL_INTERVAL_SECONDS", 3600)
+    barrier = asyncio.create_task(follower.synchronize_lazily())
+    await asyncio.sleep(0)
+    await follower.submit(CommitReceipts(round=1, epoch=0, new=[], unchanged=[]))
+    await barrier
+    assert follower.log.reads.empty()
+
+
+async def test_an_announced_close_ends_a_lazy_barrier_without_a_poll(follower, monkeypatch):
+    monkeypatch.setattr(follower_module, "_POLL_INTERVAL_SECONDS", 3600)
+    barrier = asyncio.create_task(follower.synchronize_lazily())
+    announcement = asyncio.create_task(follower.apply_entries(1))
+    close = CloseRound(round=1, closed_at=0, is_scheduled=False)
+    (await follower.log.reads.get()).set_result(LogPage({1: encode_command(close)}, 1, 1))
+    assert ((await barrier).round, await announcement) == (2, 1)
+
+
+async def test_a_close_is_announced_and_receipts_are_not(follower):
+    follower.state.raise_versions(NEWEST_VERSIONS)
+    await follower.submit(CommitReceipts(round=1, epoch=0, new=[], unchanged=[]))
+    await follower.submit(CloseRound(round=1, closed_at=0, is_scheduled=False))
+    await asyncio.sleep(0)
+    follower._announce_index.assert_awaited_once_with(2)
