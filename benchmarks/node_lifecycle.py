@@ -5,6 +5,7 @@ python benchmarks/node_lifecycle.py --cores-per-node 4
 
 import argparse
 import asyncio
+import os
 import signal
 import statistics
 import time
@@ -35,11 +36,16 @@ def measure_idle_cpu(local, seconds):
 
 def measure_restart(local, names):
     """Kill the nodes, and return the seconds from their start until all are ready."""
+    own_cores = os.sched_getaffinity(0)
+    cores = {name: os.sched_getaffinity(local.get_pid(name)) for name in names}
     for name in names:
         local.kill_node(name)
     time.sleep(1)
     start_time = time.monotonic()
-    local.start()
+    for name in names:
+        os.sched_setaffinity(0, cores[name])
+        local.start_node(name)
+    os.sched_setaffinity(0, own_cores)
     while not all(map(local.is_ready, names)):
         time.sleep(POLL_INTERVAL_SECONDS)
     seconds = time.monotonic() - start_time

@@ -77,8 +77,14 @@ class Supervisor:
         else:
             try:
                 await self._verify_program()
+                await self._recorder.verify_writable()
             except ConfigError as error:
                 self._set_waiting_reason(str(error))
+                return
+            except OSError as error:
+                self._set_waiting_reason(
+                    f"cannot start etcd in the data directory: {error.strerror}"
+                )
                 return
             logger.info("starting the etcd member: %s", reason)
             peer_urls = {

@@ -1,6 +1,7 @@
 """One script for each race of an aggregator's life cycle. The disk is real, and etcd is not."""
 
 import asyncio
+import errno
 import shutil
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -167,6 +168,13 @@ async def test_without_a_cluster_version_the_oldest_program_decides(
     node.exit, node.program_version = (-9, ""), program_version
     await node.make_attempts(1)
     assert len(node.processes) == process_count
+
+
+async def test_no_member_starts_on_a_disk_that_fails_writes(node):
+    node.disk.save = Mock(side_effect=OSError(errno.EIO, "Input/output error"))
+    await node.make_attempts(2)
+    assert "data directory: Input/output error" in node.supervisor.waiting_reason
+    assert node.processes == []
 
 
 async def test_a_rejoin_changes_nothing_until_its_admission_is_committed(node):
