@@ -42,9 +42,10 @@ logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 0.5
 STALE_AFTER_SECONDS = 2.0
-# A busy node appends at this interval.
+# A busy node appends at least this many receipts, at this interval.
+BUSY_RECEIPT_COUNT = 4
 APPEND_INTERVAL_SECONDS = 0.04
-# For this long after an append starts, requests wait for the next append instead of a read.
+# For this long after such an append starts, requests wait for the next one instead of a read.
 _APPEND_WAIT_SECONDS = APPEND_INTERVAL_SECONDS + 0.005
 # On a slow link, this many more reads may overlap the loop's, evenly spaced, so that a request
 # does not wait for one read to end before its own can begin.
@@ -95,8 +96,8 @@ class LogFollower:
         # `_barrier_count` at the start of the newest linearizable read or append.
         self._covered_count = 0
         self._announced_index = 0
-        # The monotonic start times of the newest append, of the newest read, and of the newest
-        # call that reached the head.
+        # The monotonic start times of the newest busy append, of the newest read, and of the
+        # newest call that reached the head.
         self._append_time = self._read_time = self._head_time = -math.inf
         self._is_catching_up = False
         self._apply_lock = asyncio.Lock()
@@ -161,7 +162,8 @@ class LogFollower:
         self.require_quorum()
         self.require_feature_level(command.feature_level)
         outcomes = self._outcomes[command.request_id] = []
-        self._append_time = time.monotonic()
+        if _count_receipts(command) >= BUSY_RECEIPT_COUNT:
+            self._append_time = time.monotonic()
         try:
             with contextlib.suppress(CompactedError):
                 await self._apply_call(functools.partial(self.log.append, encode_command(command)))
@@ -337,3 +339,9 @@ class LogFollower:
         # A checkpoint cannot contain its own digest.
         state.checkpoint_digests[checkpoint.log_index] = checkpoint.digest
         return state
+
+
+def _count_receipts(command: Command) -> int:
+    if isinstance(command, CommitReceipts):
+        return len(command.new) + len(command.unchanged)
+    return len(command.uploads) if isinstance(command, CommitUploads) else 0

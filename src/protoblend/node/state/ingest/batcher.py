@@ -92,7 +92,7 @@ class UploadBatcher:
             if batch := self._take_batch():
                 self._in_flight_count += 1
                 self._start_time = time.monotonic()
-                self._pacer.record_batch(self._start_time, self._arrival_time)
+                self._pacer.record_batch(len(batch), self._start_time, self._arrival_time)
                 spawn_task(self._run_batch(batch))
         # Uploads of disconnected clients must not pile up behind a stalled commit.
         while self._queue and not self._queue[0].call.is_pending:

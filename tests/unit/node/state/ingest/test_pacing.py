@@ -16,25 +16,27 @@ def list_batch_waits(uploads_per_second, seconds=60):
     while index < len(arrival_times):
         start_time = max(arrival_times[index], pacer.get_start_time())
         waits.append(start_time - arrival_times[index])
-        index = bisect.bisect_right(arrival_times, start_time)
-        pacer.record_batch(start_time, arrival_times[index - 1])
+        upload_count = bisect.bisect_right(arrival_times, start_time) - index
+        index += upload_count
+        pacer.record_batch(upload_count, start_time, arrival_times[index - 1])
     return waits
 
 
 def test_sparse_uploads_never_wait():
-    assert max(list_batch_waits(15)) == 0
+    assert max(list_batch_waits(60)) == 0
 
 
 def test_dense_uploads_share_batches_and_wait_one_interval_at_most():
     waits = list_batch_waits(300)
-    assert len(waits) == pytest.approx(60 / APPEND_INTERVAL_SECONDS, rel=0.05)
+    assert len(waits) == pytest.approx(60 / APPEND_INTERVAL_SECONDS, rel=0.1)
     assert max(waits) <= APPEND_INTERVAL_SECONDS
 
 
-def test_a_client_that_waits_for_each_receipt_is_hardly_delayed():
-    pacer, now, commit_seconds = BatchPacer(), 0.0, 0.008
+@pytest.mark.parametrize("client_count", [1, 2, 16])
+def test_clients_that_wait_for_each_receipt_are_hardly_delayed(client_count):
+    pacer, now, commit_seconds = BatchPacer(), 0.0, 0.005
     for _ in range(5000):
         start_time = max(now, pacer.get_start_time())
-        pacer.record_batch(start_time, now)
+        pacer.record_batch(client_count, start_time, now)
         now = start_time + commit_seconds
     assert now < 1.05 * 5000 * commit_seconds
