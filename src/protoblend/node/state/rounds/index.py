@@ -1,6 +1,6 @@
 """A round's effective receipts as arrays that are sorted by site. No I/O.
 
-Every node indexes every receipt. The work on whole arrays holds no GIL, so it runs in a thread.
+Every node indexes every receipt. Work on whole arrays hardly holds the GIL, and runs in a thread.
 """
 
 import hashlib
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from protoblend.node.state.rounds.shards import Shards, compute_shards
 from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, ReceiptColumns
+from protoblend.protocol.uploads import Upload
 
 _ROWS_PER_HASH_STEP = 65536
 
@@ -32,8 +33,9 @@ class ReceiptIndex(NamedTuple):
     # Ascending in the order of the receipts' commits, which is nearly that of a segment.
     positions: NDArray[np.int32]
     shards: Shards
-    # Whether the upload has been loaded ahead of the close.
+    # Whether the upload has been loaded ahead of the close, and that upload or None.
     is_prefetched: NDArray[np.bool_]
+    uploads: NDArray[np.object_]
 
     def find_rows(self, site_ids: Iterable[str]) -> Rows:
         """Return the rows of those of `site_ids` that took part in the round."""
@@ -41,10 +43,18 @@ class ReceiptIndex(NamedTuple):
         rows = np.searchsorted(self.site_ids, names)
         return rows[rows < np.searchsorted(self.site_ids, names, side="right")]
 
+    def list_site_ids(self, rows: Rows) -> list[str]:
+        return list(map(bytes.decode, self.site_ids[rows].tolist()))
+
+    def attach_uploads(self, uploads: dict[str, Upload]) -> None:
+        """A concurrent merge copies the flags first, so they are set last."""
+        rows = self.find_rows(uploads)
+        self.uploads[rows] = np.fromiter(uploads.values(), object)
+        self.is_prefetched[rows] = True
+
     def list_keys(self, rows: Rows) -> list[UploadKey]:
-        site_ids = map(bytes.decode, self.site_ids[rows].tolist())
         rounds, digests = self.payload_rounds[rows].tolist(), self.digests[rows].tolist()
-        return list(map(UploadKey, site_ids, rounds, digests))
+        return list(map(UploadKey, self.list_site_ids(rows), rounds, digests))
 
     def compute_input_digest(self) -> str:
         """Return what `protocol.rounds.compute_input_digest` does, without per-row objects."""
@@ -86,6 +96,7 @@ def convert_columns(columns: ReceiptColumns, first_position: int = 0) -> Receipt
         np.arange(first_position, first_position + len(columns.site_ids), dtype=np.int32),
         compute_shards(columns.site_ids),
         np.zeros(len(columns.site_ids), bool),
+        np.empty(len(columns.site_ids), object),
     )
 
 

@@ -39,6 +39,7 @@ from protoblend.replication.reader import LostRecordsError
 
 _RECEIPTS_PER_STEP = 16384
 _UPLOADS_PER_STEP = 1024
+_PREFETCHED_UPLOADS_PER_STEP = 8192
 # The shards are looked up again after this many, because a node that starts first owns them all.
 _MAX_UPLOADS_PER_PREFETCH = 32768
 # Holding a fleet of this size whole costs little, and spares a read for each site of another node.
@@ -145,10 +146,10 @@ class RoundInputs:
         all_rows = await asyncio.to_thread(select_rows)
         self._selection_seconds = time.monotonic() - start_time
         rows = all_rows[:_MAX_UPLOADS_PER_PREFETCH]
-        async for _ in self.iterate_uploads(index, rows, retain=True):
+        async for uploads in self.iterate_uploads(index, rows, retain=True):
+            index.attach_uploads(uploads)
             if self._follower.state.open_round is not source:
                 return
-        index.is_prefetched[rows] = True
         if len(rows) == len(all_rows):
             self._prefetched_version = version
 
@@ -200,6 +201,12 @@ class RoundInputs:
         self, index: ReceiptIndex, rows: Rows, *, retain: bool = False
     ) -> AsyncIterator[dict[str, Upload]]:
         """Yield the uploads of `rows` in batches, except lost ones. Raises `UnavailableError`."""
+        is_prefetched = index.is_prefetched[rows]
+        prefetched_rows, rows = rows[is_prefetched], rows[~is_prefetched]
+        for start in range(0, len(prefetched_rows), _PREFETCHED_UPLOADS_PER_STEP):
+            batch = prefetched_rows[start : start + _PREFETCHED_UPLOADS_PER_STEP]
+            yield dict(zip(index.list_site_ids(batch), index.uploads[batch].tolist(), strict=True))
+            await asyncio.sleep(0)
         # A batch then reads few segments, and adjacent records.
         rows = rows[np.lexsort((index.positions[rows], index.payload_rounds[rows]))]
         for start in range(0, len(rows), _UPLOADS_PER_STEP):
