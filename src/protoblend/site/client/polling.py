@@ -132,6 +132,8 @@ class BlendPoll:
         late_seconds = 3 * self._usual_seconds * len(polled_urls)
         limit_seconds = _clamp(late_seconds, MIN_SILENCE_LIMIT_SECONDS, MAX_SILENCE_LIMIT_SECONDS)
         wait_seconds = _clamp(late_seconds, MIN_WATCH_SECONDS, MAX_WATCH_SECONDS)
+        if not await self._connect_standby(polled_urls):
+            return
         while url := self._find_standby(polled_urls):
             check_time = time.monotonic()
             watch = Watch(polled_urls[-1], round(wait_seconds * random.uniform(1, 1.1)))
@@ -151,6 +153,16 @@ class BlendPoll:
         limit_seconds = _clamp(late_seconds, MIN_UNWATCHED_SECONDS, MAX_UNWATCHED_SECONDS)
         delay_seconds = max(0, limit_seconds - get_silence_seconds())
         await asyncio.sleep(delay_seconds + random.uniform(0, limit_seconds))
+
+    async def _connect_standby(self, polled_urls: Sequence[str]) -> bool:
+        """Open a missing second connection. Return as `_check_polled_nodes` does."""
+        urls = [url for url in self._ranking.rank_nodes() if url not in polled_urls]
+        # After a failure, other sites may still need their first connection.
+        if not urls or self._find_standby(polled_urls) or self._ranking.get_suspect_seconds():
+            return True
+        self._dispatcher.enable_keepalive()
+        await asyncio.sleep(random.uniform(MIN_HEDGE_DELAY_SECONDS, MIN_UNWATCHED_SECONDS))
+        return await self._check_polled_nodes(urls[0], polled_urls)
 
     def _find_standby(self, polled_urls: Sequence[str]) -> str | None:
         urls = filter(self._ranking.is_connected, self._ranking.rank_nodes())

@@ -120,6 +120,16 @@ async def test_owner_that_fails_while_it_computes_is_replaced_without_a_handshak
     assert (count_polls(cluster), count_handshakes(cluster)) == ([1, 1, 0], [1, 1, 0])
 
 
+async def test_site_without_a_standby_connects_to_one_when_its_blend_is_late(
+    cluster, client, uploads
+):
+    task = asyncio.create_task(run_round(cluster, client, uploads[0], never_answer))
+    await wait_until(lambda: cluster.round == 2)
+    cluster.owners = cluster.nodes[1:]
+    assert (await task).round == 1
+    assert count_polls(cluster) == [1, 1, 0]
+
+
 async def test_owner_that_only_this_site_cannot_reach_is_hedged(cluster, connected_client, uploads):
     await run_round(cluster, connected_client, uploads[0])
     assert (await run_round(cluster, connected_client, uploads[1], never_answer)).round == 2
