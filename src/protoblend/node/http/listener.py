@@ -143,6 +143,9 @@ class Listener:
         if self.delay_seconds:
             self._loop.remove_reader(self._server.fileno())
             self._loop.call_later(self.delay_seconds, self._resume_accepting)
+        elif self._uses_tls and _read_tcp_info(self._server)[1] < _MIN_OVERLOAD_BACKLOG_LENGTH:
+            # A request takes several iterations, and waits for the handshakes of each.
+            self._accept_connections(1)
         else:
             self._accept_connections(_MAX_ACCEPTS_PER_ITERATION)
 

@@ -32,7 +32,7 @@ async def connect_clients(monkeypatch):
             return clients, accepted
 
         yield connect
-    await run_iterations(10)
+    await run_iterations(50)
 
 
 async def run_iterations(count):
@@ -44,7 +44,7 @@ async def test_one_iteration_accepts_several_connections_but_not_all(connect_cli
     _, accepted = connect_clients(64)
     await run_iterations(5)
     assert 16 <= len(accepted) <= 40
-    await run_iterations(10)
+    await run_iterations(50)
     assert len(accepted) == 64
 
 
@@ -52,7 +52,7 @@ async def test_a_client_that_gave_up_in_the_backlog_gets_no_handshake(connect_cl
     clients, accepted = connect_clients(5)
     clients[0].close()
     clients[3].close()
-    await run_iterations(10)
+    await run_iterations(50)
     assert len(accepted) == 3
 
 
@@ -63,7 +63,7 @@ async def test_delayed_connections_get_no_handshake_while_many_others_wait(
     monkeypatch.setattr(listener, "MAX_HANDSHAKE_DELAY_SECONDS", 0.01)
     clients, accepted = connect_clients(client_count)
     time.sleep(0.05)
-    await run_iterations(10)
+    await run_iterations(50)
     assert [each.getpeername() for each in accepted] == [
         client.getsockname() for client in clients[-expected_count:]
     ]
@@ -71,5 +71,5 @@ async def test_delayed_connections_get_no_handshake_while_many_others_wait(
 
 async def test_a_process_at_its_descriptor_limit_leaves_the_backlog_to_others(connect_clients):
     _, accepted = connect_clients(5, max_descriptor=2)
-    await run_iterations(10)
+    await run_iterations(50)
     assert len(accepted) == 1
