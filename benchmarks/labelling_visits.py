@@ -1,30 +1,37 @@
 """Compare the report's labelling visits with random ones, by the fleet's MAE after the visits.
 
-Every visit adds the same number of labels. The planner sees only the uploads, as a node does.
+Every visit adds the same number of labels. The planner sees only the uploads, as a node does. Each
+site counts through one whole day of its room type's schedule, gets its blend, and is scored on the
+occupied rows of another day.
 """
 
 import argparse
 import dataclasses
-from collections.abc import Mapping, Sequence
+import itertools
+from collections.abc import Mapping
 
 import numpy as np
+from threadpoolctl import threadpool_limits
 
+from benchmarks.accuracy.day_fleets import generate_rooms
+from benchmarks.accuracy.wical import index_test_rows
+from protoblend.aggregation import verify_golden_digest
 from protoblend.evaluation.methods import SiteRunner
+from protoblend.evaluation.parallel import map_batches
 from protoblend.evaluation.runner import run_evaluation
-from protoblend.evaluation.sources import SyntheticFleet
+from protoblend.evaluation.sources import SiteData, SyntheticFleet
 from protoblend.node.state.views.report.visits import VISIT_COUNT, plan_visits
 from protoblend.runtime.cpus import get_cpu_count
-from protoblend.simulation.fleets.fleet import Samples, Scenario, SiteGenerator, SyntheticSite
+from protoblend.simulation.fleets.fleet import ROOM_TYPES
 from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
+from protoblend.simulation.fleets.schedules import SCHEDULES, draw_day
 from protoblend.site.encoder import create_encoder
 from tests.support.site_tables import create_table
 
 LABELS_PER_VISIT = 80
-# Test rows of `motion` are counted one by one, which is slow. Other generators need 256 or more,
-# because those are the rows behind their unlabelled means.
-TEST_ROW_COUNTS = {"motion": 60}
-# In the generators' unit, in which the test rows are from time 1.
+# In the generators' unit, in which the scored day is at time 1.
 VISIT_TIME = 0.85
+SCHEDULE_NAMES = dict(zip(ROOM_TYPES, ("bus", "classroom", "hotel", "shop"), strict=True))
 FLEETS = {
     "deployment": SCENARIOS["deployment"],
     "sparse": dataclasses.replace(
@@ -32,47 +39,76 @@ FLEETS = {
     ),
 }
 
-# The counts to label by site. None labels the counts that occur during the visit.
-Visits = Mapping[str, Sequence[int] | None]
+# The counts to label by site index. None labels the counts that occur during the visit.
+Visits = Mapping[int, tuple[int, ...] | None]
 
 
-def add_visits(generator: SiteGenerator, visits: Visits) -> SiteGenerator:
-    def generate_site(scenario: Scenario, seed: int, site_index: int) -> SyntheticSite:
-        site = generator(scenario, seed, site_index)
-        if site.site_id not in visits:
-            return site
-        visit = site.draw_samples(LABELS_PER_VISIT, VISIT_TIME)
-        if (counts := visits[site.site_id]) is not None:
-            labels = np.sort(np.resize(counts, LABELS_PER_VISIT))
-            visit = Samples(site.draw_features(labels, VISIT_TIME), labels, visit.times)
-        columns = zip(dataclasses.astuple(site.train), dataclasses.astuple(visit), strict=True)
-        return dataclasses.replace(site, train=Samples(*map(np.concatenate, columns)))
+class DayFleet:
+    def __init__(self, generator: str, source: SyntheticFleet, rows_per_hour: int) -> None:
+        self._source = source
+        rooms = generate_rooms(generator, source.site_count, source.seed)
+        self._capacities = {room.tags["room_type"]: room.capacity for room in rooms}
+        self.sites = [self._create_site(i, rows_per_hour) for i in range(source.site_count)]
+        encoder = create_encoder(self.sites[0].train_features.shape[1])
+        runner = SiteRunner(encoder, use_tags=True, adapts=True, in_order=True)
+        self.uploads = list(map(runner.build_upload, self.sites))
 
-    return generate_site
+    def create_policies(self) -> dict[str, Visits]:
+        rng, table = np.random.default_rng(self._source.seed), create_table(self.uploads)
+        unlabelled = [index for index, upload in enumerate(self.uploads) if not upload.classes]
+        any_sites = rng.choice(len(self.sites), VISIT_COUNT, replace=False)
+        all_counts = tuple(range(max(self._capacities.values()) + 1))
+        return {
+            "no visits": {},
+            "random": dict.fromkeys(any_sites),
+            "random, all counts": dict.fromkeys(any_sites, all_counts),
+            "random unlabelled, all counts": dict.fromkeys(
+                rng.choice(unlabelled, VISIT_COUNT, replace=False), all_counts
+            ),
+            "listed": {table.find_rows([v.site_id])[0]: v.counts for v in plan_visits(table)},
+        }
 
+    def measure_error(self, visits: Visits) -> float:
+        sites = [
+            self._add_visit(index, visits[index]) if index in visits else site
+            for index, site in enumerate(self.sites)
+        ]
+        result = run_evaluation(index_test_rows(sites), ["peer"], process_count=1)
+        is_occupied = result.labels > 0
+        errors = np.abs(result.predictions["peer"] - result.labels)[is_occupied]
+        _, indices = np.unique(result.row_site_indices[is_occupied], return_inverse=True)
+        return float(np.mean(np.bincount(indices, errors) / np.bincount(indices)))
 
-def create_policies(fleet: SyntheticFleet) -> dict[str, Visits]:
-    encoder = create_encoder(fleet.load_site(0).train_features.shape[1])
-    runner = SiteRunner(encoder, use_tags=True, adapts=True)
-    sites = map(fleet.load_site, range(fleet.site_count))
-    uploads = {site.info.site_id: runner.train_model(site)[1] for site in sites}
-    site_ids = list(uploads)
-    unlabelled_ids = [site_id for site_id in site_ids if not uploads[site_id].classes]
-    table = create_table(list(uploads.values()))
-    listed = {site_ids[table.find_rows([v.site_id])[0]]: v.counts for v in plan_visits(table)}
-    rng = np.random.default_rng(fleet.seed)
-    return {
-        "no visits": {},
-        "random": dict.fromkeys(rng.choice(site_ids, VISIT_COUNT, replace=False)),
-        "random unlabelled": dict.fromkeys(rng.choice(unlabelled_ids, VISIT_COUNT, replace=False)),
-        "listed": listed,
-    }
+    def _generate_site(self, index: int):
+        return self._source.generator(self._source.scenario, self._source.seed, index)
 
+    def _create_site(self, index: int, rows_per_hour: int) -> SiteData:
+        site, rng = self._generate_site(index), np.random.default_rng([self._source.seed, index])
+        schedule = SCHEDULES[SCHEDULE_NAMES[site.room_type]]
+        capacity = self._capacities[site.room_type]
+        days = [draw_day(rng, schedule, capacity, rows_per_hour) for _ in range(2)]
+        return dataclasses.replace(
+            self._source.load_site(index),
+            unlabelled_features=site.draw_features(days[0], VISIT_TIME),
+            test_features=site.draw_features(days[1], 1.0),
+            test_labels=days[1],
+        )
 
-def measure_error(fleet: SyntheticFleet, visits: Visits, process_count: int) -> float:
-    visited = dataclasses.replace(fleet, generator=add_visits(fleet.generator, visits))
-    evaluation = run_evaluation(visited, ["peer"], process_count=process_count)
-    return float(np.abs(evaluation.predictions["peer"] - evaluation.labels).mean())
+    def _add_visit(self, index: int, counts: tuple[int, ...] | None) -> SiteData:
+        site, data = self._generate_site(index), self.sites[index]
+        features, labels, times = dataclasses.astuple(
+            site.draw_samples(LABELS_PER_VISIT, VISIT_TIME)
+        )
+        # A site with a wrong tag can be asked for more people than its room holds.
+        if possible := [n for n in counts or () if n <= self._capacities[site.room_type]]:
+            labels = np.sort(np.resize(possible, LABELS_PER_VISIT))
+            features = site.draw_features(labels, VISIT_TIME)
+        return dataclasses.replace(
+            data,
+            train_features=np.concatenate([data.train_features, features]),
+            train_labels=np.concatenate([data.train_labels, labels]),
+            train_times=np.concatenate([data.train_times, times]),
+        )
 
 
 def main() -> None:
@@ -80,29 +116,29 @@ def main() -> None:
     parser.add_argument("--generators", nargs="+", choices=GENERATORS, default=[*GENERATORS])
     parser.add_argument("--fleets", nargs="+", choices=FLEETS, default=[*FLEETS])
     parser.add_argument("--seeds", nargs="+", type=int, default=[501, 502, 503])
-    parser.add_argument("--sites", type=int, default=240)
+    parser.add_argument("--sites", type=int, default=160)
+    parser.add_argument("--rows-per-hour", type=int, default=60)
     parser.add_argument("--processes", type=int, default=get_cpu_count())
     options = parser.parse_args()
-    for generator_name in options.generators:
-        for fleet_name in options.fleets:
-            scenario = dataclasses.replace(
-                FLEETS[fleet_name],
-                site_count=options.sites,
-                test_sample_count=TEST_ROW_COUNTS.get(generator_name, 260),
-            )
-            errors: dict[str, list[float]] = {}
-            for seed in options.seeds:
-                fleet = SyntheticFleet(GENERATORS[generator_name], scenario, seed)
-                for name, visits in create_policies(fleet).items():
-                    errors.setdefault(name, []).append(
-                        measure_error(fleet, visits, options.processes)
-                    )
-            for name, values in errors.items():
-                by_seed = " ".join(f"{value:.3f}" for value in values)
-                line = (
-                    f"{generator_name} | {fleet_name} | {name} | {np.mean(values):.3f} ({by_seed})"
-                )
-                print(line, flush=True)
+
+    def measure_policies(case: tuple[str, str, int]) -> dict[str, float]:
+        generator, fleet_name, seed = case
+        scenario = dataclasses.replace(FLEETS[fleet_name], site_count=options.sites)
+        source = SyntheticFleet(GENERATORS[generator], scenario, seed)
+        with threadpool_limits(1):
+            fleet = DayFleet(generator, source, options.rows_per_hour)
+            return {name: fleet.measure_error(v) for name, v in fleet.create_policies().items()}
+
+    # Load the kernel once, before the workers are forked.
+    verify_golden_digest()
+    cases = list(itertools.product(options.generators, options.fleets, options.seeds))
+    results = map_batches(measure_policies, cases, options.processes)
+    for generator, fleet_name in itertools.product(options.generators, options.fleets):
+        runs = list(itertools.islice(results, len(options.seeds)))
+        for name in runs[0]:
+            by_seed = " ".join(f"{run[name]:.3f}" for run in runs)
+            mean = np.mean([run[name] for run in runs])
+            print(f"{generator} | {fleet_name} | {name} | {mean:.3f} ({by_seed})", flush=True)
 
 
 if __name__ == "__main__":

@@ -578,7 +578,8 @@ def test_an_outage_names_the_missing_nodes_and_gives_the_advice_of_status(local,
     expect(page.locator("#quorum-note")).to_contain_text("node2 and node3 do not answer.")
     expect(page.locator("#quorum-note")).to_contain_text("Start or reconnect the missing")
     expect_status_sentences(local, page)
-    expect(page.locator("main")).not_to_contain_text(re.compile("Error|etcd at"))
+    exception_text = re.compile(r"\wError|Error:|etcd at")
+    expect(page.locator("main")).not_to_contain_text(exception_text, use_inner_text=True)
 
 
 def test_a_stopped_node_leaves_links_to_the_others_in_view(local, page):

@@ -9,12 +9,12 @@ import msgspec
 
 from protoblend.commit_log import commands
 from protoblend.commit_log.initial_state import create_initial_state
-from protoblend.commit_log.outcomes import Period, Tally
+from protoblend.commit_log.outcomes import Period, Shortlists, Tally
 from protoblend.commit_log.snapshots import decode_state, encode_state
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.protocol import uploads
 from protoblend.protocol.admin import Cohort, NodeAddress
-from protoblend.protocol.reports import LabellingVisit
+from protoblend.protocol.reports import LabellingVisit, UnreliableSite
 from protoblend.protocol.rounds import DeltaBase, Manifest, RoundSettings
 from protoblend.storage import compression
 from protoblend.storage.index import SegmentIndex, get_prefix
@@ -65,6 +65,11 @@ COMMANDS = [
         request_id=b"7",
         period=Period(1, 1, 1, 600.0, 600.0, ((("bus", "ap1"), Tally(1, 2, 1)), (None, Tally()))),
         visits=[LabellingVisit("bus-1", "bus", "ap1", (0, 1), 1.5, "It has no labels")],
+    ),
+    commands.RecordReport(
+        request_id=b"r",
+        period=Period(2, 2, 1, 1200.0, 1200.0, ((("bus", "ap1"), Tally(1, 2, 1, error_count=1)),)),
+        shortlists=Shortlists([], [UnreliableSite("bus-1", "bus", "ap1", "It is stuck")], 1),
     ),
 ]
 

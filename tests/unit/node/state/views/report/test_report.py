@@ -1,10 +1,12 @@
 """The history's bounds, the report's verdicts and the cardinality of its metrics."""
 
 import functools
+import random
 
 import msgspec
 import pytest
 
+from protoblend.commit_log.commands import decode_command, encode_command
 from protoblend.commit_log.outcomes import (
     DAY_SECONDS,
     MAX_COHORT_COUNT,
@@ -14,6 +16,7 @@ from protoblend.commit_log.outcomes import (
 )
 from protoblend.node.state.views.report.builder import build_report
 from protoblend.node.state.views.report.gauges import build_metrics
+from protoblend.node.state.views.report.recorder import summarize_round
 from protoblend.node.state.views.report.tallies import build_period
 from tests.support.site_tables import create_site_upload, create_table
 
@@ -108,3 +111,98 @@ def test_the_summary_says_which_sites_the_verdict_leaves_out():
     )
     assert "75% of the sites share no labels" in summary
     assert "25% of the sites stopped using blends" in summary
+
+
+def build_fleet_report(*tables):
+    history = OutcomeHistory()
+    for number, table in enumerate(tables, 1):
+        command = summarize_round(table._replace(round=number), 600.0 * number, 3)
+        history.add_round(command.period, command.shortlists)
+    return build_report(history.list_periods(), history.get_shortlists(), 0)
+
+
+def test_the_report_has_the_absolute_error_by_cohort_and_the_unreliable_sites():
+    uploads = [create_site_upload("bus", gain=0, error=error) for error in (0.5, 0.7, "nan", -1)]
+    uploads += [create_site_upload("hotel", gain=0, error=error) for error in (2.0, 2.8, 3.6)]
+    uploads += [create_site_upload("hotel", status=name) for name in ("uncalibrated", "stuck")]
+    report = build_fleet_report(create_table(uploads))
+    assert {c.room_type: (c.error, c.unreliable_share) for c in report.cohorts} == {
+        "bus": (0.6, 0),
+        "hotel": (2.8, 0.8),
+    }
+    assert "no clear effect" in report.summary[0]
+    assert "error is 1.92 people" in report.summary[1]
+    assert "from 0.60 for bus to 2.80 for hotel" in report.summary[1]
+    assert "unreliable at 4 of" in report.summary[2]
+    assert [(site.site_id, site.reason) for site in report.unreliable_sites] == [
+        ("site-0008", "Its sensor is stuck or dead"),
+        ("site-0006", "Its held-out error is 3.60 people"),
+        ("site-0005", "Its held-out error is 2.80 people"),
+        ("site-0007", "It is not calibrated yet"),
+    ]
+
+
+def test_sites_that_were_enrolled_without_tags_leave_no_cohort_behind():
+    uploads = [create_site_upload("bus")] * 150 + [create_site_upload("hotel")] * 50
+    enrolled, running = create_table([], silent_count=200), create_table(uploads)
+    report = build_fleet_report(create_table([]), enrolled, enrolled, running, running)
+    assert [
+        (group.room_type, group.site_count, group.enrolled_site_count, group.participation)
+        for group in (report.fleet, *report.cohorts)
+    ] == [("", 200, 200, 1), ("bus", 150, 150, 1), ("hotel", 50, 50, 1)]
+
+
+@pytest.mark.parametrize("room_type_count", [3, 200])
+def test_the_cohorts_of_a_changing_fleet_add_up_to_the_total(room_type_count):
+    rng = random.Random(0)
+    uploads = [create_site_upload(f"room-{n}", gain=0.1) for n in range(room_type_count)]
+    tables = [
+        create_table(rng.choices(uploads, k=rng.choice([0, 2, 150])), 1, rng.choice([0, 90]))
+        for _ in range(45)
+    ]
+    for round_count in (1, 5, 6, 7, 45):
+        report = build_fleet_report(*tables[:round_count])
+        assert report.fleet.site_count == len(tables[round_count - 1].sites.site_ids)
+        for prefix in ("", "enrolled_", "participating_", "measured_"):
+            groups = report.fleet, *report.cohorts
+            total, *parts = (getattr(group, f"{prefix}site_count") for group in groups)
+            assert sum(parts) == pytest.approx(total, abs=0.01)
+
+
+@pytest.mark.parametrize("round_seconds", [15, 600, 3600, 6 * 3600])
+def test_the_chart_always_spans_the_history_with_enough_points(round_seconds):
+    history = OutcomeHistory()
+    for number in range(1, 400):
+        history.add_round(create_period(number, {"bus": [0.1]}, round_seconds), [])
+        if number % 20 == 0:
+            points = build_report(history.list_periods(), Shortlists(), 0).fleet.history
+            assert min(number, 24) <= len(points) <= 120
+            assert (points[0].first_round, points[-1].last_round) == (1, number)
+            assert sum(point.round_count for point in points) == number
+
+
+def test_a_large_change_within_a_wide_margin_is_not_steady():
+    periods = [create_period(1, {"bus": [-0.5, -1.7]}), create_period(2, {"bus": [0.5, 1.7]})]
+    assert build_report(periods, Shortlists(), 0).fleet.trend == "unknown"
+
+
+def test_level_2_stores_no_new_field_and_its_history_merges_with_level_3():
+    history, table = OutcomeHistory(), create_table([create_site_upload("bus", gain=1, error=3)])
+
+    def add_rounds(numbers, feature_level):
+        for number in numbers:
+            command = summarize_round(table._replace(round=number), float(number), feature_level)
+            assert command.feature_level == feature_level
+            history.add_round(*msgspec.structs.astuple(decode_command(encode_command(command)))[:2])
+
+    add_rounds(range(1, 41), 2)
+    stored = msgspec.msgpack.decode(msgspec.msgpack.encode(history))
+    assert list(stored) == ["days", "hours", "rounds", "visits"]
+    tally = [4, 4, 4, 4, 4, 0, 0, 0, 0, 0, 4.0, 4.0]
+    assert stored["hours"] == [[1, 4, 4, 1.0, 4.0, [[["bus", ""], tally]]]]
+    history = msgspec.convert(stored, OutcomeHistory)
+    assert [visit.site_id for visit in history.get_shortlists().visits] == ["site-0000"]
+    add_rounds(range(41, 81), 3)
+    report = build_report(history.list_periods(), history.get_shortlists(), 0)
+    assert (report.round_count, report.fleet.gain, report.fleet.error) == (80, 1, 3)
+    assert (report.fleet.unreliable_share, report.unreliable_site_count) == (1, 1)
