@@ -55,3 +55,22 @@ and are scored as counting 0. Fleets of 60 and 200 sites did not change.
 Its blend now ends at its highest label plus the mean gap between its labelled counts, so a site that
 labelled 0, 1 and 2 gets no class above 2. On `six_sites` that changed MAE by -5%, +2% and -1%. A site
 with peers of its type is not limited: filling counts that it never labelled is the purpose of a blend.
+
+## Measuring how far a level transfers
+
+An earlier prototype suggested that the cluster could tell a site without labels how far to trust
+its peers' level. I built that outside the kernel: up to 12 labelled sites are each left out, get a
+blend from their mean alone, and the error is the logarithm of the ratio between the amplitudes of
+their own curve and of the blend. The whole-day site model then took four times its mean square as
+`strength_variance`. MAE of occupied rows without labels, on the schedules `random`, `hotel` and `full`:
+
+| Source | Measured error (rms) | With the measured value | Constant 0.025 | 0.1 | 0.4 | 1.6 |
+|---|---|---|---|---|---|---|
+| Wi-CaL | 0.72 | 2.08 | 1.94 | 1.95 | 2.05 | 2.03 |
+| `motion` | 0.27 | 3.27 | 3.28 | 3.26 | 3.32 | 4.00 |
+| `latent` | 0.24 | 2.60 | 2.82 | 2.58 | 2.63 | 2.78 |
+| `multipath` | 0.09 | 1.59 | 1.59 | 1.72 | 2.01 | 2.75 |
+
+The error does differ eightfold between fleets, but knowing it gains 7% on one generator and loses 7%
+on the recordings, against one constant. Where the level transfers badly, the site has nothing better
+to put in its place. So blends have no such field. Its use for the width of intervals was not tried.

@@ -104,3 +104,7 @@ integers could recover both from the exact value. MAE with the site model of 0.2
 I had planned to coarsen only classes with few holders. Coarsening all costs no more than the
 variation between these fleets, and needs no threshold. Clients that use a blend as it comes lose at
 most 0.7%. The weights still depend on the counts, so `support` is also rounded to 3 significant bits.
+
+In larger fleets, where every class has a full list of holders, `support` no longer says how frequent
+a count is. The site model of 0.2.0 lost 4% by that at 250,000 `motion` sites. The whole-day model
+loses 1.5% at 1,500 sites, 0.4% on `multipath`, and gains 0.9% on `latent`.

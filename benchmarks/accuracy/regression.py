@@ -1,6 +1,7 @@
 """Compare `peer` on `latent` and `multipath` with the figures in reference.json.
 
-Those are the figures of release 0.1.0: `--write` replaces them with those of the installed code.
+Those are the figures of release 0.1.0, whose sites saw all test rows before they counted any.
+`--write` replaces them with those of the installed code.
 """
 
 import argparse
@@ -49,13 +50,15 @@ class ShuffledFleet:
         )
 
 
-def measure_case(generator: str, scenario: str, order: str, process_count: int) -> dict[str, float]:
+def measure_case(
+    generator: str, scenario: str, order: str, process_count: int, in_order: bool
+) -> dict[str, float]:
     """Return the healthy sites' mean MAE of `none` and `peer`, and the share that `peer` harms."""
     maes = {"none": [], "peer": []}
     for index in range(_SIX_SITE_FLEET_COUNT if scenario == "six_sites" else 1):
         fleet = SyntheticFleet(GENERATORS[generator], SCENARIOS[scenario], _SEED + index)
         fleet = ShuffledFleet(fleet) if order == "shuffled" else fleet
-        evaluation = run_evaluation(fleet, [*maes], process_count=process_count)
+        evaluation = run_evaluation(fleet, [*maes], process_count=process_count, in_order=in_order)
         is_healthy = [site.fault is None for site in evaluation.sites]
         for method, values in maes.items():
             values.extend(evaluation.compute_site_mae(method)[is_healthy])
@@ -64,11 +67,13 @@ def measure_case(generator: str, scenario: str, order: str, process_count: int) 
     return {name: round(float(value), 4) for name, value in figures.items()}
 
 
-def compare_cases(cases: Sequence[tuple[str, str, str]], process_count: int) -> Iterator[Result]:
+def compare_cases(
+    cases: Sequence[tuple[str, str, str]], process_count: int, in_order: bool = True
+) -> Iterator[Result]:
     references = json.loads(REFERENCE_PATH.read_text())
     for case in cases:
         if reference := references.get(" ".join(case)):
-            figures = measure_case(*case, process_count)
+            figures = measure_case(*case, process_count, in_order)
             ratio = figures["peer"] / reference["peer"]
             yield Result(
                 " ".join(case),
@@ -86,17 +91,18 @@ def main() -> None:
     parser.add_argument("--generators", nargs="+", choices=GENERATOR_NAMES, default=GENERATOR_NAMES)
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=[*SCENARIOS])
     parser.add_argument("--orders", nargs="+", choices=ORDERS, default=ORDERS)
+    parser.add_argument("--all-at-once", action="store_true", help="as in `protoblend evaluate`")
     parser.add_argument("--write", action="store_true")
     parser.add_argument("--processes", type=int, default=get_cpu_count())
     options = parser.parse_args()
     cases = [*itertools.product(options.generators, options.scenarios, options.orders)]
     if not options.write:
-        for result in compare_cases(cases, options.processes):
+        for result in compare_cases(cases, options.processes, not options.all_at_once):
             print(result.format_line(), flush=True)
         return
     references = json.loads(REFERENCE_PATH.read_text())
     for case in cases:
-        references[" ".join(case)] = measure_case(*case, options.processes)
+        references[" ".join(case)] = measure_case(*case, options.processes, not options.all_at_once)
         lines = [f"{json.dumps(key)}: {json.dumps(references[key])}" for key in sorted(references)]
         REFERENCE_PATH.write_text("{\n" + ",\n".join(lines) + "\n}\n")
 
