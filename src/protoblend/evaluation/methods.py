@@ -1,7 +1,7 @@
 """One site's predictions with each method. No function here reads a test label."""
 
 import copy
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -80,7 +80,6 @@ class SiteRunner:
         if "oracle" in methods:
             blends = {**blends, "oracle": _create_oracle_blend(site, self.encoder)}
         local_model = self.train_model(site)
-        models: dict[str, SiteModel] = {}
         for method, counts in result.counts.items():
             blend = blends.get(method) or blends.get(method.removesuffix(UNCALIBRATED_SUFFIX))
             if method == "local" or method.endswith(UNCALIBRATED_SUFFIX):
@@ -88,39 +87,25 @@ class SiteRunner:
             elif method == "ridge" and len(site.train_labels):
                 counts[:] = predict_ridge(site)
             elif method not in ("constant", "ridge"):
-                models[method] = copy.copy(local_model)
+                model = copy.copy(local_model)
                 if blend is not None:
-                    models[method].apply_blend(blend)
-                result.intervals[method] = np.zeros((row_count, 2), np.int8)
-        # Copies that take each batch in turn share their fit without a blend.
-        for batches in zip(*(self._feed_test_rows(m, site) for m in models.values()), strict=True):
-            for (method, model), batch in zip(models.items(), batches, strict=True):
-                counts, intervals = result.counts[method], result.intervals[method]
-                estimates = model.estimate_counts(site.test_features[batch])
-                counts[batch], intervals[batch, 0], intervals[batch, 1] = estimates
+                    model.apply_blend(blend)
+                counts[:], *bounds = self._count_test_rows(model, site.test_features)
+                result.intervals[method] = np.array(bounds, np.int8).T
         return result
 
-    def _feed_test_rows(self, model: SiteModel, site: SiteData) -> Iterator[slice]:
-        """Yield consecutive batches of the test rows, each after `model` has received it."""
-        if self.adapts and self.in_order:
-            yield from _stream_rows(model, site.test_features)
-            return
-        for start in range(0, len(site.test_features), _TEST_BATCH_SIZE):
-            batch = slice(start, start + _TEST_BATCH_SIZE)
-            # `train_model` has added the first batch.
-            if self.adapts and start:
-                model.add_unlabelled_rows(site.test_features[batch])
-            yield batch
-
-
-def _stream_rows(model: SiteModel, rows: NDArray[np.float32]) -> Iterator[slice]:
-    """Add and yield batches of `rows` with the same effect as one row at a time."""
-    start = 0
-    while start < len(rows):
-        batch = slice(start, start + max(model.count_rows_until_adaptation() - 1, 1))
-        model.add_unlabelled_rows(rows[batch])
-        yield batch
-        start = batch.stop
+    def _count_test_rows(self, model: SiteModel, rows: NDArray[np.float32]) -> NDArray[np.int64]:
+        """Return the `[3, row]` counts and interval bounds."""
+        batches = [
+            model.count_rows(
+                rows[start : start + _TEST_BATCH_SIZE],
+                # Unless `in_order`, `train_model` has added the first batch.
+                adapts=self.adapts and (self.in_order or start > 0),
+                in_order=self.in_order,
+            )
+            for start in range(0, len(rows), _TEST_BATCH_SIZE)
+        ]
+        return np.hstack(batches)
 
 
 def _create_oracle_blend(site: SiteData, encoder: FeatureEncoder) -> Blend:

@@ -28,6 +28,10 @@ STATUS_TAG_PREFIX = "protoblend."
 MODE_TAG = STATUS_TAG_PREFIX + "mode"
 # Held-out MAE without blends minus held-out MAE with them, as a decimal number.
 GAIN_TAG = STATUS_TAG_PREFIX + "gain"
+# Held-out MAE of single rows with the counter in use, as a decimal number.
+ERROR_TAG = STATUS_TAG_PREFIX + "error"
+# "ok", or why the site's counts are unreliable: "uncalibrated", "moved" or "stuck".
+STATUS_TAG = STATUS_TAG_PREFIX + "status"
 
 # The first algorithm version whose rounds accept an unlabelled mean.
 _UNLABELLED_MEAN_VERSION = 2

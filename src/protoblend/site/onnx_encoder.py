@@ -46,19 +46,12 @@ class OnnxEncoder:
             )
         self.dimension: int = output_shape[1]
         # Refuses a model that pools its rows.
-        self._run_model(np.ones((2, self.feature_count)))
+        self.encode(np.ones((2, self.feature_count)))
         digest = hashlib.sha256(content).hexdigest()
         self.space = f"onnx-{self.feature_count}x{self.dimension}-{digest[:16]}"
 
     def encode(self, features: ArrayLike) -> NDArray[np.float64]:
-        """Return the embeddings. Values that are not finite are 0; see `find_invalid_rows`."""
-        return np.nan_to_num(self._run_model(features), posinf=0, neginf=0)
-
-    def find_invalid_rows(self, features: ArrayLike) -> NDArray[np.bool_]:
-        """Mark the rows whose embedding is not finite, as after a logarithm of 0."""
-        return np.asarray(~np.isfinite(self._run_model(features)).all(axis=1))
-
-    def _run_model(self, features: ArrayLike) -> NDArray[np.float64]:
+        """Return the embeddings. Some may not be finite, as after a logarithm of 0."""
         rows = convert_features(features, self.feature_count)
         embeddings = np.empty((len(rows), self.dimension))
         for start in range(0, len(rows), self._batch_size):

@@ -27,7 +27,7 @@ from protoblend.site.labels import (
     create_periods,
 )
 from protoblend.site.model import CountEstimates, SiteModel
-from protoblend.site.onnx_encoder import OnnxEncoder, load_encoder
+from protoblend.site.onnx_encoder import load_encoder
 from protoblend.site.rounds import RoundRunner
 from protoblend.site.state.maintenance import run_maintenance
 from protoblend.site.state.saved_model import SavedModel
@@ -40,10 +40,6 @@ _MOVED_WARNING = (
 )
 
 _logger = logging.getLogger("protoblend.site")
-
-
-class StatusEstimates(CountEstimates):
-    status: NDArray[np.str_]
 
 
 class Site:
@@ -159,8 +155,6 @@ class Site:
         use, and the next save that succeeds includes them.
         """
         with self._state.lock_model() as model:
-            if len(indices := np.flatnonzero(_find_invalid_rows(self._store.encoder, features))):
-                raise ValueError(f"the encoder's output for features[{indices[0]}] is not finite")
             new_sample_count = model.add_samples(features, labels, times)
         if save:
             self.save()
@@ -189,7 +183,10 @@ class Site:
     def add_unlabelled_rows(self, features: ArrayLike, times: ArrayLike | None = None) -> None:
         """Adapt to unlabelled rows without counting them, as a site must before its first blend."""
         with self._state.lock_model() as model:
-            self._add_unlabelled_rows(model, features, times)
+            rows, seconds = _convert_rows(model, features, times)
+            is_faulty = model.find_sensor_faults(rows)
+            model.add_unlabelled_rows(rows)
+            self._record_rows(model, rows, seconds, is_faulty)
 
     def predict(self, features: ArrayLike, times: ArrayLike | None = None) -> NDArray[np.int64]:
         """Return the count for each row of `features`. Raises `ValueError` unless `can_predict`.
@@ -198,18 +195,17 @@ class Site:
         dead sensor, the result is a masked array without their counts.
         """
         with self._state.lock_model() as model:
-            is_faulty = self._add_unlabelled_rows(model, features, times)
-            _require_counter(model)
-            return _mask_counts(model.predict(features), is_faulty)
+            if not model.can_predict:
+                # The site finds its peers with these rows.
+                self.add_unlabelled_rows(features, times)
+            return self._count_rows(features, times, in_order=False).counts
 
     def predict_interval(self, features: ArrayLike) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
         """Return the inclusive bounds of each row's 80% interval. The counter does not adapt."""
         with self._state.lock_model() as model:
             _require_counter(model)
             estimates = model.estimate_counts(features)
-            is_faulty = model.find_sensor_faults(features) | _find_invalid_rows(
-                self._store.encoder, features
-            )
+        is_faulty = estimates.status == "stuck"
         return _mask_counts(estimates.low, is_faulty), _mask_counts(estimates.high, is_faulty)
 
     def predict_in_order(
@@ -220,22 +216,9 @@ class Site:
 
     def estimate_counts(
         self, features: ArrayLike, times: ArrayLike | None = None
-    ) -> StatusEstimates:
+    ) -> CountEstimates:
         """Count the sensor's next rows. No count, interval or status depends on a later row."""
-        with self._state.lock_model() as model:
-            _require_counter(model)
-            rows, seconds = _convert_rows(model, features, times)
-            estimates, is_faulty = np.empty((3, len(rows)), np.int64), np.empty(len(rows), bool)
-            status, start = np.empty(len(rows), "U5"), 0
-            while start < len(rows):
-                # The row that causes an adaptation goes alone, after the rows before it.
-                batch = slice(start, start + max(model.count_rows_until_adaptation() - 1, 1))
-                is_faulty[batch] = self._add_unlabelled_rows(model, rows[batch], seconds[batch])
-                estimates[:, batch] = model.estimate_counts(rows[batch])
-                status[batch], start = "moved" if model.is_moved else "ok", batch.stop
-        result = StatusEstimates(*(_mask_counts(values, is_faulty) for values in estimates))
-        result.status = np.where(is_faulty, "stuck", status)
-        return result
+        return self._count_rows(features, times, in_order=True)
 
     def select_features(self, indices: Sequence[int]) -> None:
         """Keep only these columns of every sample, and switch to their default encoder."""
@@ -285,17 +268,17 @@ class Site:
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def _add_unlabelled_rows(
-        self, model: SiteModel, features: ArrayLike, times: ArrayLike | None
-    ) -> NDArray[np.bool_]:
-        """Returns which rows must get no count."""
-        rows, seconds = _convert_rows(model, features, times)
-        is_faulty = _find_invalid_rows(self._store.encoder, rows)
-        valid_rows = rows[~is_faulty]
-        is_faulty[~is_faulty] = model.find_sensor_faults(valid_rows)
-        model.add_unlabelled_rows(valid_rows)
-        self._record_rows(model, rows, seconds, is_faulty)
-        return is_faulty
+    def _count_rows(
+        self, features: ArrayLike, times: ArrayLike | None, *, in_order: bool
+    ) -> CountEstimates:
+        with self._state.lock_model() as model:
+            _require_counter(model)
+            rows, seconds = _convert_rows(model, features, times)
+            estimates = model.count_rows(rows, in_order=in_order)
+            is_faulty = estimates.status == "stuck"
+            self._record_rows(model, rows, seconds, is_faulty)
+        counts, low, high = (_mask_counts(values, is_faulty) for values in estimates)
+        return CountEstimates(counts, low, high, estimates.status)
 
     def _record_rows(
         self,
@@ -329,12 +312,6 @@ def _convert_rows(
 def _require_counter(model: SiteModel) -> None:
     if not model.can_predict:
         raise ValueError("the site has neither a labelled sample nor a blend to count with")
-
-
-def _find_invalid_rows(encoder: FeatureEncoder, features: ArrayLike) -> NDArray[np.bool_]:
-    if isinstance(encoder, OnnxEncoder):
-        return encoder.find_invalid_rows(features)
-    return np.zeros(np.shape(features)[:1], bool)
 
 
 def _mask_counts(counts: NDArray[np.int64], is_faulty: NDArray[np.bool_]) -> NDArray[np.int64]:

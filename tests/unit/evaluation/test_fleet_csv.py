@@ -44,9 +44,10 @@ def test_split_can_be_set(tmp_path):
 
 
 def test_count_depends_on_no_later_row(tmp_path):
+    # Both files hold the first rows of each site, with whose mean it finds its peers.
     arrays = create_fleet_arrays(site_count=2)
-    arrays |= {name: np.concatenate([arrays[name]] * 12) for name in arrays if "test" in name}
-    arrays["test_features"] += np.random.default_rng(0).normal(0.5, 0.5, (576, 5))
+    arrays |= {name: np.concatenate([arrays[name]] * 48) for name in arrays if "test" in name}
+    arrays["test_features"] += np.random.default_rng(0).normal(0.5, 0.5, (2304, 5))
     lines = format_fleet_csv(arrays)
     whole, shortened = (
         run_evaluation(load_lines(tmp_path, part), ["peer"], process_count=1).predictions["peer"]

@@ -53,6 +53,14 @@ def compute_quantiles(rows: Rows, shares: float | list[float]) -> Floats:
     return np.asarray(low + fractions[..., None] * (high - low))
 
 
+def find_finite_rows(rows: Rows) -> Booleans:
+    return np.asarray(np.isfinite(rows).all(axis=1))
+
+
+def normalize_rows(weights: Floats) -> Floats:
+    return np.asarray(weights / weights.sum(axis=-1, keepdims=True))
+
+
 def compute_softmax(logits: Floats) -> Floats:
     weights: Floats = logits - logits.max(axis=-1, keepdims=True)
     # Subnormal numbers are slow in `exp`, and in every product with its results.

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.model.arrays import ClassMeans, Floats, Integers
+from protoblend.site.model.curve import compute_class_positions
 
 # Maps rows to coordinates in which noise has unit variance.
 Whitener = Callable[[Floats], Floats]
@@ -33,8 +34,7 @@ _OUTLIER_MISFIT = 3.0
 _INFORMATIVE_GROUP_COUNT = 20
 
 _CLASSES = np.arange(CLASS_COUNT)
-# From 0 to 1. Each further person changes the signal less.
-CLASS_POSITIONS = np.log1p(_CLASSES / 5) / np.log(5)
+CLASS_POSITIONS = compute_class_positions(CLASS_COUNT)
 
 
 def _build_class_kernels() -> Floats:

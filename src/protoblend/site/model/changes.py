@@ -3,7 +3,8 @@
 import numpy as np
 
 from protoblend.site.model.arrays import Floats, compute_quantiles, compute_squared_distances
-from protoblend.site.model.unlabelled import RUN_LENGTH
+from protoblend.site.model.curve import compute_axes
+from protoblend.site.model.unlabelled import RUN_LENGTH, split_runs
 
 # Two runs are from different regimes beyond this mean squared difference, relative to the variance
 # within runs.
@@ -11,9 +12,9 @@ _CHANGE_RATIO = 1.5
 _MIN_RUN_COUNT = 2
 # A device was moved if all of its latest runs are this far from the labelled means, likewise.
 _MOVE_RATIO = 0.9
+# The occupancy varies if consecutive runs differ by this much. White noise gives 2 / RUN_LENGTH.
+_MIN_VARIATION_RATIO = 0.2
 MOVE_ROW_COUNT = 12 * RUN_LENGTH
-# Counts move a row along about this many directions.
-_CURVE_RANK = 3
 # One feature adds at most this much to a mean squared difference, relative to its noise.
 _MAX_FEATURE_RATIO = 25.0
 # With fewer features, another count cannot be told from another signal.
@@ -25,7 +26,7 @@ def find_last_change(rows: Floats, curve: Floats, noise_scales: Floats) -> int:
     if rows.shape[1] < _MIN_DIMENSION or len(rows) < 2 * _MIN_RUN_COUNT * RUN_LENGTH:
         return 0
     run_means, deviations = _summarize_runs(rows, noise_scales)
-    points = _remove_directions(run_means / deviations, _compute_axes(curve / deviations))
+    points = _remove_directions(run_means / deviations, compute_axes(curve / deviations))
     distances = compute_squared_distances(points, points) / rows.shape[1]
     for start in range(len(points) - _MIN_RUN_COUNT, _MIN_RUN_COUNT - 1, -1):
         if distances[start:, :start].min() > _CHANGE_RATIO:
@@ -44,8 +45,12 @@ def is_other_room(
         return False
     run_means, deviations = _summarize_runs(rows, noise_scales)
     limit = np.sqrt(_MAX_FEATURE_RATIO)
-    directions = np.concatenate([_compute_axes(curve / deviations), gains / deviations])
+    directions = np.concatenate([compute_axes(curve / deviations), gains / deviations])
     offsets = (run_means - origin) / deviations
+    # One steady count that was never labelled, such as an empty room, is far from the curve too.
+    is_steady = np.median(np.square(np.diff(offsets, axis=0)).mean(axis=1)) < _MIN_VARIATION_RATIO
+    if is_steady and np.median(rows.var(axis=0) / np.square(noise_scales)) < _CHANGE_RATIO:
+        return False
     # A few faulty features must not leak into the others through the projection.
     is_typical = np.abs(offsets).min(axis=0) <= limit * max(np.median(np.abs(offsets)), 1.0)
     residuals = _remove_directions(offsets[:, is_typical], directions[:, is_typical])
@@ -54,13 +59,8 @@ def is_other_room(
 
 def _summarize_runs(rows: Floats, noise_scales: Floats) -> tuple[Floats, Floats]:
     """Return the mean of each run, and each feature's standard deviation within noisy runs."""
-    runs = rows[: len(rows) // RUN_LENGTH * RUN_LENGTH].reshape(-1, RUN_LENGTH, rows.shape[1])
+    runs = split_runs(rows)
     return runs.mean(axis=1), np.maximum(compute_quantiles(runs.std(axis=1), 0.9), noise_scales)
-
-
-def _compute_axes(curve: Floats) -> Floats:
-    centered = curve - curve.mean(axis=0)
-    return np.asarray(np.linalg.eigh(centered @ centered.T)[1][:, -_CURVE_RANK:].T @ centered)
 
 
 def _remove_directions(rows: Floats, directions: Floats) -> Floats:

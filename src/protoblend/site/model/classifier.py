@@ -1,86 +1,130 @@
-"""`CountClassifier`: a fitted linear discriminant, as plain data."""
+"""`CountClassifier`: a fitted model as plain data, and the estimates that it gives."""
 
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
+from numpy.typing import NDArray
 
+from protoblend.site.model.adaptation import Adaptation
 from protoblend.site.model.arrays import (
+    Booleans,
     Floats,
     Integers,
     Rows,
     compute_softmax,
-)
-from protoblend.site.model.empty_room import (
-    EmptyRoom,
-    compute_empty_evidence,
+    normalize_rows,
 )
 from protoblend.site.model.features import FeatureScaler, replace_outliers
+from protoblend.site.model.filtering import filter_likelihoods, summarize_posteriors
+from protoblend.site.model.parameters import Parameters
 
-# The posterior median minimizes the expected absolute error. The others bound the 80% interval,
-# with a margin for a shift of all counts, which the posterior does not include.
-_QUANTILES = np.array([0.5, 0.08, 0.92])
-# A row is scored without the adaptation if that reduces its log misfit by this much.
-_UNADAPTED_MARGIN = 0.9
+# A row has the last of these that applies. docs/algorithm.md defines them.
+STATUSES = OK, UNCALIBRATED, OUT_OF_RANGE, MOVED, STUCK = (
+    "ok",
+    "uncalibrated",
+    "out_of_range",
+    "moved",
+    "stuck",
+)
+_STATUS_DTYPE = np.array(STATUSES).dtype
+# A row is scored without the adaptation if that reduces its residual to this share.
+_STALE_RESIDUAL_RATIO = 0.7
 # The temporary arrays of a batch fit in the CPU's cache.
 _BATCH_VALUE_COUNT = 1 << 15
 
 
-class Discriminant(NamedTuple):
-    """Class means, and the `[class]` logits `row @ weights.T + biases`."""
+class _Counts(NamedTuple):
+    counts: Integers
+    low: Integers
+    high: Integers
 
-    means: Floats
-    weights: Floats
-    biases: Floats
 
-    def compute_logits(self, rows: Floats, empty_evidence: Floats) -> Floats:
-        """Return `[row, class]` logits in column-major order, which speeds up sums over classes."""
-        logits = self.weights @ rows.T
-        logits += self.biases[:, None]
-        logits[0] += empty_evidence
-        return logits.T
+class CountEstimates(_Counts):
+    """For each row, the count and the inclusive bounds of its 80% interval.
+
+    `status` is one of `STATUSES` for each row. It is an attribute, and no item of the tuple.
+    """
+
+    status: NDArray[np.str_]
+
+    def __new__(
+        cls, counts: Integers, low: Integers, high: Integers, status: NDArray[np.str_] | str = OK
+    ) -> Self:
+        estimates = super().__new__(cls, counts, low, high)
+        estimates.status = np.full(len(counts), status, _STATUS_DTYPE)
+        return estimates
 
 
 class CountClassifier(NamedTuple):
-    """Predicts the counts from 0 to `len(discriminant.means) - 1`."""
-
     scaler: FeatureScaler
-    discriminant: Discriminant
-    empty_room: EmptyRoom | None = None
+    adaptation: Adaptation
+    parameters: Parameters
+    # No interval exceeds it.
+    max_count: int
+    # Whether the site's own labels fix the scale of its counts.
+    is_calibrated: bool
     # From labels and blend alone, for rows that do not resemble those of the adaptation.
     unadapted: "CountClassifier | None" = None
-    # Fitted without the blend, and the `[class]` weights of its logits. They limit a blend's harm.
-    local: "tuple[CountClassifier, Floats] | None" = None
 
-    def estimate_counts(self, rows: Rows) -> Integers:
-        """Return the `[3, row]` counts, lower bounds and upper bounds."""
-        estimates = np.empty((len(_QUANTILES), len(rows)), np.int64)
-        batch_size = 1 + _BATCH_VALUE_COUNT // rows.shape[1]
-        for start in range(0, len(rows), batch_size):
-            batch = slice(start, start + batch_size)
-            estimates[:, batch], misfits = self._score_rows(rows[batch])
-            if self.unadapted is not None:
-                unadapted, unadapted_misfits = self.unadapted._score_rows(rows[batch])
-                is_stale = unadapted_misfits < misfits - _UNADAPTED_MARGIN
-                estimates[:, batch][:, is_stale] = unadapted[:, is_stale]
+    def estimate_counts(self, rows: Rows) -> CountEstimates:
+        """Count each row by itself."""
+        likelihoods, is_beyond = self._compute_likelihoods(rows, is_sequence=False)
+        return self._summarize_posteriors(
+            normalize_rows(likelihoods * self.adaptation.prior), is_beyond
+        )
+
+    def filter_counts(self, rows: Rows, belief: Floats) -> tuple[CountEstimates, Floats]:
+        """Count the consecutive `rows[1:]`. See `filter_likelihoods` for `belief`."""
+        likelihoods, is_beyond = self._compute_likelihoods(rows, is_sequence=True)
+        prior, change_rate = self.adaptation.prior, self.adaptation.change_rate
+        posteriors, belief = filter_likelihoods(
+            likelihoods[1:], belief, prior, change_rate, self.parameters
+        )
+        return self._summarize_posteriors(posteriors, is_beyond[1:]), belief
+
+    def _summarize_posteriors(self, posteriors: Floats, is_beyond: Booleans) -> CountEstimates:
+        deviations, top = self.adaptation.count_deviations.copy(), posteriors.shape[1] - 2
+        deviations[0] *= self.adaptation.empty_room is None
+        values = summarize_posteriors(posteriors, deviations)
+        # Hours beyond the range stretch the adapted curve, so the labelled one is asked too.
+        is_beyond = values[0] + is_beyond > top
+        counts, low, high = np.minimum(values, top)
+        estimates = CountEstimates(counts, low, high, OK if self.is_calibrated else UNCALIBRATED)
+        estimates.high[is_beyond], estimates.status[is_beyond] = self.max_count, OUT_OF_RANGE
         return estimates
 
-    def _score_rows(self, features: Rows) -> tuple[Integers, Floats]:
-        """Return the estimates, and each row's misfit."""
-        values = self.scaler.scale_means(features)
-        logits = self._compute_logits(values)
-        probabilities = compute_softmax(logits)
-        expected = probabilities @ self.discriminant.means
-        if self.local is not None:
-            local, class_weights = self.local
-            local_logits = local._compute_logits(local.scaler.scale_means(features))
-            # Classes above the local range keep their odds against its highest class.
-            classes = np.minimum(np.arange(logits.shape[1]), local_logits.shape[1] - 1)
-            weights = (probabilities @ class_weights)[:, None]
-            logits += weights * (local_logits[:, classes] - logits[:, classes])
-            probabilities = compute_softmax(logits)
-        estimates = (probabilities.cumsum(axis=1) < _QUANTILES[:, None, None]).sum(axis=2)
-        return estimates, self.scaler.measure_misfits(features, values - expected)
+    def _compute_likelihoods(self, rows: Rows, is_sequence: bool) -> tuple[Floats, Booleans]:
+        """Also mark the rows that are beyond the end of the labelled curve."""
+        prior, is_beyond = self.adaptation.prior, np.zeros(len(rows), bool)
+        likelihoods = np.empty((len(rows), len(prior)), order="F")
+        weights = self._weigh_features()
+        batch_size = 1 + _BATCH_VALUE_COUNT // rows.shape[1]
+        for start in range(0, len(rows), batch_size):
+            # A batch begins with the last row of the one before it.
+            batch, overlap = slice(start, start + batch_size), min(start, 1)
+            features = rows[start - overlap : batch.stop]
+            scores, sizes = self._score_rows(features, is_sequence)
+            if self.unadapted is not None:
+                unadapted, unadapted_sizes = self.unadapted._score_rows(features, is_sequence)
+                is_stale = (unadapted_sizes - _STALE_RESIDUAL_RATIO * sizes) @ weights < 0
+                scores[is_stale] = unadapted[is_stale]
+                is_beyond[batch] = (unadapted[overlap:] * prior).argmax(axis=1) == len(prior) - 1
+            likelihoods[batch] = scores[overlap:]
+        return likelihoods, is_beyond
 
-    def _compute_logits(self, values: Floats) -> Floats:
+    def _weigh_features(self) -> Floats:
+        """Return the inverse scale of each feature that is used with and without adaptation."""
+        scaler = (self.unadapted or self).scaler
+        scales = scaler.unscale_residuals(np.ones((1, len(scaler.scales))))[0]
+        return np.asarray(self.scaler.is_used / np.where(scaler.is_used, scales, np.inf))
+
+    def _score_rows(self, features: Rows, is_sequence: bool) -> tuple[Floats, Floats]:
+        """Return the likelihoods, and the size of each value's residual."""
+        values, discriminant = self.scaler.scale_means(features), self.adaptation.discriminant
         rows = replace_outliers(values)
-        return self.discriminant.compute_logits(rows, compute_empty_evidence(self.empty_room, rows))
+        logits = discriminant.compute_logits(rows)
+        if empty_room := self.adaptation.empty_room:
+            logits[:, 0] += empty_room.compute_evidence(rows, is_sequence, self.parameters)
+        likelihoods = compute_softmax(logits)
+        residuals = values - likelihoods @ discriminant.means
+        return likelihoods, self.scaler.unscale_residuals(residuals)

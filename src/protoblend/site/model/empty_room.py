@@ -1,59 +1,77 @@
-"""Finds the rows of an empty room without labels: nothing moves, so they lie close together."""
+"""Finds the rows of an empty room without labels: nothing moves, so they hardly vary."""
 
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from protoblend.site.model.arrays import Booleans, Floats, compute_squared_distances
+from protoblend.site.model.noise import Scatter
+from protoblend.site.model.parameters import Parameters
+from protoblend.site.model.unlabelled import RUN_LENGTH, split_runs
 
-# A row's sparsity is the logarithm of its squared distance to the neighbour of this rank.
-_NEIGHBOUR_RANK = 4
-# Quiet rows are within this sparsity of the densest 2%, and this far below the other rows.
-_DENSEST_SHARE = 0.02
-_QUIET_RANGE = 1.3
-_MIN_GAP = 1.6
-# The log likelihood ratios of an empty room, given a quiet row and given any other row.
-_QUIET_EVIDENCE, _LOUD_EVIDENCE = 8.0, -3.0
-# Bounds temporary memory, in rows.
-_BATCH_SIZE = 128
+_WINDOW_LENGTH = 6
+# `[window, row]`: the weights of the mean of each window of a run.
+_WINDOWS = np.triu(np.tri(RUN_LENGTH - _WINDOW_LENGTH + 1, RUN_LENGTH, _WINDOW_LENGTH - 1))
+_WINDOWS /= _WINDOW_LENGTH
+# A feature that is constant in quiet rows gets this share of its variance in all rows.
+_MIN_VARIANCE_SHARE = 0.003
 
 
 class EmptyRoom(NamedTuple):
-    """The quiet rows of a sample. A new row is quiet if enough of them are within `radius`."""
+    """The rows of the empty room, divided by `scales`. Two of them are about 1 apart."""
 
-    rows: NDArray[np.float32]
-    squared_radius: float
+    rows: Floats
+    scales: Floats
 
-    def find_quiet_rows(self, rows: Floats) -> Booleans:
-        is_near = (
-            compute_squared_distances(rows, self.rows.astype(np.float64)) <= self.squared_radius
-        )
-        return np.asarray(is_near.sum(axis=1) > _NEIGHBOUR_RANK)
+    def compute_evidence(self, rows: Floats, is_sequence: bool, parameters: Parameters) -> Floats:
+        """Return each row's log likelihood ratio for the count 0.
 
-
-def find_empty_room(rows: Floats, direction: Floats, distance: float) -> EmptyRoom | None:
-    """Return the dense cluster of `rows`, if the others are over `distance` along `direction`."""
-    sparsities = np.empty(len(rows))
-    for start in range(0, len(rows), _BATCH_SIZE):
-        batch = slice(start, start + _BATCH_SIZE)
-        distances = compute_squared_distances(rows[batch], rows)
-        distances.partition(_NEIGHBOUR_RANK, axis=1)
-        sparsities[batch] = np.log(np.maximum(distances[:, _NEIGHBOUR_RANK], 1e-12))
-    rank = max(int(_DENSEST_SHARE * len(rows)), _NEIGHBOUR_RANK)
-    limit = np.sort(sparsities)[rank] + _QUIET_RANGE
-    is_quiet = sparsities <= limit
-    if is_quiet.all():
-        return None
-    gap = np.median(sparsities[~is_quiet]) - np.median(sparsities[is_quiet])
-    positions = rows @ direction
-    if gap < _MIN_GAP or positions[~is_quiet].mean() - positions[is_quiet].mean() <= distance:
-        return None
-    return EmptyRoom(rows.astype(np.float32)[is_quiet], float(np.exp(limit)))
+        A row is quiet if it is near a known empty row or, in a sequence, near the row before it.
+        """
+        rows = rows / self.scales
+        distances = compute_squared_distances(rows, self.rows).min(axis=1)
+        if is_sequence:
+            steps = 2 * np.square(np.diff(rows, axis=0)).sum(axis=1)
+            np.minimum(distances[1:], steps, out=distances[1:], where=steps > 0)
+        margins = parameters.quiet_range - np.log(np.maximum(distances, 1e-9))
+        return np.asarray(parameters.quiet_evidence * np.clip(margins, -0.5, 1))
 
 
-def compute_empty_evidence(empty_room: EmptyRoom | None, rows: Floats) -> Floats:
-    """Return each row's log likelihood ratio for the count 0."""
-    if empty_room is None:
-        return np.zeros(len(rows))
-    return np.where(empty_room.find_quiet_rows(rows), _QUIET_EVIDENCE, _LOUD_EVIDENCE)
+def find_empty_room(
+    rows: Floats, motion: Floats, positions: Floats, occupied: Scatter, parameters: Parameters
+) -> tuple[EmptyRoom | None, Booleans]:
+    """Return the empty room, and which `rows` show it.
+
+    `motion` rises with the movement in the room. `positions` are 0 and 1 at the ends of the
+    labelled curve. `occupied` is the noise of the samples with a count above 0.
+    """
+    activities, variances = _measure_activities(rows)
+    is_quiet = activities < np.sort(activities)[2 * _WINDOW_LENGTH - 1] + parameters.quiet_range
+    level, gap = np.median(activities[is_quiet]), 0.0
+    # Bursts of interference are loud too, but lie on both sides of the other rows.
+    is_beyond = motion[~is_quiet] > np.median(motion[is_quiet])
+    if len(is_beyond) >= RUN_LENGTH and is_beyond.mean() > 0.75:
+        gap = np.median(activities[~is_quiet]) - level
+    is_low = positions[is_quiet].mean() < 0.45
+    if is_low and is_quiet.mean() > 0.5 and occupied.row_count >= _WINDOW_LENGTH:
+        ratio = np.mean(np.diag(occupied.matrix) / variances) / occupied.row_count
+        gap = max(gap, np.log(ratio + 1e-30) - level)
+    if gap < parameters.min_quiet_gap * (1 if is_low else 2):
+        return None, np.zeros(len(rows), bool)
+    scales = np.sqrt(2 * len(variances) * np.exp(level) * variances)
+    return EmptyRoom(rows[is_quiet] / scales, scales), is_quiet
+
+
+def _measure_activities(rows: Floats) -> tuple[Floats, Floats]:
+    """Return each row's activity, and each feature's variance in the quietest windows.
+
+    activity = min over the row's windows of log mean(variance in the window / quiet variance)
+    """
+    runs = split_runs(rows)
+    variances = _WINDOWS @ np.square(runs) - np.square(_WINDOWS @ runs)
+    variances = np.maximum(variances, 1e-12).reshape(-1, rows.shape[1])
+    typical = variances.mean(axis=0)
+    quietest = np.argsort(variances @ (1 / typical))[: len(_WINDOWS)]
+    quiet = variances[quietest].mean(axis=0) + _MIN_VARIANCE_SHARE * typical
+    activities = np.log(variances @ (1 / quiet) / len(quiet)).reshape(len(runs), -1, 1)
+    return np.where(_WINDOWS > 0, activities, np.inf).min(axis=1).ravel(), quiet

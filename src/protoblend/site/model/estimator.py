@@ -1,19 +1,25 @@
 """`SiteModel`: one site's state, and the classifier that is fitted to it."""
 
-import contextlib
 import hashlib
 import operator
 import time
 from collections.abc import Mapping
 from pathlib import Path
-from typing import NamedTuple, get_args
+from typing import get_args
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from protoblend.protocol.blends import PEERS_ONLY_TAG, Blend
-from protoblend.protocol.limits import CLASS_COUNT, MAX_TAG_COUNT
-from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG, Upload, create_upload
+from protoblend.protocol.limits import MAX_TAG_COUNT
+from protoblend.protocol.uploads import (
+    ERROR_TAG,
+    GAIN_TAG,
+    MODE_TAG,
+    STATUS_TAG,
+    Upload,
+    create_upload,
+)
 from protoblend.site.archive import read_archive, write_archive
 from protoblend.site.encoder import (
     Encoder,
@@ -28,22 +34,20 @@ from protoblend.site.model.arrays import (
     Floats,
     Integers,
     Rows,
+    find_finite_rows,
 )
-from protoblend.site.model.classifier import CountClassifier
+from protoblend.site.model.classifier import MOVED, OK, STUCK, UNCALIBRATED, CountEstimates
+from protoblend.site.model.coordinates import (
+    convert_blend,
+    convert_deviations,
+    convert_rows,
+    is_invertible,
+)
 from protoblend.site.model.encoder_training import train_encoder
-from protoblend.site.model.fitting import (
-    SiteData,
-    Validation,
-    choose_blend,
-    detect_move,
-    find_class_mean_rows,
-    fit_classifier,
-    pool_classifier,
-    validate_blends,
-)
+from protoblend.site.model.fitting import choose_blend, find_class_mean_rows
 from protoblend.site.model.history import BlendHistory, decay_support
-from protoblend.site.model.sample_statistics import SampleSet
-from protoblend.site.model.samples import NO_LABEL, WINDOW_SIZE, SampleWindow
+from protoblend.site.model.parameters import Parameters
+from protoblend.site.model.samples import NO_LABEL, SampleWindow
 from protoblend.site.model.shared_mean import update_shared_mean
 from protoblend.site.model.state import (
     FORMAT_NAME,
@@ -55,34 +59,13 @@ from protoblend.site.model.state import (
     import_arrays,
     import_records,
 )
-from protoblend.site.model.unlabelled import UnlabelledRows, find_flat_rows, remove_repeated_rows
+from protoblend.site.model.state_fit import Fit, FitKey, collect_data, fit_state
+from protoblend.site.model.unlabelled import UnlabelledRows, find_flat_rows
 
-# The model adds PEERS_ONLY_TAG, MODE_TAG and GAIN_TAG.
+# The model adds PEERS_ONLY_TAG, MODE_TAG and GAIN_TAG, and others as far as they fit.
 MAX_SITE_TAG_COUNT = MAX_TAG_COUNT - 3
-# The fit divides by the support, and overflows far below this.
-_MIN_SUPPORT = 1e-200
-# A stream of samples causes this many fits while their number doubles.
-_FITS_PER_DOUBLING = 16
-
-
-class CountEstimates(NamedTuple):
-    """For each row, the count and the inclusive bounds of its 80% interval."""
-
-    counts: Integers
-    low: Integers
-    high: Integers
-
-
-class _Fit(NamedTuple):
-    """Cached results of fitting the state. None marks a result that is outdated."""
-
-    # The number of samples that had been added when the first part was computed.
-    sample_count: int
-    validation: Validation | None = None
-    unadapted: CountClassifier | None = None
-    # These depend on the unlabelled rows too.
-    classifier: CountClassifier | None = None
-    is_moved: bool | None = None
+# Bounds temporary memory, in rows.
+_MAX_BATCH_SIZE = 8192
 
 
 class SiteModel:
@@ -101,16 +84,18 @@ class SiteModel:
         mode: Mode = "sharing",
         capacity: int | None = None,
         shares_unlabelled_mean: bool = True,
+        parameters: Parameters | None = None,
     ) -> None:
         self._state = ModelState(
             encoder,
             SampleWindow.create_empty(encoder.feature_count),
             UnlabelledRows.create_empty(encoder.feature_count),
             shares_unlabelled_mean=shares_unlabelled_mean,
+            parameters=parameters or Parameters(),
         )
-        self._fit = _Fit(0)
-        # The valid samples of the window. None once the window or the encoder has changed.
-        self._samples: SampleSet | None = None
+        # The fit that counts, and the latest one, which may have been for an upload.
+        self._counting_fit: Fit | None = None
+        self._latest_fit: Fit | None = None
         self.mode, self.capacity = mode, capacity
 
     @property
@@ -121,7 +106,7 @@ class SiteModel:
     def mode(self, mode: Mode) -> None:
         if mode not in get_args(Mode):
             raise ValueError(f"mode is {mode!r}; expected one of {', '.join(get_args(Mode))}")
-        self._set_state(self._state._replace(mode=mode))
+        self._state = self._state._replace(mode=mode)
 
     @property
     def capacity(self) -> int | None:
@@ -131,7 +116,7 @@ class SiteModel:
     def capacity(self, capacity: int | None) -> None:
         if capacity is not None and capacity not in range(1, 2**31):
             raise ValueError(f"capacity is {capacity!r}; expected an integer of 1 or more")
-        self._set_state(self._state._replace(capacity=capacity and int(capacity)))
+        self._state = self._state._replace(capacity=capacity and int(capacity))
 
     @property
     def shares_unlabelled_mean(self) -> bool:
@@ -154,9 +139,7 @@ class SiteModel:
     @property
     def is_moved(self) -> bool:
         """Whether the recent rows are not from the room in which the samples were labelled."""
-        if self._fit.is_moved is None:
-            self._fit = self._fit._replace(is_moved=detect_move(self._collect_data()))
-        return bool(self._fit.is_moved)
+        return self._update_counting_fit().is_moved
 
     def add_samples(
         self, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None = None
@@ -167,16 +150,9 @@ class SiteModel:
         corrects the earlier sample. Invalid input raises `ValueError` and adds nothing.
         """
         old = self._state.window
-        new = old.add_samples(features, labels, times)
-        if new is old:
-            return 0
-        self._state, self._samples = self._state._replace(window=new), None
-        old_count, new_count = old.log.length, new.log.length
-        interval = (1 << min(old_count, WINDOW_SIZE).bit_length()) // (2 * _FITS_PER_DOUBLING) or 1
-        has_new_class = not np.isin(new.samples["label"], old.samples["label"]).all()
-        if has_new_class or new_count // interval > old_count // interval:
-            self._set_state(self._state)
-        return new_count - old_count
+        window = old.add_samples(self._validate_samples(features), labels, times)
+        self._state = self._state._replace(window=window)
+        return window.log.length - old.log.length
 
     def set_labels(
         self, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None = None
@@ -186,15 +162,14 @@ class SiteModel:
         Unlike in `add_samples`, the latest label of a row always holds. A row that has left the
         window no longer affects the model, and is ignored.
         """
-        window, change_count = self._state.window.set_labels(features, labels, times)
-        if change_count:
-            self._samples = None
-            self._set_state(self._state._replace(window=window))
+        rows = self._validate_samples(features)
+        window, change_count = self._state.window.set_labels(rows, labels, times)
+        self._state = self._state._replace(window=window)
         return change_count
 
     def forget_blends(self) -> None:
         """Drop the blends and the published unlabelled mean, as when a space changes meaning."""
-        self._set_state(self._state._replace(history=None, shared_mean=None))
+        self._state = self._state._replace(history=None, shared_mean=None)
 
     def get_samples(self) -> tuple[NDArray[np.float32], Integers, Floats | None]:
         """Return the retained samples' features, labels and, if all have one, times."""
@@ -208,11 +183,8 @@ class SiteModel:
 
         Added rows take effect together, once there are `count_rows_until_adaptation` of them.
         """
-        old = self._state.unlabelled
-        new = old.add_rows(convert_features(features, self.encoder.feature_count))
-        self._state = self._state._replace(unlabelled=new)
-        if new.refresh_index != old.refresh_index:
-            self._fit = self._fit._replace(classifier=None, is_moved=None)
+        rows = convert_features(features, self.encoder.feature_count)
+        self._state = self._state._replace(unlabelled=self._state.unlabelled.add_rows(rows))
 
     def count_rows_until_adaptation(self) -> int:
         """Return how many more unlabelled rows can make the classifier adapt; at least 1."""
@@ -221,12 +193,7 @@ class SiteModel:
     def find_sensor_faults(self, features: ArrayLike) -> Booleans:
         """Mark the rows of a stuck or dead sensor. Call it before `add_unlabelled_rows`."""
         rows = convert_features(features, self.encoder.feature_count)
-        is_dead = find_flat_rows(rows)
-        if is_dead.any():
-            is_dead[is_dead] = ~find_class_mean_rows(
-                self._collect_data(), self._convert_features(rows[is_dead])
-            )
-        return is_dead | self._state.unlabelled.find_stuck_rows(rows)
+        return self._find_faults(rows, convert_rows(rows, self.encoder))
 
     def set_encoder(self, encoder: FeatureEncoder) -> None:
         """Switch to another encoder. The samples stay, and so do blends that can be decoded."""
@@ -235,20 +202,18 @@ class SiteModel:
                 f"encoder {encoder.space} has feature_count {encoder.feature_count}, but the "
                 f"site's samples have {self.encoder.feature_count} features"
             )
-        history = self._state.history if _is_invertible(self.encoder) else None
-        if history and not _is_invertible(encoder):
+        history = self._state.history if is_invertible(self.encoder) else None
+        if history and not is_invertible(encoder):
             history = history.convert_coordinates(encoder.encode)
-        self._set_state(
-            self._state._replace(
-                encoder=encoder, history=history, shared_mean=None, training_round_count=0
-            )
+        self._state = self._state._replace(
+            encoder=encoder, history=history, shared_mean=None, training_round_count=0
         )
 
     def select_features(self, indices: ArrayLike) -> "SiteModel":
         """Return a model of the feature columns `indices`, with the default encoder."""
         columns = np.asarray(indices, np.int64)
         model, state = SiteModel(create_encoder(len(columns))), self._state
-        rows = state.unlabelled.rows["features"][:, columns]
+        rows = state.unlabelled.sample["features"][:, columns]
         model._state = state._replace(
             encoder=model.encoder,
             window=state.window.select_features(columns),
@@ -273,8 +238,9 @@ class SiteModel:
         state = self._state._replace(tags_digest=tags_digest)
         samples, mean = state.window.samples[:0], None
         if self.mode != "none":
-            tags |= self._build_status_tags()
-            samples = samples if self.is_moved else state.window.select_published()
+            fit = self._fit_state()
+            tags |= _build_status_tags(state, fit, MAX_TAG_COUNT - 1 - len(tags))
+            samples = samples if fit.is_moved else state.window.select_published()
             if state.shares_unlabelled_mean:
                 mean = update_shared_mean(
                     state.shared_mean, state.unlabelled, self.encoder, time.time()
@@ -297,65 +263,76 @@ class SiteModel:
     def apply_blend(self, blend: Blend) -> None:
         """Learn from `blend`. One of another space is ignored, and repeating one has no effect."""
         state, encoder, history = self._state, self.encoder, self._state.history
-        if self.mode == "none" or blend.space != encoder.space:
+        if blend.space != encoder.space:
             return
-        context = state.tags_digest and state.tags_digest + blend.settings_digest
+        context = state.tags_digest + blend.settings_digest
         is_new_round = history is None or history.round != blend.round
-        is_corrected = is_new_round and history is not None and history.context not in ("", context)
-        latest = _convert_blend(blend, encoder)
+        # A correction may have withdrawn the very peers behind the site's earlier blends.
+        if history and is_new_round and history.context not in (context, blend.settings_digest):
+            history = None
+        latest = None if self.mode == "none" else convert_blend(blend, encoder)
         if latest is None:
-            # The correction may have removed the very peers behind the site's earlier blends.
-            if is_corrected:
-                self._set_state(state._replace(history=None))
+            self._state = state._replace(history=history)
             return
         retained = None
         if history is not None and not is_new_round:
             context, retained = history.context, history.retained
-        elif history is not None and not is_corrected:
-            retained = decay_support(choose_blend(self._collect_data()) or history.latest)
+        elif history is not None:
+            retained = decay_support(choose_blend(collect_data(state)) or history.latest)
         if is_new_round and isinstance(encoder, Encoder) and encoder.trains_locally:
             round_count = state.training_round_count + 1
             encoder = train_encoder(encoder, state.window.select_published(), latest, round_count)
             state = state._replace(encoder=encoder, training_round_count=round_count)
-        deviations = _convert_deviations(blend, encoder)
+        deviations = convert_deviations(blend, encoder)
         history = BlendHistory(blend.round, context, latest, retained, deviations)
-        self._set_state(state._replace(history=history))
+        self._state = state._replace(history=history)
 
     def fit(self) -> None:
-        """Fit the classifier to the current state. Methods that need a newer fit call this."""
-        self._drop_outdated_fit()
-        if not self.can_predict:
-            return
-        uses_blend = self.mode == "sharing" and not self._validate_blends().is_harmful
-        data = self._collect_data()
-        data = data._replace(history=data.history if uses_blend else None)
-        unadapted = self._fit.unadapted or fit_classifier(
-            data._replace(unlabelled=data.unlabelled[:0])
-        )
-        self._fit = self._fit._replace(
-            unadapted=unadapted, classifier=pool_classifier(data, fit_classifier(data, unadapted))
-        )
+        """Count with the whole current state from now on.
+
+        Without this call, counting refits once the state has changed by more than a few samples.
+        """
+        self._counting_fit = self._fit_state()
+
+    def count_rows(
+        self, features: ArrayLike, *, adapts: bool = True, in_order: bool = True
+    ) -> CountEstimates:
+        """Count the next rows of the site's stream, each with the help of those before it.
+
+        With `adapts`, they are also added as unlabelled rows. With `in_order`, no count depends on
+        a later row, or on how calls split the rows. Counts are 0 unless `can_predict`.
+        """
+        rows = convert_features(features, self.encoder.feature_count)
+        estimates, start = CountEstimates(*np.empty((3, len(rows)), np.int64)), 0
+        while start < len(rows):
+            size = _MAX_BATCH_SIZE
+            if adapts and in_order:
+                # The row that causes an adaptation goes alone, after the rows before it.
+                size = max(self.count_rows_until_adaptation() - 1, 1)
+            batch = slice(start, start + size)
+            part = self._count_batch(rows[batch], adapts)
+            estimates.counts[batch], estimates.low[batch], estimates.high[batch] = part
+            estimates.status[batch], start = part.status, batch.stop
+        return estimates
 
     def estimate_counts(self, features: ArrayLike) -> CountEstimates:
-        """Return the count and its interval for each row; zeros unless `can_predict`."""
-        rows = self._convert_features(features)
-        if self._fit.classifier is None:
-            self.fit()
-        if self._fit.classifier is None:
-            return CountEstimates(*np.zeros((3, len(rows)), np.int64))
-        return CountEstimates(*self._fit.classifier.estimate_counts(rows))
+        """Like `count_rows`, but the rows have no effect on later counts."""
+        state = self._state
+        try:
+            return self.count_rows(features, adapts=False)
+        finally:
+            self._state = state
 
     def predict(self, features: ArrayLike) -> Integers:
-        """Return the count for each row of `features`; zeros unless `can_predict`."""
-        return self.estimate_counts(features).counts
+        """Return the count of each row by itself; zeros unless `can_predict`."""
+        return self._count_separately(features).counts
 
     def predict_interval(self, features: ArrayLike) -> tuple[Integers, Integers]:
-        """Return the inclusive lower and upper bounds of each row's 80% interval."""
-        return self.estimate_counts(features)[1:]
+        """Return the inclusive lower and upper bounds of the 80% interval of `predict`."""
+        return self._count_separately(features)[1:]
 
     def save(self, path: str | Path) -> None:
         """Write the whole model atomically. The file holds raw samples, so its mode is 0600."""
-        self._drop_outdated_fit()
         write_archive(path, FORMAT_NAME, export_arrays(self._state), FORMAT_VERSION)
 
     @classmethod
@@ -390,58 +367,78 @@ class SiteModel:
             model.set_encoder(encoder)
         return model
 
-    def _set_state(self, state: ModelState) -> None:
-        if state.encoder is not self._state.encoder:
-            self._samples = None
-        self._state, self._fit = state, _Fit(state.window.log.length)
+    def _fit_state(self) -> Fit:
+        self._latest_fit = fit_state(self._state, self._latest_fit)
+        return self._latest_fit
 
-    def _drop_outdated_fit(self) -> None:
-        if self._fit.sample_count != self._state.window.log.length:
-            self._set_state(self._state)
+    def _update_counting_fit(self) -> Fit:
+        fit = self._counting_fit
+        if fit is None or not fit.key.is_near(FitKey.from_state(self._state)):
+            fit = self._counting_fit = self._fit_state()
+        return fit
 
-    def _validate_blends(self) -> Validation:
-        validation = self._fit.validation
-        if validation is None:
-            self._drop_outdated_fit()
-            has_blend = self._state.history is not None
-            validation = validate_blends(self._collect_data()) if has_blend else Validation()
-            self._fit = self._fit._replace(validation=validation)
-        return validation
+    def _count_batch(self, rows: NDArray[np.float32], adapts: bool) -> CountEstimates:
+        inputs = convert_rows(np.vstack([self._state.unlabelled.last_row, rows]), self.encoder)
+        is_faulty = self._find_faults(rows, inputs[1:])
+        if adapts:
+            self.add_unlabelled_rows(rows)
+        fit = self._update_counting_fit()
+        if fit.classifier is None:
+            estimates = self._create_unknown_counts(len(rows))
+        else:
+            estimates, belief = fit.classifier.filter_counts(
+                _make_finite(inputs), self._state.belief
+            )
+            self._state = self._state._replace(belief=belief)
+        if fit.is_moved:
+            estimates.status[:] = MOVED
+        estimates.status[is_faulty] = STUCK
+        return estimates
 
-    def _collect_data(self) -> SiteData:
-        if self._samples is None:
-            samples, indices = self._state.window.samples, self._state.window.find_valid_indices()
-            if not _is_invertible(self.encoder):
-                # An encoder may refuse a corrupt sample.
-                samples, indices = samples[indices], np.arange(len(indices))
-            rows = self._convert_features(samples["features"])
-            self._samples = SampleSet(rows, samples["label"].copy(), indices)
-        # A replayed row would look like a room in which nothing moves.
-        unlabelled = remove_repeated_rows(self._state.unlabelled.select_sample())
-        return SiteData(
-            self._samples,
-            self._convert_features(unlabelled),
-            self._state.history,
-            min(self.capacity or CLASS_COUNT, CLASS_COUNT - 1),
-        )
+    def _count_separately(self, features: ArrayLike) -> CountEstimates:
+        rows = convert_rows(convert_features(features, self.encoder.feature_count), self.encoder)
+        if classifier := self._update_counting_fit().classifier:
+            return classifier.estimate_counts(_make_finite(rows))
+        return self._create_unknown_counts(len(rows))
 
-    def _convert_features(self, features: ArrayLike) -> Rows:
-        """Return the classifier's input: features if blends can be decoded to them."""
-        if _is_invertible(self.encoder):
-            return convert_features(features, self.encoder.feature_count)
-        return self.encoder.encode(features)
+    def _create_unknown_counts(self, row_count: int) -> CountEstimates:
+        counts, low, high = np.zeros((3, row_count), np.int64)
+        return CountEstimates(counts, low, high + self._state.max_count, UNCALIBRATED)
 
-    def _build_status_tags(self) -> dict[str, str]:
-        validation = self._validate_blends()
-        status: str = self.mode
-        if self._state.unlabelled.is_stuck:
-            status = "stuck"
-        elif self.is_moved:
-            status = "moved"
-        elif validation.is_harmful and self.mode == "sharing":
-            status = "fallback"
-        gain_tags = {} if validation.gain is None else {GAIN_TAG: f"{validation.gain:.2f}"}
-        return {MODE_TAG: status} | gain_tags
+    def _find_faults(self, rows: NDArray[np.float32], inputs: Rows) -> Booleans:
+        is_dead = ~find_finite_rows(inputs)
+        if (is_flat := find_flat_rows(rows) & ~is_dead).any():
+            is_dead[is_flat] = ~find_class_mean_rows(collect_data(self._state), inputs[is_flat])
+        return np.asarray(is_dead | self._state.unlabelled.find_stuck_rows(rows))
+
+    def _validate_samples(self, features: ArrayLike) -> NDArray[np.float32]:
+        rows = convert_features(features, self.encoder.feature_count)
+        is_finite = find_finite_rows(convert_rows(rows, self.encoder))
+        if not is_finite.all():
+            raise ValueError(
+                f"the encoder's output for features[{is_finite.argmin()}] is not finite"
+            )
+        return rows
+
+
+def _make_finite(rows: Rows) -> Rows:
+    return rows if np.isfinite(rows).all() else np.where(np.isfinite(rows), rows, 0)
+
+
+def _build_status_tags(state: ModelState, fit: Fit, max_count: int) -> dict[str, str]:
+    """Return the first `max_count` of the tags that report the site's condition."""
+    local_error, shared_error, is_harmful = fit.validation
+    mode = "fallback" if is_harmful and state.mode == "sharing" else state.mode
+    fault = STUCK if state.unlabelled.is_stuck else MOVED if fit.is_moved else None
+    tags = {MODE_TAG: fault or mode}
+    if local_error is not None and shared_error is not None:
+        tags[GAIN_TAG] = f"{local_error - shared_error:.2f}"
+    is_calibrated = fit.classifier is not None and fit.classifier.is_calibrated
+    tags[STATUS_TAG] = fault or (OK if is_calibrated else UNCALIBRATED)
+    error = shared_error if mode == "sharing" and shared_error is not None else local_error
+    if error is not None and is_calibrated:
+        tags[ERROR_TAG] = f"{error:.1f}"
+    return dict([*tags.items()][:max_count])
 
 
 def _compute_prototypes(encoder: FeatureEncoder, samples: NDArray[np.void]) -> ClassMeans:
@@ -451,37 +448,3 @@ def _compute_prototypes(encoder: FeatureEncoder, samples: NDArray[np.void]) -> C
     for label, mean in zip(labels, means, strict=True):
         mean[:] = encode_mean(encoder, samples["features"][samples["label"] == label])
     return ClassMeans(labels, counts.astype(np.float64), means)
-
-
-def _is_invertible(encoder: FeatureEncoder) -> bool:
-    return isinstance(encoder, Encoder) and encoder.decoding_weights is not None
-
-
-def _convert_blend(blend: Blend, encoder: FeatureEncoder) -> ClassMeans | None:
-    """Return the valid classes of `blend` in the classifier's coordinates, or None without any."""
-    shape = len(blend.classes), encoder.dimension
-    size_bytes = len(blend.prototypes) or blend.get_prototypes().nbytes
-    if size_bytes != 4 * shape[0] * shape[1] or len(blend.support) != shape[0]:
-        return None
-    means = blend.get_prototypes().astype(np.float64).reshape(shape)
-    labels = np.array([min(label, CLASS_COUNT) for label in blend.classes], np.int64)
-    support = np.array(blend.support, np.float64)
-    is_valid = np.isfinite(means).all(axis=1) & (support > _MIN_SUPPORT) & (support < np.inf)
-    is_valid &= (labels > np.maximum.accumulate(np.append(-1, labels))[:-1]) & (
-        labels < CLASS_COUNT
-    )
-    valid = ClassMeans(labels, support, means).select(is_valid)
-    if isinstance(encoder, Encoder) and _is_invertible(encoder):
-        valid = valid._replace(means=encoder.decode(valid.means))
-    return valid if is_valid.any() else None
-
-
-def _convert_deviations(blend: Blend, encoder: FeatureEncoder) -> Floats:
-    """Return the fleet deviations of `blend` in the classifier's coordinates; no row if invalid."""
-    rows = np.empty((0, encoder.dimension))
-    if blend.fleet_deviations is not None:
-        with contextlib.suppress(ValueError):
-            rows = blend.fleet_deviations.compute_rows(blend.get_prototypes().mean(0, np.float64))
-    if isinstance(encoder, Encoder) and encoder.decoding_weights is not None:
-        rows = rows @ encoder.decoding_weights
-    return np.asarray(rows[np.isfinite(rows).all(axis=1)])

@@ -33,13 +33,6 @@ class FeatureScaler(NamedTuple):
     centers: Floats
     scales: Floats
 
-    @classmethod
-    def create_for_range(cls, extremes: Rows, is_logarithmic: bool) -> "FeatureScaler":
-        """Return a scaler of all features that maps the two rows `extremes` to 0 and 1."""
-        scaler = cls(np.ones(extremes.shape[1], bool), is_logarithmic, np.zeros(1), np.ones(1))
-        low, high = scaler.scale_means(extremes)
-        return scaler._replace(centers=low, scales=np.maximum(high - low, _MIN_SCALE))
-
     def scale_means(self, means: Rows) -> Floats:
         values = self._select_features(means).astype(np.float64)
         if self.is_logarithmic:
@@ -52,21 +45,24 @@ class FeatureScaler(NamedTuple):
         """Like `scale_means`, but a value far outside its feature's range becomes the center."""
         return replace_outliers(self.scale_means(rows))
 
-    def has_outliers(self, rows: Rows) -> bool:
-        """Return whether `scale_rows` replaces a value of `rows`."""
-        return bool((np.abs(self.scale_means(rows)) > _MAX_DEVIATION).any())
+    def compute_gain_direction(self) -> Floats:
+        """Return the derivative of the central row by the logarithm of the receiver's gain."""
+        return (np.tanh(self.centers) if self.is_logarithmic else self.centers) / self.scales
 
     def scale_differences(self, differences: Floats, origin: Floats) -> Floats:
         """Scale small `differences` from the row `origin`."""
         slopes = 1 / np.hypot(1, origin) if self.is_logarithmic else 1
         return np.asarray((differences * slopes)[:, self.is_used] / self.scales)
 
-    def measure_misfits(self, rows: Rows, residuals: Floats) -> Floats:
-        """Return the mean log size of each row's scaled `residuals`, comparable between scalers."""
-        distances = np.abs(residuals) * self.scales
-        if self.is_logarithmic:
-            distances *= np.sqrt(1 + np.square(self._select_features(rows), dtype=np.float64))
-        return np.asarray(np.log(distances + 1e-300).sum(axis=1) / max(len(self.scales), 1))
+    def unscale_residuals(self, residuals: Floats) -> Floats:
+        """Return the sizes of scaled `residuals` in the features' units; 0 for unused features."""
+        sizes = np.abs(residuals)
+        sizes *= self.scales * np.cosh(self.centers) if self.is_logarithmic else self.scales
+        if self.is_used.all():
+            return sizes
+        expanded = np.zeros((len(sizes), len(self.is_used)))
+        expanded[:, self.is_used] = sizes
+        return expanded
 
     def _select_features(self, rows: Rows) -> Rows:
         return rows if self.is_used.all() else rows.compress(self.is_used, axis=1)

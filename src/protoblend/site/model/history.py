@@ -1,18 +1,19 @@
 """A site's latest blend, and the best of its earlier ones."""
 
 from collections.abc import Callable
-from typing import NamedTuple
+from dataclasses import dataclass
 
 import numpy as np
 
 from protoblend.site.model.arrays import ClassMeans, Floats
 
-# For each later blend. The retained support halves in about 700 rounds, or five days.
-_SUPPORT_DECAY = 0.999
-_MIN_SUPPORT = 0.01
+# For each later blend. The retained support halves in 230 rounds, and a class whose support has
+# fallen below one sample is dropped: after 11 days, if it was 100.
+_SUPPORT_DECAY = 0.997
 
 
-class BlendHistory(NamedTuple):
+@dataclass(frozen=True, eq=False)
+class BlendHistory:
     """Blends in the classifier's coordinates."""
 
     round: int
@@ -38,9 +39,10 @@ class BlendHistory(NamedTuple):
         return BlendHistory(self.round, self.context, latest, retained, latest.means[:0])
 
 
-def decay_support(blend: ClassMeans) -> ClassMeans:
+def decay_support(blend: ClassMeans) -> ClassMeans | None:
     """Return `blend`, one round older."""
-    return blend._replace(counts=np.maximum(blend.counts * _SUPPORT_DECAY, _MIN_SUPPORT))
+    blend = blend._replace(counts=blend.counts * _SUPPORT_DECAY).select(blend.counts >= 1)
+    return blend if len(blend.labels) else None
 
 
 def _complete_blend(blend: ClassMeans, other: ClassMeans) -> ClassMeans:

@@ -10,10 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.site.model.arrays import Booleans, Floats, Rows
+from protoblend.site.model.parameters import Parameters
 
-# The diagonal has the weight _LOADING + _LOADING_PER_DIMENSION * dimension / row count.
-_LOADING = 0.15
-_LOADING_PER_DIMENSION = 0.9
 # A feature's noise variance is shrunk toward the mean of all, but at most toward this share of its
 # total variance. That prior has the weight of this many rows.
 _PRIOR_VARIANCE, _PRIOR_ROW_COUNT = 0.1, 1.0
@@ -72,10 +70,12 @@ class Metric(NamedTuple):
         return np.asarray(np.maximum((1 + self.loading) * loaded_variances - added, 0))
 
 
-def estimate_metric(scatter: Scatter, mean_errors: Floats, min_variances: Floats) -> Metric:
+def estimate_metric(
+    scatter: Scatter, mean_errors: Floats, min_variances: Floats, parameters: Parameters
+) -> Metric:
     """Return the metric of the noise in `scatter` plus the outer products of `mean_errors`."""
     dimension, row_count = len(min_variances), scatter.row_count + _PRIOR_ROW_COUNT
-    loading = _LOADING + _LOADING_PER_DIMENSION * dimension / row_count
+    loading = parameters.loading + parameters.loading_per_dimension * dimension / row_count
     diagonal = np.diag(scatter.matrix).astype(np.float64)
     mean_variance = diagonal.mean() / max(scatter.row_count, 1e-9)
     prior_variance = min(mean_variance or _PRIOR_VARIANCE, _PRIOR_VARIANCE)

@@ -1,16 +1,13 @@
-"""The statistics of a site's valid samples, which every fit to the same samples shares."""
+"""The statistics of a site's valid samples."""
 
-import functools
-from collections.abc import Callable, Hashable
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
-from protoblend.site.model.adaptation import Adaptation
 from protoblend.site.model.arrays import Booleans, ClassMeans, Floats, Integers, Rows
-from protoblend.site.model.features import FeatureScaler, find_sparse_columns
+from protoblend.site.model.features import FeatureScaler
 from protoblend.site.model.noise import Scatter
 
 # The samples are split into periods at these shares, if classes recur from period to period.
@@ -31,68 +28,25 @@ class SampleSummary(NamedTuple):
     occupied_scatter: Scatter
 
 
-class SampleSet:
-    """The samples `indices` of `rows`, in time order. No result depends on the order of calls."""
+class SampleSet(NamedTuple):
+    """The samples `indices` of `rows`, in time order, with their `labels`."""
 
-    def __init__(self, rows: Rows, labels: Integers, indices: Integers) -> None:
-        self._rows, self._all_labels, self._indices = rows, labels, indices
-        self.labels = labels[indices]
-        # By `FeatureScaler.is_logarithmic`: a scaler of the samples' range, and its summary.
-        self._summaries: dict[bool, tuple[FeatureScaler, SampleSummary]] = {}
-        self._adaptations: dict[Hashable, Adaptation] = {}
+    rows: Rows
+    indices: Integers
+    labels: Integers
 
-    def adapt_once(self, key: Hashable, adapt: Callable[[], Adaptation]) -> Adaptation:
-        """Return `adapt()`, or the result of the previous call if that had the same `key`."""
-        adaptation = self._adaptations.get(key)
-        if adaptation is None:
-            self._adaptations.clear()
-            adaptation = self._adaptations[key] = adapt()
-        return adaptation
-
-    def select(self, selection: slice) -> "SampleSet":
-        return SampleSet(self._rows, self._all_labels, self._indices[selection])
+    def select(self, selection: slice | Booleans) -> "SampleSet":
+        return SampleSet(self.rows, self.indices[selection], self.labels[selection])
 
     def get_rows(self, selection: slice | Booleans = slice(None)) -> Rows:
         """Return the selected rows: a view if they are consecutive, and else a copy."""
-        indices = self._indices[selection]
+        indices = self.indices[selection]
         if len(indices) and (np.diff(indices) == 1).all():
-            return self._rows[indices[0] : indices[-1] + 1]
-        return self._rows[indices]
-
-    @functools.cached_property
-    def is_sparse(self) -> Booleans:
-        return find_sparse_columns(self.get_rows())
-
-    @functools.cached_property
-    def class_means(self) -> Floats:
-        """The mean row of each class that has a sample."""
-        classes = (self.get_rows(self.labels == label) for label in np.unique(self.labels))
-        return np.array([rows.mean(axis=0, dtype=np.float64) for rows in classes])
+            return self.rows[indices[0] : indices[-1] + 1]
+        return self.rows[indices]
 
     def summarize(self, scaler: FeatureScaler) -> SampleSummary:
         """Return the summary of `scaler.scale_rows(get_rows())`."""
-        if not len(self.labels) or scaler.has_outliers(self._extremes):
-            return self._compute_summary(scaler)
-        # Without outliers, two scalers differ by an affine map of each feature.
-        if scaler.is_logarithmic not in self._summaries:
-            base = FeatureScaler.create_for_range(self._extremes, scaler.is_logarithmic)
-            self._summaries[scaler.is_logarithmic] = base, self._compute_summary(base)
-        base, (groups, ages, *scatters) = self._summaries[scaler.is_logarithmic]
-        is_used = scaler.is_used
-        factors = base.scales[is_used] / scaler.scales
-        offsets = (base.centers[is_used] - scaler.centers) / scaler.scales
-        return SampleSummary(
-            groups._replace(means=groups.means[:, is_used] * factors + offsets),
-            ages,
-            *(scatter.rescale_features(is_used, factors) for scatter in scatters),
-        )
-
-    @functools.cached_property
-    def _extremes(self) -> Rows:
-        rows = self.get_rows()
-        return np.array([rows.min(axis=0), rows.max(axis=0)])
-
-    def _compute_summary(self, scaler: FeatureScaler) -> SampleSummary:
         groups, ages = _group_samples(self.labels)
         keys, counts = np.unique(groups, return_counts=True)
         means = np.empty((len(keys), len(scaler.scales)))

@@ -42,10 +42,11 @@ def update_shared_mean(
         is_due = has_doubled or now - mean.published_at >= DAY_SECONDS
         if not is_due or unlabelled.refresh_index == mean.refresh_index:
             return mean
-    features = unlabelled.select_sample()
-    if len(features) < MIN_UNLABELLED_COUNT:
-        return mean
+    features = unlabelled.sample["features"]
     rows = encoder.encode(features)
+    rows = rows[np.isfinite(rows).all(axis=1)]
+    if len(rows) < MIN_UNLABELLED_COUNT:
+        return mean
     median = compute_quantiles(rows, 0.5)
     distances = np.array([np.square(row - median).sum() for row in rows])
     rows = rows[distances <= _GLITCH_RATIO * np.quantile(distances, 0.9)]

@@ -10,11 +10,13 @@ from typing import Literal, NamedTuple, cast
 import numpy as np
 from numpy.typing import NDArray
 
+from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.archive import Arrays, add_prefix, select_prefix
 from protoblend.site.encoder import Encoder, FeatureEncoder
-from protoblend.site.model.arrays import ClassMeans
+from protoblend.site.model.arrays import ClassMeans, Floats
 from protoblend.site.model.digests import DigestChunk, DigestLog
 from protoblend.site.model.history import BlendHistory
+from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.samples import SampleWindow, create_sample_dtype
 from protoblend.site.model.shared_mean import SharedMean
 from protoblend.site.model.unlabelled import UnlabelledRows, create_row_dtype
@@ -43,6 +45,14 @@ class ModelState(NamedTuple):
     tags_digest: str = ""
     # For how many rounds the site has trained an encoder with `trains_locally`.
     training_round_count: int = 0
+    # The filter's state after the last counted row.
+    belief: Floats = np.empty(0)
+    # Not stored.
+    parameters: Parameters = Parameters()
+
+    @property
+    def max_count(self) -> int:
+        return min(self.capacity or CLASS_COUNT, CLASS_COUNT - 1)
 
 
 class _OpaqueEncoder(NamedTuple):
@@ -64,7 +74,7 @@ def export_arrays(state: ModelState) -> Arrays:
         | _export_history(state.history)
         | _export_mean(state.shared_mean)
         | {"samples": state.window.samples, "digests": state.window.log.to_array()}
-        | {"retired": state.window.retired_digests, "rows": state.unlabelled.rows}
+        | {"retired": state.window.retired_digests, "rows": np.concatenate(state.unlabelled[:2])}
     )
 
 
@@ -97,6 +107,7 @@ def import_arrays(arrays: Arrays, encoder: FeatureEncoder | None) -> ModelState:
         bool(arrays["shares_unlabelled_mean"]),
         str(arrays["tags_digest"]),
         int(arrays["training_round_count"]),
+        arrays.get("belief", np.empty(0)),
     )
 
 
@@ -123,11 +134,11 @@ class StateRecords(Mapping[str, bytes]):
             parts.append(_ENCODER_RECORDS[encoder])
         self._values: dict[str, bytes | DigestChunk | NDArray[np.generic]] = dict(parts)
         samples, digests, log, retired = state.window
-        rows = state.unlabelled.rows
         self._add_table(
             "samples", samples, digests ^ samples["status"] << 32 ^ samples["label"] << 40
         )
-        self._add_table("unlabelled/rows", rows, rows["features"].view("<u4").sum(1, np.int64))
+        for rows in (state.unlabelled.sample, state.unlabelled.pending):
+            self._add_table("unlabelled/rows", rows, rows["features"].view("<u4").sum(1, np.int64))
         for chunk in log.chunks:
             self._values[f"digests/{chunk.start:012x}-{chunk.checksum:x}"] = chunk
         self._values[f"retired/{retired.view(np.uint64).sum():x}"] = retired
@@ -219,7 +230,8 @@ def _import_window(arrays: Arrays, feature_count: int) -> SampleWindow:
 
 def _export_stream(state: ModelState) -> Arrays:
     values = {
-        "row_count": len(state.unlabelled.rows),
+        "row_count": len(state.unlabelled.sample) + len(state.unlabelled.pending),
+        "belief": state.belief,
         "total_row_count": state.unlabelled.total_row_count,
         "last_row": state.unlabelled.last_row,
         "repeat_count": state.unlabelled.repeat_count,
@@ -234,7 +246,9 @@ def _import_stream(arrays: Arrays, feature_count: int) -> UnlabelledRows:
     if len(rows) != arrays["row_count"].item():
         raise ValueError("unlabelled rows are missing")
     row_counts = int(arrays["total_row_count"]), int(arrays["repeat_count"])
-    return UnlabelledRows(rows, row_counts[0], arrays["last_row"], row_counts[1])
+    stream = UnlabelledRows(rows, rows, row_counts[0], arrays["last_row"], row_counts[1])
+    is_pending = rows["index"] >= stream.refresh_index
+    return stream._replace(sample=rows[~is_pending], pending=rows[is_pending])
 
 
 def _export_mean(mean: SharedMean | None) -> Arrays:

@@ -1,28 +1,36 @@
-"""A sample of the rows that a site has counted lately, and the detection of a faulty sensor.
+"""A sample of the rows that a site has counted, and the detection of a faulty sensor.
 
-The state depends only on the sequence of rows, not on how calls split it.
+The sample keeps the runs of rows that differ most from each other. A night or any other steady
+period therefore takes few of its slots, and does not evict the day before it. The state depends
+only on the sequence of rows, not on how calls split it.
 """
 
-import functools
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.site.model.arrays import Booleans, Integers, Rows, concatenate_selected
+from protoblend.site.model.arrays import (
+    Booleans,
+    Integers,
+    compute_squared_distances,
+)
 
-# The sample consists of runs of consecutive rows, which show how long a count lasts.
+# The sample consists of runs of consecutive rows, which show the noise and how long a count lasts.
 RUN_LENGTH = 16
-# It has up to this many rows from the last `MAX_SPAN`, and always the latest `RECENT_ROW_COUNT`.
-MAX_ROW_COUNT = 512
-MAX_SPAN = 8192
-RECENT_ROW_COUNT = 64
-# The sample is refreshed eight times while a short stream doubles, and twice for a long one.
+MAX_ROW_COUNT = 32 * RUN_LENGTH
+# A run leaves the sample at this age, in rows: four and a half days at 1,200 rows an hour.
+MAX_SPAN = 1 << 17
+# The sample is refreshed eight times while the stream doubles, within these bounds in rows.
 _MIN_REFRESH_INTERVAL, _MAX_REFRESH_INTERVAL = 32, 1024
+# Each refresh adds up to this many evenly spaced runs.
+NEW_RUN_COUNT = 4
 # A sensor is stuck from this repetition of one row on.
 _STUCK_REPEAT_COUNT = 3
 # With fewer features, a healthy sensor may repeat a row.
 _MIN_CHECKED_FEATURE_COUNT = 4
+
+_Float = TypeVar("_Float", np.float32, np.float64)
 
 
 def create_row_dtype(feature_count: int) -> np.dtype[np.void]:
@@ -31,9 +39,10 @@ def create_row_dtype(feature_count: int) -> np.dtype[np.void]:
 
 
 class UnlabelledRows(NamedTuple):
-    """The rows of the current sample and of the next one."""
+    """The sample as of the last refresh, and the rows that the next refresh adds to it."""
 
-    rows: NDArray[np.void]
+    sample: NDArray[np.void]
+    pending: NDArray[np.void]
     total_row_count: int
     # The stream's last row, accepted or not, and how often it has been repeated.
     last_row: NDArray[np.float32]
@@ -42,24 +51,22 @@ class UnlabelledRows(NamedTuple):
     @classmethod
     def create_empty(cls, feature_count: int) -> "UnlabelledRows":
         rows = np.empty(0, create_row_dtype(feature_count))
-        return cls(rows, 0, np.zeros(feature_count, np.float32), 0)
+        return cls(rows, rows, 0, np.zeros(feature_count, np.float32), 0)
 
     @property
     def refresh_index(self) -> int:
         """The length of the stream at the last refresh."""
-        return _find_refresh_indices(self.total_row_count)[0]
+        row_count = self.total_row_count
+        return row_count - row_count % _compute_refresh_interval(row_count)
 
     @property
     def is_stuck(self) -> bool:
         return self.repeat_count >= _STUCK_REPEAT_COUNT
 
-    def select_sample(self) -> NDArray[np.float32]:
-        """Return the feature rows as of the last refresh, oldest first."""
-        return self.rows["features"][_mark_sample(self.rows["index"], self.refresh_index)]
-
     def count_rows_until_refresh(self) -> int:
         """Return how many more accepted rows cause the next refresh; at least 1."""
-        return _find_refresh_indices(self.total_row_count)[1] - self.total_row_count
+        interval = _compute_refresh_interval(self.total_row_count)
+        return interval - self.total_row_count % interval
 
     def find_stuck_rows(self, features: NDArray[np.float32]) -> Booleans:
         """Mark the rows of a stuck sensor, if `features` continue the stream."""
@@ -71,18 +78,27 @@ class UnlabelledRows(NamedTuple):
             return self
         repeat_counts = self._count_repeats(features)
         accepted = np.flatnonzero((repeat_counts == 0) & ~find_flat_rows(features))
-        total_row_count = self.total_row_count + len(accepted)
-        indices = np.append(self.rows["index"], np.arange(self.total_row_count, total_row_count))
-        current_index, next_index = _find_refresh_indices(total_row_count)
-        is_kept = _mark_sample(indices, current_index) | _mark_sample(indices, next_index)
-        is_old_kept, is_new_kept = np.split(is_kept, [len(self.rows)])
-        new = np.empty(is_new_kept.sum(), self.rows.dtype)
-        new["index"] = indices[len(self.rows) :][is_new_kept]
-        new["features"] = features[accepted[is_new_kept]]
-        rows = self.rows
-        if len(new):
-            rows = concatenate_selected(rows, new, np.append(is_old_kept, np.ones(len(new), bool)))
-        return UnlabelledRows(rows, total_row_count, features[-1].copy(), int(repeat_counts[-1]))
+        state = self._replace(last_row=features[-1].copy(), repeat_count=int(repeat_counts[-1]))
+        while len(accepted):
+            batch, accepted = np.split(accepted, [state.count_rows_until_refresh()])
+            state = state._add_batch(features, batch)
+        return state
+
+    def _add_batch(self, features: NDArray[np.float32], batch: Integers) -> "UnlabelledRows":
+        """Add `features[batch]`, which end at the next refresh or before it."""
+        indices = self.total_row_count + np.arange(len(batch))
+        stride = _compute_refresh_interval(self.total_row_count) // NEW_RUN_COUNT
+        is_sampled = indices % stride >= stride - RUN_LENGTH
+        state = self._replace(total_row_count=self.total_row_count + len(batch))
+        if is_sampled.any():
+            new = np.empty(is_sampled.sum(), self.pending.dtype)
+            new["index"], new["features"] = indices[is_sampled], features[batch[is_sampled]]
+            state = state._replace(pending=np.concatenate([self.pending, new]))
+        if state.refresh_index < state.total_row_count:
+            return state
+        rows = np.concatenate([state.sample, state.pending])
+        sample = rows[_select_rows(rows, state.total_row_count)]
+        return state._replace(sample=sample, pending=np.empty(0, rows.dtype))
 
     def _count_repeats(self, features: NDArray[np.float32]) -> Integers:
         """Return, for each row, the number of equal rows directly before it."""
@@ -96,40 +112,52 @@ class UnlabelledRows(NamedTuple):
         return np.asarray(positions - np.maximum.accumulate(starts))
 
 
+def split_runs(rows: NDArray[_Float]) -> NDArray[_Float]:
+    """Return a `[run, row, column]` view of `rows`, without an incomplete first run."""
+    return rows[len(rows) % RUN_LENGTH :].reshape(
+        len(rows) // RUN_LENGTH, RUN_LENGTH, rows.shape[1]
+    )
+
+
 def find_flat_rows(features: NDArray[np.float32]) -> Booleans:
     """Mark the rows in which every feature has the same value, such as 0 or a saturated one."""
     is_flat = (features == features[:, :1]).all(axis=1)
     return np.asarray(is_flat & (features.shape[1] >= _MIN_CHECKED_FEATURE_COUNT))
 
 
-def remove_repeated_rows(rows: Rows) -> Rows:
+def remove_repeated_rows(rows: NDArray[_Float]) -> NDArray[_Float]:
     """Return the first occurrence of each of `rows`."""
     first_indices = {row.tobytes(): index for index, row in reversed([*enumerate(rows)])}
     return rows if len(first_indices) == len(rows) else rows[sorted(first_indices.values())]
 
 
-def _find_refresh_indices(row_count: int) -> tuple[int, int]:
-    """Return the stream lengths of the last refresh and of the next one."""
-    refresh_count = 8 if row_count < 2 * MAX_ROW_COUNT else 2
-    interval = (1 << row_count.bit_length()) // (2 * refresh_count)
-    interval = min(max(interval, _MIN_REFRESH_INTERVAL), _MAX_REFRESH_INTERVAL)
-    last_index = row_count // interval * interval
-    return last_index, last_index + interval
+def _compute_refresh_interval(row_count: int) -> int:
+    interval = (1 << row_count.bit_length()) // 16
+    return min(max(interval, _MIN_REFRESH_INTERVAL), _MAX_REFRESH_INTERVAL)
 
 
-def _mark_sample(indices: Integers, refresh_index: int) -> Booleans:
-    """Mark the row `indices` that are in the sample of a stream of `refresh_index` rows."""
-    selected, runs = _select_runs(refresh_index), indices // RUN_LENGTH
-    is_selected = selected.searchsorted(runs, "right") > selected.searchsorted(runs)
-    is_recent = (indices >= refresh_index - RECENT_ROW_COUNT) & (indices < refresh_index)
-    return np.asarray(is_selected | is_recent)
+def _select_rows(rows: NDArray[np.void], total_row_count: int) -> Integers:
+    """Index the `rows` that stay in the sample.
 
+    While there are too many, the run with the lowest value leaves:
 
-@functools.lru_cache(64)
-def _select_runs(refresh_index: int) -> Integers:
-    """Return the indices of the sample's runs, in ascending order."""
-    runs = np.arange(max(refresh_index - MAX_SPAN, 0), refresh_index, RUN_LENGTH) // RUN_LENGTH
-    # Multiples of higher powers of two win, then later runs. The sample is therefore spread
-    # evenly, and never needs a run that an earlier sample dropped.
-    priorities = np.where(runs, runs & -runs, MAX_SPAN)
-    return np.sort(runs[np.argsort(priorities, kind="stable")[-MAX_ROW_COUNT // RUN_LENGTH :]])
+        value = squared distance to the nearest later run / sqrt(number of later runs)
+    """
+    _, starts, lengths = np.unique(
+        rows["index"] // RUN_LENGTH, return_index=True, return_counts=True
+    )
+    starts = starts[(lengths == RUN_LENGTH) & (rows["index"][starts] >= total_row_count - MAX_SPAN)]
+    runs = starts[:, None] + np.arange(RUN_LENGTH)
+    if runs.size <= MAX_ROW_COUNT:
+        return np.asarray(runs.ravel())
+    medians = np.sort(rows["features"][runs], axis=1)[:, RUN_LENGTH // 2].astype(np.float64)
+    medians -= medians.mean(axis=0)
+    medians /= np.abs(medians).mean(axis=0) + 1e-300
+    distances = compute_squared_distances(medians, medians)
+    distances[np.tril_indices(len(runs))] = np.inf
+    kept = np.arange(len(runs))
+    while len(kept) * RUN_LENGTH > MAX_ROW_COUNT:
+        later_counts = np.arange(len(kept) - 1, NEW_RUN_COUNT - 1, -1)
+        values = distances[kept[:-NEW_RUN_COUNT]][:, kept].min(axis=1) / np.sqrt(later_counts)
+        kept = np.delete(kept, values.argmin())
+    return np.asarray(runs[kept].ravel())

@@ -40,14 +40,15 @@ def test_unlabelled_rows_fit_a_first_blend_to_a_site_without_labels():
 
 
 def test_unlabelled_rows_locate_counts_that_were_never_labelled():
-    site = ToySite()
-    model = site.train(60, ALL_CLASSES[:9])
-    model.apply_blend(
-        create_blend(ENCODER, site.means + site.rng.normal(size=site.means.shape) / 2)
-    )
-    mae = site.compute_mae(model, ALL_CLASSES[9:])
-    model.add_unlabelled_rows(site.draw(500)[0])
-    assert site.compute_mae(model, ALL_CLASSES[9:]) < 0.8 * mae
+    maes = np.zeros(2)
+    for site in (ToySite(seed=seed) for seed in range(6)):
+        model = site.train(60, ALL_CLASSES[:9])
+        errors = site.rng.normal(size=site.means.shape) / 2
+        model.apply_blend(create_blend(ENCODER, site.means + errors))
+        maes[0] += site.compute_mae(model, ALL_CLASSES[9:])
+        model.add_unlabelled_rows(site.draw(500)[0])
+        maes[1] += site.compute_mae(model, ALL_CLASSES[9:])
+    assert maes[1] < 0.8 * maes[0]
 
 
 def test_unlabelled_rows_never_reach_a_prototype():

@@ -15,8 +15,8 @@ def collect_sample(stream, batch_size):
     unlabelled = UnlabelledRows.create_empty(1)
     for start in range(0, len(stream), batch_size):
         unlabelled = unlabelled.add_rows(stream[start : start + batch_size, None])
-        assert len(unlabelled.rows) <= 2 * MAX_ROW_COUNT
-    return unlabelled.select_sample()[:, 0]
+        assert len(unlabelled.sample) + len(unlabelled.pending) <= MAX_ROW_COUNT + 64
+    return unlabelled.sample["features"][:, 0]
 
 
 @pytest.mark.parametrize("row_count", [700, 3000, 20_000])
@@ -25,8 +25,16 @@ def test_sample_is_bounded_spans_the_recent_rows_and_ignores_batch_size(row_coun
     sample = collect_sample(stream, row_count)
     assert np.array_equal(sample, collect_sample(stream, 37))
     assert len(sample) >= MAX_ROW_COUNT
-    assert np.ptp(sample) > 0.6 * min(row_count, MAX_SPAN)
+    assert np.ptp(sample) > row_count / 3
     assert sample[-1] > 2 / 3 * row_count
+
+
+def test_steady_rows_evict_few_others_until_those_expire():
+    rng = np.random.default_rng(0)
+    day = np.repeat(rng.integers(1, 21, 100), 100) + rng.normal(0, 0.1, 10_000)
+    for night_length, min_share, max_share in (100_000, 0.5, 0.9), (MAX_SPAN + 1024, 0, 0):
+        stream = np.append(day, rng.normal(0, 0.05, night_length)).astype(np.float32)
+        assert min_share <= np.mean(collect_sample(stream, 5000) > 0.5) <= max_share
 
 
 def test_stuck_and_dead_rows_are_reported_for_any_batch_size():

@@ -1,0 +1,100 @@
+"""A causal filter of successive counts: the forward algorithm of a hidden Markov model.
+
+In that model the count rarely changes, and then often by one (Rabiner, 1989). Its prediction is
+used only while it explains the rows better than the prior does, so shuffled rows are not smoothed.
+"""
+
+import numpy as np
+
+from protoblend.site.model.arrays import Floats, Integers, compute_softmax, normalize_rows
+from protoblend.site.model.parameters import Parameters
+from protoblend.site.model.unlabelled import split_runs
+
+_CHANGE_RATES = np.geomspace(1, 1 / 256, 9)
+# The least probability, for each row, of a change of the count.
+_MIN_SWITCH_PROBABILITY = 0.003
+# Relative to a row's best class. One glitch cannot rule out a count.
+_MIN_LIKELIHOOD = 1e-5
+# Bounds the evidence for and against the prediction, so that either can be overturned quickly.
+_MAX_ODDS = 1000.0
+# Tempered likelihoods hide small changes, so the prediction must win by this margin in each row.
+_ODDS_DECAY = 0.85
+_INTERVAL_QUANTILES = (0.1, 0.9)
+
+
+def estimate_change_rate(likelihoods: Floats, frequencies: Floats) -> float:
+    """Return the probability that a row's count is drawn anew from `frequencies`."""
+    steps = split_runs(likelihoods + _MIN_LIKELIHOOD).swapaxes(0, 1)
+    beliefs = _predict_steps(steps, frequencies, _CHANGE_RATES[:, None, None])[-1] * steps[-1]
+    weights = compute_softmax(np.log(beliefs.sum(axis=2)).sum(axis=1))
+    return float(np.exp(weights @ np.log(_CHANGE_RATES)))
+
+
+def smooth_runs(likelihoods: Floats, frequencies: Floats, change_rate: float) -> Floats:
+    """Return the `[row, class]` posteriors, given all rows of each row's run."""
+    steps = split_runs(likelihoods + _MIN_LIKELIHOOD).swapaxes(0, 1)
+    joint = _predict_steps(steps, frequencies, change_rate) * steps / frequencies
+    joint *= _predict_steps(steps[::-1], frequencies, change_rate)[::-1]
+    joint /= joint.sum(axis=2, keepdims=True)
+    return np.asarray(joint.swapaxes(0, 1).reshape(likelihoods.shape))
+
+
+def filter_likelihoods(
+    likelihoods: Floats, belief: Floats, prior: Floats, change_rate: float, parameters: Parameters
+) -> tuple[Floats, Floats]:
+    """Return the `[row, class]` posteriors, and the `belief` with which the next call continues.
+
+        prediction = belief @ transitions
+        posterior ~ (odds * prediction + prior) * likelihood
+        odds *= decay * (prediction @ likelihood) / (prior @ likelihood)
+        belief ~ prediction * likelihood ** history_weight
+
+    The odds are the last item of `belief`. One of another size starts a new sequence.
+    """
+    # Correlated noise looks like a lasting count, so only a rate well below the limit is trusted.
+    switch_probability = (change_rate / parameters.max_change_rate) ** 4
+    if switch_probability >= 1:
+        return normalize_rows(likelihoods * prior), np.empty(0)
+    transitions = _build_transitions(prior, max(switch_probability, _MIN_SWITCH_PROBABILITY))
+    belief = belief if len(belief) == len(prior) + 1 else np.append(prior, 1.0)
+    belief, odds = belief[:-1], float(belief[-1])
+    ratios = np.ascontiguousarray(likelihoods / (likelihoods @ prior)[:, None])
+    predictions, row_odds = np.empty_like(ratios), []
+    for prediction, ratio, evidence in zip(
+        predictions, ratios, ratios**parameters.history_weight, strict=True
+    ):
+        belief = belief.dot(transitions, prediction) * evidence / prediction.dot(evidence)
+        row_odds.append(odds)
+        odds = min(max(odds * _ODDS_DECAY * float(prediction.dot(ratio)), 1 / _MAX_ODDS), _MAX_ODDS)
+    posteriors = (np.array(row_odds)[:, None] * predictions + prior) * ratios
+    return normalize_rows(posteriors), np.append(belief, odds)
+
+
+def summarize_posteriors(posteriors: Floats, count_deviations: Floats) -> Integers:
+    """Return the `[3, row]` medians, which minimize the absolute error, and interval bounds.
+
+    The interval is that of the posterior convolved with the error of the calibration.
+    """
+    classes = np.arange(len(count_deviations))
+    errors = (classes - classes[:, None]) / (count_deviations[:, None] + 1e-6)
+    cumulative = posteriors @ compute_softmax(-np.square(errors) / 2).cumsum(axis=1)
+    counts = (posteriors.cumsum(axis=1) < 0.5).sum(axis=1)
+    low, high = ((cumulative < quantile).sum(axis=1) for quantile in _INTERVAL_QUANTILES)
+    return np.array([counts, np.minimum(low, counts), np.maximum(high, counts)])
+
+
+def _predict_steps(steps: Floats, frequencies: Floats, rate: Floats | float) -> Floats:
+    """Return the forward messages of `[row, run, class]` likelihoods. One run cannot underflow."""
+    predictions, redraws = [frequencies * np.ones_like(rate * steps[0])], rate * frequencies
+    for step in steps[:-1]:
+        belief = predictions[-1] * step
+        predictions.append((1 - rate) * belief + redraws * belief.sum(axis=-1, keepdims=True))
+    return np.array(predictions)
+
+
+def _build_transitions(prior: Floats, switch_probability: float) -> Floats:
+    size = len(prior)
+    # A Metropolis step keeps `prior` as the stationary distribution.
+    steps = (np.eye(size, k=1) + np.eye(size, k=-1)) * np.minimum(prior / prior[:, None], 1) / 2
+    steps += np.diag(1 - steps.sum(axis=1))
+    return (1 - switch_probability) * np.eye(size) + switch_probability * (steps + prior) / 2

@@ -1,0 +1,199 @@
+"""What a site's samples and blends say before any adaptation: curve, noise and prior."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from protoblend.site.model.arrays import (
+    ClassMeans,
+    Floats,
+    Integers,
+    Rows,
+    compute_quantiles,
+)
+from protoblend.site.model.calibration import (
+    CLASS_POSITIONS,
+    Calibration,
+    Whitener,
+    fit_calibration,
+)
+from protoblend.site.model.changes import MOVE_ROW_COUNT, is_other_room
+from protoblend.site.model.curve import LabelledCurve, build_extrapolation
+from protoblend.site.model.features import (
+    find_sparse_columns,
+    fit_scaler,
+)
+from protoblend.site.model.history import BlendHistory
+from protoblend.site.model.noise import Metric, Scatter, estimate_metric
+from protoblend.site.model.parameters import Parameters
+from protoblend.site.model.prior import estimate_class_prior
+from protoblend.site.model.sample_statistics import SampleSet
+from protoblend.site.model.screening import is_copy, screen_blend
+
+# In standard deviations of the site's rows.
+_MAX_DEVIATION = 10.0
+# The weight of session effects in the metric halves at this multiple of the noise's
+# variance: classes that are much farther from a smooth curve really differ that way.
+_MAX_SESSION_VARIANCE = 2.5
+# The smooth curve is a parabola from this many groups, and else a line.
+_MIN_PARABOLA_GROUP_COUNT = 8
+# A blend is ignored if its classes are this many standard deviations of the site's rows apart.
+_MAX_BLEND_SPREAD = 1e3
+# The latest blend wins a near tie: in nats for each dimension, or without samples, in support.
+_LATEST_EVIDENCE_ADVANTAGE = 0.2
+_LATEST_SUPPORT_ADVANTAGE = 2.0
+
+
+class SiteData(NamedTuple):
+    """The input of a fit. Samples and unlabelled rows are in time order."""
+
+    samples: SampleSet
+    unlabelled: Rows
+    history: BlendHistory | None
+    max_count: int
+    parameters: Parameters
+
+    @property
+    def labels(self) -> Integers:
+        return self.samples.labels
+
+
+class ScaledSite:
+    """A site's samples and blends in the classifier's coordinates."""
+
+    def __init__(self, data: SiteData) -> None:
+        latest = data.history.latest.means if data.history else np.empty(data.unlabelled[:0].shape)
+        scaler = fit_scaler(data.samples.get_rows(), data.unlabelled, latest)
+        self._data, self.scaler = data, scaler
+        self._own, self._ages, self.scatter, self.occupied_scatter = data.samples.summarize(scaler)
+        occupied = self.occupied_scatter
+        self.noise_scales = np.sqrt(
+            (np.diag(occupied.matrix).astype(np.float64) + 0.1) / (occupied.row_count + 1)
+        )
+        self._candidates: list[tuple[ClassMeans, ClassMeans]] = []
+        for blend in data.history.list_candidates() if data.history else []:
+            scaled = blend._replace(means=scaler.scale_means(blend.means))
+            spreads = np.abs(scaled.means - np.median(scaled.means, axis=0))
+            if (is_usable := spreads.max(axis=1, initial=0) < _MAX_BLEND_SPREAD).mean() > 0.5:
+                self._candidates.append((blend, scaled.select(is_usable)))
+        self._choose_blend()
+        labels = np.append(data.labels, self._blend.labels if self._blend else [])
+        self.class_count = min(int(labels.max(initial=0)), data.max_count) + 1
+        occupied_count = int((data.labels > 0).sum())
+        self._label_deficit = 1 / (1 + occupied_count / data.parameters.half_deficit_sample_count)
+
+    def estimate_metric(self, scatter: Scatter) -> Metric:
+        """Return the metric of the noise in `scatter`, and of the known errors of the means."""
+        history, parameters = self._data.history, self._data.parameters
+        gain = parameters.gain_deviation * self.scaler.compute_gain_direction()
+        gain /= max(np.abs(gain).max() / _MAX_DEVIATION, 1)
+        errors = [self._estimate_session_effects(), gain]
+        if history and self._blend:
+            origin = history.latest.means.mean(axis=0)
+            deviations = self.scaler.scale_differences(history.fleet_deviations, origin)
+            weight = np.sqrt(parameters.fleet_weight * self._label_deficit)
+            errors.append(weight * np.clip(deviations, -_MAX_DEVIATION, _MAX_DEVIATION))
+        return estimate_metric(
+            scatter, np.vstack(errors), self._compute_min_variances(), parameters
+        )
+
+    def estimate_curve(self, metric: Metric) -> LabelledCurve:
+        classes, whiten, blend = slice(self.class_count), metric.whiten_noise, self._blend
+        if blend and not len(self._own.labels):
+            calibration = fit_calibration(blend, np.zeros(len(blend.labels)), None, whiten)
+            means = calibration.estimate_means(blend, whiten)[classes]
+            covariance = np.zeros((self.class_count, self.class_count))
+        else:
+            calibration = self._calibrate_blend(blend, whiten)
+            means = calibration.estimate_means(self._own, whiten)[classes]
+            covariance = calibration.compute_mean_covariance(self._own)[classes, classes]
+        if 0 not in self._own.labels and not (blend and 0 in blend.labels):
+            # The first person changes the signal far more than an extrapolation suggests.
+            covariance[0, 0] += np.square(whiten(means[-1] - means[0])).mean()
+        extension, rest = build_extrapolation(len(means)), self._data.parameters.out_of_range_prior
+        prior = (1 - rest) * estimate_class_prior(self._data.labels, blend, len(means))
+        return LabelledCurve(
+            extension @ means,
+            extension @ covariance @ extension.T,
+            np.append(prior, rest),
+            self._label_deficit,
+        )
+
+    def stack_centered_means(self) -> Floats:
+        """Return rows whose differences span the directions in which counts move a row."""
+        parts = [part.means for part in (self._own, self._blend) if part and len(part.labels)]
+        return np.concatenate([means - means.mean(axis=0) for means in parts])
+
+    def detect_move(self) -> bool:
+        unlabelled = self._data.unlabelled
+        # A gain multiplies magnitudes, and adds to decibels.
+        level = compute_quantiles(self._data.samples.get_rows(slice(-MOVE_ROW_COUNT, None)), 0.5)
+        gains = self.scaler.scale_differences(np.array([level, np.ones_like(level)]), level)
+        rows, origin = self.scaler.scale_rows(unlabelled), self._own.means.mean(axis=0)
+        return is_other_room(rows, origin, self.stack_centered_means(), self.noise_scales, gains)
+
+    def _estimate_session_effects(self) -> Floats:
+        """Return the groups' residuals from a smooth curve, as far as each is one recording.
+
+        They tell the recordings apart, but will not recur on another day.
+        """
+        own = self._own
+        term_count = 3 if len(own.labels) >= _MIN_PARABOLA_GROUP_COUNT else 2
+        positions, weights = CLASS_POSITIONS[own.labels], np.sqrt(own.counts)[:, None]
+        basis = weights * np.column_stack([np.vander(positions, term_count), positions == 0])
+        if len(own.labels) <= term_count:
+            return own.means[:0]
+        values = weights * own.means
+        residuals = (
+            values - basis @ np.linalg.lstsq(basis, values, rcond=None)[0]
+        ) / np.linalg.norm(weights)
+        variance = np.square(residuals / self.noise_scales).sum(axis=0).mean()
+        weight = self._data.parameters.session_weight / (
+            1 + (variance / _MAX_SESSION_VARIANCE) ** 3
+        )
+        persistence = np.mean(np.diff(self._data.labels) == 0)
+        return np.asarray(np.sqrt(weight) * persistence**2 * residuals)
+
+    def _choose_blend(self) -> None:
+        """Choose the candidate that explains the samples best, or else has the most support."""
+        self.chosen_blend: ClassMeans | None = None
+        self._blend: ClassMeans | None = None
+        if not self._candidates or not self.scaler.is_used.any():
+            return
+        if len(self._candidates) > 1 and len(np.unique(self._own.labels)) > 1:
+            scores = [
+                self._calibrate_blend(scaled, self._scale_noise).compute_log_evidence(
+                    self._own, self._scale_noise
+                )
+                for _, scaled in self._candidates
+            ]
+            scores[0] += _LATEST_EVIDENCE_ADVANTAGE
+        else:
+            scores = [scaled.counts.sum() for _, scaled in self._candidates]
+            # The first candidate may be completed from the retained one, which is the last.
+            is_outdated = scores[-1] < _LATEST_SUPPORT_ADVANTAGE * scores[max(len(scores) - 2, 0)]
+            scores[0] += np.inf if is_outdated else 0
+        self.chosen_blend, self._blend = self._candidates[int(np.argmax(scores))]
+
+    def _scale_noise(self, rows: Floats) -> Floats:
+        return np.asarray(rows / self.noise_scales)
+
+    def _calibrate_blend(self, blend: ClassMeans | None, whiten: Whitener) -> Calibration:
+        if blend is None or is_copy(blend, self._own, whiten):
+            return fit_calibration(self._own, self._ages, None, whiten)
+        blend = screen_blend(blend, self._data.labels, whiten)
+        calibration = fit_calibration(self._own, self._ages, blend, whiten)
+        if (is_outlier := calibration.find_blend_outliers(self._own, whiten)).any():
+            return fit_calibration(self._own, self._ages, blend.select(~is_outlier), whiten)
+        return calibration
+
+    def _compute_min_variances(self) -> Floats:
+        """A sparse feature, as after a ReLU, can be 0 in all samples and non-zero later."""
+        if not self.scatter.row_count:
+            return np.full(len(self.scaler.scales), 1e-6)
+        samples, unlabelled = self._data.samples, self._data.unlabelled
+        has_more_samples = len(samples.labels) >= len(unlabelled)
+        is_sparse = find_sparse_columns(samples.get_rows() if has_more_samples else unlabelled)
+        is_sparse = is_sparse[self.scaler.is_used]
+        variances = np.square(self.noise_scales * self.scaler.scales)
+        return np.where(is_sparse, np.median(variances) / np.square(self.scaler.scales), 1e-6)

@@ -1,0 +1,100 @@
+"""`fit_state`: everything that is fitted to a site's state, as a pure function of that state."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from protoblend.site.model.arrays import find_finite_rows
+from protoblend.site.model.classifier import CountClassifier
+from protoblend.site.model.coordinates import convert_rows, is_invertible
+from protoblend.site.model.fitting import Validation, detect_move, fit_classifier, validate_model
+from protoblend.site.model.labelled import SiteData
+from protoblend.site.model.sample_statistics import SampleSet
+from protoblend.site.model.samples import WINDOW_SIZE
+from protoblend.site.model.state import ModelState
+from protoblend.site.model.unlabelled import remove_repeated_rows
+
+# A stream of samples causes this many fits while their number doubles.
+_FITS_PER_DOUBLING = 16
+
+
+class FitKey(NamedTuple):
+    """Two states of one model with equal keys have the same fit."""
+
+    settings: tuple[object, ...]
+    # The number of samples ever added, and the labels and the classes of the retained ones.
+    sample_count: int
+    labels: bytes
+    classes: frozenset[int]
+    refresh_index: int
+
+    @classmethod
+    def from_state(cls, state: ModelState) -> "FitKey":
+        settings = state.encoder, state.history, state.mode, state.capacity, state.parameters
+        labels = state.window.samples["label"].astype(np.int8).tobytes()
+        refresh_index = state.unlabelled.refresh_index
+        return cls(settings, state.window.log.length, labels, frozenset(labels), refresh_index)
+
+    def is_near(self, later: "FitKey") -> bool:
+        """Whether `later` is the same state, apart from a few more samples of known classes."""
+        interval = (
+            (1 << min(self.sample_count, WINDOW_SIZE).bit_length()) // _FITS_PER_DOUBLING // 2
+        )
+        if (
+            0
+            < later.sample_count - self.sample_count
+            < interval - self.sample_count % (interval or 1)
+        ):
+            later = later._replace(sample_count=self.sample_count, labels=self.labels)
+        return later == self
+
+
+class Fit(NamedTuple):
+    key: FitKey
+    validation: Validation
+    # None without a sample or a blend.
+    unadapted: CountClassifier | None
+    classifier: CountClassifier | None
+    is_moved: bool
+
+
+def fit_state(state: ModelState, previous: Fit | None = None) -> Fit:
+    """`previous` is any earlier fit of the same model. It saves time, and changes no result."""
+    key = FitKey.from_state(state)
+    if previous and previous.key == key:
+        return previous
+    if previous and previous.key._replace(refresh_index=key.refresh_index) != key:
+        previous = None
+    data = collect_data(state)
+    labelled = data._replace(unlabelled=data.unlabelled[:0])
+    validation = previous.validation if previous else validate_model(labelled)
+    history = data.history if state.mode == "sharing" and not validation.is_harmful else None
+    if history is None and not len(data.labels):
+        return Fit(key, validation, None, None, False)
+    unadapted = (
+        previous.unadapted if previous else fit_classifier(labelled._replace(history=history))
+    )
+    classifier = fit_classifier(data._replace(history=history), unadapted)
+    return Fit(key, validation, unadapted, classifier, detect_move(data))
+
+
+def collect_data(state: ModelState) -> SiteData:
+    samples, indices = state.window.samples, state.window.find_valid_indices()
+    if not is_invertible(state.encoder):
+        # An encoder may refuse a corrupt sample.
+        samples, indices = samples[indices], np.arange(len(indices))
+    rows = convert_rows(samples["features"], state.encoder)
+    indices = indices[find_finite_rows(rows)[indices]]
+    # A replayed row would look like a room in which nothing moves.
+    unlabelled = convert_rows(
+        remove_repeated_rows(state.unlabelled.sample["features"]), state.encoder
+    )
+    if not (is_finite := find_finite_rows(unlabelled)).all():
+        unlabelled = unlabelled[is_finite]
+    return SiteData(
+        SampleSet(rows, indices, samples["label"][indices]),
+        unlabelled,
+        state.history,
+        state.max_count,
+        state.parameters,
+    )
