@@ -79,6 +79,9 @@ async def run_periodically(
             if is_enabled():
                 await step()
                 last_failure, delay_seconds = None, interval_seconds
+            else:
+                # A condition whose period divides the interval would otherwise never be met.
+                delay_seconds = min(delay_seconds, _TICK_SECONDS)
         except Exception as error:
             if str(error) != last_failure:
                 is_bug = not isinstance(error, _EXPECTED_ERRORS)
