@@ -37,7 +37,7 @@ def create_initial_state(
         state.latest_rounds = {}
         # The old cluster may have issued tokens that the snapshot does not know.
         state.min_token_generation = first_round
-        state.checkpoint_digests = {}
+        state.checkpoint_digests, state.checkpoint_bases = {}, {}
         state.raise_versions(NEWEST_VERSIONS)
         # The snapshot knows neither the later withdrawals nor the sites behind later blends.
         state.first_valid_round = first_round

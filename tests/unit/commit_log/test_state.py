@@ -13,7 +13,8 @@ from protoblend.commit_log.state import STALE_EPOCH
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.protocol import limits
 from protoblend.protocol.admin import NodeAddress
-from protoblend.protocol.rounds import RoundSettings
+from protoblend.protocol.rounds import DeltaBase, RoundSettings
+from protoblend.replication.retention import list_retained_segments
 
 
 def create_address(name):
@@ -160,6 +161,21 @@ def test_restore_opens_a_higher_round_and_serves_no_old_blend():
     assert restored.round == 1_800_000_000_000
     assert restored.latest_rounds == {}
     assert list(restored.closed_rounds) == [1]
+
+
+def test_restore_retains_no_checkpoint_base_of_the_old_cluster():
+    """The new log reuses the old indexes, and a base that no disk has would count as lost."""
+
+    def record_checkpoint(state, index, base=None):
+        fields = {"epoch": 0, "digest": bytes(32), "oldest_index": 0, "base": base}
+        assert state.apply(commands.RecordCheckpoint(log_index=index, **fields)) is None
+
+    old = create_state()
+    record_checkpoint(old, 5)
+    record_checkpoint(old, 9, DeltaBase(5, bytes(32)))
+    restored = create_initial_state(old.settings, old.membership, 1.8e9, old)
+    record_checkpoint(restored, 9)
+    assert list(list_retained_segments(restored)) == [("checkpoint", 9)]
 
 
 ROUNDS = st.integers(1, 4)
