@@ -44,7 +44,8 @@ class RoundRunner:
         self._token = token
         self._state = state
         self._tags = tags
-        self._confirmed_keys: set[str] = set()
+        # For each definition's key, the schedule's `restore_count` when the cluster confirmed it.
+        self._confirmations: dict[str, int] = {}
         # Whether the cluster stores space definitions.
         self._has_definitions = True
         self._may_have_missed_blend = True
@@ -52,10 +53,14 @@ class RoundRunner:
     async def send_upload(self, timeout_seconds: float, *, is_periodic: bool = False) -> Receipt:
         self._may_have_missed_blend = True
         deadline = time.monotonic() + timeout_seconds
-        await self._confirm_space(deadline)
-        return await self._client.send_upload(
-            lambda: self._build_upload(is_periodic), deadline - time.monotonic()
-        )
+        while True:
+            restore_count = self._client.schedule.restore_count
+            await self._confirm_space(deadline)
+            receipt = await self._client.send_upload(
+                lambda: self._build_upload(is_periodic), deadline - time.monotonic()
+            )
+            if restore_count == self._client.schedule.restore_count:
+                return receipt
 
     async def run_round(self, timeout_seconds: float) -> RoundResult:
         await self._fetch_missed_blend(timeout_seconds)
@@ -77,23 +82,26 @@ class RoundRunner:
                         await self._wait_for_new_token(token)
 
     async def _confirm_space(self, deadline: float) -> None:
-        """Ask once in each run, so that a restored cluster learns the definitions again."""
+        """Ask once in each run, and again after a restore, which can lose definitions."""
         while proposal := self._find_unconfirmed_definition():
+            restore_count = self._client.schedule.restore_count
             value = await self._client.define_space(proposal, deadline - time.monotonic())
             self._has_definitions = value is not None
             if value is None:
                 return
             await asyncio.to_thread(self._state.set_definition, proposal.key, value)
-            self._confirmed_keys.add(proposal.key)
+            self._confirmations[proposal.key] = restore_count
 
     def _find_unconfirmed_definition(self) -> SpaceDefinition | None:
-        definitions = self._state.list_definitions()
-        return next((item for item in definitions if item.key not in self._confirmed_keys), None)
+        for definition in self._state.list_definitions():
+            if self._confirmations.get(definition.key) != self._client.schedule.restore_count:
+                return definition
+        return None
 
     def _build_upload(self, is_periodic: bool) -> Upload:
         upload = self._state.build_upload(self._tags)
         if self._has_definitions and self._find_unconfirmed_definition():
-            # The features have changed since `_confirm_space`.
+            # The features have changed since `_confirm_space`, or the cluster was restored.
             return create_upload(upload.space, [], [], [], upload.tags)
         if is_periodic:
             upload = defer_minor_changes(upload, self._state.comparable_upload)

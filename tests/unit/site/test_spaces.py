@@ -64,6 +64,23 @@ async def test_retrained_encoder_gets_another_space(cluster, create_site, has_de
     assert spaces == ["v1", Encoder(WEIGHTS[1], space="v1").space, "v1"]
 
 
+async def test_running_site_confirms_its_space_after_a_restore(cluster, create_site, tmp_path):
+    running, new = (
+        create_site(encoder=Encoder(weights, space="v1"), state_directory=tmp_path / str(index))
+        for index, weights in enumerate(WEIGHTS)
+    )
+    for _ in range(2):
+        await asyncio.to_thread(running.send_upload)
+        cluster.close_round()
+        await asyncio.to_thread(running.fetch_blend)
+    assert cluster.count_requests("PUT", "space-definition") == 1
+    cluster.round, cluster.space_definitions = cluster.round + 2**20, {}
+    for site in (new, running):
+        await asyncio.to_thread(site.send_upload)
+    assert new.space == "v1"
+    assert get_latest_upload(cluster).space == running.space != "v1"
+
+
 def test_space_of_another_encoder_cannot_be_taken():
     first = Encoder(WEIGHTS[0])
     assert plan_space(Encoder(WEIGHTS[1], space=first.space), None, {})[0].space != first.space

@@ -7,9 +7,15 @@ from protoblend.site.client.failover import Dispatcher
 from protoblend.site.client.requests import Watch, build_round_request
 from protoblend.site.client.state import SiteState
 
+# A restored cluster numbers its first round by Unix milliseconds.
+_MIN_RESTORE_ROUND_GAP = 1000
+
 
 class RoundSchedule:
     def __init__(self, dispatcher: Dispatcher, state: SiteState) -> None:
+        # How often the round number has jumped so far that the cluster may have been restored.
+        self.restore_count = 0
+        self._highest_round = 0
         self._dispatcher = dispatcher
         self._state = state
         self._round = 0
@@ -48,6 +54,9 @@ class RoundSchedule:
         is_stale = current.round < self._state.outbox.round
         if not is_stale and sequence > self._state.get_highest_sequence(current.round):
             self._state.record_foreign_upload(current.round, sequence)
+        if 0 < self._highest_round <= current.round - _MIN_RESTORE_ROUND_GAP:
+            self.restore_count += 1
+        self._highest_round = max(self._highest_round, current.round)
         if current.round >= self._round:
             self._round, self._algorithm_version = current.round, current.algorithm_version
             self._close_time = time.monotonic() + current.seconds_until_close
