@@ -7,11 +7,13 @@ import json
 import ssl
 import time
 
+import msgspec
 import pytest
 
 from protoblend.admin.processes import list_front_end_pids
 from protoblend.commit_log import etcd_client
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
+from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import encode_upload
 from protoblend.runtime.tasks import spawn_task
 from tests.support.cluster import wait_until
@@ -120,6 +122,8 @@ async def test_a_revoked_token_gets_nothing_from_a_lagging_node(create_cluster, 
     config = cluster.local.cluster
     revoker, laggard, other = await cluster.choose_nodes("leader", 3)
     tokens, body = enroll_sites(config, 2), encode_upload(cluster.create_upload())
+    # Without a value it is a lookup, which commits nothing.
+    definition = SpaceDefinition("test", "columns", "")
     for site_id, token in tokens.items():
         await cluster.wait_until_ready()
         upload_path = f"/v1/sites/{site_id}/rounds/1/uploads/"
@@ -129,6 +133,7 @@ async def test_a_revoked_token_gets_nothing_from_a_lagging_node(create_cluster, 
             ("GET", "/v1/rounds/current"),
             ("GET", f"/v1/sites/{site_id}/blend"),
             ("PUT", upload_path + "2", body),
+            ("PUT", f"/v1/sites/{site_id}/space-definition", msgspec.msgpack.encode(definition)),
         ]
         with contextlib.ExitStack() as stack:
             connections = [Connection(config, laggard) for _ in requests]

@@ -48,6 +48,7 @@ class Router:
         site = await self._authenticator.authenticate(request.headers.get(hdrs.AUTHORIZATION, ""))
         if not isinstance(site, SiteCredential) or site.site_id != request.match_info["site_id"]:
             raise ProblemError(ErrorCode.FORBIDDEN, "this path needs the token of its own site")
+        self._follower.require_quorum()
 
     async def _authorize_operator(
         self, request: web.Request, operation: Operation
