@@ -12,8 +12,11 @@ import pytest
 from protoblend import AsyncSiteClient, ClusterUnavailableError, create_upload
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.client.saved_registry import load_saved_registry
+from protoblend.commit_log.snapshots import decode_state
 from protoblend.config.cluster import TOKEN_VARIABLE, load_cluster
-from protoblend.protocol.errors import UnavailableError
+from protoblend.protocol.errors import ProblemError, UnavailableError
+from protoblend.protocol.tokens import create_operator_token
+from protoblend.storage.segments import SegmentKey
 from tests.support.api_client import MSGPACK, ApiClient
 from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json, wait_until
 from tests.support.credentials import copy_bundle, find_exposed_tokens, list_open_ports
@@ -93,6 +96,53 @@ def test_a_removal_names_the_tokens_that_the_admin_may_have(local, option, tmp_p
     sites = run_cli_json("sites", "list", "--shown-to", "di", "--prefix", "shown-", *option)
     assert [site["site_id"] for site in sites] == [site_ids[0], site_ids[200]]
     assert run_cli("audit", *option).stdout.rstrip().endswith(", ".join(new_tokens))
+
+
+def test_a_removal_names_the_tokens_that_the_admin_got_under_another_name(local, option):
+    def call_as(token, path, message):
+        status, answer = call_node(local.cluster, token, "POST", f"/v1/admin/{path}", message)
+        assert status == 200, answer
+        return answer
+
+    token = local.cluster.admin_token
+    for name in ("fay", "second", "third"):
+        token = call_as(token, "operators", {"name": name, "role": "admin"})["token"]
+    run_cli("operators", "remove", "second", *option)
+    call_as(token, "sites", {"site_ids": ["indirect"]})
+    removal = run_cli_json("operators", "remove", "fay", *option)
+    assert removal == {"removed": "fay", "site_ids": ["indirect"], "operators": ["third"]}
+
+
+def test_an_admin_who_set_the_admin_token_may_have_what_that_token_gets(start_cluster):
+    api = ApiClient(start_cluster(1).cluster)
+
+    def call_as(token, method, path, message=None):
+        response = api.send_request(method, f"/v1/admin/{path}", message, token=token)
+        assert response.status in (200, 204)
+        return response
+
+    def list_known_sites():
+        sites = call_as(token, "GET", "sites?shown_to=gil").message
+        return [site["site_id"] for site in sites]
+
+    api.change_sites(["a", "b"])
+    token = api.call_admin("POST", "/v1/admin/operators", {"name": "gil", "role": "admin"})["token"]
+    call_as(token, "GET", "snapshot?site_keys=admin")
+    admin_token = create_operator_token()
+    call_as(token, "PUT", "secrets/admin", {"token": admin_token})
+    assert list_known_sites() == []
+    call_as(admin_token, "POST", "sites", {"site_ids": ["a"]})
+    assert list_known_sites() == ["a"]
+    call_as(token, "GET", "snapshot?site_keys=admin")
+    assert list_known_sites() == ["a", "b"]
+
+
+@pytest.mark.parametrize("kind", ["checkpoint", "checkpoint-copy"])
+async def test_no_admin_reads_a_checkpoint_which_holds_its_site_keys(local, kind):
+    async with AdminClient(local.cluster) as admin:
+        index, digest = max(decode_state(await admin.get_snapshot()).checkpoint_digests.items())
+        with pytest.raises(ProblemError, match="snapshot"):
+            await admin.get_records(SegmentKey(kind, index), [digest])
 
 
 def test_the_inventory_keeps_tags_and_forgets_deleted_sites(local, option, tmp_path):

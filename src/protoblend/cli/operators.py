@@ -59,17 +59,18 @@ def remove_operator(
         print_json(removal)
         return
     print_line(f"Removed {name}.")
+    # These come first, because such a token could fetch the sites' new tokens.
+    for other in removal.operators:
+        command = "secrets rotate admin" if other == ADMIN_NAME else f"operators remove {other}"
+        print_line(
+            f"{name} may still have the token of operator {other}: run `protoblend {command}`."
+        )
     if removal.site_ids:
         print_line(
             f"{name} may still have the tokens of {format_count(len(removal.site_ids), 'site')}:"
         )
         print("\n".join(removal.site_ids))
         print_line(f"Replace them with `protoblend sites rotate --shown-to {name}`.")
-    for other in removal.operators:
-        command = "secrets rotate admin" if other == ADMIN_NAME else f"operators remove {other}"
-        print_line(
-            f"{name} may still have the token of operator {other}: run `protoblend {command}`."
-        )
 
 
 def show_audit_log(cluster: ClusterOption, as_json: JsonOption = False) -> None:

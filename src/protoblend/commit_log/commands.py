@@ -75,6 +75,8 @@ class Operator(msgspec.Struct, frozen=True):
     sealed_site_keys: bytes = b""
     # Level 3: the operator who chose or was shown this operator's token.
     issued_by: str | None = None
+    # Level 3: that operator, and all who may have had its token then, without `admin`.
+    known_to: tuple[str, ...] = ()
 
 
 Sequence = Annotated[int, msgspec.Meta(ge=0, le=MAX_INTEGER)]
@@ -274,10 +276,10 @@ class RecordAudit(_RegistryCommand, frozen=True, tag="audit/1"):
 
 
 class RecordKeyDisclosure(_RegistryCommand, frozen=True, tag="disclosure/1"):
-    """The operator gets a snapshot, from which its token derives every site's token."""
+    """These operators may get a snapshot from which they can derive every site's token."""
 
     feature_level: ClassVar[int] = 3
-    operator_name: str
+    operator_names: list[str]
 
 
 # Deduplicated by `request_id`.

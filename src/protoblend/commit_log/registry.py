@@ -86,6 +86,11 @@ class Registry(msgspec.Struct, kw_only=True):
             or site.key_index < self.disclosed_key_counts.get(operator_name, 0)
         )
 
+    def get_token_holders(self, operator_name: str) -> set[str]:
+        """Return who may have sent a request with the operator's token, without `admin`."""
+        operator = self.operators.get(operator_name)
+        return {operator_name, *(operator.known_to if operator else ())} - {ADMIN_NAME}
+
     def is_token_current(self, site_id: str, generation: int) -> bool:
         site = self.sites.get(site_id, _UNKNOWN_SITE)
         return site.token_generation == generation and not site.revoked
@@ -154,13 +159,14 @@ class Registry(msgspec.Struct, kw_only=True):
                     self.cohorts.append(cohort)
                 self.sites[site_id] = replace(site, cohort_index=index)
         if command.audit is not None:
-            self._add_recipient(command.audit.operator, command.shown_site_ids)
+            holders = self.get_token_holders(command.audit.operator)
+            self._add_recipients(holders, command.shown_site_ids)
         return None
 
-    def _add_recipient(self, operator_name: str, site_ids: list[str]) -> None:
+    def _add_recipients(self, operator_names: set[str], site_ids: list[str]) -> None:
         @functools.cache
         def extend_set(index: int) -> int:
-            names = tuple(sorted({*self.recipient_sets[index], operator_name}))
+            names = tuple(sorted({*self.recipient_sets[index], *operator_names}))
             if names not in self.recipient_sets:
                 self.recipient_sets.append(names)
             return self.recipient_sets.index(names)

@@ -346,7 +346,7 @@ class ClusterState(Registry, kw_only=True):
                     return refusal
                 self._withdraw_sites(rotated_ids)
             case commands.RecordKeyDisclosure():
-                self._disclose_site_keys([command.operator_name])
+                self._disclose_site_keys(command.operator_names)
             case commands.ImportTokens():
                 self._import_tokens(command)
             case commands.DeleteSites():

@@ -156,6 +156,8 @@ class OperatorSummary(msgspec.Struct):
     created_at: float | None = None
     # The operator who issued that token, and so may know it.
     issued_by: str | None = None
+    # The operators, also removed ones, that may have this operator's token, besides `admin`.
+    known_to: tuple[str, ...] = ()
 
 
 class KeyPair(msgspec.Struct, forbid_unknown_fields=True):

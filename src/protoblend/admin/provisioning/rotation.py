@@ -78,5 +78,5 @@ async def _find_known_tokens(client: AdminClient, name: str) -> OperatorRemoval:
     return OperatorRemoval(
         name,
         [site.site_id for site in sites],
-        [item.name for item in operators if (item.issued_by or issuers.get(item.name)) == name],
+        [item.name for item in operators if name in (*item.known_to, issuers.get(item.name))],
     )

@@ -51,7 +51,7 @@ class Issuer:
                 for site_id in site_ids
                 if change.action == "rotate" or not state.has_token(site_id)
             ]
-            is_recorded = state.feature_level >= 3 and caller.name != tokens.ADMIN_NAME
+            is_recorded = state.feature_level >= 3 and state.get_token_holders(caller.name)
             return commands.IssueTokens(
                 key_index=len(keys) - 1,
                 tokens=records,
@@ -87,8 +87,12 @@ class Issuer:
     ) -> None:
         """Add the operator `name`, or replace its token. A repeated request changes nothing."""
         operator = sealing.create_operator(token.encode(), role, audit.time)
-        if self._follower.state.feature_level >= 3:
-            operator = replace(operator, issued_by=caller.name)
+        if (state := self._follower.state).feature_level >= 3:
+            holders = state.get_token_holders(caller.name)
+            if name == caller.name:
+                # A rotation by a removed operator is noticed, because it invalidates `admin.token`.
+                holders.intersection_update(state.operators)
+            operator = replace(operator, issued_by=caller.name, known_to=tuple(sorted(holders)))
 
         def change_operators(operators: dict[str, Operator], _: list[bytes]) -> None:
             for other_name, other in operators.items():

@@ -56,8 +56,8 @@ class AccessRoutes:
     @Operation("GET /v1/admin/operators", "List the operators", {200: list[OperatorSummary]})
     async def list_operators(self, request: web.Request) -> web.Response:
         summaries = [
-            OperatorSummary(name, operator.role, operator.created_at, operator.issued_by)
-            for name, operator in sorted(self._follower.state.operators.items())
+            OperatorSummary(name, item.role, item.created_at, item.issued_by, item.known_to)
+            for name, item in sorted(self._follower.state.operators.items())
         ]
         return context.create_response(request, summaries or [OperatorSummary(ADMIN_NAME, "admin")])
 

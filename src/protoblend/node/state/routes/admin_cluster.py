@@ -154,10 +154,10 @@ class ClusterRoutes:
             detail = f"site_keys is {site_keys[:80]!r}; expected all or admin"
             raise ProblemError(ErrorCode.INVALID_PARAMETER, detail)
         state = await self._follower.synchronize()
-        while site_keys == "all" and _has_undisclosed_keys(state, name):
+        while names := _list_new_key_holders(state, name, has_own_copy=site_keys == "all"):
             audit = context.create_audit_entry(request, "backup")
             await self._follower.submit_or_raise(
-                RecordKeyDisclosure(operator_name=name, audit=audit)
+                RecordKeyDisclosure(operator_names=names, audit=audit)
             )
             state = self._follower.state
         chunks = iterate_state_chunks(state if site_keys == "all" else _omit_site_keys(state))
@@ -167,25 +167,31 @@ class ClusterRoutes:
 
     @Operation(
         "POST /v1/admin/records",
-        "Get stored records by digest, for a backup; lost ones are left out",
+        "Get uploads and manifests by digest, for a backup; lost ones are left out",
         {200: list[bytes]},
         request=ReadRequest,
         media_types=MSGPACK_ONLY,
     )
     async def read_records(self, request: web.Request) -> web.Response:
         message = await context.read_message(request, ReadRequest)
+        if message.key.kind.startswith("checkpoint"):
+            # A checkpoint holds the sealed site keys, and only `get_snapshot` records who got them.
+            detail = f"the segment kind is {message.key.kind!r}; use GET /v1/admin/snapshot"
+            raise ProblemError(ErrorCode.INVALID_PARAMETER, detail)
         records = await self._reader.read_intact_records(message.key, message.digests)
         return context.create_msgpack_response(
             [records[key] for key in message.digests if key in records]
         )
 
 
-def _has_undisclosed_keys(state: ClusterState, operator_name: str) -> bool:
-    return (
-        operator_name != ADMIN_NAME
-        and state.feature_level >= RecordKeyDisclosure.feature_level
-        and state.disclosed_key_counts.get(operator_name, 0) < state.site_key_count
-    )
+def _list_new_key_holders(state: ClusterState, caller: str, *, has_own_copy: bool) -> list[str]:
+    """Return who can unseal a site key in `caller`'s snapshot, and is not recorded to have it."""
+    if state.feature_level < RecordKeyDisclosure.feature_level:
+        return []
+    names, counts = state.get_token_holders(caller), state.disclosed_key_counts
+    if not has_own_copy:
+        names &= state.get_token_holders(ADMIN_NAME)
+    return sorted(name for name in names if counts.get(name, 0) < state.site_key_count)
 
 
 def _omit_site_keys(state: ClusterState) -> ClusterState:
