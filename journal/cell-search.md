@@ -1,5 +1,7 @@
 # The search by cells
 
+Cells now divide a bounded [reference set](reference-set.md), whose quantized rows are stored.
+
 ## Problem
 
 Comparing all pairs is quadratic: 13 times the time for 4 times the sites, and 15 nodes of 8 cores
