@@ -255,7 +255,7 @@ def test_each_problem_is_listed_in_its_category(api, page):
     expect_sites(page, "Device fault", ["cloned", "moved"])
     expect(page.locator("#sites td:last-child")).to_contain_text(["Two devices", "Label it again"])
     expect_sites(page, "Unreliable counts", ["moved", "harmed", "undecided"])
-    expect(page.locator("#sites td:last-child")).to_contain_text(["again", "2.80", "calibrated"])
+    expect(page.locator("#sites td:last-child")).to_contain_text(["again", "2.80", "calibrate"])
     expect_sites(page, "Silent", SILENT_SITES)
     expect(page.locator("#sites tbody tr").first).to_contain_text("bus intel-ax200")
     page.get_by_role("button", name="Next").click()

@@ -5,7 +5,13 @@ import contextlib
 from protoblend.admin.provisioning.bundles import plan_cluster
 from protoblend.admin.provisioning.launcher import LocalCluster
 from tests.support.api_client import ApiClient, create_upload_body
-from tests.support.cluster import MANUAL_ROUND_SECONDS, print_node_logs, run_cli, run_cli_json, wait_until
+from tests.support.cluster import (
+    MANUAL_ROUND_SECONDS,
+    print_node_logs,
+    run_cli,
+    run_cli_json,
+    wait_until,
+)
 from tests.support.released import create_released_environment
 
 # The oldest rounds are then merged into an hour.
@@ -53,7 +59,9 @@ async def test_the_history_opens_from_the_log_and_from_a_backup(tmp_path):
         local.start_node(node.name)
         local.wait_until_ready()
         assert read_totals(directory) == expected
-        await wait_until(lambda: api.call_admin("GET", "/v1/admin/versions")["feature_level"] == 3)
+        await wait_until(
+            lambda: api.call_admin("GET", "/v1/admin/versions")["current"]["feature_level"] == 3
+        )
         await run_round(api)
         report = read_totals(directory)
         assert (report["round_count"], report["fleet"]["error"]) == (ROUND_COUNT + 1, 3)

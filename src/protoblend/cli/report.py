@@ -107,9 +107,9 @@ def _format_group(group: "GroupOutcome") -> list[str | None]:
         None if group.error is None else f"{group.error:.2f}",
         format_share(group.unreliable_share),
         _VERDICTS[group.verdict],
-        None if group.gain is None else f"{group.gain:+.2f}{margin}",
+        None if group.gain is None else f"{group.gain:+z.2f}{margin}",
         *map(format_share, shares),
-        group.trend + ("" if group.gain_change is None else f" ({group.gain_change:+.2f})"),
+        group.trend + ("" if group.gain_change is None else f" ({group.gain_change:+z.2f})"),
     ]
 
 

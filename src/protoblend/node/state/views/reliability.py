@@ -9,7 +9,7 @@ from protoblend.protocol.reports import MAX_RELIABLE_ERROR
 
 # By the value of `STATUS_TAG`.
 _REASONS = {
-    "uncalibrated": "It is not calibrated yet",
+    "uncalibrated": "It has too few labels to calibrate its counts",
     "moved": DEVICE_FAULTS["moved"],
     "stuck": DEVICE_FAULTS["stuck"],
 }

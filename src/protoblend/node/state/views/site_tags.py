@@ -5,10 +5,8 @@ import unicodedata
 
 from protoblend.protocol.admin import Cohort
 from protoblend.protocol.limits import CLASS_COUNT
-from protoblend.protocol.uploads import GAIN_TAG, HARDWARE_TAG, ROOM_TYPE_TAG
+from protoblend.protocol.uploads import ERROR_TAG, GAIN_TAG, HARDWARE_TAG, ROOM_TYPE_TAG
 
-ERROR_TAG = "protoblend.error"
-STATUS_TAG = "protoblend.status"
 # Values of `MODE_TAG` with which a site reports a fault of its device, and their descriptions.
 DEVICE_FAULTS = {
     "duplicate": "Two devices use this site ID and replace each other's uploads. "

@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 from protoblend.node.state.rounds.index import ReceiptIndex, Rows
 from protoblend.node.state.rounds.results import RoundResults
 from protoblend.node.state.views.live_nodes import LiveNodes
-from protoblend.node.state.views.site_tags import STATUS_TAG, get_cohort, parse_error, parse_gain
-from protoblend.protocol.uploads import MODE_TAG, Upload
+from protoblend.node.state.views.site_tags import get_cohort, parse_error, parse_gain
+from protoblend.protocol.uploads import MODE_TAG, STATUS_TAG, Upload
 
 # `gain` and `error` are NaN unless reported. `class_mask` has a bit for each labelled class.
 SUMMARY = np.dtype([("profile", "<i4"), ("class_mask", "<u4"), ("gain", "<f8"), ("error", "<f8")])

@@ -138,7 +138,7 @@ def test_the_report_has_the_absolute_error_by_cohort_and_the_unreliable_sites():
         ("site-0008", "Its sensor is stuck or dead"),
         ("site-0006", "Its held-out error is 3.60 people"),
         ("site-0005", "Its held-out error is 2.80 people"),
-        ("site-0007", "It is not calibrated yet"),
+        ("site-0007", "It has too few labels to calibrate its counts"),
     ]
 
 

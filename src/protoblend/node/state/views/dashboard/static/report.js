@@ -52,7 +52,7 @@ export async function refreshReport(overview) {
 }
 
 const formatGain = (gain) =>
-  gain === null ? "–" : `${gain < 0 ? "−" : "+"}${Math.abs(gain).toFixed(2)}`;
+  gain === null ? "–" : `${gain <= -0.005 ? "−" : "+"}${Math.abs(gain).toFixed(2)}`;
 
 const formatError = (error) => error?.toFixed(2) ?? "–";
 
