@@ -2,6 +2,7 @@
 
 import csv
 import io
+import re
 import shutil
 
 import pytest
@@ -24,6 +25,7 @@ def list_site_tags(round_number):
     gains += [(HOSTILE_TAG, gain) for gain in ("nan", "1e9", "high")]
     return [
         {"room_type": room_type, "hardware": "ap1", "protoblend.gain": str(gain)}
+        | {"protoblend.error": {"bus": "0.6", "hotel": "2.8"}.get(room_type, str(gain))}
         for room_type, gain in gains
     ]
 
@@ -77,7 +79,7 @@ async def test_the_report_covers_rounds_whose_uploads_have_expired(local, api):
         "": (None, "unmeasured", "unknown"),
     }
     assert "It hurts hotel on ap1 (-0.10)." in report["summary"]
-    assert report["labelling_visits"][0]["counts"] == [1, 2, 3, 4]
+    assert report["labelling_visits"][0]["counts"] == list(range(1, 21))
     assert [get_report(api, url) for url in api.cluster.urls] == [report] * 3
     assert api.call_admin("GET", "/v1/admin/report?since=0")["round_count"] == 0
 
@@ -85,6 +87,9 @@ async def test_the_report_covers_rounds_whose_uploads_have_expired(local, api):
 def test_tags_stay_text_in_terminals_spreadsheets_and_metrics(local, api):
     text = run_cli("report", "--cluster", local.directory).stdout
     assert "It helps bus on ap1 (+0.40)." in text
+    assert re.search(r"bus +ap1 +4 +100% +0.60 +0% +helps +\+0.40 ± ", text)
+    assert re.search(r"site-4 +hotel +ap1 +Its held-out error is 2.80 people", text)
+    assert "1 to full" in text
     assert "\x1b" not in text
     for options in (["--csv"], ["--csv", "--visits"]):
         output = run_cli("report", "--cluster", local.directory, *options).stdout
@@ -92,12 +97,14 @@ def test_tags_stay_text_in_terminals_spreadsheets_and_metrics(local, api):
         assert {"bus", "'=1+1;'@A1 \"x\\n\\x1b[2J\\n"} <= room_types
     public_text = api.send_request("GET", "/metrics").body.decode()
     assert "protoblend_summarized_round" in public_text
-    assert not [word for word in ("ap1", "hotel", "_gain") if word in public_text]
+    assert not [word for word in ("ap1", "hotel", "_gain", "fleet_error") if word in public_text]
     response = api.send_request("GET", "/metrics", token=api.cluster.admin_token)
     families = text_string_to_metric_families(response.body.decode())
     values = {(s.name, *sorted(s.labels.values())): s.value for f in families for s in f.samples}
     assert values["protoblend_cohort_gain", "ap1", "bus"] == pytest.approx(0.6)
     assert values["protoblend_cohort_sites", "ap1", "hotel", "hurt"] == 2
+    assert values["protoblend_cohort_error", "ap1", "hotel"] == pytest.approx(2.8)
+    assert values["protoblend_cohort_unreliable_sites", "ap1", "hotel"] == 2
     assert values["protoblend_fleet_sites", "silent"] == SILENT_SITE_COUNT
     assert all(text.isprintable() for key in values for text in key)
 

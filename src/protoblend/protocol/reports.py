@@ -8,6 +8,8 @@ from typing import Literal
 
 import msgspec
 
+from protoblend.protocol.limits import CLASS_COUNT
+
 DEFAULT_REPORT_SECONDS = 7 * 86400
 # The counts of a site with a higher held-out MAE, in people, are unreliable.
 MAX_RELIABLE_ERROR = 2.0
@@ -79,7 +81,7 @@ class LabellingVisit(msgspec.Struct, frozen=True):
     site_id: str
     room_type: str
     hardware: str
-    # The occupancy counts to label, ascending.
+    # The occupancy counts to label as far as the room holds them, ascending.
     counts: tuple[int, ...]
     # The expected benefit to the fleet. Only the ratio of two scores has a meaning.
     score: float
@@ -114,8 +116,11 @@ def format_cohort(room_type: str, hardware: str) -> str:
 
 
 def format_ranges(numbers: tuple[int, ...]) -> str:
-    """Return ascending `numbers` with consecutive ones joined, such as `0 to 3, 7`."""
+    """Return ascending `numbers` with consecutive ones joined, such as `0 to 3, 7, 9 to full`."""
     starts = [number for number in numbers if number - 1 not in numbers]
     ends = [number for number in numbers if number + 1 not in numbers]
     pairs = zip(starts, ends, strict=True)
-    return ", ".join(f"{start} to {end}" if start < end else str(start) for start, end in pairs)
+    return ", ".join(
+        f"{start} to {end if end < CLASS_COUNT - 1 else 'full'}" if start < end else str(start)
+        for start, end in pairs
+    )

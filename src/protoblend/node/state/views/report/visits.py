@@ -48,7 +48,9 @@ def plan_visits(table: SiteTable) -> list[LabellingVisit]:
         group = int(scores.argmax())
         candidates = np.flatnonzero(needs_labels & (groups == group))
         index = candidates[label_counts[candidates].argmin()]
-        missing = int(expected[index] & ~labelled[index])
+        # A node does not know a room's capacity. Stopping at the highest count that the fleet has
+        # labelled would leave the counts above it unlabelled for ever.
+        missing = ~int(labelled[index])
         state = "It has few labels" if labelled[index] else "It has no labels"
         visits.append(
             LabellingVisit(

@@ -15,7 +15,7 @@ def test_visits_start_in_the_largest_unlabelled_cohort_and_then_spread():
     assert len({visit.site_id for visit in visits}) == VISIT_COUNT
 
 
-def test_a_visit_labels_the_counts_that_its_room_type_has_and_the_site_lacks():
+def test_a_site_that_lacks_most_counts_of_its_room_type_labels_all_that_it_lacks():
     partial = create_site_upload("bus", range(3))
     partial = msgspec.structs.replace(partial, tags=partial.tags | {"hardware": "ap2"})
     uploads = [create_site_upload("bus", range(9)), partial] * 10
@@ -23,8 +23,8 @@ def test_a_visit_labels_the_counts_that_its_room_type_has_and_the_site_lacks():
     uploads += [create_site_upload("hotel", range(3)), create_site_upload("hotel")]
     visits = plan_visits(create_table(uploads))
     assert {(visit.room_type, visit.hardware, visit.counts) for visit in visits} == {
-        ("bus", "ap2", (3, 4, 5, 6, 7, 8)),
-        ("hotel", "", (0, 1, 2)),
+        ("bus", "ap2", tuple(range(3, 21))),
+        ("hotel", "", tuple(range(21))),
     }
 
 

@@ -17,6 +17,7 @@ import {
 } from "./dom.js";
 import { PERIOD_DAYS, getView } from "./view.js";
 
+const MAX_COUNT = 20;
 const LEVELS = { helping: "good", hurting: "bad", improving: "good", worsening: "bad" };
 const VERDICTS = {
   helping: "helps",
@@ -62,7 +63,9 @@ const formatTime = (seconds) =>
 function formatRanges(numbers) {
   const starts = numbers.filter((number) => !numbers.includes(number - 1));
   const ends = numbers.filter((number) => !numbers.includes(number + 1));
-  return starts.map((start, i) => (start < ends[i] ? `${start} to ${ends[i]}` : start)).join(", ");
+  const formatRange = (start, end) =>
+    start < end ? `${start} to ${end < MAX_COUNT ? end : "full"}` : start;
+  return starts.map((start, index) => formatRange(start, ends[index])).join(", ");
 }
 
 function renderSummary({ summary, fleet, round_count }) {
