@@ -1,5 +1,7 @@
 # The dashboard's fleet view, the suspect checks and the API document
 
+How the fleet view is stored and sent is superseded by [site-table.md](site-table.md).
+
 ## The fleet view must not cost a second round
 
 The page needs three facts that no node stores: which sites have no similar peer, which look faulty,

@@ -1,5 +1,7 @@
 # Which site to label next
 
+Superseded by [labelling-rule.md](labelling-rule.md).
+
 ## Problem
 
 Labels cost a visit, and most sites have none. A node sees only uploads: each site's classes, tags and,

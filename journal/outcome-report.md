@@ -1,5 +1,7 @@
 # The outcome report
 
+The cost section is superseded by [site-table.md](site-table.md).
+
 ## Problem
 
 Sites already sent their held-out gain as a tag, but only two dashboard lists read it, for one round.

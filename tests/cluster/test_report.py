@@ -79,7 +79,7 @@ async def test_the_report_covers_rounds_whose_uploads_have_expired(local, api):
         "": (None, "unmeasured", "unknown"),
     }
     assert "It hurts hotel on ap1 (-0.10)." in report["summary"]
-    assert report["labelling_visits"][0]["counts"] == list(range(1, 21))
+    assert report["labelling_visits"][0]["counts"] == [1, 2, 3, 4, *range(6, 21)]
     assert [get_report(api, url) for url in api.cluster.urls] == [report] * 3
     assert api.call_admin("GET", "/v1/admin/report?since=0")["round_count"] == 0
 
@@ -89,7 +89,7 @@ def test_tags_stay_text_in_terminals_spreadsheets_and_metrics(local, api):
     assert "It helps bus on ap1 (+0.40)." in text
     assert re.search(r"bus +ap1 +4 +100% +0.60 +0% +helps +\+0.40 ± ", text)
     assert re.search(r"site-4 +hotel +ap1 +Its held-out error is 2.80 people", text)
-    assert "1 to full" in text
+    assert "1 to 4, 6 to full" in text
     assert "\x1b" not in text
     for options in (["--csv"], ["--csv", "--visits"]):
         output = run_cli("report", "--cluster", local.directory, *options).stdout
