@@ -3,11 +3,14 @@
 import collections
 import functools
 import itertools
+import math
 import time
 from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 from protoblend.node.frontend.connection import Request
+from protoblend.node.http.responses import create_fetch_error
+from protoblend.node.ipc.messages import Failure, Reply
 from protoblend.protocol.errors import ErrorCode, ProblemError
 
 MAX_WATCH_SECONDS = 40.0
@@ -16,8 +19,12 @@ _MAX_RELEASED_WATCH_COUNT = 1024
 _MAX_FETCH_SECONDS = 1.5
 # Fewer waiting fetches are no overload: their clients' next handshakes would take a moment.
 _MIN_OVERLOAD_FETCH_COUNT = 128
-_MAX_SLOW_FETCH_COUNT = 1024
-_FETCH_RETRY_SECONDS = 2
+# Under overload, a queue of this length is short enough that a ready blend is never slow.
+_MAX_OVERLOAD_FETCH_COUNT = 256
+# A fetch that the state process refused counts toward that limit for this long.
+_REFUSAL_SECONDS = 1.0
+# Overload ends this long after the last refusal.
+_RECOVERY_SECONDS = 5.0
 
 
 class _Watch(NamedTuple):
@@ -64,36 +71,39 @@ class FetchAdmission:
     """Refuses fetches, which are requests for a blend without `wait`, while many are slow.
 
     Their clients may have short timeouts. A refusal keeps the connection, and a timeout does not.
-    The node still computes the blend of a refused fetch, or no retry would ever find it ready.
     """
 
     def __init__(self) -> None:
-        # Both oldest first. An unanswered fetch has the function that refuses it.
-        self._fetches: dict[Request, None] = collections.OrderedDict()
-        self._unanswered: dict[Request, Callable[[ProblemError], None]] = {}
+        # Oldest first, each with the function that refuses it.
+        self._fetches: dict[Request, Callable[[ProblemError], None]] = {}
+        self._refusal_times = collections.deque[float](maxlen=_MAX_OVERLOAD_FETCH_COUNT)
+        self._overload_time = -math.inf
 
     def admit_fetch(self) -> None:
         """Raises `ProblemError`."""
-        if len(self._fetches) >= _MAX_SLOW_FETCH_COUNT and _is_slow(next(iter(self._fetches))):
-            raise _create_fetch_error()
+        now = time.monotonic()
+        if now - self._overload_time < _RECOVERY_SECONDS:
+            while self._refusal_times and now - self._refusal_times[0] > _REFUSAL_SECONDS:
+                self._refusal_times.popleft()
+            if len(self._fetches) + len(self._refusal_times) >= _MAX_OVERLOAD_FETCH_COUNT:
+                self._overload_time = now
+                raise create_fetch_error()
 
     def start_fetch(self, request: Request, refuse: Callable[[ProblemError], None]) -> None:
-        self._fetches[request], self._unanswered[request] = None, refuse
+        self._fetches[request] = refuse
 
-    def end_fetch(self, request: Request) -> None:
+    def end_fetch(self, request: Request, reply: Reply | None) -> None:
         del self._fetches[request]
-        self._unanswered.pop(request, None)
+        if isinstance(reply, Failure) and reply.code is ErrorCode.OVERLOADED:
+            self._overload_time = time.monotonic()
+            self._refusal_times.append(self._overload_time)
 
     def refuse_slow_fetches(self) -> None:
+        now = time.monotonic()
         if len(self._fetches) >= _MIN_OVERLOAD_FETCH_COUNT:
-            for request in list(itertools.takewhile(_is_slow, self._unanswered)):
-                self._unanswered.pop(request)(_create_fetch_error())
-
-
-def _is_slow(request: Request) -> bool:
-    return time.monotonic() - request.start_time > _MAX_FETCH_SECONDS
-
-
-def _create_fetch_error() -> ProblemError:
-    detail = "the blend is not ready yet; repeat the request, or send it with wait"
-    return ProblemError(ErrorCode.OVERLOADED, detail, retry_after_seconds=_FETCH_RETRY_SECONDS)
+            slow_requests = itertools.takewhile(
+                lambda request: now - request.start_time > _MAX_FETCH_SECONDS, self._fetches
+            )
+            for request in list(slow_requests):
+                self._overload_time = now
+                self._fetches[request](create_fetch_error())

@@ -112,7 +112,7 @@ class SiteApi:
             self._fetches.admit_fetch()
             end_fetch = functools.partial(self._fetches.end_fetch, request)
             call_id = self._state.send_call(request, site_id, query, send_blend, end_fetch)
-            self._fetches.start_fetch(request, functools.partial(self._state.detach_call, call_id))
+            self._fetches.start_fetch(request, functools.partial(self._state.fail_call, call_id))
 
     def _get_receipt(self, request: Request, site_id: str, *texts: str) -> None:
         self._admission.admit_replay()
@@ -179,7 +179,7 @@ class SiteApi:
             key.site_id,
             query,
             functools.partial(self._handle_upload_reply, request, key, time.monotonic()),
-            self._admission.end_upload,
+            lambda reply: self._admission.end_upload(),
         )
 
     def _handle_upload_reply(

@@ -30,7 +30,7 @@ _UNAUTHENTICATED_CODES = (ErrorCode.UNAUTHORIZED, ErrorCode.RATE_LIMITED, ErrorC
 class _PendingCall(NamedTuple):
     request: Request
     handle_reply: Callable[[Any], None]
-    on_end: Callable[[], None] | None
+    on_end: Callable[[messages.Reply | None], None] | None
 
 
 class StateClient:
@@ -71,11 +71,11 @@ class StateClient:
         site_id: str | None,
         query: messages.Query,
         handle_reply: Callable[[Any], None],
-        on_end: Callable[[], None] | None = None,
+        on_end: Callable[[messages.Reply | None], None] | None = None,
     ) -> int:
         """Pass the reply to `handle_reply`, or answer `request` with the failure. Return the ID.
 
-        `on_end` is called first, and also if the client disconnects.
+        `on_end` gets the reply first, or None if the call is cancelled.
         """
         call_id = next(self._call_ids)
         self._calls[call_id] = _PendingCall(request, handle_reply, on_end)
@@ -87,10 +87,9 @@ class StateClient:
         self.channel.send_message(messages.Call(call_id, authorization, site_id, is_first, query))
         return call_id
 
-    def detach_call(self, call_id: int, error: ProblemError) -> None:
-        """Refuse the request now. The call still runs to its end."""
-        self.channel.send_message(messages.Detachment(call_id))
-        self.refuse_request(self._calls[call_id].request, error)
+    def fail_call(self, call_id: int, error: ProblemError) -> None:
+        if (call := self._cancel_call(call_id)) is not None:
+            self.refuse_request(call.request, error)
 
     def refuse_request(self, request: Request, error: ProblemError) -> None:
         """Answer without a call. The next report counts the refusal."""
@@ -125,19 +124,18 @@ class StateClient:
             call_ids = [call_id for call_id, _ in expired]
             detail = f"the request took over {_CALL_TIMEOUT_SECONDS:g} s; resend it"
         for call_id in call_ids:
-            if (call := self._cancel_call(call_id)) and not call.request.is_finished:
-                self.refuse_request(call.request, UnavailableError(detail))
+            self.fail_call(call_id, UnavailableError(detail))
 
     def _cancel_call(self, call_id: int) -> _PendingCall | None:
         self.channel.send_message(messages.Cancellation(call_id))
         return self._end_call(call_id)
 
-    def _end_call(self, call_id: int) -> _PendingCall | None:
+    def _end_call(self, call_id: int, reply: messages.Reply | None = None) -> _PendingCall | None:
         self._deadlines.pop(call_id, None)
         if (call := self._calls.pop(call_id, None)) is not None:
             call.request.on_abort = None
             if call.on_end is not None:
-                call.on_end()
+                call.on_end(reply)
         return call
 
     def _handle_message(self, message: messages.StateMessage) -> None:
@@ -145,7 +143,7 @@ class StateClient:
         if isinstance(message, messages.Status):
             self.status, self._probe_count = message, 0
             self._on_status(message)
-        elif (call := self._end_call(message.call_id)) and not call.request.is_finished:
+        elif (call := self._end_call(message.call_id, message.reply)) is not None:
             request, reply = call.request, message.reply
             code = reply.code if isinstance(reply, messages.Failure) else None
             connection = request.connection

@@ -6,7 +6,7 @@ import math
 import msgspec
 
 from protoblend.node.ipc.messages import Failure
-from protoblend.protocol.errors import PROBLEM_MEDIA_TYPE, ErrorCode, Problem
+from protoblend.protocol.errors import PROBLEM_MEDIA_TYPE, ErrorCode, Problem, ProblemError
 from protoblend.protocol.messages import (
     HIGHEST_SEQUENCE_HEADER,
     JSON_MEDIA_TYPE,
@@ -47,6 +47,11 @@ def encode_message(message: object, media_type: str) -> bytes:
     if media_type == MSGPACK_MEDIA_TYPE:
         return msgspec.msgpack.encode(message)
     return msgspec.json.encode(message)
+
+
+def create_fetch_error() -> ProblemError:
+    detail = "the blend is not ready yet; repeat the request, or send it with wait"
+    return ProblemError(ErrorCode.OVERLOADED, detail, retry_after_seconds=2)
 
 
 def encode_problem(failure: Failure) -> tuple[dict[str, str], bytes]:

@@ -119,12 +119,6 @@ class Cancellation(_Message):
     call_id: int
 
 
-class Detachment(_Message):
-    """The front end has refused the request. The work continues, because the client will retry."""
-
-    call_id: int
-
-
 class Report(_Message):
     connection_count: int
     # The refusals that the front end decided by itself since its last report.
@@ -187,7 +181,7 @@ class Status(_Message):
     key_version: int = 0
 
 
-FrontEndMessage = Call | Cancellation | Detachment | Report
+FrontEndMessage = Call | Cancellation | Report
 StateMessage = Response | Status
 
 

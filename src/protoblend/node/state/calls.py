@@ -28,15 +28,7 @@ class Caller(Protocol):
 
 
 class SiteCall:
-    __slots__ = (
-        "_call_id",
-        "_caller",
-        "credential",
-        "is_detached",
-        "is_pending",
-        "on_end",
-        "site_id",
-    )
+    __slots__ = ("_call_id", "_caller", "credential", "is_pending", "on_end", "site_id")
 
     def __init__(self, caller: Caller, call_id: int, site_id: str) -> None:
         self.site_id = site_id
@@ -44,8 +36,6 @@ class SiteCall:
         self.credential: Credential | None = None
         # False after the reply, and once the client has disconnected or its front end has exited.
         self.is_pending = True
-        # Whether the reply only tells the front end that the work has ended.
-        self.is_detached = False
         # Called once, when `is_pending` becomes false.
         self.on_end: Callable[[], None] | None = None
         self._caller = caller

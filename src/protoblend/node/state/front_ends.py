@@ -106,9 +106,6 @@ class FrontEnd:
             call = SiteCall(self, message.call_id, message.site_id or "")
             self._calls[message.call_id] = call
             call.run_step(self._handle_call, call, message)
-        elif isinstance(message, messages.Detachment):
-            if message.call_id in self._calls:
-                self._calls[message.call_id].is_detached = True
         elif isinstance(message, messages.Cancellation):
             if message.call_id in self._calls:
                 self._calls.pop(message.call_id).end()

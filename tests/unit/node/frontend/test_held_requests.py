@@ -1,7 +1,10 @@
+import functools
+
 import pytest
 
 from protoblend.node.frontend import held_requests
-from protoblend.protocol.errors import ProblemError
+from protoblend.node.ipc.messages import BlendReply, Failure
+from protoblend.protocol.errors import ErrorCode, ProblemError
 from tests.support.http_connection import open_connection
 from tests.support.scripted import Clock
 
@@ -45,22 +48,39 @@ def test_a_watch_ends_with_its_wait_or_when_its_node_stops_computing(clock):
     assert released[3:] == ["expired"]
 
 
-@pytest.mark.parametrize(("fetch_count", "refused_count"), [(100, 0), (1100, 1100)])
-def test_slow_fetches_are_refused_once_and_only_if_many_wait(clock, fetch_count, refused_count):
+@pytest.mark.parametrize(("fetch_count", "refused_count"), [(100, 0), (1000, 1000)])
+def test_slow_fetches_are_refused_only_if_many_wait(clock, fetch_count, refused_count):
     admission, errors = held_requests.FetchAdmission(), []
-    requests = [create_request(clock) for _ in range(fetch_count)]
-    for request in requests:
+
+    def refuse_fetch(request, error):
+        admission.end_fetch(request, None)
+        errors.append(error.code)
+
+    for _ in range(fetch_count):
         admission.admit_fetch()
-        admission.start_fetch(request, errors.append)
+        request = create_request(clock)
+        admission.start_fetch(request, functools.partial(refuse_fetch, request))
     admission.refuse_slow_fetches()
     assert errors == []
-    for _ in range(2):
-        clock.seconds += 2
-        admission.refuse_slow_fetches()
-    assert [error.code for error in errors] == refused_count * ["overloaded"]
-    if refused_count:
-        with pytest.raises(ProblemError, match="send it with wait"):
-            admission.admit_fetch()
-        for request in requests[:100]:
-            admission.end_fetch(request)
-    admission.admit_fetch()
+    clock.seconds += 2
+    admission.refuse_slow_fetches()
+    assert errors == refused_count * ["overloaded"]
+
+
+def test_refusals_of_the_state_process_limit_the_rate_of_fetches_but_blends_do_not(clock):
+    admission, request = held_requests.FetchAdmission(), create_request(clock)
+    refusal = Failure.from_error(ProblemError(ErrorCode.OVERLOADED, ""))
+
+    def count_admitted(reply, offered_count=1000):
+        for count in range(offered_count):
+            try:
+                admission.admit_fetch()
+            except ProblemError:
+                return count
+            admission.start_fetch(request, None)
+            admission.end_fetch(request, reply)
+        return offered_count
+
+    assert count_admitted(refusal) == 256
+    clock.seconds += 1.1
+    assert (count_admitted(refusal, 200), count_admitted(BlendReply(b"", ""))) == (200, 1000)

@@ -7,7 +7,6 @@ import functools
 import time
 
 from protoblend.node.state.delivery.blend_fetcher import BlendFetcher, BlendKey
-from protoblend.node.state.rounds.job import RoundJob
 from protoblend.node.state.rounds.owners import Owners
 from protoblend.node.state.rounds.recomputer import BlendRecomputer
 from protoblend.node.state.rounds.scheduler import Scheduler
@@ -22,8 +21,6 @@ from protoblend.runtime.threads import run_disk_call
 from protoblend.storage.blend_cache import BlendCache
 
 _OWNER_HEDGE_DELAY_SECONDS = 0.1
-# A blend that took longer to fetch is kept, because its site may have been told to retry.
-_SLOW_FETCH_SECONDS = 0.5
 _CACHE_TIMEOUT_SECONDS = 10.0
 # After an outage, most sites may still need the previous round. It stays in memory while they ask.
 _RETIRED_IDLE_SECONDS = 1.0
@@ -58,22 +55,11 @@ class BlendSource:
         if job is None or job.round != round_number:
             return asyncio.create_task(self._find_blend(BlendKey(round_number, site_id)))
         if site_id not in job.blends and (holders := self._list_holders(job.round, site_id)):
-            return self._fetch_live_blend(job, site_id, holders[0])
+            return asyncio.create_task(self._fetch_blend(BlendKey(job.round, site_id), holders[0]))
         return job.request_blend(site_id)
 
-    def _fetch_live_blend(
-        self, job: RoundJob, site_id: str, owner: NodeAddress
-    ) -> asyncio.Future[Blend]:
-        key, start_time = BlendKey(job.round, site_id), time.monotonic()
-
-        async def fetch_blend() -> Blend:
-            if (blend := await self._fetcher.request_blend(key, owner)) is None:
-                return await self._compute_blend(key)
-            if time.monotonic() - start_time > _SLOW_FETCH_SECONDS:
-                job.blends[site_id] = blend
-            return blend
-
-        return asyncio.create_task(fetch_blend())
+    async def _fetch_blend(self, key: BlendKey, owner: NodeAddress) -> Blend:
+        return await self._fetcher.request_blend(key, owner) or await self._compute_blend(key)
 
     def _list_holders(self, round_number: int, site_id: str) -> list[NodeAddress]:
         """Return the other nodes that should hold the blend. A standby has old rounds only."""

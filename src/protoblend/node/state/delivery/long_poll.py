@@ -11,9 +11,11 @@ import math
 import time
 
 from protoblend.commit_log.state import ClusterState
+from protoblend.node.http.responses import create_fetch_error
 from protoblend.node.ipc import messages
 from protoblend.node.state.access.authentication import Authenticator
 from protoblend.node.state.calls import MAX_STEPS_PER_ITERATION, SharedWaits, SiteCall, StepQueue
+from protoblend.node.state.delivery.abandoned_fetches import AbandonedFetches
 from protoblend.node.state.delivery.blend_source import BlendSource
 from protoblend.node.state.metrics import Metrics
 from protoblend.node.state.rounds.clock import RoundClock
@@ -40,6 +42,7 @@ class _Poll:
         "call",
         "compute_deadline",
         "deadline",
+        "is_fetch",
         "lost_round",
         "round",
         "timer",
@@ -49,6 +52,7 @@ class _Poll:
         self.call = call
         self.after = max(query.after, 0)
         self.deadline = time.monotonic() + min(query.wait_seconds, limit_seconds)
+        self.is_fetch = not query.wait_seconds
         self.arrival_round = 0
         # A retained round that has no blends, because one of its uploads is lost.
         self.lost_round = 0
@@ -79,6 +83,7 @@ class Delivery:
         self._poll_limit_seconds = poll_limit_seconds
         self._waits = SharedWaits()
         self._steps = StepQueue()
+        self._abandoned = AbandonedFetches()
         # The polls that wait for a close, oldest first.
         self._waiting: dict[_Poll, None] = {}
         self._released_round = 0
@@ -114,6 +119,7 @@ class Delivery:
             if follower.state.round == self._released_round:
                 return
             self._released_round = follower.state.round
+            self._abandoned.discard_blends()
         for index, poll in enumerate(list(self._waiting), 1):
             if poll in self._waiting:
                 poll.call.run_step(self._check_poll, poll)
@@ -167,11 +173,14 @@ class Delivery:
         self._waiting.pop(poll, None)
         poll.round = round_number
         poll.compute_deadline = time.monotonic() + _COMPUTE_TIMEOUT_SECONDS
-        poll.blend = self._source.request_blend(round_number, poll.call.site_id)
+        key = round_number, poll.call.site_id
+        poll.blend = self._abandoned.take_blend(key) or self._source.request_blend(*key)
         if poll.blend.done():
             self._finish_request(poll, poll.blend)
         else:
             poll.blend.add_done_callback(functools.partial(self._finish_request, poll))
+            if poll.is_fetch and self._abandoned.has_backlog:
+                raise create_fetch_error()
             self._start_timer(poll, max(poll.deadline, poll.compute_deadline))
 
     def _finish_request(self, poll: _Poll, blend: asyncio.Future[Blend]) -> None:
@@ -182,9 +191,7 @@ class Delivery:
         self, poll: _Poll, blend: asyncio.Future[Blend], error: BaseException | None
     ) -> None:
         poll.blend = None
-        if poll.call.is_detached:
-            self._send_reply(poll.call, None)
-        elif error is None:
+        if error is None:
             self._send_blend(poll, blend.result())
         elif isinstance(error, ProblemError) and error.code is ErrorCode.BLEND_EXPIRED:
             self._stop_waiting(poll)
@@ -217,5 +224,7 @@ class Delivery:
 
     def _end_poll(self, poll: _Poll) -> None:
         self._stop_waiting(poll)
-        if poll.blend is not None:
+        if poll.blend is not None and poll.is_fetch:
+            self._abandoned.keep_blend((poll.round, poll.call.site_id), poll.blend)
+        elif poll.blend is not None:
             poll.blend.cancel()

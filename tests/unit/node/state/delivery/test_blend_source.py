@@ -99,12 +99,3 @@ async def test_the_previous_round_stays_in_memory_while_sites_ask_for_it(node, m
     clock.seconds += 2
     await node.source.cache_absent_site_blends()
     assert (node.retired_job, node.sent_blends) == (None, [absent_blend])
-
-
-async def test_a_slowly_fetched_blend_is_kept_for_the_retry_of_its_site(node, monkeypatch):
-    monkeypatch.setattr(blend_source, "time", clock := Clock())
-    node.owner_blends = {(1, site): create_blend(1, site, "owner") for site in "ab"}
-    await node.source.request_blend(1, "a")
-    request = node.source.request_blend(1, "b")
-    clock.seconds += 2
-    assert node.job.blends == {"b": await request}

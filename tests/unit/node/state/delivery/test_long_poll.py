@@ -10,11 +10,12 @@ import pytest
 
 from protoblend.node.ipc import messages
 from protoblend.node.state.calls import MAX_STEPS_PER_ITERATION, SiteCall
-from protoblend.node.state.delivery import long_poll
+from protoblend.node.state.delivery import abandoned_fetches, long_poll
 from protoblend.protocol.blends import Blend, decode_blend
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.runtime.tasks import Signal, run_periodically
 from tests.support.cluster import wait_until
+from tests.support.scripted import Clock
 
 
 class Node:
@@ -238,8 +239,34 @@ async def test_no_iteration_of_the_loop_serves_a_whole_fleet(node, is_log_stalle
     assert await get_largest_step(node.replies) <= 2 * MAX_STEPS_PER_ITERATION
 
 
-async def test_the_blend_of_a_refused_fetch_is_still_computed_but_not_sent(node):
-    (await request_first_blend(node, wait_seconds=0)).is_detached = True
-    node.finish_blend(1, "a")
+@pytest.mark.parametrize("is_computed", [False, True])
+async def test_the_retry_of_a_fetch_gets_the_blend_that_its_first_attempt_began(node, is_computed):
+    (await request_first_blend(node, wait_seconds=0)).end()
+    if is_computed:
+        node.finish_blend(1, "a")
+    node.start_poll("a", wait_seconds=0)
     await run_iterations()
-    assert node.replies == {"a": [None]}
+    if not is_computed:
+        node.finish_blend(1, "a")
+    await run_iterations()
+    assert node.replies == {"a": [1]}
+
+
+async def test_behind_many_slow_fetches_only_ready_blends_are_served(node, monkeypatch):
+    monkeypatch.setattr(abandoned_fetches, "time", clock := Clock())
+    site_ids = [f"site-{index}" for index in range(200)]
+    node.close_round([*site_ids, "new", "polling"])
+    await run_iterations()
+    calls = [node.start_poll(site_id, wait_seconds=0) for site_id in site_ids]
+    await run_iterations()
+    for call in calls:
+        call.end()
+    clock.seconds += 2
+    node.finish_blend(1, "site-7")
+    for site_id, wait_seconds in {"site-7": 0, "site-8": 0, "new": 0, "polling": 60}.items():
+        node.start_poll(site_id, wait_seconds=wait_seconds)
+    await run_iterations()
+    assert node.replies == {"site-7": [1], "site-8": ["overloaded"], "new": ["overloaded"]}
+    assert not node.blends[1, "new"].done()
+    node.close_round([])
+    await wait_until(node.blends[1, "new"].cancelled, 20, 0.01)
