@@ -174,7 +174,7 @@ async def test_a_wait_that_expires_during_the_computation_still_gets_the_blend(n
 
 async def test_a_blend_that_never_arrives_is_refused(node, monkeypatch):
     monkeypatch.setattr(long_poll, "_COMPUTE_TIMEOUT_SECONDS", 0.05)
-    await request_first_blend(node, wait_seconds=0)
+    await request_first_blend(node, wait_seconds=0.01)
     await wait_until(lambda: node.replies, 20, 0.01)
     assert (node.replies, node.blends[1, "a"].cancelled()) == ({"a": [ErrorCode.UNAVAILABLE]}, True)
 
