@@ -6,6 +6,7 @@ hours, then days. Each tier is bounded by count and not by age, so a wrong clock
 
 import functools
 import heapq
+import itertools
 import operator
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
@@ -51,9 +52,11 @@ class Tally(NamedTuple):
     unreliable_count: int = 0
 
 
-# The leading fields of each cohort's `Tally`, by descending `enrolled_count`.
-StoredTallies = tuple[tuple[CohortKey, tuple[int | float, ...]], ...]
-_ZEROS: tuple[int | float, ...] = Tally()
+# The leading fields of a `Tally`.
+_Values = tuple[int | float, ...]
+# By descending `enrolled_count`.
+StoredTallies = tuple[tuple[CohortKey, _Values], ...]
+_ZEROS: _Values = Tally()
 
 
 class Period(msgspec.Struct, frozen=True, array_like=True):
@@ -75,7 +78,9 @@ class Period(msgspec.Struct, frozen=True, array_like=True):
         return {key: Tally._make(values + _ZEROS[len(values) :]) for key, values in self.cohorts}
 
     def compute_total(self) -> Tally:
-        return add_tallies(self.get_tallies().values())._replace(round_count=self.round_count)
+        return add_tallies(values for _, values in self.cohorts)._replace(
+            round_count=self.round_count
+        )
 
     def drop_accuracy(self) -> "Period":
         """Return the period without the fields of feature level 3."""
@@ -130,8 +135,8 @@ class OutcomeHistory(msgspec.Struct):
         del self.days[:-_MAX_DAY_COUNT]
 
 
-def add_tallies(tallies: Iterable[Tally]) -> Tally:
-    return Tally(*map(_add_values, zip(*tallies, strict=True)))
+def add_tallies(tallies: Iterable[_Values]) -> Tally:
+    return Tally(*map(_add_values, itertools.zip_longest(*tallies, fillvalue=0)))
 
 
 def store_tallies(tallies: Mapping[CohortKey, Tally]) -> StoredTallies:
@@ -156,10 +161,10 @@ def merge_periods(periods: Sequence[Period]) -> Period:
     """`periods` ascend, and there is at least one."""
     if len(periods) == 1:
         return periods[0]
-    groups: dict[CohortKey, list[Tally]] = defaultdict(list)
+    groups: dict[CohortKey, list[_Values]] = defaultdict(list)
     for period in periods:
-        for key, tally in period.get_tallies().items():
-            groups[key].append(tally)
+        for key, values in period.cohorts:
+            groups[key].append(values)
     round_count = sum(period.round_count for period in periods)
     return Period(
         periods[0].first_round,

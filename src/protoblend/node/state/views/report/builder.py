@@ -16,7 +16,6 @@ from protoblend.commit_log.outcomes import (
     Tally,
     add_tallies,
     merge_periods,
-    store_tallies,
 )
 from protoblend.commit_log.state import ClusterState
 from protoblend.protocol.health import join_words
@@ -110,16 +109,16 @@ def _drop_unused_cohorts(periods: list[Period]) -> list[Period]:
 
     Sites are in such a cohort from their enrollment until their first upload brings their tags.
     """
-    tallies = [period.get_tallies() for period in periods]
-    used_keys = {key for item in tallies for key in item if item[key].participating_count}
-    used_keys.update(*tallies[-1:])
+    used_keys = {key for period in periods[-1:] for key, _ in period.cohorts}
+    for period in periods:
+        if any(key not in used_keys for key, _ in period.cohorts):
+            tallies = period.get_tallies()
+            used_keys.update(key for key in tallies if tallies[key].participating_count)
     return [
-        period
-        if used_keys.issuperset(item)
-        else msgspec.structs.replace(
-            period, cohorts=store_tallies({key: item[key] for key in item if key in used_keys})
+        msgspec.structs.replace(
+            period, cohorts=tuple(item for item in period.cohorts if item[0] in used_keys)
         )
-        for period, item in zip(periods, tallies, strict=True)
+        for period in periods
     ]
 
 
