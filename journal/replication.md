@@ -1,5 +1,8 @@
 # Replication
 
+Uploads that repeat, and the digest that checks a delta, are in [unchanged uploads](unchanged-uploads.md),
+which supersedes this entry on those points.
+
 ## Problem
 
 An acknowledged upload must survive the loss of a node, and every node must agree on which uploads

@@ -1,5 +1,8 @@
 # A site's traffic
 
+Uploads that repeat, and the digest that checks a delta, are in [unchanged uploads](unchanged-uploads.md),
+which supersedes this entry on those points.
+
 ## Problem
 
 The budget is 5 MB a day at dimension 256, with 144 rounds. A well-labelled site has 21 prototypes of
