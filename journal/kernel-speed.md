@@ -251,6 +251,41 @@ does, reproduces that: every NumPy call that releases the GIL then waits 0.5 ms 
 such a thread, preparation fell from 134 ms to 108 ms. Of the rest, about 14 ms is the start of
 threads, and much of the remainder is reading the `Upload` objects in Python.
 
+## Fourth attempt: narrow levels (algorithm version 3)
+
+With AVX2 the products took half of the time. The earlier plan, 7-bit levels with `vpmaddubsw`, still
+needs a second multiplication to widen each sum, and the CPU has two multipliers. But sums that stay
+in int16 need none. Wrapping sums are exact if the final value fits, and the Cauchy-Schwarz inequality
+guarantees that once each half of a row has a norm of at most 181. At dimension 256 that multiplies
+the squared rounding error by about 7. The test of the 8-bit levels applies unchanged, and a space
+that fails it falls back to 8 bits or more. VNNI multiplies the same levels as before, and gains nothing.
+
+**Each change by itself,** 9 classes, clustered, as the fastest of six runs on a busy Zen 5:
+
+| Change | Step | Milliseconds before, after |
+|---|---|---|
+| Narrow levels, compiled for AVX2 | distances | 690, 361 |
+| Order reference sites by the survey's own keys, and copy their stored levels | planning tiles | 19, 6 |
+
+The fleet deviations and the room types are now prepared beside the rest, contributors to a cold start
+are counted in a kernel, and class tuples are shared. I did not time these by themselves.
+
+**Result** on an idle Zen 3 (AVX2), one core, 4,000 sites. Seconds, as the median (range) of three
+runs of three repeats, alternating with 0.2.0:
+
+| Case | Before | After | Ratio to NumPy before, after |
+|---|---|---|---|
+| 9 classes, clustered | 0.90 (0.85 to 1.04) | 0.66 (0.59 to 0.74) | 1.20, 1.71 (1.53 to 1.76) |
+| 9, unclustered | 0.99 (0.87 to 1.07) | 0.66 (0.62 to 0.68) | 1.22, 1.90 (1.87 to 2.11) |
+| A third of the blends on 4 threads | 0.178 (0.151 to 0.184) | 0.126 (0.118 to 0.132) | |
+
+**Twice NumPy's speed is still missed for 9 classes.** The profile with AVX2 is now 36% products and
+pooling, 13% page faults, 7% averaging and 7% Python, and nothing else is above 6%.
+
+**Start time.** Loading a cached kernel called Numba's `refresh`, which imports its whole compiler and
+SciPy. Without it, loading takes 0.34 s of CPU instead of 0.65. A node checks only the newest
+algorithm version at its start (0.4 s), and another before its first round of that version.
+
 ## Not built
 
 - **Symmetry** would halve the products, but only where one node computes both sites of a pair. A
@@ -261,5 +296,3 @@ threads, and much of the remainder is reading the `Upload` objects in Python.
   less in larger fleets, whose groups are more uniform.
 - **Preparing while the round is open.** Centres and feature weights depend on the closed round. The
   site table does not, and could be filled as uploads arrive.
-- **Next to try for AVX2:** 7-bit levels would allow `vpmaddubsw`, at 3 instructions instead of 4
-  for each 32 multiply-adds. That changes the bytes.
