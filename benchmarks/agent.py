@@ -43,13 +43,16 @@ _random = np.random.default_rng(0)
 _site_numbers = itertools.count()
 
 
-def draw_features(labels, feature_count):
+def draw_features(labels, feature_count, is_linear=False):
     means = np.random.default_rng(1).normal(size=(21, feature_count)).cumsum(axis=0)
+    means = np.linspace(means[0], means[-1], 21) if is_linear else means
     return 50 + means[labels] + _random.normal(0, 0.3, (len(labels), feature_count))
 
 
-def format_lines(labels, is_labelled, feature_count):
-    rows = zip(draw_features(labels, feature_count).tolist(), labels, is_labelled, strict=True)
+def format_lines(labels, is_labelled, feature_count, is_linear=False):
+    rows = zip(
+        draw_features(labels, feature_count, is_linear).tolist(), labels, is_labelled, strict=True
+    )
     return "".join(
         f"{label if flag else ''},{','.join(f'{value:.4f}' for value in row)}\n"
         for row, label, flag in rows
@@ -181,7 +184,7 @@ async def measure_day(local, admin, arguments):
     # Name: feature count, labelled rows in each round, and whether a file is imported every hour.
     cases = {"no new labels": (256, 0, False), "3 labels a round": (256, 3, False)}
     cases |= {"door counter": (256, 0, True), "60 labels a round": (256, 60, False)}
-    cases |= {"512 features, 3 labels a round": (512, 3, False)}
+    cases |= {"512 features, 3 labels a round": (512, 3, False), "512 features": (512, 0, False)}
     round_seconds = arguments.day_seconds / 144
     await admin.update_settings(round_interval_seconds=round_seconds)
     await admin.close_round()
@@ -191,13 +194,15 @@ async def measure_day(local, admin, arguments):
         directory = command[command.index("--state") + 1]
         label_command = [*command[:4], "label", "-", "--state", directory]
         command[1:3] = ["-c", ACCELERATED_AGENT, str(600 / round_seconds)]
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
         agent = await asyncio.create_subprocess_exec(*command, **pipes)
         agent.stdin.write(f"time,{format_header(feature_count)}".encode())
         await agent.stdout.readline()
 
         async def send_rows(start_time, labels, labelled_count):
-            text = format_lines(labels, np.arange(len(labels)) < labelled_count, feature_count)
+            # Long runs of a count on a random walk would look like a moved device.
+            is_labelled = np.arange(len(labels)) < labelled_count
+            text = format_lines(labels, is_labelled, feature_count, is_linear=True)
             lines = enumerate(text.splitlines(True), start_time)
             agent.stdin.write("".join(f"{seconds},{line}" for seconds, line in lines).encode())
             for label in labels[labelled_count:]:
@@ -206,7 +211,7 @@ async def measure_day(local, admin, arguments):
         errors = []
         await send_rows(0, _random.integers(21, size=WINDOW_ROW_COUNT + 1), WINDOW_ROW_COUNT)
         start_bytes, door_text = read_process_value(agent.pid, "io", "write_bytes"), "time,label\n"
-        start_round, start_time = (await admin.get_current_round()).round, time.monotonic()
+        start_time = time.monotonic()
         for index in range(144):
             labels, seconds = _random.integers(21, size=2), 3600 + 600 * index
             await send_rows(seconds, labels.repeat(300), labelled_count)
@@ -217,13 +222,12 @@ async def measure_day(local, admin, arguments):
             await asyncio.sleep(start_time + (index + 1) * round_seconds - time.monotonic())
         size_mb = (read_process_value(agent.pid, "io", "write_bytes") - start_bytes) / 1e6
         peak_mb = read_process_value(agent.pid, "status", "VmHWM") * 1024 / 1e6
-        round_count = (await admin.get_current_round()).round - start_round
+        blend_count = (await agent.communicate(b"\n"))[1].count(b"blend with 21 classes")
         print(
-            f"{name}: {size_mb:.1f} MB written in {round_count} rounds, peak {peak_mb:.0f} MB, "
+            f"{name}: {size_mb:.1f} MB written with {blend_count} full blends, peak {peak_mb:.0f} MB, "
             f"MAE {np.mean(errors):.4f}",
             flush=True,
         )
-        await agent.communicate(b"\n")
 
     await asyncio.gather(*(run_day(name, *case) for name, case in cases.items()))
 

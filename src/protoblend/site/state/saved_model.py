@@ -114,8 +114,9 @@ class SavedModel:
         return self._store.outbox, self._store.blend
 
     def write_outbox(self, outbox: Outbox) -> None:
-        with self.change_store() as store:
-            store.set_outbox(outbox)
+        # An outcome can wait for the next save: after a crash, the client looks it up again.
+        with self.change_store() if outbox.pending else self._model_lock:
+            self._store.set_outbox(outbox)
 
     def write_blend(self, blend: Blend) -> None:
         with self.change_store() as store:
