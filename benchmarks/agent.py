@@ -224,8 +224,8 @@ async def measure_day(local, admin, arguments):
         peak_mb = read_process_value(agent.pid, "status", "VmHWM") * 1024 / 1e6
         blend_count = (await agent.communicate(b"\n"))[1].count(b"blend with 21 classes")
         print(
-            f"{name}: {size_mb:.1f} MB written with {blend_count} full blends, peak {peak_mb:.0f} MB, "
-            f"MAE {np.mean(errors):.4f}",
+            f"{name}: {size_mb:.1f} MB written with {blend_count} full blends, "
+            f"peak {peak_mb:.0f} MB, MAE {np.mean(errors):.4f}",
             flush=True,
         )
 

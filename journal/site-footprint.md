@@ -1,5 +1,8 @@
 # A site's memory and CPU
 
+Superseded in one point: only the agent, not `Site`, now sets `M_ARENA_MAX`. A program with 512
+features peaks at 107 MB without it, and at 91 MB with `MALLOC_ARENA_MAX=1`.
+
 ## Problem
 
 The budget is 100 MB resident and 1 s of one core a round at 512 features. With the adapting model an

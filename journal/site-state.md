@@ -1,5 +1,7 @@
 # A site's durable state
 
+[Flash writes](flash-writes.md) supersedes the rule that every save holds the whole state.
+
 ## Problem
 
 A site kept three files: the model, the client's outbox and blend, and the digests of the rows that

@@ -1,0 +1,45 @@
+# Flash writes of a site
+
+## Problem
+
+The agent wrote 120 to 360 MB a day, by an earlier measurement. The target is 30 MB, including 4.6 MB
+of [recorded rows](late-labels.md). Every save held the whole state, in two copies, and most of what
+changed can be learned again.
+
+## Changes
+
+They were measured only together. The gains are computed from record sizes at 256 features, for both
+copies and before compaction.
+
+| Change | MB a day |
+|---|---|
+| Unlabelled rows and earlier blends only at checkpoints: after 30 minutes, 6 hours, then daily, and at exit | Over 60 |
+| The stored blend is the compact one, and its fleet deviations have a record of their own | 5 |
+| One record for each prototype of the last upload | Up to 6 |
+| A receipt is saved with the next blend | 1.2 |
+| Compaction at 4 times the live size, not 3 | A ninth of the log's writes |
+
+The last blend is still synced in every round, so that versions never go backward, and is applied
+again after a crash. An empty blend forces a checkpoint, because it could restore nothing.
+
+## Results
+
+`python benchmarks/agent.py --sections day`, one run of 144 rounds, in MB:
+
+| Features | No labels | 3 a round | Hourly door counter | 60 a round |
+|---|---|---|---|---|
+| 256 | 13.0 | 21.4 | 26.1 | 35.1 |
+| 512 | 27.0 | 34.8 | | |
+
+Two cases miss the target. With 60 labelled rows a round, two raw copies of the labels are 18 MB. One
+copy would meet it, but labels cannot be replaced. At 512 features a compaction writes about 13 MB,
+so a single day's figure depends on whether it holds one.
+
+The benchmark's first version was wrong. Its sites were taken for moved ones, stopped publishing and
+got empty blends, and equal runs gave 11 to 20 MB. It now counts the full blends.
+
+## A failed medium
+
+Any read error now marks a copy as damaged, except those that say nothing about the file, such as
+`EACCES`. A failed append replaces the file. If that fails too, saves succeed with the other copy, and
+the repair is tried once an hour, because each attempt writes the whole state.
