@@ -62,3 +62,7 @@ counts in its enrolled cohort. A site of a pooled small cohort can match a wrong
   sums away from nodes of 0.2.0. It does not, so a stored tally is a tuple of either 12 or 16 numbers.
 - The limit of 2 people above which a site's error makes it unreliable is a judgement, a tenth of the
   range of counts, and not a measurement.
+- In a simulated fleet of 200, five uncalibrated buses that had each uploaded one class reported gains of
+  -9, -8, -8, -2 and +5, and the fleet's gain fell from +0.02 to between -0.3 and -0.5. Without a blend,
+  such a site always answers with its one count, which its own labels cannot fault. The report now
+  counts an uncalibrated site as unmeasured. Sites of 0.2.0 send no status, so their gains still count.

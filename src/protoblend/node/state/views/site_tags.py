@@ -5,7 +5,7 @@ import unicodedata
 
 from protoblend.protocol.admin import Cohort
 from protoblend.protocol.limits import CLASS_COUNT
-from protoblend.protocol.uploads import ERROR_TAG, GAIN_TAG, HARDWARE_TAG, ROOM_TYPE_TAG
+from protoblend.protocol.uploads import ERROR_TAG, GAIN_TAG, HARDWARE_TAG, ROOM_TYPE_TAG, STATUS_TAG
 
 # Values of `MODE_TAG` with which a site reports a fault of its device, and their descriptions.
 DEVICE_FAULTS = {
@@ -32,6 +32,9 @@ def is_same_tag(first: str, second: str) -> bool:
 
 def parse_gain(tags: dict[str, str]) -> float:
     """Return NaN unless the tag is a number that a difference of two MAEs can be."""
+    # A few labels, often of one count, favour a counter that always answers with that count.
+    if tags.get(STATUS_TAG) == "uncalibrated":
+        return math.nan
     gain = _parse_number(tags.get(GAIN_TAG))
     return gain if abs(gain) < CLASS_COUNT else math.nan
 

@@ -206,3 +206,10 @@ def test_level_2_stores_no_new_field_and_its_history_merges_with_level_3():
     report = build_report(history.list_periods(), history.get_shortlists(), 0)
     assert (report.round_count, report.fleet.gain, report.fleet.error) == (80, 1, 3)
     assert (report.fleet.unreliable_share, report.unreliable_site_count) == (1, 1)
+
+
+def test_the_gain_of_an_uncalibrated_site_counts_as_unmeasured():
+    uploads = [create_site_upload("bus", (0, 1), gain=0.2, status="ok")] * 3
+    uploads.append(create_site_upload("bus", (9,), gain=-9, status="uncalibrated"))
+    fleet = build_fleet_report(create_table(uploads)).fleet
+    assert (fleet.gain, fleet.unmeasured_share) == (0.2, 0.25)

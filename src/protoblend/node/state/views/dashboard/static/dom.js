@@ -96,8 +96,12 @@ function updateNode(node, template) {
 
 export const formatCount = (count) => Math.round(count).toLocaleString("en-US");
 
-export const formatPercent = (share, digits = 0) =>
-  share === null ? "–" : `${(100 * share).toFixed(digits)}%`;
+/** Rounds a half to the even percent, as the report's sentences do. */
+export function formatPercent(share, digits = 0) {
+  const percent = 100 * share;
+  const rounded = digits === 0 && percent % 2 === 0.5 ? Math.floor(percent) : percent;
+  return share === null ? "–" : `${rounded.toFixed(digits)}%`;
+}
 
 export const formatSeconds = (seconds) =>
   seconds < 1 ? `${Math.round(1000 * seconds)} ms` : `${Number(seconds.toPrecision(3))} s`;
