@@ -23,7 +23,7 @@ MAX_POLL_SECONDS = 210
 # A poll outlasts the scheduled close by this much, so that it does not expire just then.
 POLL_MARGIN_SECONDS = 30
 # Nearer to the close, a handshake would compete with other sites' uploads.
-MIN_CONNECTION_LEAD_SECONDS = 5.0
+MIN_CONNECTION_LEAD_SECONDS = 2.5
 # An idle standby connection is tested at a random time in this window before the close.
 STANDBY_WINDOW_SECONDS = 30.0
 MAX_STANDBY_IDLE_SECONDS = 60.0
@@ -92,7 +92,7 @@ class BlendPoll:
             lead_seconds = random.randint(POLL_MARGIN_SECONDS, 3 * POLL_MARGIN_SECONDS)
             wait_seconds = min(MAX_POLL_SECONDS, remaining_seconds - lead_seconds)
         is_on_owner = self._ranking.owner_urls[:1] in ([], self._ranking.rank_nodes()[:1])
-        if not is_on_owner and remaining_seconds > MIN_CONNECTION_LEAD_SECONDS:
+        if not is_on_owner and remaining_seconds > 2 * MIN_CONNECTION_LEAD_SECONDS:
             # The next poll can use the connection to the owner.
             return min(wait_seconds, math.ceil(WINDOW_FRACTION * remaining_seconds) + 1)
         return wait_seconds
