@@ -1,6 +1,7 @@
 """Rotations of secrets, also under load. No site may notice them."""
 
 import asyncio
+import itertools
 import shutil
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.provisioning.bundles import update_cluster
 from protoblend.admin.provisioning.launcher import LocalCluster
+from protoblend.admin.provisioning.node_rotation import rotate_node_keys
 from protoblend.commit_log.commands import NEWEST_VERSIONS
 from protoblend.config.cluster import TOKEN_VARIABLE, load_cluster
 from protoblend.protocol.admin import Versions
@@ -131,3 +133,33 @@ async def test_nodes_on_separate_machines_receive_their_keys(start_cluster, tmp_
     assert not machines.is_ready("worker1")
     assert list_open_ports(cluster, machines.directory / "worker1") == []
     assert len(list_open_ports(cluster, directory / "node3")) == 9
+
+
+@pytest.mark.fault_matrix
+@pytest.mark.parametrize("step_count", [1, 3, 4, 5, 7])
+async def test_an_interrupted_rotation_is_run_again(start_cluster, tmp_path, step_count):
+    """Each of the three passes has one step for each node."""
+    local = start_cluster()
+    tokens = enroll_sites(local.cluster)
+    old_bundle = copy_bundle(local.directory / "node1", tmp_path / "old")
+    async with AdminClient(local.cluster, retry_seconds=60) as admin:
+        set_node_keys, steps = admin.set_node_keys, itertools.count(1)
+
+        async def set_keys_or_interrupt(node, keys):
+            await set_node_keys(node, keys)
+            if next(steps) == step_count:
+                raise InterruptedError
+
+        admin.set_node_keys = set_keys_or_interrupt
+        with pytest.raises(InterruptedError):
+            await rotate_node_keys(admin, print)
+    local.stop()
+    local.start()
+    local.wait_until_ready()
+    run_round(local.cluster, tokens)
+    assert (
+        "No answer"
+        not in run_cli("secrets", "rotate", "nodes", "--cluster", local.directory).stdout
+    )
+    assert list_open_ports(local.cluster, old_bundle) == []
+    run_round(local.cluster, tokens)
