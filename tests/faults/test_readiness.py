@@ -88,6 +88,23 @@ async def test_a_full_commit_log_is_reported_and_reclaimed(create_cluster, tmp_p
     assert_receipts_exist(cluster.local.cluster, tokens, receipts)
 
 
+@pytest.mark.fault_matrix
+async def test_all_nodes_restart_with_a_full_commit_log(create_cluster, tmp_path_factory):
+    """They must read etcd's history before they can free any space."""
+    options = create_etcd_wrapper(tmp_path_factory.mktemp("etcd"), SMALL_QUOTA_SCRIPT)
+    cluster = await create_cluster(node_options=options)
+    tokens = enroll_sites(cluster.local.cluster, 12)
+    receipts = send_uploads(cluster.local.cluster, tokens)
+    async with open_etcd_client(cluster) as etcd, cluster.pause_nodes(*cluster.names, etcd=False):
+        await fill_commit_log(cluster, etcd)
+        await cluster.kill_nodes(*cluster.names)
+    cluster.start_nodes(*cluster.names)
+    await wait_until(lambda: all(map(cluster.local.is_ready, cluster.names)))
+    assert any(cluster.count_log_lines(name, "NOSPACE") for name in cluster.names)
+    assert_receipts_exist(cluster.local.cluster, tokens, receipts)
+    run_round(cluster.local.cluster, tokens)
+
+
 async def test_blends_are_served_with_a_full_commit_log_and_full_disks(
     create_cluster, tmp_path_factory
 ):

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import logging
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
 
 import aiohttp
@@ -29,6 +29,7 @@ _RETRY_DELAY_SECONDS = 0.2
 _TIMEOUT_SECONDS = 3.0
 # A member that another has overtaken is tried last for up to this long.
 _PREFERENCE_SECONDS = 10.0
+_QUOTA_MESSAGE = "database space exceeded"
 
 
 class _Versions(msgspec.Struct):
@@ -64,6 +65,40 @@ class EtcdClient:
         validate: Callable[[_Response], object],
     ) -> list[_Response]:
         """Like `call`, but return the answers of `member_count` different members."""
+        return await self._collect_responses(
+            member_count, lambda url: self.call_member(url, path, request, response_type), validate
+        )
+
+    async def read_ranges(
+        self,
+        ranges: list[dict[str, object]],
+        response_type: type[_Response],
+        validate: Callable[[_Response], object],
+    ) -> _Response:
+        """Like `call`, for a transaction of `ranges`, each of which names its revision."""
+
+        async def read_from_member(url: str) -> _Response:
+            request = {"success": [{"request_range": item} for item in ranges]}
+            try:
+                return await self.call_member(url, "kv/txn", request, response_type)
+            except UnavailableError as error:
+                if _QUOTA_MESSAGE not in error.detail:
+                    raise
+            # Before 3.4.20 and 3.5.7, etcd refuses even a read-only transaction above its quota.
+            results = [await self.call_member(url, "kv/range", item, dict) for item in ranges]
+            responses = [{"response_range": result} for result in results]
+            fields = {"header": results[-1].get("header"), "responses": responses}
+            return msgspec.convert(fields, response_type, strict=False)
+
+        (response,) = await self._collect_responses(1, read_from_member, validate)
+        return response
+
+    async def _collect_responses(
+        self,
+        member_count: int,
+        call_url: Callable[[str], Awaitable[_Response]],
+        validate: Callable[[_Response], object],
+    ) -> list[_Response]:
         responses: dict[str, _Response] = {}
         failures: dict[str, str] = {}
         first_urls: set[str] = set()
@@ -76,7 +111,7 @@ class EtcdClient:
             start_time = time.monotonic()
             if url not in responses:
                 try:
-                    response = await self.call_member(url, path, request, response_type)
+                    response = await call_url(url)
                     validate(response)
                 except UnavailableError as error:
                     failures[url] = error.detail
@@ -161,7 +196,7 @@ class EtcdClient:
         if causes and causes != self._logged_causes:
             self._logged_causes = causes
             logger.warning("no etcd member completed a call: %s", "; ".join(causes))
-        if any("database space exceeded" in cause for cause in causes):
+        if any(_QUOTA_MESSAGE in cause for cause in causes):
             return UnavailableError("the commit log is full (etcd's NOSPACE alarm)")
         summary = f"a majority of aggregators did not answer within {_TIMEOUT_SECONDS:g} s"
         rejections = [cause for cause in causes if not cause.startswith("etcd at ")]

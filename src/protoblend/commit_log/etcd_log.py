@@ -115,7 +115,7 @@ class EtcdLog:
     async def append(self, entry: bytes, after_index: int) -> LogPage:
         """A transaction with a put goes through Raft, so one member's answer is current."""
         key = self._writer_prefix + b"%d" % (next(self._append_numbers) % _KEYS_PER_WRITER)
-        tail = self._create_range(min_mod_revision=after_index + 1)
+        tail = {"request_range": self._create_range(min_mod_revision=after_index + 1)}
         count = {"request_range": {"key": self._checkpoint_key, "count_only": True}}
 
         def validate(result: _Transaction) -> None:
@@ -187,13 +187,13 @@ class EtcdLog:
         await self._client.call("kv/txn", {"success": [_create_put(self._filler_key, b"")]}, dict)
 
     async def _read_page(self, after_index: int, member_count: int) -> LogPage:
-        """Not a transaction, which etcd 3.4 refuses while its database exceeds the quota."""
+        """Not a transaction, which etcd before 3.4.20 and 3.5.7 refuses above its quota."""
 
         def validate(result: _RangeResponse) -> None:
             _verify_member(result.header, result, after_index)
             _verify_items(result.kvs)
 
-        request = {**self._key_range, "min_mod_revision": after_index + 1}
+        request = self._create_range(min_mod_revision=after_index + 1)
         results = await self._client.call_members(
             member_count, "kv/range", request, _RangeResponse, validate
         )
@@ -233,7 +233,7 @@ class EtcdLog:
         def validate(result: _Transaction) -> None:
             _verify_items(result.get_items().values())
 
-        result = await self._client.call("kv/txn", {"success": ranges}, _Transaction, validate)
+        result = await self._client.read_ranges(ranges, _Transaction, validate)
         return result.get_items()
 
     async def _read_revisions(self, revisions: list[int]) -> dict[int, _KeyValue]:
@@ -248,11 +248,11 @@ class EtcdLog:
                 raise UnavailableError(f"an etcd member lacks revision {unconfirmed[0]}")
 
         ranges = [self._create_range(revision=at, min_mod_revision=at) for at in revisions]
-        result = await self._client.call("kv/txn", {"success": ranges}, _Transaction, validate)
+        result = await self._client.read_ranges(ranges, _Transaction, validate)
         return result.get_items()
 
     def _get_quorum_size(self) -> int:
         return get_majority_size(self._count_voters())
 
     def _create_range(self, **options: int) -> dict[str, object]:
-        return {"request_range": {**self._key_range, **options}}
+        return {**self._key_range, **options}

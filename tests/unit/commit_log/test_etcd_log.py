@@ -70,3 +70,17 @@ async def test_a_paused_member_delays_only_the_first_read():
     client.called_urls.clear()
     await log.read_linearizable(5)
     assert "1" not in client.called_urls[:2]
+
+
+async def test_history_is_read_from_a_member_that_refuses_transactions_above_its_quota(monkeypatch):
+    monkeypatch.setitem(WRITES, 6, (b"entries/a/0", b"overwrite"))
+    log, client = create_log(6)
+
+    async def call_full_member(url, path, request, response_type):
+        if path == "kv/txn":
+            raise UnavailableError(f"etcd at {url}: etcdserver: mvcc: database space exceeded")
+        history = ScriptedClient([request.get("revision", 6)])
+        return await history.call_member(url, path, request, response_type)
+
+    client.call_member = call_full_member
+    assert await log.read(2) == ({3: b"upload", 4: b"close", 6: b"overwrite"}, 6, 6)
