@@ -11,6 +11,7 @@ Exports and backups add their own members. Archives are written with mode 0600.
 """
 
 import asyncio
+import lzma
 import re
 import time
 import zipfile
@@ -33,7 +34,14 @@ from protoblend.storage.uploads import get_upload_segment, split_by_segment
 
 ArchiveKind = Literal["round export", "backup"]
 FORMAT_VERSION = 2
-DAMAGE_ERRORS = (zipfile.BadZipFile, zlib.error, msgspec.DecodeError, KeyError, EOFError)
+DAMAGE_ERRORS = (
+    zipfile.BadZipFile,
+    zlib.error,
+    msgspec.DecodeError,
+    UnicodeDecodeError,
+    KeyError,
+    EOFError,
+)
 _HEADER_MEMBER = "header.json"
 _UPLOADS_PER_MEMBER = 256
 _CONCURRENT_REQUEST_COUNT = 4
@@ -46,6 +54,22 @@ class ArchiveHeader(msgspec.Struct, frozen=True, kw_only=True):
     created_at: float
     # The cluster directory that the archive was made from.
     cluster_directory: str | None = None
+
+
+class ArchiveReader(zipfile.ZipFile):
+    """Raises `BadZipFile` also for a damaged offset, name, flag or compression method."""
+
+    def __init__(self, path: Path) -> None:
+        try:
+            super().__init__(path)
+        except (NotImplementedError, ValueError) as error:
+            raise zipfile.BadZipFile(error) from None
+
+    def read(self, name: str | zipfile.ZipInfo, pwd: bytes | None = None) -> bytes:
+        try:
+            return super().read(name, pwd)
+        except (OSError, OverflowError, RuntimeError, ValueError, lzma.LZMAError) as error:
+            raise zipfile.BadZipFile(f"cannot read {name!r}: {error}") from None
 
 
 @contextmanager
@@ -69,7 +93,7 @@ def create_archive(path: Path, kind: ArchiveKind, cluster: Cluster) -> Iterator[
 def open_archive(path: Path, kind: ArchiveKind) -> Iterator[tuple[zipfile.ZipFile, ArchiveHeader]]:
     """Yield an archive of `kind`. Damage found while it is open raises `AdminError`."""
     try:
-        with zipfile.ZipFile(path) as archive:
+        with ArchiveReader(path) as archive:
             header = msgspec.json.decode(archive.read(_HEADER_MEMBER), type=ArchiveHeader)
             if header.kind != kind or not 1 <= header.format_version <= FORMAT_VERSION:
                 raise AdminError(

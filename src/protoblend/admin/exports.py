@@ -1,7 +1,6 @@
 """A closed round with everything that determines its blends, from a cluster or a file."""
 
 import functools
-import zipfile
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -34,7 +33,7 @@ class _ArchivedUploads(Mapping[str, Upload]):
         self._member_names = member_names
         # A pass in the order of the sites works through one member of each segment at a time.
         self._read_member = functools.lru_cache(2 * MAX_PAYLOAD_AGE_ROUNDS)(
-            functools.partial(archives.read_records, zipfile.ZipFile(path))
+            functools.partial(archives.read_records, archives.ArchiveReader(path))
         )
 
     def __getitem__(self, site_id: str) -> Upload:
@@ -85,8 +84,9 @@ def load_export(path: Path) -> RoundExport:
         }
         if not all(map(member_names.__contains__, manifest.iterate_digests())):
             raise AdminError(f"the uploads in {path} do not match the digests of their receipts")
-        return RoundExport(
-            manifest,
-            _ArchivedUploads(path, manifest.get_effective_digests(), member_names),
-            msgspec.json.decode(archive.read(_BLEND_DIGESTS_MEMBER), type=dict[str, str]),
-        )
+        digests = manifest.get_effective_digests()
+        content = archive.read(_BLEND_DIGESTS_MEMBER)
+        blend_digests = msgspec.json.decode(content, type=dict[str, str])
+        if manifest.site_ids != sorted(manifest.site_ids) or blend_digests.keys() - digests.keys():
+            raise AdminError(f"the receipts in {path} are unsorted, or lack a site with a blend")
+        return RoundExport(manifest, _ArchivedUploads(path, digests, member_names), blend_digests)

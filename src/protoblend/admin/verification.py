@@ -22,6 +22,7 @@ from protoblend.aggregation import (
     BlendTile,
     PreparedRound,
     select_references,
+    validate_parameters,
 )
 from protoblend.aggregation.references import FIRST_REFERENCE_VERSION
 from protoblend.protocol.blends import encode_blend
@@ -53,6 +54,10 @@ class _Verifier:
                 f"round {record.round} has algorithm_version {record.algorithm_version}, which "
                 "this version of protoblend cannot compute"
             )
+        try:
+            validate_parameters(record.strategy, record.parameters, record.algorithm_version)
+        except ValueError as error:
+            raise AdminError(f"round {record.round} has invalid settings: {error}") from None
         site_ids, digests, sketches, _ = self._columns = manifest.get_effective_columns()
         is_reference = select_references(record, site_ids, np.array(sketches, np.uint64))
         self.reference_ids = list(itertools.compress(site_ids, is_reference.tolist()))

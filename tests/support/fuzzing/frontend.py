@@ -10,7 +10,7 @@ from protoblend.node.frontend.site_api import SiteApi
 from protoblend.node.ipc import messages
 from protoblend.protocol import uploads
 from protoblend.protocol.blends import encode_blend
-from protoblend.protocol.deltas import encode_delta
+from protoblend.protocol.deltas import UPLOAD_DIGEST_HEADER, encode_delta
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.messages import JSON_MEDIA_TYPE
 from tests.support.fuzzing.protocol import BASE, BLEND, UPLOADS, check_refusal
@@ -60,6 +60,9 @@ class AcceptingState:
     def admit_request(self):
         pass
 
+    def detach_call(self, call_id, error):
+        raise AssertionError("every call is answered at once, so no fetch is slow")
+
     def run_step(self, request, step, *arguments):
         step(*arguments)
 
@@ -71,7 +74,7 @@ class AcceptingState:
             case messages.Refuse():
                 check_refusal(query.failure)
                 request.send_response(query.failure.code.status, {})
-            case messages.ProbeUpload():
+            case messages.ProbeUpload() | messages.PutDelta():
                 handle_reply(messages.ContentRequest(2, query.base and BASE))
             case messages.GetBlend():
                 self.is_accepted = True
@@ -123,6 +126,8 @@ HTTP_STREAMS = [
 ]
 MSGPACK_HEADER = b"Content-Type: application/msgpack"
 SITE_REQUESTS = [
+    b"GET /v1/sites/bus-1/blend HTTP/1.1\r\nHost: n\r\n\r\n",
+    b"GET /v1/rounds/current?watch=https%3A//n&wait=5 HTTP/1.1\r\nHost: n\r\n\r\n",
     b"GET /v1/sites/bus%2D1/blend?after=-1&wait=1e1 HTTP/1.1\r\nHost: n\r\n"
     b"Accept: */*;q=0.5, a/b\r\n\r\n",
     b"GET /v1/sites/bus-1/rounds/1/uploads/2 HTTP/1.1\r\nHost: n\r\n"
@@ -134,6 +139,12 @@ SITE_REQUESTS = [
     format_upload_request(
         encode_delta(uploads.encode_upload(UPLOADS[0]), BASE),
         MSGPACK_HEADER + b"\r\nProtoblend-Base-Upload: 1/1",
+    ),
+    format_upload_request(
+        encode_delta(uploads.encode_upload(UPLOADS[0]), BASE),
+        MSGPACK_HEADER
+        + b"\r\nProtoblend-Base-Upload: 1/1\r\n%b: %b"
+        % (UPLOAD_DIGEST_HEADER.encode(), uploads.compute_upload_digest(UPLOADS[0]).encode()),
     ),
 ]
 GATEWAY_MESSAGES = [

@@ -10,9 +10,11 @@ from protoblend.protocol.blends import Blend, FleetDeviations, decode_blend, enc
 from protoblend.protocol.deltas import decode_delta, encode_delta
 from protoblend.protocol.errors import ProblemError, decode_problem
 from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
+from protoblend.protocol.sketches import compute_sketch
 from protoblend.site.client.requests import AttemptFailedError, build_blend_request
 from protoblend.site.encoder import create_encoder
 from protoblend.site.model import SiteModel
+from protoblend.site.spaces import apply_plan, plan_space
 from tests.support.fuzzing.target import Target
 
 MEDIA_TYPES = {"json": JSON_MEDIA_TYPE, "msgpack": MSGPACK_MEDIA_TYPE}
@@ -55,6 +57,7 @@ def create_upload_target(media_type):
             check_refusal(error)
             return False
         assert np.isfinite(upload.get_prototypes()).all()
+        assert 0 <= compute_sketch(upload) < 2**64
         assert list(upload.classes) == sorted({*upload.classes} & {*range(limits.CLASS_COUNT)})
         assert all(count >= limits.MIN_SAMPLE_COUNT for count in upload.sample_counts)
         assert uploads.decode_canonical(uploads.encode_canonical(upload)) == upload
@@ -140,7 +143,22 @@ def check_problem(body):
     return decode_problem(body) is not None
 
 
+def plan_columns(values):
+    return plan_space(create_encoder(3), ["c", "a", "b"], values)
+
+
+COLUMNS = plan_columns({})[1][0]
+
+
+def check_space_definition(content):
+    """Another site wrote the definition. Whatever it is, each feature stays in the embedding."""
+    plan = plan_columns({COLUMNS.key: content.decode(errors="replace")})[0]
+    assert sorted(apply_plan(create_encoder(3), plan).encode([[1, 2, 3]])[0]) == [1, 2, 3]
+    return True
+
+
 TARGETS = {
+    "space-definition": Target([COLUMNS.value.encode()], check_space_definition, 300),
     "delta": Target([encode_delta(BASE[1:], BASE)], check_delta),
     "problem": Target([b'{"title":"a","status":409,"code":"b","detail":"c"}'], check_problem),
     "site-token": Target([tokens.create_site_token(b"key", "bus-1", 7)], check_site_token),

@@ -1,12 +1,18 @@
 """Fuzz targets for what nodes store: segments, manifests, commands and checkpoints."""
 
 import contextlib
+import io
 import os
 import sys
+import zipfile
 import zlib
 
 import msgspec
 
+from protoblend.admin import archives
+from protoblend.admin.errors import AdminError
+from protoblend.admin.exports import load_export
+from protoblend.admin.verification import verify_export
 from protoblend.commit_log import commands
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.outcomes import Period, Shortlists, Tally
@@ -16,10 +22,13 @@ from protoblend.protocol import uploads
 from protoblend.protocol.admin import Cohort, NodeAddress
 from protoblend.protocol.reports import LabellingVisit, UnreliableSite
 from protoblend.protocol.rounds import DeltaBase, Manifest, RoundSettings
+from protoblend.protocol.sketches import compute_sketch
+from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.storage import compression
 from protoblend.storage.index import SegmentIndex, get_prefix
 from protoblend.storage.records import encode_records, scan_records, split_records
-from tests.support.fuzzing.protocol import PAYLOADS
+from tests.support.fuzzing.files import create_member_target, open_memory_file
+from tests.support.fuzzing.protocol import PAYLOADS, UPLOADS
 from tests.support.fuzzing.target import Target
 
 # msgspec raises UnicodeDecodeError for a string that is not UTF-8.
@@ -65,6 +74,16 @@ COMMANDS = [
         request_id=b"7",
         period=Period(1, 1, 1, 600.0, 600.0, ((("bus", "ap1"), Tally(1, 2, 1)), (None, Tally()))),
         visits=[LabellingVisit("bus-1", "bus", "ap1", (0, 1), 1.5, "It has no labels")],
+    ),
+    commands.DefineSpace(
+        request_id=b"g", site_id="bus-1", definition=SpaceDefinition("a-1", "columns", "1:a:b")
+    ),
+    commands.RecordKeyDisclosure(request_id=b"h", operator_names=["ana"]),
+    *(
+        commands.RecordCheckpoint(
+            request_id=b"i", log_index=index, epoch=1, digest=bytes(32), oldest_index=0, base=base
+        )
+        for index, base in [(5, None), (9, DeltaBase(5, bytes(32)))]
     ),
     commands.RecordReport(
         request_id=b"r",
@@ -164,7 +183,43 @@ def check_compressed_payload(content):
     return True
 
 
+def create_round_export():
+    upload = UPLOADS[0]
+    digest = bytes.fromhex(uploads.compute_upload_digest(upload))
+    receipts = create_state().open_round
+    receipts.add_upload(commands.UploadReference("bus-1", 1, digest, ""), compute_sketch(upload))
+    header = archives.ArchiveHeader(
+        format_version=archives.FORMAT_VERSION, kind="round export", cluster_id="", created_at=0
+    )
+    members = {
+        "header.json": msgspec.json.encode(header),
+        "rounds/1/manifest": msgspec.msgpack.encode(receipts.build_manifest()),
+        "segments/1.uploads/2": msgspec.msgpack.encode([PAYLOADS[digest]]),
+        "blend_digests.json": b'{"bus-1":"0"}',
+    }
+    with zipfile.ZipFile(buffer := io.BytesIO(), "w") as archive:
+        for name, content in members.items():
+            archive.writestr(zipfile.ZipInfo(name), content)
+    return buffer.getvalue()
+
+
+def check_round_export(content):
+    """The seed's blend digest is wrong, so no mutation of it may pass the verification."""
+    with open_memory_file(content) as path:
+        try:
+            verification = verify_export(load_export(path))
+        except AdminError:
+            return False
+    assert not verification.is_verified
+    return True
+
+
+ROUND_EXPORT = create_round_export()
 TARGETS = {
+    "round-export": Target([ROUND_EXPORT], check_round_export, 300),
+    "round-export-manifest": create_member_target(
+        ROUND_EXPORT, "rounds/1/manifest", check_round_export
+    ),
     "segment-index": Target(
         [SegmentIndex((1, 2, 3, 4), encode_records(PAYLOADS, 0)[1]).encode()], check_segment_index
     ),
