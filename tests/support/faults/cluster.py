@@ -20,7 +20,8 @@ from protoblend.simulation.load.http_session import (
 )
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
 from protoblend.site.client.tls import create_ssl_context
-from protoblend.storage.segments import SegmentKey, SegmentStore
+from protoblend.storage.segments import SegmentStore
+from protoblend.storage.uploads import split_by_segment
 from tests.support.cluster import wait_until
 from tests.support.faults import disks
 from tests.support.faults.injector import Injector
@@ -71,7 +72,7 @@ class FaultCluster:
             self.injectors[name].environment["FAULT_SOURCE_HOST"] = host
         self._probe_token = None
         self._upload_count = 0
-        self._digests_by_round = {}
+        self._payload_keys_by_round = {}
 
     def list_others(self, *names):
         return [name for name in self.names if name not in names]
@@ -199,17 +200,18 @@ class FaultCluster:
         closed = [row.round for row in await self.admin.list_rounds() if row.state == "closed"]
         directory = self.get_data_directory(name) / "segments"
         await wait_until(directory.is_dir)
-        store = SegmentStore(directory)
+        store, found_keys = SegmentStore(directory), set()
         for round_number in closed:
             # Rounds keep closing meanwhile, so fetching every manifest again for each node would
             # take exponential time in the node count.
-            if round_number not in self._digests_by_round:
+            if round_number not in self._payload_keys_by_round:
                 manifest = await self.admin.get_manifest(round_number)
-                self._digests_by_round[round_number] = set(manifest.list_stored_digests())
-            expected = self._digests_by_round[round_number]
-            key = SegmentKey("uploads", round_number)
+                self._payload_keys_by_round[round_number] = set(manifest.iterate_payload_keys())
+            keys = self._payload_keys_by_round[round_number] - found_keys
+            found_keys |= keys
+            for key, expected in split_by_segment(keys, len(keys)):
 
-            def holds_round(expected=expected, key=key):
-                return expected <= store.list_digests(key)
+                def holds_payloads(expected=expected, key=key):
+                    return store.list_digests(key).issuperset(expected)
 
-            await wait_until(holds_round, interval_seconds=0.5)
+                await wait_until(holds_payloads, interval_seconds=0.5)

@@ -13,6 +13,7 @@ from protoblend.node.state.rounds.pool import ComputePool
 from protoblend.node.state.rounds.shards import get_shard_map
 from protoblend.node.state.rounds.upload_cache import UploadCache
 from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.rounds import compute_input_digest
 from protoblend.protocol.uploads import compute_upload_digest
 from tests.support.cluster import wait_until
 from tests.support.scripted import Clock, Gate, ScriptedCluster
@@ -67,7 +68,13 @@ class ComputeNode:
         return compute_upload_digest((await self.inputs.load_uploads(index, [site_id]))[site_id])
 
     def _prepare_round(self, record, references, input_digest, thread_count):
+        receipts = self.cluster.nodes["c"].follower.state.unsealed_rounds[record.round]
+        pairs = receipts.build_manifest().iterate_effective_digests()
+        assert compute_input_digest(pairs) == input_digest
+
         def plan_tiles(uploads, thread_count):
+            for site_id, upload in uploads.items():
+                assert compute_upload_digest(upload) == receipts.get_payload_key(site_id)[1].hex()
             tiles = [sorted(uploads)[start : start + 2] for start in range(0, len(uploads), 2)]
             return [
                 SimpleNamespace(
@@ -96,15 +103,23 @@ async def node(tmp_path, monkeypatch):
 
 async def test_waiting_sites_come_first_and_no_site_is_computed_twice(node):
     own_site, other_site = sorted(list_owned_sites("c"))[0], list_owned_sites("a")[0]
-    gate = Gate(node.pool, "run")
+    run, plans = node.pool.run, []
+
+    async def run_slow_tiles(function, *arguments):
+        """The first tile runs until the other node's site, which needs a read, is planned."""
+        result = await run(function, *arguments)
+        if not arguments:
+            await wait_until(lambda: len(plans) == 2, interval_seconds=0)
+        elif function.__name__ == "plan_tiles":
+            plans.append(result)
+        return result
+
+    node.pool.run = run_slow_tiles
     job = await node.close_round()
     requests = [job.request_blend(site) for site in (other_site, own_site)]
-    await gate.wait_until_reached()
-    gate.open()
     await asyncio.gather(*requests)
     await node.schedule_until(lambda: node.scheduler.computed_round == 1)
-    assert own_site in node.tiles[0]
-    assert [other_site] in node.tiles
+    assert (own_site in node.tiles[0], node.tiles[1]) == (True, [other_site])
     computed = sorted(site for tile in node.tiles for site in tile)
     assert computed == sorted([*list_owned_sites("c"), other_site])
 
