@@ -28,9 +28,9 @@ the list of writers. An append goes through Raft and needs nothing more. The cos
 a node that reaches only one working member now answers 503. That broke key rotation, in which a
 node had for a while accepted only its own member.
 
-While testing NOSPACE, reads became plain ranges, because etcd 3.4 refuses even a read-only
-transaction while its database exceeds the quota. A node that must read etcd's history then still
-waits until space is freed.
+While testing NOSPACE, reads became plain ranges, because etcd before 3.4.20 and 3.5.7 refuses even a
+read-only transaction while its database exceeds the quota. Reads of etcd's history then fall back to
+single ranges; see [the cluster audit](cluster-audit.md).
 
 ## Revocation
 

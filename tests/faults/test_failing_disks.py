@@ -2,10 +2,13 @@
 
 import asyncio
 import resource
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tests.support.api_client import ApiClient
 from tests.support.cluster import wait_until
+from tests.support.deltas import put_delta, put_whole
 from tests.support.faults.load import run_delta_load
 from tests.support.faults.scenarios import create_matrix, verify_recovery
 
@@ -111,3 +114,34 @@ async def test_node_that_must_rejoin_cannot_write(create_cluster):
             await load.wait_for_full_round()
         end_faults(cluster)
         await verify_recovery(cluster, load, faulty_node)
+
+
+@pytest.mark.fault_matrix
+async def test_deltas_on_a_stalled_disk_do_not_stop_that_nodes_blends(create_cluster):
+    """Sites under load fail over, so only a request to the faulty node shows this."""
+    cluster = await create_cluster()
+    api, url = ApiClient(cluster.local.cluster), cluster.local.cluster.get_node("node1").url
+    uploads = {f"site-{index}": cluster.create_upload() for index in range(64)}
+    api.change_sites(uploads)
+    for site_id, upload in uploads.items():
+        assert put_whole(api, site_id, (1, 1), upload).status == 201
+    api.close_round()
+    # Afterwards no base is in the node's memory.
+    await cluster.stop_nodes("node1")
+    cluster.start_nodes("node1")
+    await cluster.wait_until_ready()
+    cluster.injectors["node1"].set_faults(fsync_stall=True, read_stall=True)
+    await wait_until(lambda: cluster.injectors["node1"].was_triggered("fsync_stall"))
+    changed = cluster.create_upload()
+
+    def send_delta(site_id):
+        answer = put_delta(api, site_id, (2, 1), changed, (1, 1), uploads[site_id], url)
+        if answer.status != 201:
+            assert answer.message["code"] == "base_upload_missing"
+            assert put_whole(api, site_id, (2, 1), changed, url).status == 201
+
+    with ThreadPoolExecutor(len(uploads)) as executor:
+        list(executor.map(send_delta, uploads))
+    api.close_round()
+    assert {api.get_blend(site_id, url=url).message["round"] for site_id in uploads} == {2}
+    end_faults(cluster)

@@ -1,5 +1,9 @@
 """Every node goes from 0.2.0 to this one while sites keep running."""
 
+import asyncio
+import functools
+import itertools
+
 import pytest
 
 from protoblend.admin.client.api import AdminClient
@@ -8,11 +12,31 @@ from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.commit_log.commands import NEWEST_VERSIONS
 from protoblend.protocol.admin import Versions
 from protoblend.simulation.history.files import History
+from tests.support.api_client import ApiClient
 from tests.support.cluster import MANUAL_ROUND_SECONDS, print_node_logs, run_cli, wait_until
+from tests.support.deltas import put_delta, put_whole
 from tests.support.faults.cluster import FaultCluster
 from tests.support.faults.load import run_load
 from tests.support.faults.scenarios import create_matrix
 from tests.support.released import create_released_environment
+
+SEQUENCES = itertools.count()
+
+
+async def assert_every_node_accepts_deltas(cluster):
+    """The load's sites would hide a refusal, because they then send the whole upload."""
+    api, base = ApiClient(cluster.local.cluster), cluster.create_upload()
+    await asyncio.to_thread(api.change_sites, ["delta-probe"])
+
+    def send_upload(put_upload, *arguments):
+        key = api.get_open_round(), next(SEQUENCES)
+        return put_upload(api, "delta-probe", key, *arguments).status == 201 and key
+
+    send_in_thread = functools.partial(asyncio.to_thread, send_upload)
+    for url in cluster.local.cluster.urls:
+        base_key = await wait_until(functools.partial(send_in_thread, put_whole, base))
+        arguments = put_delta, cluster.create_upload(), base_key, base, url
+        await wait_until(functools.partial(send_in_thread, *arguments))
 
 
 @pytest.mark.parametrize(
@@ -39,6 +63,7 @@ async def test_an_upgrade_loses_nothing_and_fails_no_round(tmp_path, seed, stop,
                 await load.wait_for_full_round()
                 for name in names:
                     assert (await admin.get_versions()).current == Versions(2, 2)
+                    await assert_every_node_accepts_deltas(cluster)
                     await load.wait_for_moment("before-close")
                     await (cluster.stop_nodes if stop == "stop" else cluster.kill_nodes)(name)
                     cluster.start_nodes(name)
@@ -49,6 +74,7 @@ async def test_an_upgrade_loses_nothing_and_fails_no_round(tmp_path, seed, stop,
                     return (await admin.get_versions()).current == NEWEST_VERSIONS
 
                 await wait_until(is_upgraded)
+                await assert_every_node_accepts_deltas(cluster)
                 await load.wait_for_full_round()
     finally:
         local.stop()
