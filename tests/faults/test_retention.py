@@ -32,7 +32,10 @@ async def test_node_is_down_across_compaction(create_cluster, node_count, fault,
             await wait_until(
                 lambda: min(list_segment_numbers(cluster, observer, "uploads")) > missed_round
             )
-            assert min(list_segment_numbers(cluster, observer, "checkpoint")) > known_checkpoint
+            # An expired checkpoint that is the base of a delta stays, and has a copy.
+            bases = list_segment_numbers(cluster, observer, "checkpoint-copy")
+            indexes = set(list_segment_numbers(cluster, observer, "checkpoint")).difference(bases)
+            assert min(indexes) > known_checkpoint
         await verify_recovery(cluster, load, faulty_node)
         await wait_until(
             lambda: min(list_segment_numbers(cluster, faulty_node, "uploads")) > missed_round

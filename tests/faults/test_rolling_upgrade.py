@@ -23,7 +23,7 @@ from tests.support.released import create_released_environment
 SEQUENCES = itertools.count()
 
 
-async def assert_every_node_accepts_deltas(cluster):
+async def assert_deltas_are_accepted(cluster, urls):
     """The load's sites would hide a refusal, because they then send the whole upload."""
     api, base = ApiClient(cluster.local.cluster), cluster.create_upload()
     await asyncio.to_thread(api.change_sites, ["delta-probe"])
@@ -33,7 +33,7 @@ async def assert_every_node_accepts_deltas(cluster):
         return put_upload(api, "delta-probe", key, *arguments).status == 201 and key
 
     send_in_thread = functools.partial(asyncio.to_thread, send_upload)
-    for url in cluster.local.cluster.urls:
+    for url in urls:
         base_key = await wait_until(functools.partial(send_in_thread, put_whole, base))
         arguments = put_delta, cluster.create_upload(), base_key, base, url
         await wait_until(functools.partial(send_in_thread, *arguments))
@@ -63,18 +63,18 @@ async def test_an_upgrade_loses_nothing_and_fails_no_round(tmp_path, seed, stop,
                 await load.wait_for_full_round()
                 for name in names:
                     assert (await admin.get_versions()).current == Versions(2, 2)
-                    await assert_every_node_accepts_deltas(cluster)
                     await load.wait_for_moment("before-close")
                     await (cluster.stop_nodes if stop == "stop" else cluster.kill_nodes)(name)
                     cluster.start_nodes(name)
                     await cluster.wait_until_ready()
+                    await assert_deltas_are_accepted(cluster, [local.cluster.get_node(name).url])
                     await load.wait_for_full_round()
 
                 async def is_upgraded():
                     return (await admin.get_versions()).current == NEWEST_VERSIONS
 
                 await wait_until(is_upgraded)
-                await assert_every_node_accepts_deltas(cluster)
+                await assert_deltas_are_accepted(cluster, local.cluster.urls)
                 await load.wait_for_full_round()
     finally:
         local.stop()
