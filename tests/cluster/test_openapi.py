@@ -109,6 +109,8 @@ def test_a_successful_response_conforms(api, schema, name):
     if OPERATIONS[name].request is not None:
         fields["body"] = bodies.get(name, {"site_ids": [SITE_ID]})
         fields["media_type"] = "application/json"
+    if name == "read_records":
+        fields["query"] = {"format_version": "2"}
     assert send_case(api, name, operation.Case(**fields)).status_code in (200, 201, 204)
 
 

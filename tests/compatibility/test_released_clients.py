@@ -10,6 +10,7 @@ import pytest
 from tests.compatibility import released_files
 from tests.compatibility.released_files import run_released_cli
 from tests.support.cluster import run_cli, run_cli_json
+from tests.support.operations import enroll_sites, run_round
 from tests.support.released import (
     RELEASED_COMMITS,
     create_released_environment,
@@ -57,3 +58,14 @@ def test_released_agents_and_sdk_share_their_prototypes(cluster, tmp_path, versi
     assert module_path.startswith(str(extract_released_source(version)))
     assert set(counts) <= set(classes)
     assert receipt_round == blend_round + 1
+
+
+def test_a_released_command_writes_no_incomplete_archive(cluster, tmp_path):
+    tokens = enroll_sites(cluster)
+    for _ in range(2):
+        run_round(cluster, tokens, is_unchanged=True)
+    for command in (["backup"], ["rounds", "export", "--output"]):
+        arguments = *command, tmp_path / "archive.zip", "--cluster", cluster.directory
+        result = run_cli(*arguments, env=create_released_environment("0.2.0"), expected_status=1)
+        assert "upgrade protoblend" in result.stderr
+        assert not (tmp_path / "archive.zip").exists()

@@ -272,7 +272,7 @@ class AdminClient:
     async def get_records(self, segment: tuple[str, int], digests: list[bytes]) -> list[bytes]:
         """Return those records of a segment, given by its kind and number, that are not lost."""
         message = {"key": segment, "digests": digests}
-        body = await self._transport.request("POST", "/v1/admin/records", message)
+        body = await self._transport.request("POST", "/v1/admin/records?format_version=2", message)
         return msgspec.msgpack.decode(body, type=list[bytes])
 
     async def remove_node(self, name: str) -> None:

@@ -170,10 +170,17 @@ class ClusterRoutes:
         "Get uploads and manifests by digest, for a backup; lost ones are left out",
         {200: list[bytes]},
         request=ReadRequest,
+        query=("format_version",),
         media_types=MSGPACK_ONLY,
     )
     async def read_records(self, request: web.Request) -> web.Response:
         message = await context.read_message(request, ReadRequest)
+        if self._follower.state.feature_level >= 3 and request.query.get("format_version") != "2":
+            raise ProblemError(
+                ErrorCode.INVALID_PARAMETER,
+                "format_version must be 2, because an earlier backup or export would lack the "
+                "unchanged uploads; upgrade protoblend where this command runs",
+            )
         if message.key.kind.startswith("checkpoint"):
             # A checkpoint holds the sealed site keys, and only `get_snapshot` records who got them.
             detail = f"the segment kind is {message.key.kind!r}; use GET /v1/admin/snapshot"

@@ -61,6 +61,7 @@ PARAMETERS: dict[str, tuple[object, str]] = {
         Literal["all", "admin"],
         "With `admin`, only that operator's copy of the site keys is included. Default: `all`.",
     ),
+    "format_version": (Literal["2"], "The archive format. Required from feature level 3 on."),
     "category": (SiteCategory, "Why the sites need attention."),
     "offset": (_Integer, "Rows to skip. Default: 0."),
     "limit": (
