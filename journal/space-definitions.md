@@ -32,7 +32,8 @@ from any state that has it. For `encoder`, it is the name with a digest of the p
 
 A site applies the answer by permuting the rows of its encoder. Its samples, and the digests that
 keep them private, stay in its own order. It forgets the blends that it received in another order.
-After a restore, sites propose the value that they last learned, so the order survives.
+After a restore, sites propose the value that they last learned, so the order survives. A running
+site does that when the round number jumps; see [the cluster audit](cluster-audit.md).
 
 `Encoder.space` now ends with a digest, so `SiteModel` and `aggregate` are right without a cluster.
 A stored encoder of an earlier version keeps its space.
