@@ -8,7 +8,7 @@ from protoblend.node.state.access.authentication import (
     create_token_error,
 )
 from protoblend.node.state.calls import SharedWaits, SiteCall
-from protoblend.node.state.delivery.long_poll import Delivery, format_owners
+from protoblend.node.state.delivery.long_poll import Delivery
 from protoblend.node.state.ingest.uploads import Ingest
 from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.node.state.rounds.owners import Owners
@@ -85,6 +85,6 @@ class Dispatcher:
         highest_sequence = owners = None
         if site_id is not None:
             highest_sequence = max(state.open_round.get_site_receipts(site_id), default=None)
-            owners = format_owners(self._owners, site_id)
+            owners = self._owners.format_owners(site_id)
         current_round = self._clock.get_current_round()
         call.send_reply(messages.RoundReply(current_round, highest_sequence, owners))

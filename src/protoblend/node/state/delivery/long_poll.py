@@ -30,10 +30,6 @@ _COMPUTE_TIMEOUT_SECONDS = 30.0
 _IDLE_SECONDS = 1.0
 
 
-def format_owners(owners: Owners, site_id: str) -> str:
-    return ", ".join({owner.address.url: None for owner in owners.get_owners(site_id)})
-
-
 class _Poll:
     __slots__ = (
         "after",
@@ -214,7 +210,7 @@ class Delivery:
         # The token may have been revoked during the wait.
         assert call.credential is not None
         self._authenticator.require_current(call.credential)
-        call.send_reply(messages.BlendReply(blend, format_owners(self._owners, call.site_id)))
+        call.send_reply(messages.BlendReply(blend, self._owners.format_owners(call.site_id)))
 
     def _stop_waiting(self, poll: _Poll) -> None:
         self._waiting.pop(poll, None)

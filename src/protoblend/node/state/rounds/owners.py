@@ -16,6 +16,8 @@ class Owners:
         self._heartbeats = heartbeats
         self._create_heartbeat = create_heartbeat
         self._shard_map = get_shard_map(frozenset())
+        # The results of `format_owners` since the last refresh, by the owners' names.
+        self._headers: dict[tuple[str, ...], str] = {}
 
     def refresh(self) -> None:
         nodes = [self._create_heartbeat(), *self._heartbeats.get_live_heartbeats().values()]
@@ -23,10 +25,19 @@ class Owners:
             node.address.name: node for node in nodes if node.ready or node.is_serving
         }
         self._shard_map = get_shard_map(frozenset(self.serving_nodes))
+        self._headers = {}
 
     def get_owners(self, site_id: str) -> list[Heartbeat]:
         """Return the owner and then the standby, as far as nodes are ready."""
         return [self.serving_nodes[name] for name in self._shard_map.get_owners(site_id)]
+
+    def format_owners(self, site_id: str) -> str:
+        """Return the distinct URLs of `get_owners`, as the value of the owners header."""
+        names = self._shard_map.get_owners(site_id)
+        if (header := self._headers.get(names)) is None:
+            urls = {self.serving_nodes[name].address.url: None for name in names}
+            header = self._headers[names] = ", ".join(urls)
+        return header
 
     def select_held_shards(self, node_name: str) -> ShardMask:
         """Return the shards of which the node is the owner or the standby."""

@@ -75,8 +75,8 @@ class Node:
     def get_site_receipts(self, site_id):
         return {1: b""} if site_id in self.open_site_ids else {}
 
-    def get_owners(self, site_id):
-        return []
+    def format_owners(self, site_id):
+        return ""
 
 
 @pytest.fixture
