@@ -9,7 +9,6 @@ from protoblend.node.frontend.admission import UploadAdmission
 from protoblend.node.frontend.site_api import SiteApi
 from protoblend.node.ipc import messages
 from protoblend.protocol import uploads
-from protoblend.protocol.blends import encode_blend
 from protoblend.protocol.deltas import UPLOAD_DIGEST_HEADER, encode_delta
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.messages import JSON_MEDIA_TYPE
@@ -78,7 +77,7 @@ class AcceptingState:
                 handle_reply(messages.ContentRequest(2, query.base and BASE))
             case messages.GetBlend():
                 self.is_accepted = True
-                handle_reply(messages.BlendReply(encode_blend(BLEND), ""))
+                handle_reply(messages.BlendReply(BLEND, ""))
             case _:
                 self.is_accepted = True
                 request.send_response(204, {})

@@ -20,12 +20,11 @@ from protoblend.node.http import inputs
 from protoblend.node.http.responses import choose_media_type, encode_message
 from protoblend.node.http.site_operations import BLEND_PATH, ROUND_PATH, UPLOAD_PATH
 from protoblend.node.ipc import messages
-from protoblend.protocol.blends import decode_blend, encode_blend
+from protoblend.protocol.blends import encode_blend
 from protoblend.protocol.deltas import DELTA_UPLOADS_HEADER
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.messages import (
     HIGHEST_SEQUENCE_HEADER,
-    MSGPACK_MEDIA_TYPE,
     OWNERS_HEADER,
     Receipt,
 )
@@ -226,14 +225,12 @@ def _send_receipt(request: Request, key: _UploadKey, reply: messages.ReceiptRepl
 
 
 def _send_blend(request: Request, reply: messages.BlendReply) -> None:
-    headers, body = _create_owner_headers(reply.owners), reply.blend
-    if body is None:
+    headers = _create_owner_headers(reply.owners)
+    if reply.blend is None:
         request.send_response(204, headers)
         return
     media_type = headers["Content-Type"] = choose_media_type(request.get_header(b"accept"))
-    if media_type != MSGPACK_MEDIA_TYPE:
-        body = encode_blend(decode_blend(body), media_type)
-    request.send_response(200, headers, body)
+    request.send_response(200, headers, encode_blend(reply.blend, media_type))
 
 
 def _send_message(request: Request, status: int, headers: dict[str, str], message: object) -> None:

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 from protoblend.node.frontend.connection import Request, send_failure
 from protoblend.node.ipc import messages
 from protoblend.node.ipc.channel import Channel
+from protoblend.node.ipc.deviations import DeviationCache
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.messages import RETRY_HERE_HEADER
 
@@ -40,6 +41,7 @@ class StateClient:
         )
         self.status = messages.Status(-1, 0, "this node is starting", False, 0.0, True)
         self._on_status = on_status
+        self._deviations = DeviationCache()
         self._call_ids = itertools.count()
         self._calls: dict[int, _PendingCall] = {}
         # Monotonic deadlines by call ID, in ascending order.
@@ -143,7 +145,10 @@ class StateClient:
         if isinstance(message, messages.Status):
             self.status, self._probe_count = message, 0
             self._on_status(message)
-        elif (call := self._end_call(message.call_id, message.reply)) is not None:
+            return
+        if isinstance(message.reply, messages.BlendReply):
+            self._deviations.restore_reply(message.reply)
+        if (call := self._end_call(message.call_id, message.reply)) is not None:
             request, reply = call.request, message.reply
             code = reply.code if isinstance(reply, messages.Failure) else None
             connection = request.connection

@@ -6,6 +6,7 @@ They are never stored or sent to another node, so they have no format version.
 import msgspec
 
 from protoblend.config.node import NodeConfig
+from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.messages import CurrentRound
 
@@ -151,9 +152,11 @@ class ReceiptReply(_Message):
 
 
 class BlendReply(_Message):
-    # MessagePack, or None if the site has no newer blend.
-    blend: bytes | None
+    # None if the site has no newer blend.
+    blend: Blend | None
     owners: str
+    # Whether `blend` omits fleet deviations that equal the last ones sent on the channel.
+    repeats_deviations: bool = False
 
 
 Reply = RoundReply | ContentRequest | ReceiptReply | BlendReply | Failure

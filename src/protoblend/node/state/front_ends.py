@@ -19,6 +19,7 @@ from protoblend.config.node import NodeBundle, NodeConfig
 from protoblend.node.http.listener import bind_socket
 from protoblend.node.ipc import messages
 from protoblend.node.ipc.channel import Channel
+from protoblend.node.ipc.deviations import DeviationCache
 from protoblend.node.state.calls import SiteCall
 from protoblend.node.state.metrics import Metrics
 from protoblend.node.state.process_metrics import NodeProcessCollector
@@ -77,6 +78,7 @@ class FrontEnd:
         self.report: messages.Report | None = None
         self._handle_call = handle_call
         self._metrics = metrics
+        self._deviations = DeviationCache()
         self._calls: dict[int, SiteCall] = {}
         self._unanswered_status_count = 0
 
@@ -93,7 +95,9 @@ class FrontEnd:
 
     def send_reply(self, call_id: int, reply: messages.Reply) -> None:
         del self._calls[call_id]
-        if isinstance(reply, messages.Failure):
+        if isinstance(reply, messages.BlendReply):
+            self._deviations.strip_reply(reply)
+        elif isinstance(reply, messages.Failure):
             self._metrics.refusals.labels(reply.code.value).inc()
         self.channel.send_message(messages.Response(call_id, reply))
 

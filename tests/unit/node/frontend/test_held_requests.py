@@ -83,4 +83,4 @@ def test_refusals_of_the_state_process_limit_the_rate_of_fetches_but_blends_do_n
 
     assert count_admitted(refusal) == 256
     clock.seconds += 1.1
-    assert (count_admitted(refusal, 200), count_admitted(BlendReply(b"", ""))) == (200, 1000)
+    assert (count_admitted(refusal, 200), count_admitted(BlendReply(None, ""))) == (200, 1000)

@@ -21,7 +21,7 @@ from protoblend.node.state.metrics import Metrics
 from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.node.state.rounds.inputs import create_blend_expired_error
 from protoblend.node.state.rounds.owners import Owners
-from protoblend.protocol.blends import Blend, encode_blend
+from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.follower import LogFollower
 
@@ -197,7 +197,7 @@ class Delivery:
             poll.call.fail(error)
 
     def _send_blend(self, poll: _Poll, blend: Blend) -> None:
-        self._send_reply(poll.call, encode_blend(blend))
+        self._send_reply(poll.call, blend)
         self._metrics.blends_served.inc()
         if blend.round >= poll.arrival_round and blend.round in self._follower.state.closed_rounds:
             if self._close_time[0] != blend.round:
@@ -206,7 +206,7 @@ class Delivery:
             latency_seconds = time.monotonic() - self._close_time[1]
             self._metrics.observe_close_to_blend(blend.round, latency_seconds)
 
-    def _send_reply(self, call: SiteCall, blend: bytes | None) -> None:
+    def _send_reply(self, call: SiteCall, blend: Blend | None) -> None:
         # The token may have been revoked during the wait.
         assert call.credential is not None
         self._authenticator.require_current(call.credential)

@@ -11,7 +11,7 @@ import pytest
 from protoblend.node.ipc import messages
 from protoblend.node.state.calls import MAX_STEPS_PER_ITERATION, SiteCall
 from protoblend.node.state.delivery import abandoned_fetches, long_poll
-from protoblend.protocol.blends import Blend, decode_blend
+from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.runtime.tasks import Signal, run_periodically
 from tests.support.cluster import wait_until
@@ -50,7 +50,7 @@ class Node:
 
     def send_reply(self, site_id, reply):
         is_failure = isinstance(reply, messages.Failure)
-        outcome = reply.code if is_failure else reply.blend and decode_blend(reply.blend).round
+        outcome = reply.code if is_failure else reply.blend and reply.blend.round
         self.replies[site_id].append(outcome)
 
     async def synchronize(self):
