@@ -17,6 +17,7 @@ from protoblend.node.state.access.authentication import Authenticator
 from protoblend.node.state.calls import MAX_STEPS_PER_ITERATION, SharedWaits, SiteCall, StepQueue
 from protoblend.node.state.delivery.abandoned_fetches import AbandonedFetches
 from protoblend.node.state.delivery.blend_source import BlendSource
+from protoblend.node.state.delivery.timers import TimerBuckets
 from protoblend.node.state.metrics import Metrics
 from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.node.state.rounds.inputs import create_blend_expired_error
@@ -41,7 +42,7 @@ class _Poll:
         "is_fetch",
         "lost_round",
         "round",
-        "timer",
+        "timer_tick",
     )
 
     def __init__(self, call: SiteCall, query: messages.GetBlend, limit_seconds: float) -> None:
@@ -52,7 +53,7 @@ class _Poll:
         self.arrival_round = 0
         # A retained round that has no blends, because one of its uploads is lost.
         self.lost_round = 0
-        self.timer: asyncio.TimerHandle | None = None
+        self.timer_tick: int | None = None
         # The blend that is being computed or fetched, its round, and how long it is awaited.
         self.blend: asyncio.Future[Blend] | None = None
         self.round = 0
@@ -79,6 +80,7 @@ class Delivery:
         self._poll_limit_seconds = poll_limit_seconds
         self._waits = SharedWaits()
         self._steps = StepQueue()
+        self._timers = TimerBuckets(self._expire_poll)
         self._abandoned = AbandonedFetches()
         # The polls that wait for a close, oldest first.
         self._waiting: dict[_Poll, None] = {}
@@ -149,12 +151,11 @@ class Delivery:
 
     def _start_timer(self, poll: _Poll, deadline: float) -> None:
         """A running timer stays, and `_expire_poll` extends it if needed."""
-        if poll.timer is None:
-            seconds = deadline - time.monotonic()
-            poll.timer = asyncio.get_running_loop().call_later(seconds, self._expire_poll, poll)
+        if poll.timer_tick is None:
+            poll.timer_tick = self._timers.add_item(poll, deadline)
 
     def _expire_poll(self, poll: _Poll) -> None:
-        poll.timer, poll.deadline = None, 0.0
+        poll.timer_tick, poll.deadline = None, 0.0
         self._steps.submit_step(poll.call, self._check_expired_poll, poll)
 
     def _check_expired_poll(self, poll: _Poll) -> None:
@@ -214,9 +215,9 @@ class Delivery:
 
     def _stop_waiting(self, poll: _Poll) -> None:
         self._waiting.pop(poll, None)
-        if poll.timer is not None:
-            poll.timer.cancel()
-            poll.timer = None
+        if poll.timer_tick is not None:
+            self._timers.remove_item(poll, poll.timer_tick)
+            poll.timer_tick = None
 
     def _end_poll(self, poll: _Poll) -> None:
         self._stop_waiting(poll)
