@@ -87,20 +87,27 @@ class StepQueue:
         if self._steps or self._step_count >= MAX_STEPS_PER_ITERATION:
             self._steps.append((call, step, arguments))
         else:
-            self._run_step(call, step, arguments)
+            self._count_step()
+            call.run_step(step, *arguments)
 
-    def _run_step(
-        self, call: SiteCall, step: Callable[..., None], arguments: tuple[Any, ...]
+    def defer_step(
+        self, call: SiteCall, step: Callable[[*_Arguments], None], *arguments: *_Arguments
     ) -> None:
+        """Like `submit_step`, but `step` never runs before this returns."""
+        self._count_step()
+        self._steps.append((call, step, arguments))
+
+    def _count_step(self) -> None:
         if not self._step_count:
             asyncio.get_running_loop().call_soon(self._start_iteration)
         self._step_count += 1
-        call.run_step(step, *arguments)
 
     def _start_iteration(self) -> None:
         self._step_count = 0
         while self._steps and self._step_count < MAX_STEPS_PER_ITERATION:
-            self._run_step(*self._steps.popleft())
+            call, step, arguments = self._steps.popleft()
+            self._count_step()
+            call.run_step(step, *arguments)
 
 
 class SharedWaits:

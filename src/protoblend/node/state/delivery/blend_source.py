@@ -7,6 +7,7 @@ import functools
 import time
 
 from protoblend.node.state.delivery.blend_fetcher import BlendFetcher, BlendKey
+from protoblend.node.state.rounds.job import BlendWaiter
 from protoblend.node.state.rounds.owners import Owners
 from protoblend.node.state.rounds.recomputer import BlendRecomputer
 from protoblend.node.state.rounds.scheduler import Scheduler
@@ -57,6 +58,14 @@ class BlendSource:
         if site_id not in job.blends and (holders := self._list_holders(job.round, site_id)):
             return asyncio.create_task(self._fetch_blend(BlendKey(job.round, site_id), holders[0]))
         return job.request_blend(site_id)
+
+    def try_add_waiter(self, round_number: int, site_id: str, waiter: BlendWaiter) -> bool:
+        """Like `request_blend` without a future. Return False unless the live job is the source."""
+        job = self._scheduler.start_newest_job()
+        if job is None or job.round != round_number or self._list_holders(round_number, site_id):
+            return False
+        job.add_waiter(site_id, waiter)
+        return True
 
     async def _fetch_blend(self, key: BlendKey, owner: NodeAddress) -> Blend:
         return await self._fetcher.request_blend(key, owner) or await self._compute_blend(key)

@@ -5,7 +5,6 @@ below a version that any node had served before.
 """
 
 import asyncio
-import functools
 import itertools
 import math
 import time
@@ -32,20 +31,27 @@ _IDLE_SECONDS = 1.0
 
 
 class _Poll:
+    """Is its own `BlendWaiter`: a future and its callback would add six objects to each poll."""
+
     __slots__ = (
         "after",
         "arrival_round",
-        "blend",
         "call",
         "compute_deadline",
         "deadline",
+        "delivery",
+        "future",
         "is_fetch",
         "lost_round",
+        "outcome",
         "round",
         "timer_tick",
     )
 
-    def __init__(self, call: SiteCall, query: messages.GetBlend, limit_seconds: float) -> None:
+    def __init__(
+        self, delivery: "Delivery", call: SiteCall, query: messages.GetBlend, limit_seconds: float
+    ) -> None:
+        self.delivery = delivery
         self.call = call
         self.after = max(query.after, 0)
         self.deadline = time.monotonic() + min(query.wait_seconds, limit_seconds)
@@ -54,10 +60,28 @@ class _Poll:
         # A retained round that has no blends, because one of its uploads is lost.
         self.lost_round = 0
         self.timer_tick: int | None = None
-        # The blend that is being computed or fetched, its round, and how long it is awaited.
-        self.blend: asyncio.Future[Blend] | None = None
+        # The round whose blend is being computed or fetched (or 0), and how long it is awaited.
         self.round = 0
         self.compute_deadline = 0.0
+        # None if the poll waits on the live job directly.
+        self.future: asyncio.Future[Blend] | None = None
+        self.outcome: Blend | BaseException | None = None
+
+    def cancelled(self) -> bool:
+        return self.outcome is None and not self.call.is_pending
+
+    def set_result(self, outcome: Blend | BaseException) -> None:
+        self.outcome = outcome
+        self.delivery.queue_outcome(self)
+
+    set_exception = set_result
+
+    def copy_outcome(self, future: asyncio.Future[Blend]) -> None:
+        if not future.cancelled():
+            self.set_result(future.exception() or future.result())
+
+    def end(self) -> None:
+        self.delivery.end_poll(self)
 
 
 class Delivery:
@@ -91,12 +115,12 @@ class Delivery:
     @property
     def has_backlog(self) -> bool:
         """Whether blends are ready faster than they can be sent."""
-        return bool(self._steps)
+        return len(self._steps) > MAX_STEPS_PER_ITERATION
 
     def start_poll(self, call: SiteCall, query: messages.GetBlend) -> None:
         """Answer with the blend of the site's latest closed round, once that is above `after`."""
-        poll = _Poll(call, query, self._poll_limit_seconds)
-        call.on_end = functools.partial(self._end_poll, poll)
+        poll = _Poll(self, call, query, self._poll_limit_seconds)
+        call.on_end = poll.end
 
         def check_first(state: ClusterState) -> None:
             poll.arrival_round = state.round
@@ -129,6 +153,16 @@ class Delivery:
         for poll in list(itertools.islice(self._waiting, math.ceil(fraction * len(self._waiting)))):
             poll.call.fail(UnavailableError(reason))
 
+    def queue_outcome(self, poll: _Poll) -> None:
+        self._steps.defer_step(poll.call, self._send_outcome, poll)
+
+    def end_poll(self, poll: _Poll) -> None:
+        self._stop_waiting(poll)
+        if poll.future is not None and poll.is_fetch:
+            self._abandoned.keep_blend((poll.round, poll.call.site_id), poll.future)
+        elif poll.future is not None:
+            poll.future.cancel()
+
     def _check_poll(self, poll: _Poll, lost_error: ProblemError | None = None) -> None:
         self._follower.require_quorum()
         state, site_id = self._follower.state, poll.call.site_id
@@ -159,7 +193,7 @@ class Delivery:
         self._steps.submit_step(poll.call, self._check_expired_poll, poll)
 
     def _check_expired_poll(self, poll: _Poll) -> None:
-        if poll.blend is None:
+        if not poll.round:
             self._check_poll(poll)
         elif time.monotonic() < poll.compute_deadline:
             self._start_timer(poll, poll.compute_deadline)
@@ -171,31 +205,28 @@ class Delivery:
         poll.round = round_number
         poll.compute_deadline = time.monotonic() + _COMPUTE_TIMEOUT_SECONDS
         key = round_number, poll.call.site_id
-        poll.blend = self._abandoned.take_blend(key) or self._source.request_blend(*key)
-        if poll.blend.done():
-            self._finish_request(poll, poll.blend)
-        else:
-            poll.blend.add_done_callback(functools.partial(self._finish_request, poll))
+        # The blend of a fetch must outlive its poll.
+        if poll.is_fetch or not self._source.try_add_waiter(*key, poll):
+            poll.future = self._abandoned.take_blend(key) or self._source.request_blend(*key)
+            if poll.future.done():
+                poll.copy_outcome(poll.future)
+            else:
+                poll.future.add_done_callback(poll.copy_outcome)
+        if poll.outcome is None:
             if poll.is_fetch and self._abandoned.has_backlog:
                 raise create_fetch_error()
             self._start_timer(poll, max(poll.deadline, poll.compute_deadline))
 
-    def _finish_request(self, poll: _Poll, blend: asyncio.Future[Blend]) -> None:
-        if not blend.cancelled():
-            self._steps.submit_step(poll.call, self._send_outcome, poll, blend, blend.exception())
-
-    def _send_outcome(
-        self, poll: _Poll, blend: asyncio.Future[Blend], error: BaseException | None
-    ) -> None:
-        poll.blend = None
-        if error is None:
-            self._send_blend(poll, blend.result())
-        elif isinstance(error, ProblemError) and error.code is ErrorCode.BLEND_EXPIRED:
+    def _send_outcome(self, poll: _Poll) -> None:
+        outcome, poll.outcome, poll.future = poll.outcome, None, None
+        if isinstance(outcome, Blend):
+            self._send_blend(poll, outcome)
+        elif isinstance(outcome, ProblemError) and outcome.code is ErrorCode.BLEND_EXPIRED:
             self._stop_waiting(poll)
-            poll.lost_round = poll.round
-            self._check_poll(poll, error)
-        elif isinstance(error, Exception):
-            poll.call.fail(error)
+            poll.lost_round, poll.round = poll.round, 0
+            self._check_poll(poll, outcome)
+        elif isinstance(outcome, Exception):
+            poll.call.fail(outcome)
 
     def _send_blend(self, poll: _Poll, blend: Blend) -> None:
         self._send_reply(poll.call, blend)
@@ -218,10 +249,3 @@ class Delivery:
         if poll.timer_tick is not None:
             self._timers.remove_item(poll, poll.timer_tick)
             poll.timer_tick = None
-
-    def _end_poll(self, poll: _Poll) -> None:
-        self._stop_waiting(poll)
-        if poll.blend is not None and poll.is_fetch:
-            self._abandoned.keep_blend((poll.round, poll.call.site_id), poll.blend)
-        elif poll.blend is not None:
-            poll.blend.cancel()

@@ -5,6 +5,7 @@ import functools
 import logging
 import time
 from collections.abc import Awaitable, Callable, Collection
+from typing import Protocol
 
 import numpy as np
 
@@ -29,6 +30,16 @@ _LOST_RETRY_SECONDS = 30.0
 _IDLE_TIMEOUT_SECONDS = 60.0
 
 
+class BlendWaiter(Protocol):
+    """The part of `asyncio.Future` that a job uses. No method may call back into the job."""
+
+    def cancelled(self) -> bool: ...
+
+    def set_result(self, blend: Blend, /) -> None: ...
+
+    def set_exception(self, error: BaseException, /) -> None: ...
+
+
 class RoundJob:
     def __init__(self, round_number: int, inputs: RoundInputs, pool: ComputePool, metrics: Metrics):
         self.round = round_number
@@ -44,7 +55,7 @@ class RoundJob:
         self._inputs = inputs
         self._pool = pool
         self._metrics = metrics
-        self._waiters: dict[str, list[asyncio.Future[Blend]]] = {}
+        self._waiters: dict[str, tuple[BlendWaiter, ...]] = {}
         self._queue = TileQueue()
         self._running_tile_count = 0
         self._assigned_shards = NO_SHARDS
@@ -77,23 +88,25 @@ class RoundJob:
         return next(iter(self._kernel_failures.values()), None)
 
     def request_blend(self, site_id: str) -> asyncio.Future[Blend]:
-        """`site_id` must have taken part in the round, and the job must not be retired.
-
-        Not a coroutine: a task for each waiting site would cost more than its blend.
-        """
+        """Like `add_waiter`, with a new future as the waiter."""
         waiter: asyncio.Future[Blend] = self._loop.create_future()
+        self.add_waiter(site_id, waiter)
+        return waiter
+
+    def add_waiter(self, site_id: str, waiter: BlendWaiter) -> None:
+        """`site_id` must have taken part in the round, and the job must not be retired."""
         if site_id in self.blends:
             waiter.set_result(self.blends[site_id])
         elif self._loss_detail is not None:
             waiter.set_exception(ProblemError(ErrorCode.BLEND_EXPIRED, self._loss_detail))
         else:
-            self._waiters[site_id] = [*self._take_waiters(site_id), waiter]
+            others = self._take_waiters(site_id) if site_id in self._waiters else ()
+            self._waiters[site_id] = *others, waiter
             self._queue.request_site(site_id)
             if self._queue.has_awaited_tiles:
                 self._work_signal.notify()
             else:
                 self._plan_signal.notify()
-        return waiter
 
     async def wait_until_loaded(self) -> LoadedRound | None:
         """Return None if the first attempt to prepare the round fails, or the job has ended."""
@@ -237,11 +250,12 @@ class RoundJob:
     async def _compute_tile(self, tile: BlendTile) -> None:
         for blend in await self._pool.run(tile.compute_blends):
             self.blends[blend.site_id] = blend
-            for waiter in self._take_waiters(blend.site_id):
-                waiter.set_result(blend)
+            for waiter in self._waiters.pop(blend.site_id, ()):
+                if not waiter.cancelled():
+                    waiter.set_result(blend)
         self._metrics.blends_computed.inc(len(tile.site_ids))
 
-    def _take_waiters(self, site_id: str) -> list[asyncio.Future[Blend]]:
+    def _take_waiters(self, site_id: str) -> list[BlendWaiter]:
         return [waiter for waiter in self._waiters.pop(site_id, ()) if not waiter.cancelled()]
 
     def _is_awaited(self, site_id: str) -> bool:

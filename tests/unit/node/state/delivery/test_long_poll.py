@@ -21,7 +21,8 @@ from tests.support.scripted import Clock
 class Node:
     """Stands in for everything around a `Delivery`. The test resolves each requested blend."""
 
-    def __init__(self):
+    def __init__(self, has_live_job):
+        self.has_live_job = has_live_job
         self.failure, self.round_signal = None, Signal()
         self.state = SimpleNamespace(
             round=1, latest_rounds={}, oldest_upload_round=1, closed_rounds={}, open_round=self
@@ -29,7 +30,7 @@ class Node:
         self.open_site_ids, self.revoked_site_ids = set(), set()
         self.is_log_readable = asyncio.Event()
         self.is_log_readable.set()
-        # Futures by (round, site_id). By site: a round, None for 204, or an error code.
+        # Waiters by (round, site_id). By site: a round, None for 204, or an error code.
         self.blends, self.replies = {}, collections.defaultdict(list)
         self.delivery = long_poll.Delivery(self, self, self, self, self, Mock(), 900)
 
@@ -72,6 +73,12 @@ class Node:
         assert (round_number, site_id) not in self.blends
         return self.blends.setdefault((round_number, site_id), asyncio.Future())
 
+    def try_add_waiter(self, round_number, site_id, waiter):
+        if self.has_live_job:
+            assert (round_number, site_id) not in self.blends
+            self.blends[round_number, site_id] = waiter
+        return self.has_live_job
+
     def get_site_receipts(self, site_id):
         return {1: b""} if site_id in self.open_site_ids else {}
 
@@ -79,9 +86,9 @@ class Node:
         return ""
 
 
-@pytest.fixture
-async def node():
-    node = Node()
+@pytest.fixture(params=[True, False], ids=["live_job", "future"])
+async def node(request):
+    node = Node(has_live_job=request.param)
     task = asyncio.create_task(run_periodically(node.delivery.release_polls, 0))
     yield node
     task.cancel()
