@@ -29,11 +29,10 @@ from protoblend.site.model.curve import (
     LabelledCurve,
     build_discriminant,
     compute_class_positions,
-    compute_count_axis,
     compute_slope,
     move_means,
 )
-from protoblend.site.model.empty_room import EmptyRoom, find_empty_room
+from protoblend.site.model.empty_room import EmptyRoom, estimate_vacancy_log_odds, find_empty_room
 from protoblend.site.model.filtering import estimate_change_rate, smooth_runs
 from protoblend.site.model.labelled import ScaledSite
 from protoblend.site.model.noise import Metric, Scatter
@@ -44,8 +43,7 @@ from protoblend.site.model.unlabelled import split_runs
 _NOISELESS_INVERSE_TEMPERATURE = 20.0
 # The larger differences of consecutive rows may span two counts.
 _DIFFERENCE_SHARE = 0.8
-_REFINEMENT_STEP_COUNT = 2
-_MAX_VACANCY_LOG_ODDS = 20.0
+_REFINEMENT_STEP_COUNT = 4
 
 
 class Adaptation(NamedTuple):
@@ -56,6 +54,8 @@ class Adaptation(NamedTuple):
     # The probability that a row has another count than the row before it.
     change_rate: float
     empty_room: EmptyRoom | None = None
+    # Fitted without the blend, and the `[class]` weights of its logits.
+    local: tuple[Discriminant, Floats] | None = None
 
 
 def fit_without_rows(site: ScaledSite, parameters: Parameters) -> Adaptation:
@@ -72,31 +72,25 @@ def fit_without_rows(site: ScaledSite, parameters: Parameters) -> Adaptation:
 
 def adapt_to_rows(site: ScaledSite, rows: Floats, parameters: Parameters) -> Adaptation:
     """`rows` are whole runs, in time order."""
-    metric = site.estimate_metric(_add_differences(site.occupied_scatter, rows, parameters))
+    gain = site.measure_gain_change(rows)
+    metric = site.estimate_metric(_add_differences(site.occupied_scatter, rows, parameters), gain)
     curve = site.estimate_curve(metric)
-    sample, empty_room = _inspect_rows(rows, curve, metric, site.occupied_scatter, parameters)
+    empty_room, is_empty = find_empty_room(rows, curve, metric, site.occupied_scatter, parameters)
+    sample = Sample(rows, is_empty, estimate_vacancy_log_odds(rows, curve, metric, parameters))
     residuals = _compute_residuals(rows, _fit_curve(curve, metric, sample, parameters)[1])
     # A metric is the largest array of a fit, so only one exists at a time.
     del metric
     scatter = site.occupied_scatter if empty_room else site.scatter
-    residuals = residuals[~sample.is_empty]
-    metric = site.estimate_metric(scatter.add_rows(residuals, parameters.residual_weight))
-    adaptation, _ = _fit_curve(site.estimate_curve(metric), metric, sample, parameters)
-    return adaptation._replace(empty_room=empty_room)
+    scatter = scatter.add_rows(residuals[~sample.is_empty], parameters.residual_weight)
+    del residuals
 
+    def fit_site(site: ScaledSite) -> Adaptation:
+        metric = site.estimate_metric(scatter, gain)
+        return _fit_curve(site.estimate_curve(metric), metric, sample, parameters)[0]
 
-def _inspect_rows(
-    rows: Floats, curve: LabelledCurve, metric: Metric, occupied: Scatter, parameters: Parameters
-) -> tuple[Sample, EmptyRoom | None]:
-    # The metric suppresses the noise of moving people. Its diagonal alone does not.
-    slope = compute_slope(curve.means)
-    motion = rows @ (slope / metric.variances) / (slope @ (slope / metric.variances) + 1e-30)
-    axis = compute_count_axis(curve.means, metric) / compute_class_positions(len(curve.means))[-2]
-    positions = rows @ axis - curve.means[0] @ axis
-    empty_room, is_empty = find_empty_room(rows, motion, positions, occupied, parameters)
-    stillness = np.log(parameters.vacant_step / (np.median(np.abs(np.diff(motion))) + 1e-30))
-    vacancy = _MAX_VACANCY_LOG_ODDS * np.tanh(stillness) if curve.label_deficit == 1 else 0.0
-    return Sample(rows, is_empty, vacancy), empty_room
+    weights = site.compute_local_weights()
+    local = (fit_site(site.remove_blend()).discriminant, weights) if weights.any() else None
+    return fit_site(site)._replace(empty_room=empty_room, local=local)
 
 
 def _fit_curve(
@@ -108,7 +102,8 @@ def _fit_curve(
     aligned, variances = align_curve(
         curve, error, metric, anchors, sample.vacancy_log_odds, parameters
     )
-    means = aligned
+    # Anchors are coarse, so labels that still fit the rows outweigh them.
+    means = aligned = _limit_change(curve, aligned, error.drift_share, metric, sample)
     for _ in range(_REFINEMENT_STEP_COUNT):
         discriminant = build_discriminant(means, metric, parameters.inverse_temperature)
         posteriors, change_rate = _assign_rows(discriminant, curve.prior, sample, parameters)
@@ -117,20 +112,26 @@ def _fit_curve(
         )
         means = move_means(aligned, along, across, metric)
     # Steady rows leave the occupied classes where the labels put them.
-    weights = np.full(
-        len(means),
-        np.clip(anchors.signal_share / parameters.full_signal_share, curve.label_deficit, 1),
+    means = _limit_change(
+        curve, means, anchors.signal_share / parameters.full_signal_share, metric, sample
     )
-    weights[0] = max(weights[0], sample.is_empty.any())
-    means = curve.means + weights[:, None] * (means - curve.means)
     discriminant = build_discriminant(means, metric, parameters.inverse_temperature)
-    ambiguity = (
-        1.0 if sample.is_empty.mean() > 0.95 or sample.vacancy_log_odds > 0 else change_rate**4
-    )
+    ambiguity = max(1 - 4 * abs(anchors.autocorrelation), float(sample.vacancy_log_odds > 0))
     deviations = _compute_count_deviations(
         curve, metric, variances, ambiguity, error.drift_share, parameters
     )
     return Adaptation(discriminant, curve.prior, deviations, change_rate), posteriors @ means
+
+
+def _limit_change(
+    curve: LabelledCurve, means: Floats, share: float, metric: Metric, sample: Sample
+) -> Floats:
+    """Go only `share` of the way from a well-labelled curve to `means`."""
+    across = np.clip(share, curve.label_deficit, 1) * (means - curve.means)
+    along = across.copy()
+    if sample.is_empty.any():
+        along[0] = means[0] - curve.means[0]
+    return move_means(curve.means, along, across, metric)
 
 
 def _assign_rows(
@@ -186,7 +187,7 @@ def _compute_count_deviations(
     variances = variances + np.square(drift_share * parameters.drift_deviation / steps)
     return np.asarray(
         np.sqrt(
-            (1 + deficit) * variances + ambiguity * drift_share * (deficit * class_count / 2) ** 2
+            (1 + deficit / 2) * variances + ambiguity * drift_share * (deficit * class_count) ** 2
         )
     )
 
@@ -211,4 +212,4 @@ def _add_differences(scatter: Scatter, rows: Floats, parameters: Parameters) -> 
     sizes = np.square(differences) @ (1 / variances)
     small = differences[sizes <= np.quantile(sizes, _DIFFERENCE_SHARE)]
     del differences
-    return scatter.add_rows(small, float(parameters.difference_weight * autocorrelation))
+    return scatter.add_rows(small, float(parameters.difference_weight * autocorrelation**3))

@@ -27,7 +27,7 @@ from protoblend.site.model.parameters import Parameters
 
 _MIN_ANCHOR_ROW_COUNT = 4
 _SLOW_LAG = 6
-_ANCHOR_TRUST = 0.85
+_ANCHOR_TRUST = 0.7
 _CHI_SQUARED_LOWER_QUARTILE = 0.1015
 
 
@@ -39,6 +39,8 @@ class Anchors(NamedTuple):
     variances: Floats
     # From 0 to 1: how clearly the occupied rows vary by more than their noise.
     signal_share: float
+    # Of their positions. At 0, shuffled counts cannot be told from the noise of a steady one.
+    autocorrelation: float
 
 
 class Sample(NamedTuple):
@@ -74,7 +76,9 @@ def estimate_curve_error(
     deformation = (
         parameters.deformation_ratio * parameters.max_drift * build_smooth_kernel(len(rises))
     )
-    strength = parameters.strength_variance * curve.label_deficit * rises @ rises.T / len(residual)
+    strength = (
+        parameters.strength_variance * curve.label_deficit**2 * rises @ rises.T / len(residual)
+    )
     ends = np.zeros_like(strength)
     ends[0, 0], ends[-1, -1] = parameters.end_step_variance * np.square(
         rises[[1, -1]] - rises[[0, -2]]
@@ -120,12 +124,12 @@ def align_curve(
 def find_anchors(sample: Sample, means: Floats, metric: Metric, parameters: Parameters) -> Anchors:
     rows, is_empty, _ = sample
     occupied, axis = np.flatnonzero(~is_empty), compute_count_axis(means, metric)
-    weights, spreads, signal_share = [], [], 0.0
+    weights, spreads, signal_share, autocorrelation = [], [], 0.0, 0.0
     if len(occupied) >= 2 * _MIN_ANCHOR_ROW_COUNT:
         positions = (rows @ axis)[occupied]
         squared_slope = np.square(compute_slope(means) @ metric.whitening).sum() + 1e-30
         noise = metric.compute_noise_variances(axis[None], 1 / squared_slope)[0]
-        signal_share = _estimate_signal_share(positions, noise, parameters)
+        signal_share, autocorrelation = _estimate_signal_share(positions, noise, parameters)
         order = np.argsort(positions)
         size = max(int(parameters.anchor_share * len(order)), _MIN_ANCHOR_ROW_COUNT)
         for members in (order[:size], order[-size:]):
@@ -136,11 +140,18 @@ def find_anchors(sample: Sample, means: Floats, metric: Metric, parameters: Para
     if is_empty.any():
         weights.append(is_empty / is_empty.sum())
         spreads.append(0.0)
-    return Anchors(np.array(weights) @ rows, np.square(weights).sum(axis=1) + spreads, signal_share)
+    return Anchors(
+        np.array(weights) @ rows,
+        np.square(weights).sum(axis=1) + spreads,
+        signal_share,
+        autocorrelation,
+    )
 
 
-def _estimate_signal_share(positions: Floats, noise: float, parameters: Parameters) -> float:
-    """Return the share of the standard deviation of `positions` that is clearly no noise.
+def _estimate_signal_share(
+    positions: Floats, noise: float, parameters: Parameters
+) -> tuple[float, float]:
+    """Return the share of the deviation of `positions` that is no noise, and their correlation.
 
     Noise has extremes too. Small steps measure it even if the count often changes.
     """
@@ -148,9 +159,9 @@ def _estimate_signal_share(positions: Floats, noise: float, parameters: Paramete
     autocorrelation = 1 - squares.mean() / variance
     fast_noise = np.quantile(squares, 0.25) / _CHI_SQUARED_LOWER_QUARTILE
     slow_noise = np.square(positions[_SLOW_LAG:] - positions[:-_SLOW_LAG]).mean()
-    slow_noise = min(slow_noise, parameters.slow_noise_ratio * autocorrelation * fast_noise)
+    slow_noise = min(2 * slow_noise, parameters.slow_noise_ratio * autocorrelation * fast_noise)
     noise = max(2 * noise, slow_noise)
-    return float(np.sqrt(max(1 - noise / variance, 0)))
+    return float(np.sqrt(max(1 - noise / variance, 0))), autocorrelation
 
 
 def _list_hypotheses(class_count: int, anchor_count: int) -> Integers:
@@ -165,10 +176,10 @@ def _compute_log_priors(
     classes: Integers, prior: Floats, vacancy_log_odds: float, parameters: Parameters
 ) -> Floats:
     low, high = classes[:, 0], classes.max(axis=1)
-    frequencies = np.append(min(prior[:2]), prior[1:])
+    frequencies = np.append(prior[1], prior[1:])
     ranks = np.cumsum(frequencies) / frequencies.sum()
     logits = np.log(frequencies[low] * frequencies[high]) + vacancy_log_odds * (high == 0)
-    return np.asarray(logits + parameters.span_log_odds * (ranks[high] - ranks[low]))
+    return np.asarray(logits + parameters.span_log_odds * (ranks[high] - ranks[low] / 2))
 
 
 def _compute_log_likelihoods(

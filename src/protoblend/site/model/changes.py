@@ -3,7 +3,7 @@
 import numpy as np
 
 from protoblend.site.model.arrays import Floats, compute_quantiles, compute_squared_distances
-from protoblend.site.model.curve import compute_axes
+from protoblend.site.model.curve import compute_axes, remove_directions
 from protoblend.site.model.unlabelled import RUN_LENGTH, split_runs
 
 # Two runs are from different regimes beyond this mean squared difference, relative to the variance
@@ -26,10 +26,11 @@ def find_last_change(rows: Floats, curve: Floats, noise_scales: Floats) -> int:
     if rows.shape[1] < _MIN_DIMENSION or len(rows) < 2 * _MIN_RUN_COUNT * RUN_LENGTH:
         return 0
     run_means, deviations = _summarize_runs(rows, noise_scales)
-    points = _remove_directions(run_means / deviations, compute_axes(curve / deviations))
+    points = remove_directions(run_means / deviations, compute_axes(curve / deviations))
     distances = compute_squared_distances(points, points) / rows.shape[1]
     for start in range(len(points) - _MIN_RUN_COUNT, _MIN_RUN_COUNT - 1, -1):
-        if distances[start:, :start].min() > _CHANGE_RATIO:
+        is_change = distances[start:, :start].min() > _CHANGE_RATIO
+        if is_change and not _is_steady(rows[start * RUN_LENGTH :], noise_scales):
             return start * RUN_LENGTH
     return 0
 
@@ -41,28 +42,27 @@ def is_other_room(
 
     `noise_scales` are those of the samples, and `gains` the directions in which a gain moves a row.
     """
-    if rows.shape[1] < _MIN_DIMENSION:
+    if rows.shape[1] < _MIN_DIMENSION or _is_steady(rows, noise_scales):
         return False
     run_means, deviations = _summarize_runs(rows, noise_scales)
     limit = np.sqrt(_MAX_FEATURE_RATIO)
     directions = np.concatenate([compute_axes(curve / deviations), gains / deviations])
     offsets = (run_means - origin) / deviations
-    # One steady count that was never labelled, such as an empty room, is far from the curve too.
-    is_steady = np.median(np.square(np.diff(offsets, axis=0)).mean(axis=1)) < _MIN_VARIATION_RATIO
-    if is_steady and np.median(rows.var(axis=0) / np.square(noise_scales)) < _CHANGE_RATIO:
-        return False
     # A few faulty features must not leak into the others through the projection.
     is_typical = np.abs(offsets).min(axis=0) <= limit * max(np.median(np.abs(offsets)), 1.0)
-    residuals = _remove_directions(offsets[:, is_typical], directions[:, is_typical])
+    residuals = remove_directions(offsets[:, is_typical], directions[:, is_typical])
     return bool(np.square(residuals).mean(axis=1).min() > _MOVE_RATIO)
+
+
+def _is_steady(rows: Floats, noise_scales: Floats) -> bool:
+    """One count that was never labelled, such as an empty room, is far from the curve too."""
+    run_means, deviations = _summarize_runs(rows, noise_scales)
+    steps = np.square(np.diff(run_means, axis=0) / deviations).mean(axis=1)
+    is_narrow = np.median(rows.var(axis=0) / np.square(noise_scales)) < _CHANGE_RATIO
+    return bool(is_narrow and np.median(steps) < _MIN_VARIATION_RATIO)
 
 
 def _summarize_runs(rows: Floats, noise_scales: Floats) -> tuple[Floats, Floats]:
     """Return the mean of each run, and each feature's standard deviation within noisy runs."""
     runs = split_runs(rows)
     return runs.mean(axis=1), np.maximum(compute_quantiles(runs.std(axis=1), 0.9), noise_scales)
-
-
-def _remove_directions(rows: Floats, directions: Floats) -> Floats:
-    basis = np.linalg.qr(directions.T)[0]
-    return np.asarray(rows - rows @ basis @ basis.T)

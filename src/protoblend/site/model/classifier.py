@@ -121,8 +121,16 @@ class CountClassifier(NamedTuple):
     def _score_rows(self, features: Rows, is_sequence: bool) -> tuple[Floats, Floats]:
         """Return the likelihoods, and the size of each value's residual."""
         values, discriminant = self.scaler.scale_means(features), self.adaptation.discriminant
-        rows = replace_outliers(values)
+        rows = replace_outliers(values, np.abs(discriminant.means).max(initial=0))
         logits = discriminant.compute_logits(rows)
+        if self.adaptation.local:
+            local, class_weights = self.adaptation.local
+            # Classes above the local range keep their odds against its highest class.
+            classes = np.minimum(np.arange(logits.shape[1]), len(local.biases) - 2)
+            weights = compute_softmax(logits + np.log(self.adaptation.prior)) @ class_weights
+            logits += weights[:, None] * (
+                local.compute_logits(rows)[:, classes] - logits[:, classes]
+            )
         if empty_room := self.adaptation.empty_room:
             logits[:, 0] += empty_room.compute_evidence(rows, is_sequence, self.parameters)
         likelihoods = compute_softmax(logits)

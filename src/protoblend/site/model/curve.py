@@ -66,6 +66,12 @@ def compute_count_axis(means: Floats, metric: Metric) -> Floats:
     return np.asarray(axis / (axis @ slope + 1e-30))
 
 
+def compute_motion_axis(means: Floats, metric: Metric) -> Floats:
+    """Like `compute_count_axis`, but with the metric's diagonal, which keeps people's movement."""
+    slope = compute_slope(means)
+    return np.asarray(slope / metric.variances / (slope @ (slope / metric.variances) + 1e-30))
+
+
 def move_means(means: Floats, along: Floats, across: Floats, metric: Metric) -> Floats:
     """Add the part of `along` that moves a position, and the part of `across` that does not."""
     shifts = (along - across) @ compute_count_axis(means, metric)
@@ -95,3 +101,8 @@ def build_discriminant(means: Floats, metric: Metric, inverse_temperature: float
     excess = (squares.sum() + 1e-12) / (noise + 1e-12)
     factor = inverse_temperature * excess**_EXCESS_EXPONENT
     return Discriminant(means, factor * weights, -factor * (weights @ center + squares / 2))
+
+
+def remove_directions(rows: Floats, directions: Floats) -> Floats:
+    basis = np.linalg.qr(directions.T)[0]
+    return np.asarray(rows - rows @ basis @ basis.T)

@@ -238,7 +238,7 @@ class SiteModel:
         state = self._state._replace(tags_digest=tags_digest)
         samples, mean = state.window.samples[:0], None
         if self.mode != "none":
-            fit = self._fit_state()
+            fit = self._get_near_fit(self._latest_fit)
             tags |= _build_status_tags(state, fit, MAX_TAG_COUNT - 1 - len(tags))
             samples = samples if fit.is_moved else state.window.select_published()
             if state.shares_unlabelled_mean:
@@ -372,10 +372,12 @@ class SiteModel:
         return self._latest_fit
 
     def _update_counting_fit(self) -> Fit:
-        fit = self._counting_fit
-        if fit is None or not fit.key.is_near(FitKey.from_state(self._state)):
-            fit = self._counting_fit = self._fit_state()
-        return fit
+        self._counting_fit = self._get_near_fit(self._counting_fit)
+        return self._counting_fit
+
+    def _get_near_fit(self, fit: Fit | None) -> Fit:
+        """Return `fit`, or a new one if the state has changed by more than a few samples."""
+        return fit if fit and fit.key.is_near(FitKey.from_state(self._state)) else self._fit_state()
 
     def _count_batch(self, rows: NDArray[np.float32], adapts: bool) -> CountEstimates:
         inputs = convert_rows(np.vstack([self._state.unlabelled.last_row, rows]), self.encoder)
@@ -431,12 +433,12 @@ def _build_status_tags(state: ModelState, fit: Fit, max_count: int) -> dict[str,
     mode = "fallback" if is_harmful and state.mode == "sharing" else state.mode
     fault = STUCK if state.unlabelled.is_stuck else MOVED if fit.is_moved else None
     tags = {MODE_TAG: fault or mode}
+    is_calibrated = fit.classifier is not None and fit.classifier.is_calibrated
     if local_error is not None and shared_error is not None:
         tags[GAIN_TAG] = f"{local_error - shared_error:.2f}"
-    is_calibrated = fit.classifier is not None and fit.classifier.is_calibrated
     tags[STATUS_TAG] = fault or (OK if is_calibrated else UNCALIBRATED)
     error = shared_error if mode == "sharing" and shared_error is not None else local_error
-    if error is not None and is_calibrated:
+    if error is not None:
         tags[ERROR_TAG] = f"{error:.1f}"
     return dict([*tags.items()][:max_count])
 

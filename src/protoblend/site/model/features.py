@@ -46,8 +46,12 @@ class FeatureScaler(NamedTuple):
         return replace_outliers(self.scale_means(rows))
 
     def compute_gain_direction(self) -> Floats:
-        """Return the derivative of the central row by the logarithm of the receiver's gain."""
-        return (np.tanh(self.centers) if self.is_logarithmic else self.centers) / self.scales
+        """Return how a row moves with the log of the gain, which multiplies or, in dB, adds."""
+        if self.is_logarithmic:
+            return np.tanh(self.centers) / self.scales
+        return (
+            self.centers if is_magnitude_data(self.centers) else np.median(self.scales)
+        ) / self.scales
 
     def scale_differences(self, differences: Floats, origin: Floats) -> Floats:
         """Scale small `differences` from the row `origin`."""
@@ -68,11 +72,12 @@ class FeatureScaler(NamedTuple):
         return rows if self.is_used.all() else rows.compress(self.is_used, axis=1)
 
 
-def replace_outliers(values: Floats) -> Floats:
-    """Return scaled `values`, with 0 for those far outside their feature's range."""
-    if max(values.max(initial=0), -values.min(initial=0)) <= _MAX_DEVIATION:
+def replace_outliers(values: Floats, extent: float = 0.0) -> Floats:
+    """Return scaled `values`, with 0 for those far beyond their feature's range and `extent`."""
+    limit = _MAX_DEVIATION + 2 * extent
+    if max(values.max(initial=0), -values.min(initial=0)) <= limit:
         return values
-    return np.where(np.abs(values) > _MAX_DEVIATION, 0, values)
+    return np.where(np.abs(values) > limit, 0, values)
 
 
 def find_sparse_columns(rows: Rows) -> Booleans:

@@ -11,8 +11,8 @@ from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.unlabelled import split_runs
 
 _CHANGE_RATES = np.geomspace(1, 1 / 256, 9)
-# The least probability, for each row, of a change of the count.
-_MIN_SWITCH_PROBABILITY = 0.003
+# For each row. The change rate misses changes by one person, which noise hides.
+_STEP_PROBABILITY = 0.04
 # Relative to a row's best class. One glitch cannot rule out a count.
 _MIN_LIKELIHOOD = 1e-5
 # Bounds the evidence for and against the prediction, so that either can be overturned quickly.
@@ -26,7 +26,8 @@ def estimate_change_rate(likelihoods: Floats, frequencies: Floats) -> float:
     """Return the probability that a row's count is drawn anew from `frequencies`."""
     steps = split_runs(likelihoods + _MIN_LIKELIHOOD).swapaxes(0, 1)
     beliefs = _predict_steps(steps, frequencies, _CHANGE_RATES[:, None, None])[-1] * steps[-1]
-    weights = compute_softmax(np.log(beliefs.sum(axis=2)).sum(axis=1))
+    # Rows of a single count fit every rate. The prior then prefers a low one.
+    weights = compute_softmax(np.log(beliefs.sum(axis=2)).sum(axis=1) - np.log(_CHANGE_RATES) / 2)
     return float(np.exp(weights @ np.log(_CHANGE_RATES)))
 
 
@@ -55,7 +56,7 @@ def filter_likelihoods(
     switch_probability = (change_rate / parameters.max_change_rate) ** 4
     if switch_probability >= 1:
         return normalize_rows(likelihoods * prior), np.empty(0)
-    transitions = _build_transitions(prior, max(switch_probability, _MIN_SWITCH_PROBABILITY))
+    transitions = _build_transitions(prior, max(switch_probability, 2 * change_rate))
     belief = belief if len(belief) == len(prior) + 1 else np.append(prior, 1.0)
     belief, odds = belief[:-1], float(belief[-1])
     ratios = np.ascontiguousarray(likelihoods / (likelihoods @ prior)[:, None])
@@ -97,4 +98,5 @@ def _build_transitions(prior: Floats, switch_probability: float) -> Floats:
     # A Metropolis step keeps `prior` as the stationary distribution.
     steps = (np.eye(size, k=1) + np.eye(size, k=-1)) * np.minimum(prior / prior[:, None], 1) / 2
     steps += np.diag(1 - steps.sum(axis=1))
-    return (1 - switch_probability) * np.eye(size) + switch_probability * (steps + prior) / 2
+    steps = (1 - _STEP_PROBABILITY) * np.eye(size) + _STEP_PROBABILITY * steps
+    return (1 - switch_probability) * steps + switch_probability * prior

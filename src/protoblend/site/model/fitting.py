@@ -24,7 +24,6 @@ from protoblend.site.model.features import (
 )
 from protoblend.site.model.history import BlendHistory
 from protoblend.site.model.labelled import ScaledSite, SiteData
-from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.unlabelled import RUN_LENGTH
 
 _MIN_UNLABELLED_ROW_COUNT = 2 * RUN_LENGTH
@@ -33,7 +32,8 @@ _HELD_OUT_SHARE = 0.3
 _MIN_HELD_OUT_COUNT = 8
 # The site counts without its blend if that costs more than this many standard errors.
 _FALLBACK_Z_SCORE = 3.0
-_MIN_MOVE_SAMPLE_COUNT = 8
+# With fewer samples of a count above 0, a site is uncalibrated and cannot detect a move.
+_MIN_OCCUPIED_SAMPLE_COUNT = 8
 
 
 class Validation(NamedTuple):
@@ -69,23 +69,27 @@ def fit_classifier(data: SiteData, unadapted: CountClassifier | None = None) -> 
         adaptation = adapt_to_rows(site, rows, parameters)
     if unadapted and len(unadapted.adaptation.prior) != len(adaptation.prior):
         unadapted = None
-    is_calibrated = has_enough_labels(data.labels, parameters)
+    is_calibrated = has_enough_labels(data.labels)
     return CountClassifier(
         site.scaler, adaptation, parameters, data.max_count, is_calibrated, unadapted
     )
 
 
-def has_enough_labels(labels: Integers, parameters: Parameters) -> bool:
+def has_enough_labels(labels: Integers) -> bool:
     """Return whether `labels` fix the scale of the counts: they differ, and a few are above 0."""
-    return bool((labels > 0).sum() > parameters.half_deficit_sample_count and np.ptp(labels) > 0)
+    return bool((labels > 0).sum() >= _MIN_OCCUPIED_SAMPLE_COUNT and np.ptp(labels) > 0)
 
 
 def detect_move(data: SiteData) -> bool:
     """Return whether the latest unlabelled rows are not from the room of the samples."""
-    if (data.labels > 0).sum() < _MIN_MOVE_SAMPLE_COUNT or len(data.unlabelled) < MOVE_ROW_COUNT:
+    if (data.labels > 0).sum() < _MIN_OCCUPIED_SAMPLE_COUNT or len(
+        data.unlabelled
+    ) < MOVE_ROW_COUNT:
         return False
     rows = data.unlabelled[-MOVE_ROW_COUNT:]
-    return ScaledSite(data._replace(unlabelled=rows)).detect_move()
+    return ScaledSite(
+        data._replace(samples=data.samples.subsample(), unlabelled=rows)
+    ).detect_move()
 
 
 def find_class_mean_rows(data: SiteData, rows: Rows) -> Booleans:
@@ -102,14 +106,15 @@ def find_class_mean_rows(data: SiteData, rows: Rows) -> Booleans:
 
 
 def choose_blend(data: SiteData) -> ClassMeans | None:
-    """Return the candidate of `data.history` that `fit_classifier` uses."""
-    return ScaledSite(data).chosen_blend
+    """Return the candidate of `data.history` that suits the site best."""
+    return ScaledSite(data._replace(samples=data.samples.subsample())).chosen_blend
 
 
 def validate_model(data: SiteData) -> Validation:
     """Fit to most samples with and without the blends, and count the others one by one."""
+    data = data._replace(samples=data.samples.subsample())
     held_out_count = int(_HELD_OUT_SHARE * len(data.labels))
-    if held_out_count < _MIN_HELD_OUT_COUNT:
+    if held_out_count < _MIN_HELD_OUT_COUNT or not has_enough_labels(data.labels):
         return Validation()
     runs = np.cumsum(np.diff(data.labels, prepend=-1) != 0)
     is_held_out = np.arange(len(runs)) >= len(runs) - held_out_count

@@ -1,5 +1,6 @@
 """What a site's samples and blends say before any adaptation: curve, noise and prior."""
 
+import copy
 from typing import NamedTuple
 
 import numpy as np
@@ -18,7 +19,12 @@ from protoblend.site.model.calibration import (
     fit_calibration,
 )
 from protoblend.site.model.changes import MOVE_ROW_COUNT, is_other_room
-from protoblend.site.model.curve import LabelledCurve, build_extrapolation
+from protoblend.site.model.curve import (
+    LabelledCurve,
+    build_extrapolation,
+    compute_axes,
+    remove_directions,
+)
 from protoblend.site.model.features import (
     find_sparse_columns,
     fit_scaler,
@@ -29,6 +35,7 @@ from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.prior import estimate_class_prior
 from protoblend.site.model.sample_statistics import SampleSet
 from protoblend.site.model.screening import is_copy, screen_blend
+from protoblend.site.model.unlabelled import split_runs
 
 # In standard deviations of the site's rows.
 _MAX_DEVIATION = 10.0
@@ -82,10 +89,12 @@ class ScaledSite:
         occupied_count = int((data.labels > 0).sum())
         self._label_deficit = 1 / (1 + occupied_count / data.parameters.half_deficit_sample_count)
 
-    def estimate_metric(self, scatter: Scatter) -> Metric:
+    def estimate_metric(self, scatter: Scatter, gain_change: float = 0.0) -> Metric:
         """Return the metric of the noise in `scatter`, and of the known errors of the means."""
         history, parameters = self._data.history, self._data.parameters
-        gain = parameters.gain_deviation * self.scaler.compute_gain_direction()
+        gain = (
+            np.hypot(parameters.gain_deviation, gain_change) * self.scaler.compute_gain_direction()
+        )
         gain /= max(np.abs(gain).max() / _MAX_DEVIATION, 1)
         errors = [self._estimate_session_effects(), gain]
         if history and self._blend:
@@ -97,11 +106,37 @@ class ScaledSite:
             scatter, np.vstack(errors), self._compute_min_variances(), parameters
         )
 
+    def measure_gain_change(self, rows: Floats) -> float:
+        """Return the largest log gain of a run of `rows`, relative to the labels or the blend."""
+        origin = (self._own if len(self._own.labels) else self._blend or self._own).means.mean(0)
+        offsets = (split_runs(rows).mean(axis=1) - origin) / self.noise_scales
+        gain = self.scaler.compute_gain_direction() / self.noise_scales
+        across = remove_directions(
+            gain, compute_axes(self.stack_centered_means() / self.noise_scales)
+        )
+        # The second term shrinks a gain that looks like a change of the count.
+        return float(np.abs(offsets @ across).max() / (across @ across + gain @ gain / 10 + 1e-30))
+
+    def compute_local_weights(self) -> Floats:
+        """Return the weight of the curve without the blend, for rows of each class."""
+        is_labelled = np.isin(np.arange(self.class_count + 1), self._own.labels)
+        weight = self._data.parameters.local_weight * (1 - self._label_deficit)
+        return np.asarray(
+            weight * is_labelled * (self._blend is not None and is_labelled.sum() > 2)
+        )
+
+    def remove_blend(self) -> "ScaledSite":
+        site = copy.copy(self)
+        site._blend, site.class_count = None, min(self.class_count, self._own.labels.max() + 1)
+        return site
+
     def estimate_curve(self, metric: Metric) -> LabelledCurve:
         classes, whiten, blend = slice(self.class_count), metric.whiten_noise, self._blend
-        if blend and not len(self._own.labels):
+        if blend and len(labels := np.unique(self._own.labels)) < min(len(blend.labels), 2):
+            # Samples of one count show an offset, but nothing about the blend's shape.
             calibration = fit_calibration(blend, np.zeros(len(blend.labels)), None, whiten)
-            means = calibration.estimate_means(blend, whiten)[classes]
+            means = calibration.estimate_means(blend, whiten)
+            means = (means + (self._own.means[-1:] - means[labels]).sum(axis=0))[classes]
             covariance = np.zeros((self.class_count, self.class_count))
         else:
             calibration = self._calibrate_blend(blend, whiten)
@@ -109,8 +144,10 @@ class ScaledSite:
             covariance = calibration.compute_mean_covariance(self._own)[classes, classes]
         if 0 not in self._own.labels and not (blend and 0 in blend.labels):
             # The first person changes the signal far more than an extrapolation suggests.
-            covariance[0, 0] += np.square(whiten(means[-1] - means[0])).mean()
+            covariance[0, 0] += 10 * np.square(whiten(means[-1] - means[0])).mean()
         extension, rest = build_extrapolation(len(means)), self._data.parameters.out_of_range_prior
+        # Without labels, rows beyond the curve are more likely a stronger signal.
+        rest *= max(1 - self._label_deficit, 0.01) ** 2
         prior = (1 - rest) * estimate_class_prior(self._data.labels, blend, len(means))
         return LabelledCurve(
             extension @ means,

@@ -73,10 +73,21 @@ class Metric(NamedTuple):
 def estimate_metric(
     scatter: Scatter, mean_errors: Floats, min_variances: Floats, parameters: Parameters
 ) -> Metric:
-    """Return the metric of the noise in `scatter` plus the outer products of `mean_errors`."""
+    """Return the metric of the noise in `scatter` plus the outer products of `mean_errors`.
+
+    Few rows, and weak correlations, give the diagonal more weight (Ledoit and Wolf, 2004):
+
+        weight = loading + (loading_per_dimension + white_noise_loading / redundancy) * D / rows
+        redundancy = sum of all squared correlations / D
+    """
     dimension, row_count = len(min_variances), scatter.row_count + _PRIOR_ROW_COUNT
-    loading = parameters.loading + parameters.loading_per_dimension * dimension / row_count
     diagonal = np.diag(scatter.matrix).astype(np.float64)
+    precisions = (1 / np.maximum(diagonal, 1e-12)).astype(np.float32)
+    redundancy = np.einsum("ij,ij,j->i", scatter.matrix, scatter.matrix, precisions) @ precisions
+    factor = parameters.white_noise_loading / max(float(redundancy) / dimension, 1)
+    loading = (
+        parameters.loading + (parameters.loading_per_dimension + factor) * dimension / row_count
+    )
     mean_variance = diagonal.mean() / max(scatter.row_count, 1e-9)
     prior_variance = min(mean_variance or _PRIOR_VARIANCE, _PRIOR_VARIANCE)
     variances = np.maximum(

@@ -14,7 +14,8 @@ from protoblend.site.model.noise import Scatter
 _PERIOD_SHARES = (0.5, 0.8)
 _MIN_RECURRING_SHARE = 0.7
 # Bounds temporary memory, in rows.
-_BATCH_SIZE = 256
+_BATCH_SIZE = 512
+_MAX_SUBSAMPLE_SIZE = 513
 
 
 class SampleSummary(NamedTuple):
@@ -37,6 +38,10 @@ class SampleSet(NamedTuple):
 
     def select(self, selection: slice | Booleans) -> "SampleSet":
         return SampleSet(self.rows, self.indices[selection], self.labels[selection])
+
+    def subsample(self) -> "SampleSet":
+        """Return evenly spaced samples, which suffice for a check."""
+        return self.select(slice(None, None, 1 + len(self.labels) // _MAX_SUBSAMPLE_SIZE))
 
     def get_rows(self, selection: slice | Booleans = slice(None)) -> Rows:
         """Return the selected rows: a view if they are consecutive, and else a copy."""

@@ -8,6 +8,7 @@ from protoblend.protocol.blends import FleetDeviations
 from protoblend.protocol.uploads import GAIN_TAG, MODE_TAG
 from protoblend.site.encoder import create_encoder
 from protoblend.site.model import SiteModel
+from tests.support.agent_rows import draw_features
 from tests.support.toy_site import ALL_CLASSES, FEATURE_COUNT, ToySite, create_blend
 
 ENCODER = create_encoder(FEATURE_COUNT)
@@ -167,3 +168,12 @@ def test_row_at_a_labelled_mean_gets_its_label_when_there_is_little_noise(values
     model = SiteModel(create_encoder(1))
     model.add_samples(np.array(values)[:, None], np.rint(values))
     assert model.predict([[0], [5]]).tolist() == [0, 5]
+
+
+@pytest.mark.parametrize(("sample_count", "row_count"), [(6, 0), (30, 0), (30, 600), (0, 600)])
+def test_site_that_has_seen_only_an_empty_room_counts_a_strong_signal(sample_count, row_count):
+    labels, model = np.arange(80) % 8, SiteModel(ENCODER)
+    model.add_samples(draw_features([0] * sample_count, 0, FEATURE_COUNT), [0] * sample_count)
+    model.add_unlabelled_rows(draw_features([0] * row_count, 1, FEATURE_COUNT))
+    model.apply_blend(create_blend(ENCODER, draw_features(range(8), 2, FEATURE_COUNT), range(8)))
+    assert np.array_equal(model.predict(draw_features(labels, 3, FEATURE_COUNT)), labels)

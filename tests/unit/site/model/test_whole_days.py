@@ -5,7 +5,7 @@ import copy
 import numpy as np
 import pytest
 
-from protoblend.protocol.uploads import ERROR_TAG, STATUS_TAG
+from protoblend.protocol.uploads import ERROR_TAG, MODE_TAG, STATUS_TAG
 from protoblend.simulation.fleets.fleet import Scenario
 from protoblend.simulation.fleets.scenarios import GENERATORS
 from protoblend.site.encoder import create_encoder
@@ -53,6 +53,18 @@ def compute_coverage(estimates, counts):
     return np.mean((estimates.low <= counts) & (counts <= estimates.high))
 
 
+@pytest.mark.parametrize("day_counts", [(1, 2), (9, 10)])
+def test_steady_occupancy_is_not_taken_for_drift(rooms, day_counts):
+    counts, losses = np.repeat([0, *day_counts], [12 * HOUR, 4 * HOUR, 4 * HOUR]), []
+    for room in rooms[:2]:
+        model, rows = room.train_model(), room.draw_rows(counts)
+        unadapted_mae = compute_mae(model.estimate_counts(rows), counts)
+        estimates = model.count_rows(rows)
+        losses.append(compute_mae(estimates, counts) - unadapted_mae)
+        assert estimates.counts[counts == 0].mean() < 0.15
+    assert np.mean(losses) < 0.15
+
+
 def test_bursts_of_noise_do_not_make_the_other_rows_an_empty_room(rooms):
     losses = []
     for room in rooms:
@@ -85,11 +97,36 @@ def test_interval_of_a_crowded_site_without_labels_covers_its_counts(rooms):
     assert np.mean(coverages) > 0.7
 
 
+def test_empty_night_keeps_the_adaptation_and_is_no_move(rooms):
+    losses = []
+    for room in rooms:
+        counts = np.repeat(room.rng.integers(1, 11, 120), 100)
+        model, rows = room.train_model(ALL_CLASSES[1:11]), room.draw_rows(counts[:2000])
+        model.add_unlabelled_rows(room.draw_rows(counts))
+        evening_mae = compute_mae(model.estimate_counts(rows), counts[:2000])
+        model.add_unlabelled_rows(room.draw_rows([0] * 12 * HOUR))
+        losses.append(compute_mae(model.estimate_counts(rows), counts[:2000]) - evening_mae)
+        assert model.build_upload().tags[MODE_TAG] == "sharing"
+    assert np.mean(losses) < 0.1
+
+
 def test_room_that_is_vacant_since_its_labels_has_not_moved(rooms):
     for room in rooms:
         model = room.train_model(ALL_CLASSES[3:11])
         model.add_unlabelled_rows(room.draw_rows([0] * 4 * HOUR))
         assert not model.is_moved
+
+
+@pytest.mark.parametrize("respond", [np.sqrt, lambda n: n / 4, lambda n: 8 * n / (n + 12)])
+def test_count_beyond_the_labels_stays_out_of_range_for_hours(respond):
+    rng, model = np.random.default_rng(0), SiteModel(create_encoder(32))
+    labels, counts = np.arange(210) % 21, np.repeat([5, 20, 40], [HOUR, HOUR, 6 * HOUR])
+    rows = np.outer(respond(np.append(labels, counts)), rng.normal(size=32))
+    rows += rng.normal(size=rows.shape)
+    model.add_samples(rows[:210], labels)
+    estimates = model.count_rows(rows[210:])
+    assert np.mean(estimates.status[counts == 40] == "out_of_range") > 0.9
+    assert np.mean(estimates.status[counts <= 20] == "ok") > 0.95
 
 
 def test_interval_of_a_count_beyond_the_labels_reaches_the_capacity():
