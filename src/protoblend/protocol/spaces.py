@@ -9,13 +9,16 @@ from protoblend.protocol.identifiers import IDENTIFIER_PATTERN
 MAX_DEFINITION_LENGTH = 1 << 16
 
 
-class SpaceDefinition(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class SpaceDefinition(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """The encoder or the input columns of a space. Nodes do not interpret `value`."""
 
     space: Annotated[str, msgspec.Meta(pattern=rf"^{IDENTIFIER_PATTERN}$(?!\n)")]
     subject: Literal["encoder", "columns"]
     # Empty if the cluster stores no definition.
     value: Annotated[str, msgspec.Meta(max_length=MAX_DEFINITION_LENGTH)]
+    # Only in the response to an empty `value`: whether the site's cohort may have sites in this
+    # space that send no definition, as those of version 0.2 do.
+    has_legacy_sites: bool = False
 
     @property
     def key(self) -> str:

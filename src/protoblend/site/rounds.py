@@ -48,6 +48,7 @@ class RoundRunner:
         self._confirmations: dict[str, int] = {}
         # Whether the cluster stores space definitions.
         self._has_definitions = True
+        self._may_have_legacy_peers = True
         self._may_have_missed_blend = True
 
     async def send_upload(self, timeout_seconds: float, *, is_periodic: bool = False) -> Receipt:
@@ -85,12 +86,17 @@ class RoundRunner:
         """Ask once in each run, and again after a restore, which can lose definitions."""
         while proposal := self._find_unconfirmed_definition():
             restore_count = self._client.schedule.restore_count
-            value = await self._client.define_space(proposal, deadline - time.monotonic())
-            self._has_definitions = value is not None
-            if value is None:
+            response = await self._client.define_space(proposal, deadline - time.monotonic())
+            self._has_definitions = response is not None
+            if response is None:
                 return
-            await asyncio.to_thread(self._state.set_definition, proposal.key, value)
+            await asyncio.to_thread(self._state.set_definition, proposal.key, response.value)
             self._confirmations[proposal.key] = restore_count
+        if self._may_have_legacy_peers and (space := self._state.find_conflicting_space()):
+            lookup = SpaceDefinition(space, "columns", "")
+            if response := await self._client.define_space(lookup, deadline - time.monotonic()):
+                await asyncio.to_thread(self._state.resolve_conflict, response.has_legacy_sites)
+                self._may_have_legacy_peers = response.has_legacy_sites
 
     def _find_unconfirmed_definition(self) -> SpaceDefinition | None:
         for definition in self._state.list_definitions():

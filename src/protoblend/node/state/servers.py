@@ -76,7 +76,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
         ),
         InventoryRoutes(follower, node.issuer, node.checkpointer, explainer),
         RoundRoutes(follower, node.clock, node.archive, node.reader, node.results),
-        SpaceRoutes(follower),
+        SpaceRoutes(follower, node.tables),
         DashboardRoutes(follower, heartbeats, activity, fleet),
     )
     api_server = await _create_server([*api_routes, *page_routes], [report_problems])

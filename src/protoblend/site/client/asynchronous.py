@@ -98,8 +98,8 @@ class AsyncSiteClient:
 
     async def define_space(
         self, proposal: SpaceDefinition, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
-    ) -> str | None:
-        """Return the first value that any site proposed, or None below feature level 3."""
+    ) -> SpaceDefinition | None:
+        """Return the first definition that any site proposed, or None below feature level 3."""
         request = build_definition_request(self.site_id, proposal)
         async with self._dispatcher.limit_duration("space definition", timeout_seconds):
             return await self._dispatcher.send_request(request)

@@ -163,12 +163,14 @@ def build_blend_request(site_id: str, after: int, wait_seconds: int) -> Request[
     return Request(kind, path, timeout_seconds, parse_response, is_long_poll=wait_seconds > 0)
 
 
-def build_definition_request(site_id: str, proposal: SpaceDefinition) -> Request[str | None]:
-    def parse_response(attempt: Attempt) -> str | None:
+def build_definition_request(
+    site_id: str, proposal: SpaceDefinition
+) -> Request[SpaceDefinition | None]:
+    def parse_response(attempt: Attempt) -> SpaceDefinition | None:
         problem = _decode_problem(attempt)
         if problem and problem.code in (ErrorCode.NOT_FOUND, ErrorCode.CHANGE_REFUSED):
             return None
-        return _decode_body(attempt, SpaceDefinition).value
+        return _decode_body(attempt, SpaceDefinition)
 
     path = f"/v1/sites/{site_id}/space-definition"
     return Request("definition", path, 15.0, parse_response, msgspec.msgpack.encode(proposal))

@@ -36,6 +36,9 @@ class SiteSettings(msgspec.Struct):
     definitions: dict[str, str] = {}
     # What was applied to the user's encoder, and that encoder's space.
     applied_plan: tuple[spaces.SpacePlan, str] | None = None
+    # The space in which the site keeps its own columns, whatever the definitions say, because its
+    # peers send none. Empty if it follows them, and None until it has received one.
+    legacy_space: str | None = None
 
 
 class SiteContent:

@@ -88,6 +88,14 @@ class SavedModel:
         with self.change_store() as store:
             store.set_definition(key, value)
 
+    def find_conflicting_space(self) -> str | None:
+        with self._model_lock:
+            return self._store.find_conflicting_space()
+
+    def resolve_conflict(self, has_legacy_sites: bool) -> None:
+        with self.change_store() as store:
+            store.resolve_conflict(has_legacy_sites)
+
     def add_labels(self, labels: LabelPeriods) -> LabelResult:
         """Raises `StateError`."""
         with self._disk_lock:

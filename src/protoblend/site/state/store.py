@@ -97,6 +97,8 @@ class SiteStore(SiteContent):
             elif self.upload and (definition := spaces.describe_encoder(previous)):
                 # The name belongs to the encoder that has uploaded under it.
                 self.settings.definitions.setdefault(definition.key, definition.value)
+        if not spaces.is_same_encoder(encoder, previous):
+            self.settings.legacy_space = ""
         try:
             self._apply_space_plan(encoder)
         except ValueError as error:
@@ -104,19 +106,33 @@ class SiteStore(SiteContent):
 
     def list_definitions(self) -> list[SpaceDefinition]:
         """Return the definitions that the site's space rests on."""
-        settings = self.settings
-        return spaces.plan_space(self.encoder, settings.feature_names, settings.definitions)[1]
+        return self._plan_space(self.encoder)[1]
 
     def set_definition(self, key: str, value: str) -> None:
         assert self.model
-        previous_plan = self.settings.applied_plan
+        if self.settings.legacy_space is None:
+            space = self.model.encoder.space
+            self.settings.legacy_space = space if self.upload and self.upload.space == space else ""
         self.settings.definitions[key] = value
-        self._apply_space_plan(self.encoder)
-        if self.settings.applied_plan != previous_plan:
-            # The earlier blends came from embeddings with another meaning.
-            self.model.forget_blends()
-            self.settings.min_blend_round = MAX_INTEGER
-            self.require_checkpoint()
+        self._update_space_plan(keeps_blends=False)
+
+    def find_conflicting_space(self) -> str | None:
+        """Return the space in which the site could have peers that contradict the definitions."""
+        plan, _ = self._plan_space(self.encoder)
+        space = self.settings.legacy_space or plan.space
+        return None if plan == spaces.SpacePlan(space) else space
+
+    def resolve_conflict(self, has_legacy_sites: bool) -> None:
+        """Follow the definitions, unless the site's peers send none and have its own columns."""
+        assert self.model
+        if space := self.find_conflicting_space():
+            plan, _ = self._plan_space(self.encoder)
+            is_matching = spaces.match_blend_order(
+                self.encoder, self.model.encoder, plan, self.comparable_upload, self.blend
+            )
+            keeps_columns = bool(self.settings.legacy_space) if is_matching is None else is_matching
+            self.settings.legacy_space = space if has_legacy_sites and keeps_columns else ""
+            self._update_space_plan(keeps_blends=bool(is_matching) and not has_legacy_sites)
 
     def replace_model(self, model: SiteModel) -> None:
         """The next save keeps the previous state in a renamed file."""
@@ -125,6 +141,7 @@ class SiteStore(SiteContent):
         if self.model and self.model.can_predict:
             self._log.archive_records("replaced")
         self.model, self.settings.applied_plan, self.label_sources = model, None, {}
+        self.settings.legacy_space = self.settings.legacy_space and ""
         self.row_history = RowHistory(self.directory, model.encoder.feature_count)
         self.row_history.delete_rows()
 
@@ -177,12 +194,29 @@ class SiteStore(SiteContent):
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
+    def _plan_space(
+        self, encoder: FeatureEncoder
+    ) -> tuple[spaces.SpacePlan, list[SpaceDefinition]]:
+        return spaces.plan_space(encoder, self.settings.feature_names, self.settings.definitions)
+
+    def _update_space_plan(self, *, keeps_blends: bool) -> None:
+        assert self.model
+        previous_plan = self.settings.applied_plan
+        self._apply_space_plan(self.encoder)
+        if self.settings.applied_plan != previous_plan:
+            if not keeps_blends:
+                # They came from embeddings with another meaning.
+                self.model.forget_blends()
+            self.settings.min_blend_round = MAX_INTEGER
+            self.require_checkpoint()
+
     def _apply_space_plan(self, encoder: FeatureEncoder) -> None:
         assert self.model
         names = self.settings.feature_names
         if names and len(names) != encoder.feature_count:
-            names = self.settings.feature_names = None
-        plan, _ = spaces.plan_space(encoder, names, self.settings.definitions)
+            self.settings.feature_names = None
+        legacy_space = self.settings.legacy_space
+        plan = spaces.SpacePlan(legacy_space) if legacy_space else self._plan_space(encoder)[0]
         current = self.model.encoder
         current_plan = (self.settings.applied_plan or [spaces.SpacePlan(current.space)])[0]
         if plan != current_plan or not spaces.is_same_encoder(encoder, self.encoder):
