@@ -142,7 +142,7 @@ def run_site(
                 processor = RowProcessor(
                     site,
                     reader,
-                    store.legacy_row_digests,
+                    store,
                     drops_columns=not (feature_columns or store.has_own_encoder),
                     reports_arrival_times=formatter.needs_times,
                 )

@@ -33,6 +33,10 @@ def label_rows(
         str | None,
         typer.Option(metavar="ZONE", help="Of times without an offset: Europe/Paris, or +01:00."),
     ] = None,
+    row_time_zone: Annotated[
+        str | None,
+        typer.Option(metavar="ZONE", help="Of the sensor's times, if they have no offset."),
+    ] = None,
     replace: Annotated[
         bool, typer.Option("--replace", help="Remove all other labels that this path has given.")
     ] = False,
@@ -55,21 +59,29 @@ def label_rows(
     from protoblend.site.state.label_import import submit_request
 
     _require_state_directory(state_directory)
-    zone = _parse_time_zone(time_zone) if time_zone else UTC
+    zone = _parse_time_zone("--time-zone", time_zone) if time_zone else UTC
+    row_zone = _parse_time_zone("--row-time-zone", row_time_zone) if row_time_zone else None
+    is_device_local = bool(time.timezone or time.daylight)
     columns = ColumnOptions(label_column, time_column, time_format)
     try:
         with open_csv(0 if input_path == "-" else input_path) as stream:
-            labels, has_used_time_zone = read_label_file(
-                stream, columns, max_hold_seconds or DEFAULT_MAX_HOLD_SECONDS, zone
+            labels, has_used_time_zone, has_local_time = read_label_file(
+                stream, columns, max_hold_seconds or DEFAULT_MAX_HOLD_SECONDS, zone, row_zone
             )
     except ValueError as error:
         raise ExpectedError(f"{input_path}: {error}. No label was imported") from None
     if has_used_time_zone and not time_zone:
-        if time.timezone or time.daylight:
+        if is_device_local or row_zone:
             raise ExpectedError(f"the times in {input_path} have no offset; pass --time-zone")
         print_notice("Reading the times as UTC. If they are local, pass --time-zone and --replace.")
     source = input_path if input_path == "-" else ascii(os.path.abspath(input_path))
-    labels = msgspec.structs.replace(labels, source=source, replaces_source=replace)
+    labels = msgspec.structs.replace(
+        labels,
+        source=source,
+        replaces_source=replace,
+        has_local_times=(has_local_time or is_device_local) and not row_zone,
+        is_wall_clock=row_zone not in (None, UTC),
+    )
     if (result := submit_request(state_directory, labels)) is None:
         raise ExpectedError(
             f"the process that uses {state_directory} does not answer. The labels are queued: an "
@@ -122,7 +134,7 @@ def _require_state_directory(directory: Path) -> None:
         )
 
 
-def _parse_time_zone(name: str) -> tzinfo:
+def _parse_time_zone(option_name: str, name: str) -> tzinfo:
     import zoneinfo
 
     try:
@@ -132,5 +144,5 @@ def _parse_time_zone(name: str) -> tzinfo:
     except (ValueError, OSError, zoneinfo.ZoneInfoNotFoundError):
         raise typer.BadParameter(
             f"{name!r} is neither an offset such as +01:00 nor a zone of this system's tzdata",
-            param_hint="--time-zone",
+            param_hint=option_name,
         ) from None

@@ -12,6 +12,8 @@ DEFAULT_MAX_HOLD_SECONDS = 900.0
 NO_LABEL = -1
 # More rows of one label add little, and a door counter labels every row, day after day.
 SAMPLES_PER_LABEL_AND_HOUR = 15
+# A new version of a shorter import may have only its first time in common with the previous one.
+_MIN_LONG_IMPORT_SIZE = 10
 
 # Disjoint periods in ascending order, as (start, end) in Unix seconds. The end is excluded.
 Coverage = list[tuple[float, float]]
@@ -35,6 +37,10 @@ class LabelPeriods(msgspec.Struct, frozen=True):
     labels: list[Annotated[int, msgspec.Meta(ge=NO_LABEL, lt=CLASS_COUNT)]]
     source: str | None = None
     replaces_source: bool = False
+    # Whether the site's clocks may show local time, so that a row's time needs an offset.
+    has_local_times: bool = False
+    # Whether the periods are in local time, like rows whose times have no offset.
+    is_wall_clock: bool = False
     format_version: Literal[1] = 1
 
     def __post_init__(self) -> None:
@@ -52,6 +58,8 @@ class LabelSource(msgspec.Struct, frozen=True):
         """Within its span, an import replaces earlier ones. So it does in the rest of a latest
         import that it overlaps, but not before its start, where a rolling export has dropped lines.
         """
+        if not labels.replaces_source:
+            self._validate_start(labels.periods)
         span = start, end = labels.periods[0][0], labels.periods[-1][1]
         if labels.replaces_source:
             start, end = -np.inf, np.inf
@@ -62,6 +70,22 @@ class LabelSource(msgspec.Struct, frozen=True):
         pairs = zip(labels.periods, labels.labels, strict=True)
         periods += [period for period, label in pairs if label != NO_LABEL]
         return LabelSource([item for item in merge_periods(periods) if item[1] > oldest_time], span)
+
+    def _validate_start(self, periods: Coverage) -> None:
+        """One time that is too early must not remove the labels of earlier imports."""
+        if len(periods) < 2:
+            return
+        (start, gap_start), (gap_end, _) = periods[:2]
+        is_new_version = self.latest_span[0] <= start and gap_end < self.latest_span[1]
+        is_new_version |= self.latest_span[0] == start and len(periods) < _MIN_LONG_IMPORT_SIZE
+        if not is_new_version and any(
+            max(low, gap_start) < min(high, gap_end) for low, high in self.coverage
+        ):
+            raise ValueError(
+                f"the earliest label is {(gap_end - start) / 3600:,.1f} hours before the next, so "
+                "the labels that earlier imports gave between them would be removed. Correct its "
+                "time, import it by itself, or replace all earlier labels (--replace)"
+            )
 
 
 class PeriodError(ValueError):

@@ -66,6 +66,31 @@ async def test_other_days_of_a_source_are_kept(site):
     assert get_labels(site) == COUNTS.tolist()
 
 
+@pytest.mark.parametrize("first_time", [0, START - 3600, START, START + 120])
+async def test_one_early_time_removes_no_earlier_import(site, first_time):
+    site.add_labels(TIMES[:12], COUNTS[:12], source="today.csv")
+    with pytest.raises(ValueError, match="the earliest label is"):
+        site.add_labels(
+            [first_time, *TIMES[13:]], COUNTS[12:], max_hold_seconds=60, source="today.csv"
+        )
+    assert get_labels(site) == COUNTS[:12].tolist() + 12 * [None]
+
+
+@pytest.mark.parametrize(("row_offset", "row_zone"), [(0, "UTC"), (3600, "+01:00")])
+async def test_local_labels_need_the_zone_of_rows_without_an_offset(
+    call_agent, tmp_path, row_offset, row_zone
+):
+    await call_agent(format_rows(FEATURES, time=(TIMES + row_offset).astype("M8[s]")))
+    local_times = (STARTS + 3600).astype("M8[s]")
+    text = "time,label\n" + "".join(f"{time},{label}\n" for label, time in enumerate(local_times))
+    command = "site", "label", "-", "--state", tmp_path / "state", "--time-zone", "+01:00"
+    assert "--row-time-zone" in run_cli(*command, input=text, expected_status=1).stderr
+    run_cli(*command, "--row-time-zone", row_zone, input=text)
+    assert parse_counts(await call_agent(format_rows(FEATURES, time=TIMES))) == COUNTS.tolist()
+    result = run_cli(*command, "--row-time-zone", "+01:00", input=text, expected_status=1)
+    assert "need no zone" in result.stderr
+
+
 async def test_long_period_gives_few_samples_and_all_of_them_are_corrected(create_site):
     site, times = create_site(), START + 3 * np.arange(1200)
     site.add_unlabelled_rows(draw_features(1200 * [2], seed=0, feature_count=8), times)

@@ -8,7 +8,12 @@ import numpy as np
 from protoblend.runtime.csv_records import RecordReader, normalize_name
 from protoblend.site.agent.cells import parse_label
 from protoblend.site.agent.columns import ColumnOptions, Header, is_time_name, split_name
-from protoblend.site.agent.times import TimeParser, find_misplaced_times, format_time
+from protoblend.site.agent.times import (
+    TimeParser,
+    convert_to_wall_clock,
+    find_misplaced_times,
+    format_time,
+)
 from protoblend.site.labels import LabelPeriods, PeriodError, create_periods
 
 # A label every 10 s for 7 days fits. The agent holds all of them in memory.
@@ -23,12 +28,20 @@ class LabelFile(NamedTuple):
     labels: LabelPeriods
     # Whether a time has no offset, so that the time zone decided it.
     has_used_time_zone: bool
+    has_local_time: bool
 
 
 def read_label_file(
-    stream: TextIO, options: ColumnOptions, max_hold_seconds: float, time_zone: tzinfo = UTC
+    stream: TextIO,
+    options: ColumnOptions,
+    max_hold_seconds: float,
+    time_zone: tzinfo = UTC,
+    row_time_zone: tzinfo | None = None,
 ) -> LabelFile:
-    """Raises `ValueError` for any invalid row: without it, the previous label would hold on."""
+    """Raises `ValueError` for any invalid row: without it, the previous label would hold on.
+
+    `row_time_zone` is the true zone of a sensor's times, which the agent has recorded as UTC.
+    """
     records = RecordReader(stream, isolates_rows=True)
     header_cells = records.find_header([normalize_name(options.label)], "pass --label-column")
     header = Header(header_cells, options)
@@ -58,6 +71,8 @@ def read_label_file(
             labels.append(parse_label(cells[header.label_index], records.delimiter))
             texts = (" ".join(cells[index] for index in indices) for indices in time_columns)
             times.append(list(map(TimeParser.parse_time, parsers, texts)))
+            if row_time_zone:
+                times[-1] = [convert_to_wall_clock(time, row_time_zone) for time in times[-1]]
             limit_seconds = _MAX_OCCUPIED_SECONDS if labels[-1] else _MAX_EMPTY_SECONDS
             if times[-1][-1] - times[-1][0] > limit_seconds:
                 raise ValueError(f"the period is longer than {limit_seconds // 3600} hours")
@@ -75,7 +90,11 @@ def read_label_file(
         )
     except PeriodError as error:
         raise ValueError(f"line {line_numbers[error.index]}: {error.reason}") from None
-    return LabelFile(periods, any(parser.has_used_time_zone for parser in parsers))
+    return LabelFile(
+        periods,
+        any(parser.has_used_time_zone for parser in parsers),
+        any(parser.has_local_time for parser in parsers),
+    )
 
 
 def _find_time_columns(header: Header, cells: list[str]) -> list[list[int]]:

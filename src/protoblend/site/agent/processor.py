@@ -15,6 +15,7 @@ from protoblend.site.agent.output import Count
 from protoblend.site.agent.rows import Row, RowReader
 from protoblend.site.agent.times import format_time
 from protoblend.site.site import Site
+from protoblend.site.state.store import SiteStore
 
 # The status of a row while the site has neither a label nor a blend.
 _NO_MODEL_STATUS = "no_model"
@@ -31,7 +32,7 @@ class RowProcessor:
         self,
         site: Site,
         reader: RowReader,
-        legacy_row_digests: bytes | None,
+        store: SiteStore,
         *,
         drops_columns: bool,
         reports_arrival_times: bool,
@@ -40,7 +41,8 @@ class RowProcessor:
         self.invalid_row_count = 0
         self._site = site
         self._reader = reader
-        self._legacy_row_digests = np.frombuffer(legacy_row_digests or b"", "S8")
+        self._settings = store.settings
+        self._legacy_row_digests = np.frombuffer(store.legacy_row_digests or b"", "S8")
         self._reports_arrival_times = reports_arrival_times and not reader.is_file
         self._last_time: float | None = None
         self._feature_indices: slice | list[int] = slice(None)
@@ -119,6 +121,7 @@ class RowProcessor:
 
     def _count_rows(self, rows: Sequence[Row]) -> list[Count]:
         features = self._stack_features(rows)
+        self._settings.has_naive_times = self._reader.has_naive_times
         # The rows of a file were measured at an unknown time.
         arrival_time = math.nan if self._reader.is_file else round(time.time(), 3)
         times = [arrival_time if row.time is None else row.time for row in rows]

@@ -96,6 +96,11 @@ class RowReader:
         """Rows of a warm-up count only until it ends."""
         return self._error_count + self._warm_up_counts.total()
 
+    @property
+    def has_naive_times(self) -> bool:
+        """Whether a row has had a date without an offset."""
+        return self._time_parser.has_used_time_zone
+
     def select_features(self, names: Sequence[str]) -> None:
         """Read the columns `names` as features from the next row on."""
         if not names:

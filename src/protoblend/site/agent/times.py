@@ -46,6 +46,8 @@ class TimeParser:
     def __init__(self, name: str, time_format: str | None = None, time_zone: tzinfo = UTC) -> None:
         # Whether a time without an offset has been parsed.
         self.has_used_time_zone = False
+        # Whether a time with another offset than that of UTC has been parsed.
+        self.has_local_time = False
         self._time_zone = time_zone
         self._name = name
         self._time_format = time_format
@@ -99,7 +101,14 @@ class TimeParser:
 
     def _convert_time(self, time: datetime) -> float:
         self.has_used_time_zone |= time.tzinfo is None
-        return time.replace(tzinfo=time.tzinfo or self._time_zone).timestamp()
+        time = time.replace(tzinfo=time.tzinfo or self._time_zone)
+        self.has_local_time |= bool(time.utcoffset())
+        return time.timestamp()
+
+
+def convert_to_wall_clock(seconds: float, time_zone: tzinfo) -> float:
+    """Return what a clock in `time_zone` shows at Unix time `seconds`, read as UTC."""
+    return datetime.fromtimestamp(seconds, time_zone).replace(tzinfo=UTC).timestamp()
 
 
 def format_time(seconds: float) -> str:

@@ -32,6 +32,8 @@ class SiteSettings(msgspec.Struct):
     feature_names: list[str] | None = None
     # A blend of an earlier round describes the site before a reset, or in another column order.
     min_blend_round: int = 0
+    # Whether the agent's rows have times without an offset, which it records as UTC.
+    has_naive_times: bool = False
     # The values of the cluster's space definitions, by key.
     definitions: dict[str, str] = {}
     # What was applied to the user's encoder, and that encoder's space.

@@ -37,7 +37,14 @@ _MAX_SOURCE_COUNT = 64
 
 
 def import_labels(store: SiteStore, labels: LabelPeriods) -> LabelResult:
-    """Change the samples of `store.model`, without saving. Raises `StateError`."""
+    """Change the samples of `store.model`, without saving. Raises `StateError`, `ValueError`."""
+    if labels.has_local_times and store.settings.has_naive_times:
+        raise ValueError(
+            "the times of the sensor's rows have no offset. If they are local, pass their zone as "
+            "--row-time-zone; otherwise pass --row-time-zone UTC"
+        )
+    if labels.is_wall_clock and not store.settings.has_naive_times:
+        raise ValueError("the times of the sensor's rows need no zone; leave out --row-time-zone")
     try:
         times = store.row_history.read_times() if store.row_history else np.empty(0)
         indices = find_periods(labels.periods, times)
