@@ -59,7 +59,7 @@ class AcceptingState:
     def admit_request(self):
         pass
 
-    def detach_call(self, call_id, error):
+    def fail_call(self, call_id, error):
         raise AssertionError("every call is answered at once, so no fetch is slow")
 
     def run_step(self, request, step, *arguments):
