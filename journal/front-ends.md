@@ -1,5 +1,8 @@
 # Front ends and one state process
 
+Parts of this entry are superseded by [recovery.md](recovery.md) and
+[site-connections.md](site-connections.md).
+
 ## Problem
 
 One event loop did TLS, HTTP, validation, replication, catch-up, heartbeats and the close. Open-loop,

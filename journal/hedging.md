@@ -1,5 +1,8 @@
 # When a site asks a second node
 
+Parts of this entry are superseded by [recovery.md](recovery.md) and
+[site-connections.md](site-connections.md).
+
 ## Problem
 
 A paused or cut-off node says nothing, and the target is still 4 s from close to blend and 3 s for
