@@ -105,6 +105,12 @@ def measure_generated_table(options: argparse.Namespace) -> str:
     )
 
 
+def write_table(name: str, table: str) -> None:
+    """Replace the table after the page's marker for `name`."""
+    pattern = rf"(<!-- table: {name} -->\n)(?:\|.*\n)*"
+    PAGE_PATH.write_text(re.sub(pattern, rf"\1{table}\n", PAGE_PATH.read_text()))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser("python -m benchmarks.accuracy.document", description=__doc__)
     parser.add_argument("clone_directory", type=Path, help="a clone of the Wi-CaL repository")
@@ -113,20 +119,16 @@ def main() -> None:
     parts = ("days", "recorded", "generated", "statistics")
     parser.add_argument("--parts", nargs="+", choices=parts, default=parts)
     options = parser.parse_args()
-    tables = {}
     with threadpool_limits(1):
         if "days" in options.parts:
-            tables.update(measure_day_tables(options))
+            for name, table in measure_day_tables(options):
+                write_table(name, table)
         if "recorded" in options.parts:
-            tables["recorded"] = measure_recorded_table(options)
+            write_table("recorded", measure_recorded_table(options))
         if "generated" in options.parts:
-            tables["generated"] = measure_generated_table(options)
+            write_table("generated", measure_generated_table(options))
         if "statistics" in options.parts:
-            tables["statistics"] = signal_statistics.measure_table(options.clone_directory)
-    text = PAGE_PATH.read_text()
-    for name, table in tables.items():
-        text = re.sub(rf"(<!-- table: {name} -->\n)(?:\|.*\n)*", rf"\1{table}\n", text)
-    PAGE_PATH.write_text(text)
+            write_table("statistics", signal_statistics.measure_table(options.clone_directory))
 
 
 if __name__ == "__main__":

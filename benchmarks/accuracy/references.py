@@ -72,7 +72,8 @@ def _score_model(name: str, sites: Sequence[SiteData], targets: Sequence[SiteDat
 
     def build_inputs(site: SiteData, rows: np.ndarray) -> np.ndarray:
         if name.endswith("centred"):
-            rows = rows - np.concatenate(_list_unlabelled_rows(site)).mean(axis=0)
+            unlabelled = np.concatenate(_list_unlabelled_rows(site))
+            rows = rows - (unlabelled if len(unlabelled) else site.train_features).mean(axis=0)
         tags = [item in site.tags.items() for item in categories]
         return np.hstack([rows, np.tile(tags, (len(rows), 1))]).astype(np.float64)
 
