@@ -102,8 +102,10 @@ def _fit_curve(
     aligned, variances = align_curve(
         curve, error, metric, anchors, sample.vacancy_log_odds, parameters
     )
-    # Anchors are coarse, so labels that still fit the rows outweigh them.
-    means = aligned = _limit_change(curve, aligned, error.drift_share, metric, sample)
+    # Anchors are coarse, so a curve that still fits the rows outweighs them.
+    means = aligned = _limit_change(
+        curve, aligned, error.drift_share * (1 + curve.label_deficit / 2), metric, sample
+    )
     for _ in range(_REFINEMENT_STEP_COUNT):
         discriminant = build_discriminant(means, metric, parameters.inverse_temperature)
         posteriors, change_rate = _assign_rows(discriminant, curve.prior, sample, parameters)
@@ -113,7 +115,11 @@ def _fit_curve(
         means = move_means(aligned, along, across, metric)
     # Steady rows leave the occupied classes where the labels put them.
     means = _limit_change(
-        curve, means, anchors.signal_share / parameters.full_signal_share, metric, sample
+        curve,
+        means,
+        max(anchors.signal_share / parameters.full_signal_share, curve.label_deficit),
+        metric,
+        sample,
     )
     discriminant = build_discriminant(means, metric, parameters.inverse_temperature)
     ambiguity = max(1 - 4 * abs(anchors.autocorrelation), float(sample.vacancy_log_odds > 0))
@@ -126,8 +132,8 @@ def _fit_curve(
 def _limit_change(
     curve: LabelledCurve, means: Floats, share: float, metric: Metric, sample: Sample
 ) -> Floats:
-    """Go only `share` of the way from a well-labelled curve to `means`."""
-    across = np.clip(share, curve.label_deficit, 1) * (means - curve.means)
+    """Go only `share` of the way from the labelled curve to `means`."""
+    across = min(share, 1) * (means - curve.means)
     along = across.copy()
     if sample.is_empty.any():
         along[0] = means[0] - curve.means[0]

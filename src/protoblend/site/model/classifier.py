@@ -29,6 +29,8 @@ STATUSES = OK, UNCALIBRATED, OUT_OF_RANGE, MOVED, STUCK = (
 _STATUS_DTYPE = np.array(STATUSES).dtype
 # A row is scored without the adaptation if that reduces its residual to this share.
 _STALE_RESIDUAL_RATIO = 0.7
+# While half of this many last rows are out of range, so is every row near the highest count.
+_RANGE_ROW_COUNT = 64
 # The temporary arrays of a batch fit in the CPU's cache.
 _BATCH_VALUE_COUNT = 1 << 15
 
@@ -68,26 +70,39 @@ class CountClassifier(NamedTuple):
 
     def estimate_counts(self, rows: Rows) -> CountEstimates:
         """Count each row by itself."""
-        likelihoods, is_beyond = self._compute_likelihoods(rows, is_sequence=False)
-        return self._summarize_posteriors(
-            normalize_rows(likelihoods * self.adaptation.prior), is_beyond
-        )
+        likelihoods, _ = self._compute_likelihoods(rows, is_sequence=False)
+        return self._summarize_posteriors(normalize_rows(likelihoods * self.adaptation.prior))
 
     def filter_counts(self, rows: Rows, belief: Floats) -> tuple[CountEstimates, Floats]:
-        """Count the consecutive `rows[1:]`. See `filter_likelihoods` for `belief`."""
+        """Count the consecutive `rows[1:]`, and return the `belief` for the next call.
+
+        It holds which of the last rows were out of range, then the belief of `filter_likelihoods`.
+        """
         likelihoods, is_beyond = self._compute_likelihoods(rows, is_sequence=True)
         prior, change_rate = self.adaptation.prior, self.adaptation.change_rate
+        flags, belief = np.split(
+            belief if len(belief) >= _RANGE_ROW_COUNT else np.zeros(_RANGE_ROW_COUNT),
+            [_RANGE_ROW_COUNT],
+        )
         posteriors, belief = filter_likelihoods(
             likelihoods[1:], belief, prior, change_rate, self.parameters
         )
-        return self._summarize_posteriors(posteriors, is_beyond[1:]), belief
+        estimates = self._summarize_posteriors(posteriors)
+        # Hours beyond the range stretch the adapted curve, so the labelled one is asked too.
+        flags = np.append(
+            flags, (estimates.status == OUT_OF_RANGE) | is_beyond[1:] & self.is_calibrated
+        )
+        sums = flags.cumsum()
+        is_held = sums[_RANGE_ROW_COUNT:] - sums[:-_RANGE_ROW_COUNT] >= _RANGE_ROW_COUNT / 2
+        is_held &= estimates.high >= len(prior) - 2
+        estimates.high[is_held], estimates.status[is_held] = self.max_count, OUT_OF_RANGE
+        return estimates, np.append(flags[-_RANGE_ROW_COUNT:], belief)
 
-    def _summarize_posteriors(self, posteriors: Floats, is_beyond: Booleans) -> CountEstimates:
+    def _summarize_posteriors(self, posteriors: Floats) -> CountEstimates:
         deviations, top = self.adaptation.count_deviations.copy(), posteriors.shape[1] - 2
         deviations[0] *= self.adaptation.empty_room is None
         values = summarize_posteriors(posteriors, deviations)
-        # Hours beyond the range stretch the adapted curve, so the labelled one is asked too.
-        is_beyond = values[0] + is_beyond > top
+        is_beyond = values[0] > top
         counts, low, high = np.minimum(values, top)
         estimates = CountEstimates(counts, low, high, OK if self.is_calibrated else UNCALIBRATED)
         estimates.high[is_beyond], estimates.status[is_beyond] = self.max_count, OUT_OF_RANGE
@@ -104,11 +119,12 @@ class CountClassifier(NamedTuple):
             batch, overlap = slice(start, start + batch_size), min(start, 1)
             features = rows[start - overlap : batch.stop]
             scores, sizes = self._score_rows(features, is_sequence)
+            unadapted = scores
             if self.unadapted is not None:
                 unadapted, unadapted_sizes = self.unadapted._score_rows(features, is_sequence)
                 is_stale = (unadapted_sizes - _STALE_RESIDUAL_RATIO * sizes) @ weights < 0
                 scores[is_stale] = unadapted[is_stale]
-                is_beyond[batch] = (unadapted[overlap:] * prior).argmax(axis=1) == len(prior) - 1
+            is_beyond[batch] = unadapted[overlap:].argmax(axis=1) == len(prior) - 1
             likelihoods[batch] = scores[overlap:]
         return likelihoods, is_beyond
 

@@ -75,7 +75,9 @@ def find_empty_room(
         gap = max(gap, np.log(ratio + 1e-30) - level)
     rise = is_empty @ rows / is_empty.sum() - curve.means[0]
     is_low = rise @ compute_count_axis(curve.means, metric) < 0.45 * positions[-2]
-    if gap < parameters.min_quiet_gap * (1 if is_low else 2):
+    # People also pause, but briefly.
+    is_lasting = is_quiet.all(axis=1).sum() >= 2
+    if gap < parameters.min_quiet_gap * (1 if is_low and is_lasting else 2):
         return None, np.zeros(len(rows), bool)
     scales = np.sqrt(2 * len(variances) * np.exp(level) * variances)
     return EmptyRoom(rows[is_empty] / scales, scales, direction, float(motion)), is_empty

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.site.model.arrays import Booleans, Floats, Rows
+from protoblend.site.model.arrays import Floats, Rows
 from protoblend.site.model.parameters import Parameters
 
 # A feature's noise variance is shrunk toward the mean of all, but at most toward this share of its
@@ -32,13 +32,6 @@ class Scatter(NamedTuple):
         matrix *= weight
         matrix += self.matrix
         return Scatter(matrix, self.row_count + weight * len(rows))
-
-    def rescale_features(self, is_used: Booleans, factors: Floats) -> "Scatter":
-        """Return the scatter of the features `is_used`, multiplied by `factors`."""
-        matrix = self.matrix if is_used.all() else self.matrix[is_used].compress(is_used, axis=1)
-        matrix = matrix * factors.astype(np.float32)
-        matrix *= factors.astype(np.float32)[:, None]
-        return Scatter(matrix, self.row_count)
 
 
 class Metric(NamedTuple):

@@ -177,3 +177,21 @@ def test_site_that_has_seen_only_an_empty_room_counts_a_strong_signal(sample_cou
     model.add_unlabelled_rows(draw_features([0] * row_count, 1, FEATURE_COUNT))
     model.apply_blend(create_blend(ENCODER, draw_features(range(8), 2, FEATURE_COUNT), range(8)))
     assert np.array_equal(model.predict(draw_features(labels, 3, FEATURE_COUNT)), labels)
+
+
+def test_adaptation_leaves_an_exact_blend_of_a_strong_signal_alone():
+    labels, model = np.tile(np.repeat([0, 3, 1, 4, 2], 4), 60), SiteModel(ENCODER)
+    means = np.array([draw_features([c] * 60, c, FEATURE_COUNT).mean(axis=0) for c in range(5)])
+    model.apply_blend(create_blend(ENCODER, means, range(5)))
+    assert np.array_equal(model.count_rows(draw_features(labels, 9, FEATURE_COUNT)).counts, labels)
+
+
+@pytest.mark.parametrize("mode", ["sharing", "shadow", "none"])
+@pytest.mark.parametrize("first_digest", ["", "a"])
+def test_withdrawal_voids_earlier_blends_in_every_mode(mode, first_digest):
+    model, blend = SiteModel(ENCODER), create_blend(ENCODER, UNLIKE_MEANS)
+    model.apply_blend(msgspec.structs.replace(blend, settings_digest=first_digest))
+    model.mode, empty_blend = mode, create_blend(ENCODER, UNLIKE_MEANS, [], round=2)
+    model.apply_blend(msgspec.structs.replace(empty_blend, settings_digest="b"))
+    model.mode = "sharing"
+    assert not model.can_predict
