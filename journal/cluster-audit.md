@@ -18,6 +18,7 @@ Each was reproduced before its fix, and has a test.
 | A restore loses later space definitions. A running site never asked again, and kept a space that a new site had defined with another encoder | A site asks again when the round number jumps by 1,000 or more |
 | `backup` of 0.2.0 exited with status 0 on an upgraded cluster, without the unchanged uploads, which it reported as lost | From feature level 3 on, the records route needs `format_version=2` |
 | With etcd 3.4.16 above its quota, no node became ready after a full restart: reading history took a transaction, which etcd refuses before 3.4.20 and 3.5.7, and freeing space needs the history | Such a refusal is followed by single ranges on the same member |
+| A delta whose body arrived after its head was refused if another node had just committed its base: 4 of 12 attempts | Every delta with a base in the open round waits for a read of the log |
 | A damaged ZIP directory in a backup or export gave a bare `Invalid argument` | Every failure to read a member counts as damage |
 
 Rejected: finding indirect disclosures in the audit log, which drops old entries; serving the old
@@ -62,6 +63,7 @@ for unanswered uploads accepts only content that was sent to an open round and n
 | Scheduler | It no longer checked the order of tiles, or the input digest | Both again, with a first tile that lasts until the other site's upload is read |
 | `wait_for_replica` | It ignored payloads in the segments of expired rounds | It needs every payload that a retained round refers to |
 | Stalled disk, rolling upgrade | Sites fall back to whole uploads and to other nodes, which hides a refused delta or a node without blends | Direct requests to the node |
+| Rejoin with references | It had been changed to keep all receipts | A second case replaces every disk after the receipts of the payloads' round have expired |
 | Retention | Two of five cases failed, because an expired checkpoint stays while it is a base | The same assertion on the checkpoints that are no base |
 
 ## Left as they are

@@ -7,9 +7,12 @@ from protoblend.admin.provisioning.nodes import remove_node
 from protoblend.admin.verification import verify_round
 from protoblend.storage.segments import SegmentStore
 from protoblend.storage.uploads import split_by_segment
+from tests.support.api_client import ApiClient
 from tests.support.cluster import wait_until
+from tests.support.deltas import put_delta, put_whole
 from tests.support.faults.load import run_load
 from tests.support.faults.scenarios import create_matrix
+from tests.support.operations import enroll_sites, run_round
 
 RETENTION_ROUNDS = 6
 
@@ -83,3 +86,34 @@ async def test_a_new_aggregator_replaces_one_that_holds_the_payloads(create_clus
             await remove_node(admin, removed_node)
         await assert_disk_holds_payloads(cluster, load, new_node)
         await restart_cluster(cluster, load, [new_node, survivor])
+
+
+@pytest.mark.fault_matrix
+async def test_rejoin_after_the_receipts_of_the_payloads_round_have_expired(create_cluster):
+    """There is no load, because the history checker needs the manifest of every round."""
+    cluster = await create_cluster(upload_retention_rounds=2, receipt_retention_rounds=2)
+    tokens = enroll_sites(cluster.local.cluster, 130)
+    for _ in range(3):
+        run_round(cluster.local.cluster, tokens, is_unchanged=True)
+    assert (await cluster.admin.list_rounds())[0].round == 2
+    assert {key[0] for key in (await cluster.admin.get_manifest(3)).iterate_payload_keys()} == {1}
+    for name in cluster.names:
+        await cluster.kill_nodes(name)
+        await cluster.damage_disk(name, "empty")
+        cluster.start_nodes(name)
+        await cluster.wait_until_ready()
+    assert (await verify_round(cluster.admin, 3)).is_verified
+
+
+async def test_a_delta_finds_a_base_that_another_node_has_just_committed(create_cluster):
+    """The client changes node with each request, and sends a request's body after its head."""
+    cluster = await create_cluster()
+    api, base = ApiClient(cluster.local.cluster), cluster.create_upload()
+    site_id = api.enroll_site()
+    assert put_whole(api, site_id, (1, 0), base).outcome == 201
+    for sequence in range(8):
+        upload = cluster.create_upload()
+        assert (
+            put_delta(api, site_id, (1, sequence + 1), upload, (1, sequence), base).outcome == 201
+        )
+        base = upload

@@ -90,7 +90,9 @@ class Ingest:
             else:
                 self._request_content(call, query, record.algorithm_version)
 
-        if query.round > self._follower.state.round:
+        open_round = self._follower.state.round
+        # Another node may have committed a base of the open round just now.
+        if query.round > open_round or (query.base and query.base[0] >= open_round):
             self._read_log(call, probe_known_round)
         else:
             self._follower.require_quorum()
@@ -123,12 +125,7 @@ class Ingest:
         """Commit a delta that changes nothing without its base, or else ask for its content."""
 
         def request_content() -> None:
-            probe = messages.ProbeUpload(query.round, query.sequence, query.base)
-            if query.base[0] < state.round:
-                self.probe_upload(call, probe)
-            else:
-                # Another node may have committed the base just now.
-                self._read_log(call, lambda: self.probe_upload(call, probe))
+            self.probe_upload(call, messages.ProbeUpload(query.round, query.sequence, query.base))
 
         state = self._follower.state
         latest = state.latest_uploads.get_upload(call.site_id)
