@@ -5,6 +5,7 @@ sorted and unique and its prototypes are finite.
 """
 
 import contextlib
+import functools
 import hashlib
 import json
 import struct
@@ -90,6 +91,8 @@ class MsgpackUpload(_UploadBody):
 
 _JSON_DECODER = msgspec.json.Decoder(JsonUpload)
 _MSGPACK_DECODER = msgspec.msgpack.Decoder(MsgpackUpload)
+# Uploads share their space and most tags. One string for each saves memory and cache misses.
+_decode_shared_text = functools.lru_cache(maxsize=1024)(bytes.decode)
 
 
 def create_upload(
@@ -223,7 +226,7 @@ def decode_canonical(payload: bytes) -> Upload:
         for _ in range(1 + 2 * tag_count):
             (size_bytes,) = _STRING_LENGTH.unpack_from(payload, offset)
             offset += _STRING_LENGTH.size + size_bytes
-            texts.append(payload[offset - size_bytes : offset].decode())
+            texts.append(_decode_shared_text(payload[offset - size_bytes : offset]))
     except struct.error as error:
         raise ValueError(f"canonical upload is truncated: {error}") from None
     is_known_format = numbers[-1] > 0 if has_mean else magic == _CANONICAL_MAGIC
