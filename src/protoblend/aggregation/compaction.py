@@ -24,35 +24,44 @@ def compact_blends(tile: TileBlends, is_requested: list[bool]) -> list[bytes]:
     if not any(is_requested):
         return [b""] * len(is_requested)
     site_count, _, dimension = tile.rows.shape
-    bounds = np.empty((site_count, 2, dimension), np.float32)
-    levels, row_counts = np.empty(tile.rows.shape, np.uint8), np.array(is_requested, np.int64)
-    _compact_tile(tile, np.empty(dimension), bounds, levels, row_counts)
+    stride = (COMPACT_HEADER_ROW_COUNT + CLASS_COUNT) * dimension
+    output = np.empty((site_count, COMPACT_HEADER_ROW_COUNT + CLASS_COUNT, dimension), np.uint8)
+    bounds, row_counts = np.empty((2, dimension), np.float32), np.array(is_requested, np.int64)
+    header = bounds.view(np.uint8).reshape(COMPACT_HEADER_ROW_COUNT, dimension)
+    _compact_tile(tile, np.empty(dimension), bounds, header, output, row_counts)
     # A memoryview copies without releasing the GIL, which is slow to get back on a busy node.
-    bound_bytes, level_bytes = bounds.data.cast("B"), levels.data.cast("B")
-    header_size, stride = COMPACT_HEADER_ROW_COUNT * dimension, CLASS_COUNT * dimension
-
-    def join_parts(site: int, row_count: int) -> bytes:
-        header = bound_bytes[site * header_size : (site + 1) * header_size]
-        return b"".join(
-            [header, level_bytes[site * stride : site * stride + row_count * dimension]]
-        )
-
-    return [join_parts(*item) if item[1] else b"" for item in enumerate(row_counts.tolist())]
+    data = output.data.cast("B")
+    return [
+        data[start : start + row_count * dimension].tobytes()
+        for start, row_count in zip(range(0, len(data), stride), row_counts.tolist(), strict=True)
+    ]
 
 
 @compile_kernel
 def _compact_tile(
-    tile: TileBlends, factors: Floats, bounds: Rows, levels: Levels, row_counts: Integers
+    tile: TileBlends,
+    factors: Floats,
+    bounds: Rows,
+    header: Levels,
+    output: Levels,
+    row_counts: Integers,
 ) -> None:
-    """Encode the sites whose `row_counts` is 1, and set it to the number of encoded rows."""
+    """Encode the sites whose `row_counts` is 1, and set it to the number of `output` rows.
+
+    `header` is a view of the bytes of `bounds`.
+    """
     for site in range(len(row_counts)):
         count = 0
         for support in tile.support[site]:
             count += row_counts[site] * (support > 0)
         is_compact = count >= _MIN_ROW_COUNT and _compact_rows(
-            tile.rows[site, :count], factors, bounds[site], levels[site]
+            tile.rows[site, :count], factors, bounds, output[site, COMPACT_HEADER_ROW_COUNT:]
         )
-        row_counts[site] = count if is_compact else 0
+        row_counts[site] = COMPACT_HEADER_ROW_COUNT + count if is_compact else 0
+        for row in range(COMPACT_HEADER_ROW_COUNT * is_compact):
+            source, target = header[row], output[site, row]
+            for index in range(len(target)):
+                target[index] = source[index]
 
 
 @compile_subroutine

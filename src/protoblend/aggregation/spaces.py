@@ -96,10 +96,15 @@ class PreparedSpace:
         compact_rows = compact_blends(tile, is_compact)
         # A memoryview copies without releasing the GIL, which is slow to get back on a busy node.
         values, dimension = tile.rows.ravel().data, tile.rows.shape[2]
-        blends, class_masks = [], ((tile.support > 0) @ CLASS_BITS).tolist()
-        for query, support in enumerate(tile.support.tolist()):
-            site_id, tags = site_ids[query], site_tags[query]
+        is_filled = tile.support > 0
+        blends, class_masks = [], (is_filled @ CLASS_BITS).tolist()
+        numbers = tile.support[is_filled].tolist()
+        # These versions round the support, so that few float objects can serve a whole tile.
+        support = tuple(map(dict[float, float]().setdefault, numbers, numbers) if can_compact else numbers)
+        support_stop = 0
+        for query, (site_id, tags) in enumerate(zip(site_ids, site_tags, strict=True)):
             classes = _list_classes(class_masks[query])
+            support_start, support_stop = support_stop, support_stop + len(classes)
             start = query * CLASS_COUNT * dimension
             stop = start if compact_rows[query] else start + len(classes) * dimension
             has_model = PEERS_ONLY_TAG in tags
@@ -114,7 +119,7 @@ class PreparedSpace:
                 input_digest=self._input_digest,
                 classes=classes,
                 prototypes=values[start:stop].tobytes(),
-                support=tuple(support if len(classes) == CLASS_COUNT else filter(None, support)),
+                support=support[support_start:support_stop],
                 settings_digest=self._settings_digest if has_model else "",
                 fleet_deviations=deviations,
                 compact_prototypes=compact_rows[query],
