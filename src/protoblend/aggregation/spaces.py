@@ -100,7 +100,9 @@ class PreparedSpace:
         blends, class_masks = [], (is_filled @ CLASS_BITS).tolist()
         numbers = tile.support[is_filled].tolist()
         # These versions round the support, so that few float objects can serve a whole tile.
-        support = tuple(map(dict[float, float]().setdefault, numbers, numbers) if can_compact else numbers)
+        support = tuple(
+            map(dict[float, float]().setdefault, numbers, numbers) if can_compact else numbers
+        )
         support_stop = 0
         for query, (site_id, tags) in enumerate(zip(site_ids, site_tags, strict=True)):
             classes = _list_classes(class_masks[query])

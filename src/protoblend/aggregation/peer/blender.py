@@ -4,6 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Integers
+from protoblend.aggregation.native.jit import start_call
 from protoblend.aggregation.panels import Panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.calibration import OwnRows
@@ -40,18 +41,22 @@ class PeerBlender:
         self._space, self._thread_count = space, thread_count
         self._table, self._reference_indices = table, indices = recipients
         self._parameters = parameters = space.fleet.parameters
+        if types := space.room_types:
+            get_types = start_call(
+                lambda: types.infer_types(recipients, thread_count), thread_count
+            )
         self._rows = list_uploaded_rows(table, parameters)
         self._inverse_counts = invert_counts(table.sample_counts)
         noise = compute_noise(self._rows.weights, self._inverse_counts)
         self._has_classes, self._has_mean = noise > 0, table.mean_addresses != 0
         noise /= space.typical_noise
         self._distance_limits = rule.compute_distance_limits(space.fleet.scale, noise, parameters)
-        if space.room_types:
-            self._room_types = space.room_types.infer_types(recipients, thread_count)
         cells = (
             space.cells.find_cells(self._rows, indices, noise, thread_count) if space.cells else 0
         )
         self._cells = np.where(self._has_classes | self._has_mean, cells, _TAGS_ONLY_CELL)
+        if types:
+            self._room_types = get_types()
 
     def split_tiles(self, tile_size: int) -> list[Integers]:
         sort_keys = self._cells
