@@ -10,7 +10,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from protoblend.aggregation.arithmetic import Integers
+from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.compaction import compact_blends
 from protoblend.aggregation.native.jit import start_call
 from protoblend.aggregation.peer.deviations import compute_fleet_deviations, sample_sites
@@ -34,6 +34,11 @@ SpaceKey = tuple[str, int]
 _FIRST_COMPACT_VERSION = 3
 # A site that holds fleet deviations gets new ones once in this many rounds.
 _DEVIATIONS_INTERVAL_ROUNDS = 6
+# Every positive float with 3 significant bits, by its bit pattern after this shift.
+_ROUNDED_SHIFT = 50
+_ROUNDED_FLOATS = (
+    (np.arange(1 << 63 - _ROUNDED_SHIFT) << _ROUNDED_SHIFT).view(np.float64).astype(object)
+)
 
 
 class PreparedSpace:
@@ -98,12 +103,7 @@ class PreparedSpace:
         values, dimension = tile.rows.ravel().data, tile.rows.shape[2]
         is_filled = tile.support > 0
         blends, class_masks = [], (is_filled @ CLASS_BITS).tolist()
-        numbers = tile.support[is_filled].tolist()
-        # These versions round the support, so that few float objects can serve a whole tile.
-        support = tuple(
-            map(dict[float, float]().setdefault, numbers, numbers) if can_compact else numbers
-        )
-        support_stop = 0
+        support, support_stop = _convert_support(tile.support[is_filled]), 0
         for query, (site_id, tags) in enumerate(zip(site_ids, site_tags, strict=True)):
             classes = _list_classes(class_masks[query])
             support_start, support_stop = support_stop, support_stop + len(classes)
@@ -163,6 +163,14 @@ class BlendTile:
         space, blender, _, tags = self._batch
         site_tags = [tags[site] for site in self._sites.tolist()]
         return space.build_blends(self.site_ids, site_tags, blender.compute_tile(self._sites))
+
+
+def _convert_support(values: Floats) -> tuple[float, ...]:
+    """Return `values` as a tuple. Results of `round_support` need no new float objects."""
+    indices = values.view(np.int64) >> _ROUNDED_SHIFT
+    if (indices << _ROUNDED_SHIFT).tobytes() == values.tobytes():
+        return tuple(_ROUNDED_FLOATS[indices].tolist())
+    return tuple(values.tolist())
 
 
 @functools.lru_cache(4096)
