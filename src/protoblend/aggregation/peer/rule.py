@@ -4,7 +4,6 @@ Everything here uses IEEE add, multiply, divide and square root in a fixed order
 squared Euclidean, and every constant is a ratio, so none depends on the scale of the features.
 """
 
-import functools
 from typing import NamedTuple
 
 import numpy as np
@@ -179,7 +178,8 @@ def compute_preferences(
 
 def _compute_deficits(reliabilities: Floats, sufficient_evidence: float) -> Floats:
     """Return for each site a value from 1 (no labels) to 0 (labels of enough classes)."""
-    evidence = functools.reduce(np.add, reliabilities.T)
+    # Unlike `sum`, this fixes the order of the additions. Unlike a loop, it releases the GIL once.
+    evidence = reliabilities.cumsum(axis=1)[:, -1]
     deficits: Floats = np.maximum(1 - evidence / sufficient_evidence, 0.0)
     return deficits
 
