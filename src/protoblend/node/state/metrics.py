@@ -1,14 +1,18 @@
 """Prometheus counters and histograms. No label holds a site identifier."""
 
+import bisect
 import collections
+import itertools
 import math
 
 from prometheus_client import (
     CollectorRegistry,
     Counter,
-    Histogram,
     disable_created_metrics,
 )
+from prometheus_client.core import HistogramMetricFamily
+from prometheus_client.registry import Collector
+from prometheus_client.utils import floatToGoString
 
 from protoblend.protocol.errors import ErrorCode
 
@@ -17,6 +21,24 @@ _LATENCY_BUCKETS_SECONDS = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 4, 1
 # Latencies by round are rounded up to a power of this ratio.
 _LATENCY_RATIO = 1.02
 _MIN_LATENCY_SECONDS = 0.001
+
+
+class LatencyHistogram(Collector):
+    """For the event loop only. The library's histogram takes two locks for each observation."""
+
+    def __init__(self, name: str, description: str) -> None:
+        self._name, self._description = name, description
+        self._counts = [0] * (len(_LATENCY_BUCKETS_SECONDS) + 1)
+        self._total_seconds = 0.0
+
+    def observe(self, seconds: float) -> None:
+        self._counts[bisect.bisect_left(_LATENCY_BUCKETS_SECONDS, seconds)] += 1
+        self._total_seconds += seconds
+
+    def collect(self) -> list[HistogramMetricFamily]:
+        bounds = map(floatToGoString, (*_LATENCY_BUCKETS_SECONDS, math.inf))
+        buckets = list(zip(bounds, itertools.accumulate(self._counts), strict=True))
+        return [HistogramMetricFamily(self._name, self._description, buckets, self._total_seconds)]
 
 
 class Metrics:
@@ -60,11 +82,6 @@ class Metrics:
     def _create_counter(self, name: str, description: str, *labels: str) -> Counter:
         return Counter(name, description, labels, namespace="protoblend", registry=self.registry)
 
-    def _create_histogram(self, name: str, description: str) -> Histogram:
-        return Histogram(
-            name,
-            description,
-            namespace="protoblend",
-            registry=self.registry,
-            buckets=_LATENCY_BUCKETS_SECONDS,
-        )
+    def _create_histogram(self, name: str, description: str) -> LatencyHistogram:
+        self.registry.register(histogram := LatencyHistogram(f"protoblend_{name}", description))
+        return histogram
