@@ -1,4 +1,4 @@
-"""Settings of the node's process. journal/node-speed.md has the reasons and measurements."""
+"""Settings of the node's process. journal/recovery.md has the reasons and measurements."""
 
 import ctypes
 import gc
@@ -7,16 +7,12 @@ import resource
 import signal
 import sys
 
+from protoblend.runtime.memory import share_allocator_arenas
+
 # A thread that leaves the kernel or a system call waits this long for the GIL (default 5 ms).
 _GIL_SWITCH_INTERVAL_SECONDS = 0.0005
 # With the default of 700, a close triggers hundreds of collections over live requests.
 _GC_ALLOCATION_THRESHOLD = 50_000
-# glibc returns large blocks to the kernel at once, and in a VM a page fault costs up to 20 us.
-_MALLOC_OPTIONS = {
-    -1: 128 << 20,  # M_TRIM_THRESHOLD
-    -3: 32 << 20,  # M_MMAP_THRESHOLD
-    -8: 1,  # M_ARENA_MAX: one thread reuses what another has freed.
-}
 _PR_SET_PDEATHSIG = 1
 
 
@@ -33,6 +29,4 @@ def configure_process() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     sys.setswitchinterval(_GIL_SWITCH_INTERVAL_SECONDS)
     gc.set_threshold(_GC_ALLOCATION_THRESHOLD)
-    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-        for option, value in _MALLOC_OPTIONS.items():
-            mallopt(option, value)
+    share_allocator_arenas()
