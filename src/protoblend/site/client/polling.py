@@ -24,9 +24,9 @@ MAX_POLL_SECONDS = 210
 POLL_MARGIN_SECONDS = 30
 # Nearer to the close, a handshake would compete with other sites' uploads.
 MIN_CONNECTION_LEAD_SECONDS = 2.5
-# An idle standby connection is tested at a random time in this window before the close.
-STANDBY_WINDOW_SECONDS = 30.0
-MAX_STANDBY_IDLE_SECONDS = 60.0
+# A standby connection that would be idle this long at the close is tested at a random time within
+# that period. In a shorter one, the tests of a large fleet delay its last uploads.
+MAX_STANDBY_IDLE_SECONDS = 180.0
 # The first watch is sent at most this long after the close.
 MAX_WATCH_DELAY_SECONDS = 2.5
 MIN_WATCH_SECONDS, MAX_WATCH_SECONDS = 5.0, 20.0
@@ -62,6 +62,7 @@ class BlendPoll:
         self._latency = latency
         self._round = round_number
         self._close_time = 0.0
+        self._standby_lead_seconds = random.uniform(0.05, 1) * MAX_STANDBY_IDLE_SECONDS
         usual_seconds = latency.get_seconds()
         self._usual_seconds = math.inf if usual_seconds is None else usual_seconds
 
@@ -88,7 +89,7 @@ class BlendPoll:
         remaining_seconds = max(0, math.ceil(self._get_seconds_until_close()))
         wait_seconds = remaining_seconds + POLL_MARGIN_SECONDS
         if wait_seconds > MAX_POLL_SECONDS:
-            # The last poll starts before the standby window, never at the close.
+            # The last poll never starts at the close.
             lead_seconds = random.randint(POLL_MARGIN_SECONDS, 3 * POLL_MARGIN_SECONDS)
             wait_seconds = min(MAX_POLL_SECONDS, remaining_seconds - lead_seconds)
         is_on_owner = self._ranking.owner_urls[:1] in ([], self._ranking.rank_nodes()[:1])
@@ -113,7 +114,7 @@ class BlendPoll:
         """Replace a connection that a gateway has dropped. Return as `_check_polled_nodes` does."""
         if (remaining_seconds := self._get_seconds_until_close()) <= 1:
             return True
-        lead_seconds = random.uniform(1, min(STANDBY_WINDOW_SECONDS, remaining_seconds))
+        lead_seconds = min(self._standby_lead_seconds, remaining_seconds)
         await asyncio.sleep(remaining_seconds - lead_seconds)
         url = self._find_standby(polled_urls)
         if not url or self._ranking.get_idle_seconds(url) + lead_seconds < MAX_STANDBY_IDLE_SECONDS:
