@@ -111,7 +111,7 @@ class RoundRunner:
             return create_upload(upload.space, [], [], [], upload.tags)
         if is_periodic:
             upload = defer_minor_changes(upload, self._state.comparable_upload)
-        if self._client.schedule.has_foreign_upload:
+        if self._client.schedule.has_conflicting_upload:
             upload = msgspec.structs.replace(upload, tags=upload.tags | {MODE_TAG: "duplicate"})
         return request_compact_blend(upload, self._client.last_blend)
 

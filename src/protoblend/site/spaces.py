@@ -55,7 +55,8 @@ def plan_space(
     ranks_text = base64.b64encode(ranks.astype("<u2").tobytes()).decode()
     own = SpaceDefinition(space, "columns", f"1:{digest}:{ranks_text}")
     definitions.append(msgspec.structs.replace(own, value=values.get(own.key, own.value)))
-    defined_ranks = _parse_ranks(definitions[-1].value.removeprefix(f"1:{digest}:"))
+    prefix, _, defined_text = definitions[-1].value.rpartition(":")
+    defined_ranks = _parse_ranks(defined_text if prefix == f"1:{digest}" else "")
     # With a trained encoder, other names are taken to be its inputs in the same order.
     indices = np.arange(len(names))
     if np.array_equal(np.sort(defined_ranks), np.arange(len(names))):

@@ -32,6 +32,7 @@ from tests.support.agent_rows import draw_features, format_rows
 LABELS = [0, 1, 2, 3] * 6
 _UNLABELLED_ROW_COUNT = 300
 _FINAL_LOOKUP_CODES = (ErrorCode.RECEIPT_NOT_FOUND, ErrorCode.RECEIPT_EXPIRED)
+_DEFINITION_SUFFIX = "/space-definition"
 # Above every sequence that an agent uses.
 _STOLEN_SEQUENCE = 10**9
 # What a log entry lacks if its process was killed, or its request was cancelled.
@@ -75,7 +76,7 @@ class Agent:
                 entry["request_body"] = zlib.decompressobj(zdict=base).decompress(
                     entry["request_body"]
                 )
-            if body := entry["request_body"]:
+            if (body := entry["request_body"]) and not entry["path"].endswith(_DEFINITION_SUFFIX):
                 round_text, _, sequence_text = entry["path"].split("/")[-3:]
                 upload = decode_upload(body, MSGPACK_MEDIA_TYPE)
                 payloads[f"{round_text}/{sequence_text}"] = encode_canonical(upload)
@@ -213,15 +214,16 @@ class AgentFleet:
         for agent in self.agents:
             for attempt, delta_headers in agent.read_attempts():
                 self.counts["delta receipts"] += bool(delta_headers) and attempt.status == 201
-                if attempt.request_body:
+                is_definition = attempt.path.endswith(_DEFINITION_SUFFIX)
+                if attempt.request_body and not is_definition:
                     recorder.add_content(decode_upload(attempt.request_body, MSGPACK_MEDIA_TYPE))
                 is_tokenless = any(
                     start < attempt.finished_monotonic and attempt.started_monotonic < end
                     for start, end in agent.tokenless_periods
                 )
-                # The checker reports every other 401.
+                # Every other 401 is reported.
                 if not (attempt.status == 401 and is_tokenless):
-                    recorder.observe_attempt(attempt)
+                    (self._check_definition if is_definition else recorder.observe_attempt)(attempt)
         recorder.flush()
         tokens = {agent.site_id: agent.token for agent in self.agents}
         session = RoundRobinSession(self._cluster.urls, self._ssl_context, recorder.observe_attempt)
@@ -235,6 +237,13 @@ class AgentFleet:
         exchanges = [exchange for batch in part.read_batches() for exchange in batch.exchanges]
         part.append_batch(Batch(operations=list(self._derive_operations(exchanges))), {})
         self.history.get_part(1).append_batch(Batch(), {})
+
+    def _check_definition(self, attempt):
+        """A history has no record for this route. All agents propose the same definition."""
+        is_confirmed = attempt.status == 200 and attempt.body == attempt.request_body
+        if not (is_confirmed or attempt.status in (None, 429, 503)):
+            detail = f"{attempt.status} {attempt.body[:200]!r} to {attempt.path}"
+            self.violations.append(f"{attempt.node_url} answered {detail}")
 
     def _derive_operations(self, exchanges):
         """An upload lasts from its first attempt until the site's next receipt for any upload."""

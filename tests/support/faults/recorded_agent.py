@@ -23,9 +23,6 @@ def append_entry(request_id, fields):
 
 
 async def send_logged_request(self, node_url, method, path, body, timeout, headers=None):
-    # No promise concerns this route, so a history has no record for it.
-    if path.endswith("/space-definition"):
-        return await send_request(self, node_url, method, path, body, timeout, headers)
     request_id = uuid.uuid4().bytes
     request = {"node_url": node_url, "method": method, "path": path, "request_body": body}
     append_entry(request_id, request | {"sent": headers, "started_monotonic": time.monotonic()})

@@ -7,6 +7,7 @@ import tempfile
 import zipfile
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from protoblend.admin.errors import AdminError
@@ -22,8 +23,11 @@ from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.rows import Row, RowReader
 from protoblend.site.encoder import create_encoder
 from protoblend.site.errors import StateError
+from protoblend.site.labels import LabelResult, create_periods
 from protoblend.site.onnx_encoder import OnnxEncoder, load_encoder
-from protoblend.site.state import record_log, row_history
+from protoblend.site.spaces import apply_plan, plan_space
+from protoblend.site.state import label_import, record_log, row_history
+from protoblend.site.state.store import SiteStore
 from tests.support.fleet_files import create_fleet_arrays
 from tests.support.fuzzing.target import Target
 from tests.support.onnx_models import build_model
@@ -164,6 +168,35 @@ def create_row_history_target():
     return Target([seed], check_row_history, 200)
 
 
+def check_label_request(content):
+    """Any request gets a result, and leaves a state that opens."""
+    with tempfile.TemporaryDirectory() as directory:
+        (path := Path(directory, "labels-1.request")).write_bytes(content)
+        with SiteStore(directory) as store:
+            store.set_encoder(create_encoder(3))
+            store.row_history.add_rows(np.eye(3, dtype=np.float32), np.arange(3.0))
+            label_import.answer_request(path, lambda item: label_import.import_labels(store, item))
+            store.import_records(dict(store.export_records()))
+        result = path.with_suffix(".result").read_bytes()
+    return isinstance(msgspec.msgpack.decode(result, type=LabelResult | str), LabelResult)
+
+
+def create_definition_target():
+    encoder, names = create_encoder(4), ["c", "a", "d", "b"]
+    [definition] = plan_space(encoder, sorted(names), {})[1]
+
+    def check_definition(content):
+        """Whatever another site has defined, no feature is lost."""
+        plan, _ = plan_space(encoder, names, {definition.key: content.decode(errors="replace")})
+        assert sorted(apply_plan(encoder, plan).encode([[3, 1, 4, 2]])[0]) == [1, 2, 3, 4]
+        has_same_names = content.startswith(definition.value.rpartition(":")[0].encode())
+        assert has_same_names or plan.space != encoder.space
+        return has_same_names
+
+    return Target([definition.value.encode()], check_definition)
+
+
+LABEL_REQUEST = msgspec.msgpack.encode(create_periods([0, 1, 2], [3, None, 5], None, 900, "a.csv"))
 LABEL_FILES = [
     b"time,label\n2027-01-08 09:00,3\n1799400000,\n20270108101500,0\n",
     b'Date;From;To;Label;Room\n08.01.2027;9:00;9:30;2;"a"\n08.01.2027;9:15;10:00;2;a\n',
@@ -201,6 +234,8 @@ TARGETS = {
     "agent-input": Target(AGENT_INPUTS, check_agent_input),
     "site-state": create_site_state_target(),
     "label-file": Target(LABEL_FILES, check_label_file, 500),
+    "label-request": Target([LABEL_REQUEST], check_label_request, 200),
+    "space-definition": create_definition_target(),
     "row-history": create_row_history_target(),
     "site-list": Target([SITE_LIST], check_site_list, 500),
     "fleet-csv": Target([FLEET_CSV], create_fleet_check(load_fleet_csv), 300),

@@ -33,9 +33,9 @@ class RoundSchedule:
         return max(0, self._close_time - time.monotonic())
 
     @property
-    def has_foreign_upload(self) -> bool:
+    def has_conflicting_upload(self) -> bool:
         """Whether another sender has used the site id in the latest known round."""
-        return self._state.foreign_key[0] == self._round > 0
+        return self._state.conflicting_upload_key[0] == self._round > 0
 
     async def fetch_current_round(self) -> CurrentRound:
         request = build_round_request(self._state.blend_version)
@@ -53,7 +53,7 @@ class RoundSchedule:
     def _record_answer(self, current: CurrentRound, sequence: int) -> CurrentRound:
         is_stale = current.round < self._state.outbox.round
         if not is_stale and sequence > self._state.get_highest_sequence(current.round):
-            self._state.record_foreign_upload(current.round, sequence)
+            self._state.record_conflicting_upload(current.round, sequence)
         if 0 < self._highest_round <= current.round - _MIN_RESTORE_ROUND_GAP:
             self.restore_count += 1
         self._highest_round = max(self._highest_round, current.round)

@@ -46,7 +46,7 @@ class SiteState:
         """The transport raises `cutoff_times`. They are loaded here, and saved with each write."""
         self.outbox, self.blend = storage.read_state() if storage else (Outbox(), None)
         # The latest (round, sequence) that the cluster holds for the site from another sender.
-        self.foreign_key = (0, 0)
+        self.conflicting_upload_key = (0, 0)
         cutoff_times.update(self.outbox.cutoff_times)
         self._cutoff_times = cutoff_times
         self._storage = storage
@@ -58,18 +58,18 @@ class SiteState:
 
     def get_highest_sequence(self, round_number: int) -> int:
         """Return the highest sequence that is known to be taken in a round, or 0."""
-        keys = (self.outbox.round, self.outbox.sequence), self.foreign_key
+        keys = (self.outbox.round, self.outbox.sequence), self.conflicting_upload_key
         return max((sequence for key, sequence in keys if key == round_number), default=0)
 
-    def record_foreign_upload(self, round_number: int, sequence: int) -> None:
+    def record_conflicting_upload(self, round_number: int, sequence: int) -> None:
         # Without storage, the other sender is usually an earlier run of the same program.
-        if self._storage and round_number > self.foreign_key[0]:
+        if self._storage and round_number > self.conflicting_upload_key[0]:
             _logger.warning(
                 "round %d: another device has uploaded with this site id, and only the last "
                 "upload counts. Unless this device replaces it, enroll one under a new site id",
                 round_number,
             )
-        self.foreign_key = max(self.foreign_key, (round_number, sequence))
+        self.conflicting_upload_key = max(self.conflicting_upload_key, (round_number, sequence))
 
     async def save_outbox(self, outbox: Outbox) -> None:
         self.outbox = msgspec.structs.replace(outbox, cutoff_times=self._cutoff_times.copy())

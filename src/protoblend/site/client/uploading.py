@@ -106,7 +106,7 @@ class Uploader:
             return None
         sequence = max(outbox.sequence, answer.highest_sequence)
         if answer.code == ErrorCode.SEQUENCE_CONFLICT or sequence > outbox.sequence:
-            self._state.record_foreign_upload(outbox.round, sequence)
+            self._state.record_conflicting_upload(outbox.round, sequence)
         receipt = answer.receipt or outbox.last_receipt
         await self._state.save_outbox(Outbox(outbox.round, sequence, None, receipt))
         if answer.receipt:

@@ -157,6 +157,9 @@ class _Copy:
                 self._rewrite_file(records, serial)
             self._keys = keys
             if self._size_bytes > self._max_size_bytes:
+                # The records may have grown since the limit was set.
+                self._set_max_size(sum(len(records[key]) for key in keys))
+            if self._size_bytes > self._max_size_bytes:
                 # The disk may have room for appends only. Then try again after more of them.
                 self._max_size_bytes = self._size_bytes + _MIN_GARBAGE_BYTES
                 with contextlib.suppress(OSError):

@@ -156,7 +156,8 @@ class SiteStore(SiteContent):
 
     def reset(self, *, keeps_labels: bool) -> None:
         """Forget the site id and the rounds and, unless `keeps_labels`, all but the encoder."""
-        self.outbox, self.upload, self.blend = Outbox(), None, None
+        self.outbox = Outbox(cutoff_times=self.outbox.cutoff_times)
+        self.upload = self.blend = None
         self.settings.site_id = None
         if not keeps_labels:
             if self.model:

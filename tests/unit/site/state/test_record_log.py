@@ -117,6 +117,15 @@ def test_removed_records_leave_the_disk(tmp_path):
     assert {path.stat().st_mode & 0o777 for path in tmp_path.iterdir()} == {0o600}
 
 
+def test_growth_without_garbage_rewrites_no_copy(tmp_path):
+    (log, records), path = open_log(tmp_path), tmp_path / FILE_NAMES[0]
+    log.save(records)
+    first_content = path.read_bytes()
+    for index in range(20):
+        log.save(records := records | {str(index): bytes(100_000)})
+    assert path.read_bytes().startswith(first_content)
+
+
 def test_later_format_is_refused(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(record_log, "FORMAT_VERSION", 2)
