@@ -21,9 +21,10 @@ from protoblend.node.ipc.garbage import (
 from protoblend.node.ipc.process import configure_process
 from protoblend.node.logs import configure_logging, log_loop_error
 from protoblend.node.state.access.node_keys import create_callee_check
+from protoblend.node.state.loops import start_node
 from protoblend.node.state.pid_file import PidFile
 from protoblend.node.state.servers import start_servers
-from protoblend.node.state.wiring import Node
+from protoblend.node.state.wiring import create_node
 from protoblend.runtime.files import create_directory
 from protoblend.runtime.tasks import run_periodically
 from protoblend.storage.key_pairs import finish_installation
@@ -68,11 +69,11 @@ async def _serve_node(bundle: NodeBundle) -> None:
         middlewares=[create_callee_check(tls)],
         read_bufsize=_READ_BUFFER_SIZE_BYTES,
     ) as session:
-        node = Node(bundle, session)
+        node = create_node(bundle, session)
         maintain_servers = await start_servers(node, tls)
-        collector = GarbageCollector(node.sites.should_defer_maintenance)
+        collector = GarbageCollector(node.sites.lifecycle.should_defer_maintenance)
         loops = [
-            *await node.start(),
+            *await start_node(node),
             run_periodically(collector.collect_young_objects, YOUNG_INTERVAL_SECONDS),
             run_periodically(collector.collect_old_objects, OLD_INTERVAL_SECONDS),
             run_periodically(maintain_servers, _MAINTENANCE_INTERVAL_SECONDS),
@@ -81,10 +82,11 @@ async def _serve_node(bundle: NodeBundle) -> None:
         ]
         logger.info("listening at %s", bundle.config.node.url)
         async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(loop) for loop in (*loops, node.verify_kernel())]
+            kernel_check = node.rounds.kernel_check.verify_kernel()
+            tasks = [group.create_task(loop) for loop in (*loops, kernel_check)]
             await stop_event.wait()
             logger.info("stopping")
-            await node.sites.drain_sites()
+            await node.sites.lifecycle.drain_sites()
             for task in tasks:
                 task.cancel()
         # Requests in flight now fail on the closed session, which need not be logged.

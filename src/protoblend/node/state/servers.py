@@ -37,51 +37,63 @@ _IDLE_TIMEOUT_SECONDS = 2 * MAX_WAIT_SECONDS
 
 async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None]]:
     """Start both servers, and return the function that does the servers' periodic work."""
-    config, follower, heartbeats = node.config, node.follower, node.heartbeats
-    replica, registry = node.replicator.replica, node.metrics.registry
-    status = StatusReader(config, follower, heartbeats, node.role, node.create_heartbeat)
+    config, replication, rounds, views = (
+        node.bundle.config,
+        node.replication,
+        node.rounds,
+        node.views,
+    )
+    follower, heartbeats, clock = replication.follower, replication.heartbeats, rounds.clock
+    is_kernel_verified = rounds.kernel_check.is_verified
+    replica, registry = replication.replicator.replica, node.metrics.registry
+    status = StatusReader(
+        config, follower, heartbeats, replication.role, node.readiness.create_heartbeat
+    )
     registry.register(
         NodeCollector(
-            node.bundle, status, node.role, replica, node.repairer, node.is_kernel_verified
+            node.bundle, status, replication.role, replica, replication.repairer, is_kernel_verified
         )
     )
-    registry.register(RoundCollector(follower, heartbeats, node.clock, node.scheduler))
+    registry.register(RoundCollector(follower, heartbeats, clock, rounds.scheduler))
     activity = Activity(
-        status, node.live_nodes, follower, node.clock, node.scheduler, node.store, node.metrics
+        status, views.live_nodes, follower, clock, rounds.scheduler, replication.store, node.metrics
     )
-    runner = IdleRunner(follower, node.results, node.clock, node.is_kernel_verified)
-    fleet = Fleet(follower, node.results, node.tables, runner, node.live_nodes)
-    explainer = SiteExplainer(follower, node.archive, node.reader, node.results)
+    runner = IdleRunner(follower, rounds.results, clock, is_kernel_verified)
+    fleet = Fleet(follower, rounds.results, views.tables, runner, views.live_nodes)
+    explainer = SiteExplainer(follower, replication.archive, replication.reader, rounds.results)
     report_problems = create_problem_reporter(node.metrics.refusals)
 
     node_routes = create_node_routes(
-        config, follower, replica, heartbeats, node.blends, activity, fleet, node.summarizer
+        config, follower, replica, heartbeats, rounds.blends, activity, fleet, views.summarizer
     )
     server = await _create_server(node_routes, [create_caller_check(tls), report_problems])
     node_socket = await bind_socket(config.listen_host, config.node.peer_port)
     serve_protocol(node_socket, server, tls.node_server, _NODE_BUFFER_SIZE_BYTES)
 
-    api_routes = Router(node.authenticator, follower).create_routes(
+    api_routes = Router(node.access.authenticator, follower).create_routes(
         HealthRoutes(
-            node.get_unready_reason, registry, OutcomeCollector(follower), encode_openapi_document
+            node.readiness.get_unready_reason,
+            registry,
+            OutcomeCollector(follower),
+            encode_openapi_document,
         ),
-        ClusterRoutes(follower, status, node.upgrader, node.owners, node.reader),
+        ClusterRoutes(follower, status, replication.upgrader, rounds.owners, replication.reader),
         AccessRoutes(
             node.bundle,
             tls,
-            node.front_ends.reload_key_pair,
+            node.sites.front_ends.reload_key_pair,
             follower,
-            node.issuer,
-            node.checkpointer,
+            node.access.issuer,
+            replication.checkpointer,
         ),
-        InventoryRoutes(follower, node.issuer, node.checkpointer, explainer),
-        RoundRoutes(follower, node.clock, node.archive, node.reader, node.results),
-        SpaceRoutes(follower, node.tables),
+        InventoryRoutes(follower, node.access.issuer, replication.checkpointer, explainer),
+        RoundRoutes(follower, clock, replication.archive, replication.reader, rounds.results),
+        SpaceRoutes(follower, views.tables),
         DashboardRoutes(follower, heartbeats, activity, fleet),
     )
     api_server = await _create_server([*api_routes, *page_routes], [report_problems])
     api_socket = socket.socket(socket.AF_UNIX)
-    api_socket.bind(node.front_ends.api_socket_name)
+    api_socket.bind(node.sites.front_ends.api_socket_name)
     api_socket.listen(_API_BACKLOG)
     # aiofastnet's own server spins and logs megabytes a second while `accept` fails with EMFILE.
     serve_protocol(api_socket, api_server)

@@ -1,25 +1,17 @@
-"""Builds a node's components, and runs their background loops."""
+"""Builds the components of a state process, in groups, and connects them."""
 
-import asyncio
 import functools
-import logging
-import os
-import time
+from collections.abc import Callable
+from dataclasses import dataclass
 
 import aiohttp
 
-from protoblend.aggregation import (
-    SUPPORTED_ALGORITHM_VERSIONS,
-    validate_parameters,
-    verify_version_once,
-)
-from protoblend.commit_log.commands import NEWEST_VERSIONS
 from protoblend.commit_log.etcd_client import EtcdClient
 from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.sqlite_log import SqliteLog
-from protoblend.config.node import ConfigError, NodeBundle
-from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, FailureDetector, Heartbeat
-from protoblend.membership.roles import AggregatorRole, EmbeddedRole, Loop, Role, WorkerRole
+from protoblend.config.node import NodeBundle
+from protoblend.membership.heartbeats import FailureDetector, Heartbeat
+from protoblend.membership.roles import AggregatorRole, EmbeddedRole, Role, WorkerRole
 from protoblend.membership.upgrades import Upgrader
 from protoblend.node.state.access.authentication import Authenticator
 from protoblend.node.state.access.bundle_secrets import BundleSecrets
@@ -32,6 +24,7 @@ from protoblend.node.state.ingest.batcher import UploadBatcher
 from protoblend.node.state.ingest.uploads import Ingest
 from protoblend.node.state.lifecycle import SiteLifecycle
 from protoblend.node.state.metrics import Metrics
+from protoblend.node.state.readiness import KernelCheck, Readiness
 from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.node.state.rounds.inputs import RoundInputs
 from protoblend.node.state.rounds.owners import Owners
@@ -41,7 +34,6 @@ from protoblend.node.state.rounds.results import RoundResults
 from protoblend.node.state.rounds.scheduler import Scheduler
 from protoblend.node.state.rounds.upload_cache import UploadCache
 from protoblend.node.state.views.live_nodes import LiveNodes
-from protoblend.node.state.views.report.recorder import OutcomeRecorder
 from protoblend.node.state.views.summaries import Summarizer
 from protoblend.node.state.views.table_loader import TableLoader
 from protoblend.replication.announcements import announce_index
@@ -53,251 +45,234 @@ from protoblend.replication.reader import RecordReader
 from protoblend.replication.repair import Repairer
 from protoblend.replication.replica import Replica
 from protoblend.replication.replicator import Replicator
-from protoblend.replication.retention import delete_expired_segments
 from protoblend.replication.segment_copy import SegmentCopier
 from protoblend.runtime.cpus import get_cpu_count
-from protoblend.runtime.tasks import run_periodically
 from protoblend.storage.blend_cache import BlendCache
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
 
-logger = logging.getLogger(__name__)
-
 _LIVE_ROUND_NICENESS = 1
 _OLD_ROUND_NICENESS = 8
-_MAX_KERNEL_RETRY_SECONDS = 300
 
 
+@dataclass(frozen=True)
+class Replication:
+    """The commit log, the stored records, and the other nodes that hold them."""
+
+    client: NodeClient
+    heartbeats: FailureDetector
+    store: SegmentStore
+    replicator: Replicator
+    follower: LogFollower
+    reader: RecordReader
+    archive: ReceiptArchive
+    repairer: Repairer
+    checkpointer: Checkpointer
+    role: Role
+    upgrader: Upgrader
+
+
+@dataclass(frozen=True)
+class Rounds:
+    """Closes rounds and computes their blends."""
+
+    clock: RoundClock
+    owners: Owners
+    kernel_check: KernelCheck
+    inputs: RoundInputs
+    scheduler: Scheduler
+    results: RoundResults
+    blends: BlendSource
+
+
+@dataclass(frozen=True)
+class Access:
+    """Checks and issues tokens."""
+
+    authenticator: Authenticator
+    issuer: Issuer
+
+
+@dataclass(frozen=True)
+class SiteService:
+    """Takes the sites' uploads and delivers their blends."""
+
+    delivery: Delivery
+    front_ends: FrontEndPool
+    lifecycle: SiteLifecycle
+
+
+@dataclass(frozen=True)
+class Views:
+    """The site summaries that the report and the dashboard share."""
+
+    live_nodes: LiveNodes
+    summarizer: Summarizer
+    tables: TableLoader
+
+
+@dataclass(frozen=True)
 class Node:
-    def __init__(self, bundle: NodeBundle, session: aiohttp.ClientSession) -> None:
-        config, data_directory = bundle.config, bundle.data_directory
-        self.bundle = bundle
-        self.config = config
-        self.name = config.node.name
-        self.metrics = Metrics()
+    bundle: NodeBundle
+    metrics: Metrics
+    replication: Replication
+    rounds: Rounds
+    access: Access
+    sites: SiteService
+    views: Views
+    readiness: Readiness
 
-        self.client = NodeClient(session, config.cluster_id)
-        self.heartbeats = FailureDetector(
-            config.node,
-            self.client,
-            self.create_heartbeat,
-            lambda: self.role.list_aggregators(),
-        )
-        self.store = SegmentStore(data_directory / SEGMENT_DIRECTORY)
-        replica = Replica(
-            self.name,
-            self.store,
-            config.min_free_disk_bytes,
-            lambda: self.role.get_disk_id(),
-        )
-        self.replicator = Replicator(replica, self.client, self.heartbeats.list_live_nodes)
-        etcd = EtcdClient(session, self._list_etcd_urls)
-        self.follower = LogFollower(
-            EtcdLog(etcd, config.cluster_id, self.name, lambda: len(self.role.list_aggregators()))
-            if config.commit_log == "etcd"
-            else SqliteLog(data_directory / "commit-log.sqlite"),
-            self.replicator,
-            self.heartbeats.count_live_workers,
-            functools.partial(announce_index, self.client, self.heartbeats.list_live_nodes),
-        )
-        self.reader = RecordReader(self.follower, self.replicator)
-        self.archive = ReceiptArchive(self.follower, self.reader)
-        copier = SegmentCopier(replica, self.client, self.heartbeats.list_live_nodes)
-        self.repairer = Repairer(self.follower, self.replicator, self.reader, self.archive, copier)
-        self.checkpointer = Checkpointer(
-            self.follower, self.replicator, self.archive, self._is_first_aggregator
-        )
-        self.role: Role
-        if config.node.role == "worker":
-            self.role = WorkerRole(bundle, self.follower, self.replicator, etcd)
-        elif config.commit_log == "sqlite":
-            self.role = EmbeddedRole(bundle, self.follower, self.replicator)
-        else:
-            self.role = AggregatorRole(
-                bundle,
-                self.follower,
-                self.replicator,
-                self.heartbeats,
-                self.repairer,
-                self.checkpointer,
-                etcd,
-            )
 
-        secrets = BundleSecrets(bundle)
-        self.authenticator = Authenticator(
-            bundle, secrets, self.follower, self.role.get_waiting_reason
-        )
-        self.issuer = Issuer(secrets, self.follower, self.authenticator)
-        self.upgrader = Upgrader(self.follower, self.heartbeats, self.create_heartbeat)
-        self.clock = RoundClock(self.follower, self.heartbeats)
-        batcher = UploadBatcher(
-            self.follower, self.replicator, lambda: len(self.owners.serving_nodes) - 1
-        )
-        ingest = Ingest(self.follower, self.archive, self.reader, batcher, self.clock, self.metrics)
+def create_node(bundle: NodeBundle, session: aiohttp.ClientSession) -> Node:
+    # These two callbacks go to components that `readiness` and `rounds` are built from.
+    def create_heartbeat() -> Heartbeat:
+        return readiness.create_heartbeat()
 
-        self.is_kernel_verified = asyncio.Event()
-        self._kernel_detail = "compiling and checking the aggregation kernel"
-        thread_count = config.compute_thread_count or get_cpu_count()
-        live_pool = ComputePool(thread_count, _LIVE_ROUND_NICENESS, self.is_kernel_verified)
-        old_pool = ComputePool(thread_count, _OLD_ROUND_NICENESS, self.is_kernel_verified)
-        cache = BlendCache(data_directory / "blend-cache.sqlite")
-        self.owners = Owners(self.heartbeats, self.create_heartbeat)
-        self.inputs = RoundInputs(
-            self.follower,
-            self.archive,
-            UploadCache(self.reader),
-            lambda: self.owners.select_held_shards(self.name),
-            self.clock.get_seconds_until_close,
-        )
-        self.scheduler = Scheduler(
-            self.name, self.follower, self.inputs, self.owners, live_pool, self.metrics
-        )
-        recomputer = BlendRecomputer(self.follower, self.inputs, old_pool, cache)
-        self.results = RoundResults(self.scheduler, recomputer, self.inputs)
-        self.live_nodes = LiveNodes(self.client, self.heartbeats.list_live_nodes)
-        self.summarizer = Summarizer(self.results, self.live_nodes)
-        self.tables = TableLoader(self.follower, self.results, self.summarizer)
-        self.blends = BlendSource(
-            self.name, self.follower, self.scheduler, recomputer, self.owners, cache, self.client
-        )
-        self._delivery = Delivery(
-            self.follower,
-            self.authenticator,
-            self.blends,
-            self.owners,
-            self.clock,
-            self.metrics,
-            config.poll_limit_seconds,
-        )
-        dispatcher = Dispatcher(
-            self.authenticator,
-            self.follower,
-            self.clock,
-            self.owners,
-            ingest,
-            self._delivery,
-        )
-        self.front_ends = FrontEndPool(bundle, dispatcher.handle_call, self.metrics)
-        self.sites = SiteLifecycle(
-            self.front_ends,
-            self.follower,
-            self.scheduler,
-            self._delivery,
-            self.role,
-            self.heartbeats,
-            self.owners,
-            self.clock,
-        )
+    def is_first_aggregator() -> bool:
+        return rounds.owners.is_first_aggregator(bundle.config.node.name)
 
-    async def start(self) -> list[Loop]:
-        """Check the disk, and return the loops to run. Raises `ConfigError`."""
-        settings = self.config.initial_settings
-        try:
-            # The first round would pin these parameters, and never get its blends.
-            validate_parameters(settings.strategy, settings.parameters)
-        except ValueError as error:
-            raise ConfigError(f"initial_settings.parameters: {error}") from None
-        loops = [*await self.front_ends.start(), *await self.role.start()]
-        loops += [
-            run_periodically(self.sites.publish_status, 0),
-            run_periodically(self._delivery.release_polls, 0),
-            self.follower.run(),
-            run_periodically(self.heartbeats.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS),
-            run_periodically(self.scheduler.schedule_shards, 0),
-        ]
-        steps = [
-            (self.inputs.prefetch_periodically, 0),
-            (self.blends.cache_absent_site_blends, 0.5),
-            (self._delete_expired_segments, 5.0),
-            (self.authenticator.save_operators, 0.1),
-            (self.issuer.import_secrets, 1.0),
-        ]
-        if self.config.node.role == "aggregator":
-            recorder = OutcomeRecorder(
-                self.follower, self.results, self.tables, self._is_first_aggregator
-            )
-            steps += [
-                (self.clock.close_round_when_due, 0.001),
-                (self.upgrader.raise_versions, 1.0),
-            ]
-            loops += [
-                run_periodically(recorder.record_outcomes, 0.1, self._may_maintain),
-                run_periodically(self.checkpointer.maintain_log, 1.0, self._may_maintain),
-                run_periodically(self.repairer.repair, 2.0, self._may_maintain),
-            ]
-        return loops + [
-            run_periodically(step, interval_seconds, self._is_following)
-            for step, interval_seconds in steps
-        ]
+    metrics = Metrics()
+    replication = _create_replication(bundle, session, create_heartbeat, is_first_aggregator)
+    access = _create_access(bundle, replication)
+    rounds = _create_rounds(bundle, metrics, replication, create_heartbeat)
+    sites = _create_site_service(bundle, metrics, replication, rounds, access.authenticator)
+    views = _create_views(replication, rounds.results)
+    readiness = Readiness(
+        bundle.config.node,
+        replication.role,
+        replication.follower,
+        replication.replicator.replica,
+        rounds.kernel_check,
+        rounds.scheduler,
+        sites.front_ends,
+    )
+    return Node(bundle, metrics, replication, rounds, access, sites, views, readiness)
 
-    async def verify_kernel(self) -> None:
-        """Until its kernel passes the check, a node stores and votes, but never computes."""
-        delay_seconds = 1
-        while True:
-            try:
-                # An earlier version is checked before its first round is prepared.
-                await asyncio.to_thread(verify_version_once, NEWEST_VERSIONS.algorithm_version)
-                self.is_kernel_verified.set()
-                return
-            except Exception as error:
-                self._kernel_detail = f"this node refuses to compute: {str(error) or repr(error)}"
-                logger.exception(self._kernel_detail)
-            await asyncio.sleep(delay_seconds)
-            delay_seconds = min(2 * delay_seconds, _MAX_KERNEL_RETRY_SECONDS)
 
-    def get_unready_reason(self) -> str | None:
-        """Return why this node cannot vote, commit or compute, or None if it can."""
-        return self._get_serving_failure() or self.role.get_commit_failure()
+def _create_replication(
+    bundle: NodeBundle,
+    session: aiohttp.ClientSession,
+    create_heartbeat: Callable[[], Heartbeat],
+    is_first_aggregator: Callable[[], bool],
+) -> Replication:
+    config, data_directory = bundle.config, bundle.data_directory
+    name = config.node.name
+    # Assigned last. The callbacks below read it only after this function has returned.
+    role: Role
 
-    def _get_serving_failure(self) -> str | None:
-        if reason := self.role.get_waiting_reason() or self.follower.failure:
-            return reason
-        if not self.is_kernel_verified.is_set():
-            return self._kernel_detail
-        version = self.follower.state.open_round.record.algorithm_version
-        if version not in SUPPORTED_ALGORITHM_VERSIONS:
-            return f"this node lacks algorithm version {version}; upgrade it"
-        return self.scheduler.get_kernel_failure() or self.front_ends.get_unready_reason()
-
-    def create_heartbeat(self) -> Heartbeat:
-        reason = self.get_unready_reason()
-        disk_failure = self.replicator.replica.failure
-        return Heartbeat(
-            address=self.config.node,
-            pid=os.getpid(),
-            ready=reason is None,
-            disk_failure=self.role.get_disk_failure(),
-            is_serving=self._get_serving_failure() is None,
-            detail=reason or (f"serving, but {disk_failure}" if disk_failure else "serving"),
-            unix_time=time.time(),
-            computed_round=self.scheduler.computed_round,
-            is_etcd_leader=self.role.is_etcd_leader(),
-            disk=self.role.get_disk_report(),
-            versions=NEWEST_VERSIONS,
-        )
-
-    def _is_following(self) -> bool:
-        return self.follower.failure is None and self.role.get_waiting_reason() is None
-
-    def _may_maintain(self) -> bool:
-        """Work that grows with the fleet would compete with the blends for the GIL."""
-        return self._is_following() and not self.sites.should_defer_maintenance()
-
-    def _is_first_aggregator(self) -> bool:
-        nodes = self.owners.serving_nodes.values()
-        names = (node.address.name for node in nodes if node.address.role == "aggregator")
-        return self.name <= min(names, default=self.name)
-
-    def _list_etcd_urls(self) -> list[str]:
+    def list_etcd_urls() -> list[str]:
         """This node's own member comes first. Live nodes cover a changed membership."""
-        nodes = [
-            self.config.node,
-            *self.heartbeats.list_live_nodes(),
-            *self.role.list_aggregators(),
-        ]
+        nodes = [config.node, *heartbeats.list_live_nodes(), *role.list_aggregators()]
         urls = (node.format_url(node.etcd_client_port) for node in nodes if node.etcd_client_port)
         return list(dict.fromkeys(urls))
 
-    async def _delete_expired_segments(self) -> None:
-        is_worker = self.config.node.role == "worker"
-        self.replicator.replica.uploads.expire_caches()
-        await delete_expired_segments(self.store, self.follower.state, is_worker=is_worker)
+    client = NodeClient(session, config.cluster_id)
+    heartbeats = FailureDetector(
+        config.node, client, create_heartbeat, lambda: role.list_aggregators()
+    )
+    store = SegmentStore(data_directory / SEGMENT_DIRECTORY)
+    replica = Replica(name, store, config.min_free_disk_bytes, lambda: role.get_disk_id())
+    replicator = Replicator(replica, client, heartbeats.list_live_nodes)
+    etcd = EtcdClient(session, list_etcd_urls)
+    follower = LogFollower(
+        EtcdLog(etcd, config.cluster_id, name, lambda: len(role.list_aggregators()))
+        if config.commit_log == "etcd"
+        else SqliteLog(data_directory / "commit-log.sqlite"),
+        replicator,
+        heartbeats.count_live_workers,
+        functools.partial(announce_index, client, heartbeats.list_live_nodes),
+    )
+    reader = RecordReader(follower, replicator)
+    archive = ReceiptArchive(follower, reader)
+    copier = SegmentCopier(replica, client, heartbeats.list_live_nodes)
+    repairer = Repairer(follower, replicator, reader, archive, copier)
+    checkpointer = Checkpointer(follower, replicator, archive, is_first_aggregator)
+    if config.node.role == "worker":
+        role = WorkerRole(bundle, follower, replicator, etcd)
+    elif config.commit_log == "sqlite":
+        role = EmbeddedRole(bundle, follower, replicator)
+    else:
+        role = AggregatorRole(
+            bundle, follower, replicator, heartbeats, repairer, checkpointer, etcd
+        )
+    return Replication(
+        client,
+        heartbeats,
+        store,
+        replicator,
+        follower,
+        reader,
+        archive,
+        repairer,
+        checkpointer,
+        role,
+        Upgrader(follower, heartbeats, create_heartbeat),
+    )
+
+
+def _create_access(bundle: NodeBundle, replication: Replication) -> Access:
+    secrets, follower = BundleSecrets(bundle), replication.follower
+    authenticator = Authenticator(bundle, secrets, follower, replication.role.get_waiting_reason)
+    return Access(authenticator, Issuer(secrets, follower, authenticator))
+
+
+def _create_rounds(
+    bundle: NodeBundle,
+    metrics: Metrics,
+    replication: Replication,
+    create_heartbeat: Callable[[], Heartbeat],
+) -> Rounds:
+    name, follower = bundle.config.node.name, replication.follower
+    clock = RoundClock(follower, replication.heartbeats)
+    owners = Owners(replication.heartbeats, create_heartbeat)
+    kernel_check = KernelCheck()
+    thread_count = bundle.config.compute_thread_count or get_cpu_count()
+    live_pool = ComputePool(thread_count, _LIVE_ROUND_NICENESS, kernel_check.is_verified)
+    old_pool = ComputePool(thread_count, _OLD_ROUND_NICENESS, kernel_check.is_verified)
+    cache = BlendCache(bundle.data_directory / "blend-cache.sqlite")
+    inputs = RoundInputs(
+        follower,
+        replication.archive,
+        UploadCache(replication.reader),
+        functools.partial(owners.select_held_shards, name),
+        clock.get_seconds_until_close,
+    )
+    scheduler = Scheduler(name, follower, inputs, owners, live_pool, metrics)
+    recomputer = BlendRecomputer(follower, inputs, old_pool, cache)
+    results = RoundResults(scheduler, recomputer, inputs)
+    blends = BlendSource(name, follower, scheduler, recomputer, owners, cache, replication.client)
+    return Rounds(clock, owners, kernel_check, inputs, scheduler, results, blends)
+
+
+def _create_site_service(
+    bundle: NodeBundle,
+    metrics: Metrics,
+    replication: Replication,
+    rounds: Rounds,
+    authenticator: Authenticator,
+) -> SiteService:
+    follower, clock, owners = replication.follower, rounds.clock, rounds.owners
+    batcher = UploadBatcher(follower, replication.replicator, lambda: len(owners.serving_nodes) - 1)
+    ingest = Ingest(follower, replication.archive, replication.reader, batcher, clock, metrics)
+    poll_limit_seconds = bundle.config.poll_limit_seconds
+    delivery = Delivery(
+        follower, authenticator, rounds.blends, owners, clock, metrics, poll_limit_seconds
+    )
+    dispatcher = Dispatcher(authenticator, follower, clock, owners, ingest, delivery)
+    front_ends = FrontEndPool(bundle, dispatcher.handle_call, metrics)
+    lifecycle = SiteLifecycle(
+        front_ends,
+        follower,
+        rounds.scheduler,
+        delivery,
+        replication.role,
+        replication.heartbeats,
+        owners,
+        clock,
+    )
+    return SiteService(delivery, front_ends, lifecycle)
+
+
+def _create_views(replication: Replication, results: RoundResults) -> Views:
+    live_nodes = LiveNodes(replication.client, replication.heartbeats.list_live_nodes)
+    summarizer = Summarizer(results, live_nodes)
+    return Views(live_nodes, summarizer, TableLoader(replication.follower, results, summarizer))

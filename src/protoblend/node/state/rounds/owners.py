@@ -42,3 +42,9 @@ class Owners:
     def select_held_shards(self, node_name: str) -> ShardMask:
         """Return the shards of which the node is the owner or the standby."""
         return self._shard_map.select_shards(node_name, with_standby=True)
+
+    def is_first_aggregator(self, node_name: str) -> bool:
+        """Whether no serving aggregator sorts before `node_name`."""
+        nodes = self.serving_nodes.values()
+        names = (node.address.name for node in nodes if node.address.role == "aggregator")
+        return node_name <= min(names, default=node_name)

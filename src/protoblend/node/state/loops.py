@@ -1,0 +1,81 @@
+"""The background loops of a state process, with their intervals and preconditions."""
+
+import functools
+from collections.abc import Awaitable, Callable
+
+from protoblend.aggregation import validate_parameters
+from protoblend.config.node import ConfigError
+from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS
+from protoblend.membership.roles import Loop
+from protoblend.node.state.views.report.recorder import OutcomeRecorder
+from protoblend.node.state.wiring import Node
+from protoblend.replication.retention import delete_expired_segments
+from protoblend.runtime.tasks import run_periodically
+
+
+async def start_node(node: Node) -> list[Loop]:
+    """Start the front ends, check the disk, and return the loops to run. Raises `ConfigError`."""
+    config, replication, rounds = node.bundle.config, node.replication, node.rounds
+    settings = config.initial_settings
+    try:
+        # The first round would pin these parameters, and never get its blends.
+        validate_parameters(settings.strategy, settings.parameters)
+    except ValueError as error:
+        raise ConfigError(f"initial_settings.parameters: {error}") from None
+    loops = [*await node.sites.front_ends.start(), *await replication.role.start()]
+    loops += [
+        run_periodically(node.sites.lifecycle.publish_status, 0),
+        run_periodically(node.sites.delivery.release_polls, 0),
+        replication.follower.run(),
+        run_periodically(replication.heartbeats.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS),
+        run_periodically(rounds.scheduler.schedule_shards, 0),
+    ]
+    steps: list[tuple[Callable[[], Awaitable[object]], float]] = [
+        (rounds.inputs.prefetch_periodically, 0),
+        (rounds.blends.cache_absent_site_blends, 0.5),
+        (functools.partial(_delete_expired_segments, node), 5.0),
+        (node.access.authenticator.save_operators, 0.1),
+        (node.access.issuer.import_secrets, 1.0),
+    ]
+    if config.node.role == "aggregator":
+        steps += [
+            (rounds.clock.close_round_when_due, 0.001),
+            (replication.upgrader.raise_versions, 1.0),
+        ]
+        loops += _create_maintenance_loops(node)
+    is_following = functools.partial(_is_following, node)
+    return loops + [run_periodically(step, seconds, is_following) for step, seconds in steps]
+
+
+def _create_maintenance_loops(node: Node) -> list[Loop]:
+    """Return an aggregator's loops whose work grows with the fleet."""
+
+    def may_maintain() -> bool:
+        # During a delivery, this work would compete with the blends for the GIL.
+        return _is_following(node) and not node.sites.lifecycle.should_defer_maintenance()
+
+    replication = node.replication
+    recorder = OutcomeRecorder(
+        replication.follower,
+        node.rounds.results,
+        node.views.tables,
+        functools.partial(node.rounds.owners.is_first_aggregator, node.bundle.config.node.name),
+    )
+    return [
+        run_periodically(recorder.record_outcomes, 0.1, may_maintain),
+        run_periodically(replication.checkpointer.maintain_log, 1.0, may_maintain),
+        run_periodically(replication.repairer.repair, 2.0, may_maintain),
+    ]
+
+
+def _is_following(node: Node) -> bool:
+    replication = node.replication
+    return replication.follower.failure is None and replication.role.get_waiting_reason() is None
+
+
+async def _delete_expired_segments(node: Node) -> None:
+    replication, is_worker = node.replication, node.bundle.config.node.role == "worker"
+    replication.replicator.replica.uploads.expire_caches()
+    await delete_expired_segments(
+        replication.store, replication.follower.state, is_worker=is_worker
+    )

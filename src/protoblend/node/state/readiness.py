@@ -1,0 +1,97 @@
+"""Decides whether this node can serve, for `/readyz` and for its heartbeats."""
+
+import asyncio
+import logging
+import os
+import time
+
+from protoblend.aggregation import SUPPORTED_ALGORITHM_VERSIONS, verify_version_once
+from protoblend.commit_log.commands import NEWEST_VERSIONS
+from protoblend.membership.heartbeats import Heartbeat
+from protoblend.membership.roles import Role
+from protoblend.node.state.front_ends import FrontEndPool
+from protoblend.node.state.rounds.scheduler import Scheduler
+from protoblend.protocol.admin import NodeAddress
+from protoblend.replication.follower import LogFollower
+from protoblend.replication.replica import Replica
+
+logger = logging.getLogger(__name__)
+
+_MAX_KERNEL_RETRY_SECONDS = 300
+
+
+class KernelCheck:
+    """Until its kernel passes this check, a node stores and votes, but never computes."""
+
+    def __init__(self) -> None:
+        self.is_verified = asyncio.Event()
+        self.unready_reason: str | None = "compiling and checking the aggregation kernel"
+
+    async def verify_kernel(self) -> None:
+        """Compare the kernel's output with the golden digest, and retry until they match."""
+        delay_seconds = 1
+        while True:
+            try:
+                # An earlier version is checked before its first round is prepared.
+                await asyncio.to_thread(verify_version_once, NEWEST_VERSIONS.algorithm_version)
+                self.unready_reason = None
+                self.is_verified.set()
+                return
+            except Exception as error:
+                self.unready_reason = f"this node refuses to compute: {str(error) or repr(error)}"
+                logger.exception(self.unready_reason)
+            await asyncio.sleep(delay_seconds)
+            delay_seconds = min(2 * delay_seconds, _MAX_KERNEL_RETRY_SECONDS)
+
+
+class Readiness:
+    def __init__(
+        self,
+        address: NodeAddress,
+        role: Role,
+        follower: LogFollower,
+        replica: Replica,
+        kernel_check: KernelCheck,
+        scheduler: Scheduler,
+        front_ends: FrontEndPool,
+    ) -> None:
+        self._address = address
+        self._role = role
+        self._follower = follower
+        self._replica = replica
+        self._kernel_check = kernel_check
+        self._scheduler = scheduler
+        self._front_ends = front_ends
+
+    def get_unready_reason(self) -> str | None:
+        """Return why this node cannot vote, commit or compute, or None if it can."""
+        return self._get_serving_failure() or self._role.get_commit_failure()
+
+    def create_heartbeat(self) -> Heartbeat:
+        reason = self.get_unready_reason()
+        disk_failure = self._replica.failure
+        return Heartbeat(
+            address=self._address,
+            pid=os.getpid(),
+            ready=reason is None,
+            disk_failure=self._role.get_disk_failure(),
+            is_serving=self._get_serving_failure() is None,
+            detail=reason or (f"serving, but {disk_failure}" if disk_failure else "serving"),
+            unix_time=time.time(),
+            computed_round=self._scheduler.computed_round,
+            is_etcd_leader=self._role.is_etcd_leader(),
+            disk=self._role.get_disk_report(),
+            versions=NEWEST_VERSIONS,
+        )
+
+    def _get_serving_failure(self) -> str | None:
+        if reason := (
+            self._role.get_waiting_reason()
+            or self._follower.failure
+            or self._kernel_check.unready_reason
+        ):
+            return reason
+        version = self._follower.state.open_round.record.algorithm_version
+        if version not in SUPPORTED_ALGORITHM_VERSIONS:
+            return f"this node lacks algorithm version {version}; upgrade it"
+        return self._scheduler.get_kernel_failure() or self._front_ends.get_unready_reason()
