@@ -17,8 +17,9 @@ _FULL_COLLECTION_GROWTH = 1.5
 
 
 class GarbageCollector:
-    def __init__(self, is_busy: Callable[[], bool]) -> None:
+    def __init__(self, is_busy: Callable[[], bool], is_close_near: Callable[[], bool]) -> None:
         self._is_busy = is_busy
+        self._is_close_near = is_close_near
         self._block_count = sys.getallocatedblocks()
         gc.disable()
 
@@ -30,7 +31,7 @@ class GarbageCollector:
 
     async def collect_old_objects(self) -> None:
         limit = _FULL_COLLECTION_GROWTH * self._block_count
-        if not self._is_busy() and sys.getallocatedblocks() > limit:
+        if not (self._is_busy() or self._is_close_near()) and sys.getallocatedblocks() > limit:
             gc.unfreeze()
             gc.collect()
             self._block_count = sys.getallocatedblocks()

@@ -27,6 +27,7 @@ _LATE_NODE_MARGIN_SECONDS = 1.0
 # A round may be unable to finish without a repair.
 _MAX_DEFERRAL_SECONDS = 60.0
 _MAX_DEFERRAL_FRACTION = 0.4
+_NEAR_CLOSE_FRACTION = 0.25
 
 
 class SiteLifecycle:
@@ -62,6 +63,13 @@ class SiteLifecycle:
             or self._scheduler.computed_round < (self._follower.state.newest_closed_round or 0)
             or self._delivery.has_backlog
         )
+
+    def is_close_near(self) -> bool:
+        """Whether a pause could make an upload miss the close of the open round."""
+        if self._get_unavailable_reason() is not None:
+            return False
+        round_seconds = self._follower.state.open_round.record.duration_seconds
+        return 0 < self._clock.get_seconds_until_close() < _NEAR_CLOSE_FRACTION * round_seconds
 
     def should_defer_maintenance(self) -> bool:
         if not self.is_delivering():

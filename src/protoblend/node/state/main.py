@@ -71,7 +71,8 @@ async def _serve_node(bundle: NodeBundle) -> None:
     ) as session:
         node = create_node(bundle, session)
         maintain_servers = await start_servers(node, tls)
-        collector = GarbageCollector(node.sites.lifecycle.should_defer_maintenance)
+        lifecycle = node.sites.lifecycle
+        collector = GarbageCollector(lifecycle.should_defer_maintenance, lifecycle.is_close_near)
         loops = [
             *await start_node(node),
             run_periodically(collector.collect_young_objects, YOUNG_INTERVAL_SECONDS),
