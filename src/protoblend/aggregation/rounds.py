@@ -78,13 +78,10 @@ class PreparedRound:
         blends = {blend.site_id: blend for tile in tiles for blend in tile.compute_blends()}
         return [blends[site_id] for site_id in uploads]
 
-    def split_tiles(self, site_ids: Iterable[str]) -> list[list[str]]:
-        """Return `site_ids` in the groups that are cheapest to pass to `compute_blends`."""
-        return [tile.site_ids for tile in self.plan_tiles(self._get_uploads(site_ids))]
-
     def sort_sites(self, site_ids: Iterable[str]) -> list[str]:
-        """Return `site_ids` in the order of `split_tiles`."""
-        return [site_id for tile in self.split_tiles(site_ids) for site_id in tile]
+        """Return `site_ids` tile by tile, which is the cheapest order for `compute_blends`."""
+        tiles = self.plan_tiles(self._get_uploads(site_ids))
+        return [site_id for tile in tiles for site_id in tile.site_ids]
 
     def compute_blends(self, site_ids: Sequence[str]) -> list[Blend]:
         """Return the blends of `site_ids` in their order, computed on the calling thread."""

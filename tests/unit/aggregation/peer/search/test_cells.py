@@ -107,7 +107,7 @@ def test_candidate_lists_are_bounded(compared_counts, options, unlabelled_share)
 def test_tiles_cover_the_sites_and_pack_one_cell_each(monkeypatch):
     uploads = build_uploads(*generate_fleet(1000, 8))
     prepared = prepare_round(uploads, parameters=CELLS)
-    tiles = prepared.split_tiles(list(uploads)[::3])
+    tiles = [tile.site_ids for tile in prepared.plan_tiles(dict(list(uploads.items())[::3]))]
     assert sorted(site_id for tile in tiles for site_id in tile) == list(uploads)[::3]
     calls, build_panels = [], space.build_panels
     monkeypatch.setattr(space, "build_panels", lambda *a: calls.append(a) or build_panels(*a))
