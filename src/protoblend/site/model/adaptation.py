@@ -44,6 +44,8 @@ _NOISELESS_INVERSE_TEMPERATURE = 20.0
 # The larger differences of consecutive rows may span two counts.
 _DIFFERENCE_SHARE = 0.8
 _REFINEMENT_STEP_COUNT = 4
+# In standard deviations. The squared residuals from a degenerate curve must fit in float32.
+_MAX_EXPECTED_VALUE = 1e3
 
 
 class Adaptation(NamedTuple):
@@ -200,6 +202,7 @@ def _compute_count_deviations(
 
 def _compute_residuals(rows: Floats, expected: Floats) -> Rows:
     """Return the noise of `rows`. A run's mean residual is an error of the curve, and no noise."""
+    np.clip(expected, -_MAX_EXPECTED_VALUE, _MAX_EXPECTED_VALUE, out=expected)
     runs = split_runs(np.subtract(rows, expected, out=np.empty(rows.shape, np.float32)))
     runs -= runs.mean(axis=1, keepdims=True)
     return runs.reshape(rows.shape)

@@ -27,6 +27,8 @@ from protoblend.site.model.parameters import Parameters
 
 _MIN_ANCHOR_ROW_COUNT = 4
 _SLOW_LAG = 6
+# Relative to the largest variance. A huge offset would otherwise make a covariance singular.
+_JITTER = 1e-9
 _ANCHOR_TRUST = 0.7
 _CHI_SQUARED_LOWER_QUARTILE = 0.1015
 
@@ -85,6 +87,7 @@ def estimate_curve_error(
     ).mean(axis=1)
     total = curve.uncertainty + offset + drift_share * (deformation + strength) + ends
     ends[0, 0] += curve.uncertainty[0, 0] - min(curve.uncertainty.diagonal()[:2])
+    total += _JITTER * total.max() * np.eye(len(total))
     # Labels show the curve's direction better than anchors do, whose differences include drift.
     return CurveError(total, 1 + ends + curve.label_deficit**2 * total, drift_share)
 
@@ -99,6 +102,7 @@ def align_curve(
 ) -> tuple[Floats, Floats]:
     """Return the means that pass the anchors, and the variance that remains, in counts."""
     variance = parameters.anchor_ratio * parameters.max_drift * error.drift_share
+    variance += _JITTER * error.total.max()
     classes = _list_hypotheses(len(curve.means), len(anchors.means))
     covariances = error.total[classes[:, :, None], classes[:, None, :]]
     covariances += np.diag(anchors.variances + variance)

@@ -274,11 +274,15 @@ class SiteModel:
         if latest is None:
             self._state = state._replace(history=history)
             return
+        is_training = isinstance(encoder, Encoder) and encoder.trains_locally
+        if history and not is_training and history.is_minor_update(blend.round, latest):
+            return
         retained = None
         if history is not None and not is_new_round:
             context, retained = history.context, history.retained
         elif history is not None:
-            retained = decay_support(choose_blend(collect_data(state)) or history.latest)
+            best = choose_blend(collect_data(state)) or history.latest
+            retained = decay_support(best, blend.round - history.round)
         if is_new_round and isinstance(encoder, Encoder) and encoder.trains_locally:
             round_count = state.training_round_count + 1
             encoder = train_encoder(encoder, state.window.select_published(), latest, round_count)

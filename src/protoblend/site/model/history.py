@@ -7,9 +7,13 @@ import numpy as np
 
 from protoblend.site.model.arrays import ClassMeans, Floats
 
-# For each later blend. The retained support halves in 230 rounds, and a class whose support has
+# For each round. The retained support halves in 230 rounds, and a class whose support has
 # fallen below one sample is dropped: after 11 days, if it was 100.
 _SUPPORT_DECAY = 0.997
+# A fit is most of a round's CPU time. A blend in which no class moves by this share of the step
+# between two counts is therefore applied only every few rounds.
+_MINOR_STEP_SHARE = 0.1
+_MAX_DEFERRED_ROUND_COUNT = 6
 
 
 @dataclass(frozen=True, eq=False)
@@ -32,6 +36,15 @@ class BlendHistory:
             return [self.latest, self.retained]
         return [_complete_blend(self.latest, self.retained), self.latest, self.retained]
 
+    def is_minor_update(self, round_number: int, blend: ClassMeans) -> bool:
+        """Whether `blend` is so near the latest one, in time and content, that it can wait."""
+        is_recent = 0 < round_number - self.round < _MAX_DEFERRED_ROUND_COUNT
+        if not is_recent or not np.array_equal(blend.labels, self.latest.labels):
+            return False
+        steps = np.linalg.norm(np.diff(blend.means, axis=0), axis=1)
+        changes = np.linalg.norm(blend.means - self.latest.means, axis=1)
+        return bool(len(steps) and changes.max() < _MINOR_STEP_SHARE * np.median(steps))
+
     def convert_coordinates(self, convert: Callable[[Floats], Floats]) -> "BlendHistory":
         """Return the same blends in other coordinates. Fleet deviations are dropped."""
         latest = self.latest._replace(means=convert(self.latest.means))
@@ -39,9 +52,10 @@ class BlendHistory:
         return BlendHistory(self.round, self.context, latest, retained, latest.means[:0])
 
 
-def decay_support(blend: ClassMeans) -> ClassMeans | None:
-    """Return `blend`, one round older."""
-    blend = blend._replace(counts=blend.counts * _SUPPORT_DECAY).select(blend.counts >= 1)
+def decay_support(blend: ClassMeans, round_count: int) -> ClassMeans | None:
+    """Return `blend`, `round_count` rounds older. It does not age while the site is offline."""
+    factor = _SUPPORT_DECAY ** min(max(round_count, 1), _MAX_DEFERRED_ROUND_COUNT)
+    blend = blend._replace(counts=blend.counts * factor).select(blend.counts >= 1)
     return blend if len(blend.labels) else None
 
 

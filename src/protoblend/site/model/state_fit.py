@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.site.model.arrays import find_finite_rows
+from protoblend.site.model.arrays import Integers, find_finite_rows
 from protoblend.site.model.classifier import CountClassifier
 from protoblend.site.model.coordinates import convert_rows, is_invertible
 from protoblend.site.model.fitting import Validation, detect_move, fit_classifier, validate_model
@@ -51,6 +51,7 @@ class FitKey(NamedTuple):
 
 class Fit(NamedTuple):
     key: FitKey
+    valid_indices: Integers
     validation: Validation
     # None without a sample or a blend.
     unadapted: CountClassifier | None
@@ -65,21 +66,23 @@ def fit_state(state: ModelState, previous: Fit | None = None) -> Fit:
         return previous
     if previous and previous.key._replace(refresh_index=key.refresh_index) != key:
         previous = None
-    data = collect_data(state)
+    indices = previous.valid_indices if previous else state.window.find_valid_indices()
+    data = collect_data(state, indices)
     labelled = data._replace(unlabelled=data.unlabelled[:0])
     validation = previous.validation if previous else validate_model(labelled)
     history = data.history if state.mode == "sharing" and not validation.is_harmful else None
     if history is None and not len(data.labels):
-        return Fit(key, validation, None, None, False)
+        return Fit(key, indices, validation, None, None, False)
     unadapted = (
         previous.unadapted if previous else fit_classifier(labelled._replace(history=history))
     )
     classifier = fit_classifier(data._replace(history=history), unadapted)
-    return Fit(key, validation, unadapted, classifier, detect_move(data))
+    return Fit(key, indices, validation, unadapted, classifier, detect_move(data))
 
 
-def collect_data(state: ModelState) -> SiteData:
-    samples, indices = state.window.samples, state.window.find_valid_indices()
+def collect_data(state: ModelState, valid_indices: Integers | None = None) -> SiteData:
+    samples = state.window.samples
+    indices = state.window.find_valid_indices() if valid_indices is None else valid_indices
     if not is_invertible(state.encoder):
         # An encoder may refuse a corrupt sample.
         samples, indices = samples[indices], np.arange(len(indices))

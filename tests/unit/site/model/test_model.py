@@ -217,4 +217,6 @@ def test_degenerate_data_give_valid_counts(
         model.apply_blend(create_blend(encoder, blend_scale * means, classes, number, support))
         assert np.isfinite(float(model.build_upload().tags.get(GAIN_TAG, 0)))
         assert np.isin(model.predict(scale * means), ALL_CLASSES).all()
+        counts, low, high = model.count_rows(row_scale * np.roll(rows, number, axis=1))
+        assert ((low >= 0) & (low <= counts) & (counts <= high) & (high <= 20)).all()
     assert model.predict([]).shape == (0,)

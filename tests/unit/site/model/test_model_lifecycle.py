@@ -37,6 +37,22 @@ def test_a_weekend_of_poor_blends_does_not_erase_friday(site, model):
     assert site.compute_mae(model) < friday_mae + 0.02
 
 
+def test_nearly_equal_blend_waits_for_six_rounds(model):
+    keys = set(model.export_records())
+    for number in range(2, 8):
+        assert set(model.export_records()) == keys
+        model.apply_blend(create_blend(ENCODER, PEER_MEANS + 0.001 * number, round=number))
+    assert set(model.export_records()) != keys
+
+
+def test_retained_classes_expire():
+    model = SiteModel(ENCODER)
+    model.apply_blend(create_blend(ENCODER, PEER_MEANS, support=3.0))
+    for number in range(2, 400):
+        model.apply_blend(create_blend(ENCODER, PEER_MEANS, LOW_CLASSES, round=number))
+    assert model.predict(PEER_MEANS).max() == LOW_CLASSES[-1]
+
+
 def test_a_better_blend_replaces_a_poor_one(site):
     model = site.train(60, LOW_CLASSES)
     model.apply_blend(create_blend(ENCODER, UNLIKE_MEANS))
