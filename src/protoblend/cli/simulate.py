@@ -51,6 +51,9 @@ def simulate_sites(
             "fleet: like real sites, half of them without labels and 97% of the uploads unchanged."
         ),
     ] = "model",
+    even_traffic: Annotated[
+        bool, typer.Option("--even-traffic", help="Every site uploads once a round.")
+    ] = False,
     plain_fraction: Annotated[
         float,
         typer.Option(
@@ -110,6 +113,7 @@ def simulate_sites(
         warmup_round_count=warmup_rounds,
         round_interval_seconds=round_interval,
         uploads=uploads,
+        is_traffic_even=even_traffic,
         plain_fraction=plain_fraction,
         fault=NodeFault() if kill_node else None,
         offline_round_count=offline_rounds,

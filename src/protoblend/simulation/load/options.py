@@ -38,6 +38,8 @@ class SimulationOptions:
     # Checked but not measured: the sites open their connections in them. A storm needs none.
     warmup_round_count: int = 0
     uploads: UploadKind = "model"
+    # Otherwise a few sites with synthetic uploads upload many times in a round.
+    is_traffic_even: bool = False
     # The share of sites that speak plain HTTP; in a storm, the share of the buses.
     plain_fraction: float = 0.0
     # The share of plain clients that use JSON instead of MessagePack.

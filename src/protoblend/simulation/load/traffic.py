@@ -40,7 +40,9 @@ def create_profile(options: SimulationOptions, site_index: int) -> SiteProfile:
         is_plain=plain_draw < options.plain_fraction and (is_bus or not is_storm),
         is_json=json_draw < options.json_fraction,
         # A site model's upload changes only with its samples, which arrive once a round.
-        uploads_per_round=1 if options.uploads == "model" else upload_count,
+        uploads_per_round=1
+        if options.uploads == "model" or options.is_traffic_even
+        else upload_count,
         last_online_round_index=last_online_round_index,
     )
 

@@ -63,3 +63,8 @@ def test_fleet_uploads_are_small_and_rarely_change():
     assert 0.01 < sum(change_counts) / (5 * len(sites)) < 0.05
     assert 1 <= change_counts.count(5) <= 15
     assert 250 < sum(not uploads[0].classes for uploads in sites) < 350
+
+
+def test_even_traffic_has_one_upload_for_each_site(tmp_path):
+    options = SimulationOptions(cluster_directory=tmp_path, uploads="typical", is_traffic_even=True)
+    assert {traffic.create_profile(options, index).uploads_per_round for index in range(100)} == {1}
