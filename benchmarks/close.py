@@ -115,7 +115,7 @@ async def start_front_end(delivery, metrics):
     own_end, other_end = socket.socketpair()
     with other_end:
         process = subprocess.Popen(["cat"], stdin=other_end, stdout=subprocess.DEVNULL)
-    front_end = FrontEnd(process, start_poll, metrics)
+    front_end = FrontEnd(process, start_poll, metrics, FRONT_END_COUNT)
     await front_end.channel.connect(own_end)
     return front_end
 

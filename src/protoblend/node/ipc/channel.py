@@ -18,7 +18,7 @@ _Received = TypeVar("_Received")
 _FRAME_HEADER = struct.Struct("<I")
 # The receiver starts on a full frame while the sender's iteration goes on.
 _MAX_FRAME_MESSAGE_COUNT = 32
-# Further frames wait for the next iteration of the loop.
+# For all channels of a process together. Further frames wait for the next iteration of the loop.
 _MAX_MESSAGES_PER_ITERATION = 256
 # Grows to the largest frame.
 _INITIAL_BUFFER_SIZE_BYTES = 256 << 10
@@ -26,7 +26,14 @@ _SOCKET_BUFFER_SIZE_BYTES = 2 << 20
 
 
 class Channel(asyncio.BufferedProtocol, Generic[_Sent, _Received]):
-    def __init__(self, received_type: Any, handle_message: Callable[[_Received], None]) -> None:
+    def __init__(
+        self,
+        received_type: Any,
+        handle_message: Callable[[_Received], None],
+        channel_count: int = 1,
+    ) -> None:
+        """Each of the process's `channel_count` channels gets an equal share of an iteration."""
+        self._max_message_count = max(_MAX_MESSAGES_PER_ITERATION // channel_count, 1)
         self._loop = asyncio.get_running_loop()
         self.closed: asyncio.Future[None] = self._loop.create_future()
         self._decode = msgspec.msgpack.Decoder(list[received_type]).decode
@@ -65,7 +72,7 @@ class Channel(asyncio.BufferedProtocol, Generic[_Sent, _Received]):
     def buffer_updated(self, nbytes: int) -> None:
         buffer, offset, end = self._buffer, 0, self._filled_size_bytes + nbytes
         message_count = 0
-        while end - offset >= _FRAME_HEADER.size and message_count < _MAX_MESSAGES_PER_ITERATION:
+        while end - offset >= _FRAME_HEADER.size and message_count < self._max_message_count:
             frame_size_bytes = _FRAME_HEADER.size + _FRAME_HEADER.unpack_from(buffer, offset)[0]
             if end - offset < frame_size_bytes:
                 if frame_size_bytes > len(buffer):
@@ -79,7 +86,7 @@ class Channel(asyncio.BufferedProtocol, Generic[_Sent, _Received]):
         self._filled_size_bytes = end - offset
         if offset or buffer is not self._buffer:
             self._buffer[: end - offset] = buffer[offset:end]
-        if message_count >= _MAX_MESSAGES_PER_ITERATION and self._transport is not None:
+        if message_count >= self._max_message_count and self._transport is not None:
             self._transport.pause_reading()
             self._loop.call_soon(self._resume_reading)
 

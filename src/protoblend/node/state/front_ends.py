@@ -68,11 +68,15 @@ class FrontEnd:
     """One front-end process, and its calls that have no reply yet."""
 
     def __init__(
-        self, process: subprocess.Popen[bytes], handle_call: CallHandler, metrics: Metrics
+        self,
+        process: subprocess.Popen[bytes],
+        handle_call: CallHandler,
+        metrics: Metrics,
+        front_end_count: int,
     ) -> None:
         self.process = process
         self.channel: Channel[messages.StateMessage, messages.FrontEndMessage] = Channel(
-            messages.FrontEndMessage, self._handle_message
+            messages.FrontEndMessage, self._handle_message, front_end_count
         )
         # None until the process serves.
         self.report: messages.Report | None = None
@@ -106,6 +110,8 @@ class FrontEnd:
             self._calls.popitem()[1].end()
 
     def _handle_message(self, message: messages.FrontEndMessage) -> None:
+        # A report may be queued behind several seconds of calls.
+        self._unanswered_status_count = 0
         if isinstance(message, messages.Call):
             call = SiteCall(self, message.call_id, message.site_id or "")
             self._calls[message.call_id] = call
@@ -114,7 +120,7 @@ class FrontEnd:
             if message.call_id in self._calls:
                 self._calls.pop(message.call_id).end()
         else:
-            self.report, self._unanswered_status_count = message, 0
+            self.report = message
             self._metrics.connections.labels("accepted").inc(message.accepted_count)
             self._metrics.connections.labels("shed").inc(message.shed_count)
             for code, count in message.refusal_counts.items():
@@ -133,6 +139,7 @@ class FrontEndPool:
         self._is_draining = False
         self._key_version = 0
         self._bundle = bundle
+        self._count = choose_front_end_count(bundle.config)
         self._handle_call = handle_call
         self._metrics = metrics
         self._front_ends: list[FrontEnd] = []
@@ -146,7 +153,7 @@ class FrontEndPool:
         self._listener = await bind_socket(config.listen_host, config.node.port)
         return [
             run_periodically(self._run_front_end, _RESTART_DELAY_SECONDS)
-            for _ in range(choose_front_end_count(config))
+            for _ in range(self._count)
         ]
 
     def get_unready_reason(self) -> str | None:
@@ -205,7 +212,7 @@ class FrontEndPool:
         with own_end:
             with other_end:
                 process = await loop.run_in_executor(self._executor, self._start_process, other_end)
-            front_end = FrontEnd(process, self._handle_call, self._metrics)
+            front_end = FrontEnd(process, self._handle_call, self._metrics, self._count)
             self._front_ends.append(front_end)
             try:
                 await front_end.channel.connect(own_end.dup())

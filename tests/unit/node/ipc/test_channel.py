@@ -2,6 +2,8 @@ import asyncio
 import random
 import socket
 
+import pytest
+
 from protoblend.node.ipc.channel import Channel
 from tests.support.cluster import wait_until
 
@@ -24,9 +26,10 @@ async def test_messages_of_any_size_arrive_whole_and_in_order():
     await asyncio.sleep(0)
 
 
-async def test_one_iteration_handles_a_bounded_part_of_a_backlog():
+@pytest.mark.parametrize("channel_count", [1, 8])
+async def test_one_iteration_handles_a_bounded_part_of_a_backlog(channel_count):
     received, counts = [], [0]
-    sender, receiver = Channel(int, print), Channel(int, received.append)
+    sender, receiver = Channel(int, print), Channel(int, received.append, channel_count)
     for channel, end in zip((sender, receiver), socket.socketpair(), strict=True):
         await channel.connect(end)
     for message in range(100_000):
@@ -34,7 +37,7 @@ async def test_one_iteration_handles_a_bounded_part_of_a_backlog():
     while counts[-1] < 100_000:
         await asyncio.sleep(0)
         counts.append(len(received))
-        assert counts[-1] - counts[-2] <= 600
+        assert counts[-1] - counts[-2] <= 600 / channel_count
     assert received == list(range(100_000))
     sender.close()
     await receiver.closed
