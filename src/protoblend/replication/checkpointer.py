@@ -21,10 +21,13 @@ _SEAL_DELAY_SECONDS_PER_SITE = 0.0005
 _MAX_SEAL_DELAY_SECONDS = 90.0
 # Above this backlog, every aggregator seals rounds.
 _MAX_UNSEALED_ROUND_COUNT = 2
-# Bounds etcd's size and a restart's replay in very long rounds.
+# Bounds etcd's size and a restart's replay in very long rounds. A large fleet's checkpoint costs
+# far more, so its limit grows with the sites.
 _MAX_ENTRIES_BETWEEN_CHECKPOINTS = 5000
-# The pause after a checkpoint, which keeps checkpoints at about 2% of the event loop's time.
-_CHECKPOINT_PAUSE_SECONDS_PER_ROW = 5e-5
+_MAX_ENTRIES_PER_SITE = 0.1
+# The pause after any node's checkpoint. Compaction stays at least this far behind, so a node of a
+# large fleet that lags for seconds need not reload the state.
+_CHECKPOINT_PAUSE_SECONDS_PER_ROW = 1.5e-4
 
 
 class Checkpointer:
@@ -42,11 +45,13 @@ class Checkpointer:
         self._archive = archive
         self._is_responsible = is_responsible
         self._next_checkpoint_time = 0.0
+        self._newest_checkpoint_index: int | None = None
         self._seal_times: dict[int, float] = {}
         self._checkpointed_summary: object = None
 
     async def maintain_log(self) -> None:
         state = self._follower.state
+        self._observe_checkpoint(state)
         if not self._is_responsible() and len(state.unsealed_rounds) <= _MAX_UNSEALED_ROUND_COUNT:
             return
         self._seal_times = {
@@ -61,16 +66,24 @@ class Checkpointer:
         state = self._follower.state
         entry_count = self._follower.applied_index - max(state.checkpoint_digests)
         summary = _summarize_state(state)
-        is_due = (
-            summary != self._checkpointed_summary or entry_count > _MAX_ENTRIES_BETWEEN_CHECKPOINTS
-        )
+        max_count = max(_MAX_ENTRIES_BETWEEN_CHECKPOINTS, _MAX_ENTRIES_PER_SITE * len(state.sites))
+        # A seal is followed by a checkpoint anyway, which is then smaller.
+        is_log_long = entry_count > max_count and not state.unsealed_rounds
+        is_due = summary != self._checkpointed_summary or is_log_long
+        self._observe_checkpoint(state)
         if is_due and time.monotonic() >= self._next_checkpoint_time:
             await self.write_checkpoint()
-            row_count = len(state.sites) + state.open_round.upload_count
-            self._next_checkpoint_time = (
-                time.monotonic() + row_count * _CHECKPOINT_PAUSE_SECONDS_PER_ROW
-            )
+            self._observe_checkpoint(self._follower.state)
             self._checkpointed_summary = summary
+
+    def _observe_checkpoint(self, state: ClusterState) -> None:
+        """Start the pause if `state` has a new checkpoint, whichever node wrote it."""
+        index = max(state.checkpoint_digests)
+        if self._newest_checkpoint_index not in (None, index):
+            row_count = max(len(state.sites), state.open_round.upload_count)
+            pause_seconds = row_count * _CHECKPOINT_PAUSE_SECONDS_PER_ROW
+            self._next_checkpoint_time = time.monotonic() + pause_seconds
+        self._newest_checkpoint_index = index
 
     async def _seal_round(self, round_number: int) -> None:
         if round_number not in self._follower.state.unsealed_rounds:

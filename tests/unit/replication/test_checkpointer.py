@@ -4,9 +4,10 @@ import pytest
 
 from protoblend.commit_log.commands import AdmitDisk
 from protoblend.protocol.errors import ProblemError
+from protoblend.replication import checkpointer
 from protoblend.storage import parts
 from protoblend.storage.segments import SegmentKey
-from tests.support.scripted import Gate
+from tests.support.scripted import Clock, Gate
 
 
 async def create_unsealed_round(cluster):
@@ -131,3 +132,19 @@ async def test_the_parts_of_an_unfinished_checkpoint_are_not_taken_for_one(clust
         await node.checkpointer.store_checkpoint()
     assert len(node.store.list_numbers("checkpoint")) == 2
     assert parts.find_newest_checkpoint(node.store)[0] == 0
+
+
+async def test_a_node_that_takes_over_waits_after_the_other_nodes_checkpoint(cluster, monkeypatch):
+    monkeypatch.setattr(checkpointer, "time", clock := Clock())
+    first, second = cluster.nodes["a"], cluster.nodes["b"]
+    await second.checkpointer.maintain_log()
+    await create_unsealed_round(cluster)
+    await cluster.commit_uploads(["s3"])
+    await first.checkpointer.maintain_log()
+    checkpoint = cluster.log.checkpoint
+    await second.follower.synchronize()
+    await second.checkpointer.maintain_log()
+    assert (cluster.log.checkpoint, cluster.log.oldest_index) == (checkpoint, 0)
+    clock.seconds += 1
+    await second.checkpointer.maintain_log()
+    assert cluster.log.oldest_index == checkpoint.log_index > 0
