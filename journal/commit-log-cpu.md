@@ -57,6 +57,20 @@ because it would multiply the memory of a large fleet's Raft log. Disabling Pyth
 during the imports gained nothing measurable. A start is now about 1 s of imports and 1.3 s of the
 golden check; the guard and etcd finish meanwhile.
 
+## A shorter interval
+
+The interval is now 20 ms, from two receipts in a batch. One run each of the same benchmark, with 16
+driver processes, on an idle machine:
+
+| | 0.2.0 | 40 ms | 20 ms |
+|---|---|---|---|
+| Upload to receipt, p50 and p99 | 29 and 80 ms | 45 and 103 ms | 31 and 86 ms |
+| CPU seconds of a node | 52.3 to 58.6 | 30.5 to 31.8 | 33.3 to 36.3 |
+| Close to blend p99 | 0.62 s | 0.40 s | 0.37 s |
+
+An earlier series ran on a contended host, which made its latencies useless. There 40 ms took 36 s
+of CPU time, 15 ms with two etcd threads 41 to 44 s, and no pacing 44 s.
+
 ## Stalls
 
 The follower yields after 20 ms of entries, and decodes a checkpoint in a thread. The thread alone

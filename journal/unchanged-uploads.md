@@ -119,3 +119,8 @@ One run on three nodes of a busy machine, with two rounds of 800-byte uploads:
 | `rounds verify --sample 20000`, of the cluster and of the export | 17 and 21 | 912 and 1,400 |
 | Rejoin | 48 | 1,386 |
 | Restart of one node | 6.3 | 840 |
+
+On 12 machines with a million sites, two aggregators wrote checkpoints seconds apart, because each
+paused only after its own. The second compaction made a node that lagged by seconds reload the state,
+which stalled it for 12.5 s. The pause now follows any node's checkpoint, and is 150 s at that size.
+The limit of 5,000 entries between checkpoints now grows to a tenth of the sites.

@@ -43,8 +43,8 @@ logger = logging.getLogger(__name__)
 _POLL_INTERVAL_SECONDS = 0.5
 STALE_AFTER_SECONDS = 2.0
 # A busy node appends at least this many receipts, at this interval.
-BUSY_RECEIPT_COUNT = 4
-APPEND_INTERVAL_SECONDS = 0.04
+BUSY_RECEIPT_COUNT = 2
+APPEND_INTERVAL_SECONDS = 0.02
 # For this long after such an append starts, requests wait for the next one instead of a read.
 _APPEND_WAIT_SECONDS = APPEND_INTERVAL_SECONDS + 0.005
 # On a slow link, this many more reads may overlap the loop's, evenly spaced, so that a request
