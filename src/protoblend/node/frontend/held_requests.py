@@ -14,7 +14,9 @@ from protoblend.node.ipc.messages import Failure, Reply
 from protoblend.protocol.errors import ErrorCode, ProblemError
 
 MAX_WATCH_SECONDS = 40.0
-_MAX_RELEASED_WATCH_COUNT = 1024
+# For each call of `release_requests`. Only the failure of a node is urgent.
+_MAX_URGENT_WATCH_COUNT = 1024
+_MAX_OTHER_WATCH_COUNT = 256
 # Below the shortest timeouts that clients use.
 _MAX_FETCH_SECONDS = 1.5
 # Fewer waiting fetches are no overload: their clients' next handshakes would take a moment.
@@ -57,12 +59,14 @@ class NodeWatches:
     def release_requests(self, computing_urls: Collection[str]) -> None:
         """Call this several times a second."""
         self._computing_urls, now = computing_urls, time.monotonic()
-        requests = (
-            request
-            for request, watch in self._watches.items()
-            if watch.url not in computing_urls or watch.deadline <= now
-        )
-        for request in list(itertools.islice(requests, _MAX_RELEASED_WATCH_COUNT)):
+        urgent_requests, other_requests = [], []
+        for request, watch in self._watches.items():
+            if computing_urls and watch.url not in computing_urls:
+                urgent_requests.append(request)
+            elif not computing_urls or watch.deadline <= now:
+                other_requests.append(request)
+        del urgent_requests[_MAX_URGENT_WATCH_COUNT:], other_requests[_MAX_OTHER_WATCH_COUNT:]
+        for request in urgent_requests + other_requests:
             request.on_abort = None
             self._watches.pop(request).release()
 

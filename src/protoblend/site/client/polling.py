@@ -29,7 +29,11 @@ MIN_CONNECTION_LEAD_SECONDS = 2.5
 MAX_STANDBY_IDLE_SECONDS = 180.0
 # The first watch is sent at most this long after the close.
 MAX_WATCH_DELAY_SECONDS = 2.5
-MIN_WATCH_SECONDS, MAX_WATCH_SECONDS = 5.0, 20.0
+# Watches that expire together, while nodes compute, would overload them.
+MIN_WATCH_SECONDS, MAX_WATCH_SECONDS = 8.0, 40.0
+MIN_WATCH_FRACTION = 0.6
+# By then, a held watch may as well be on a machine that has lost its power.
+KEEPALIVE_DELAY_SECONDS = 20.0
 # A node that has not answered a check this long after its `wait` counts as failed.
 CHECK_TIMEOUT_SECONDS = 4.0
 # A node that the cluster considers alive may still be unreachable from this site.
@@ -132,12 +136,14 @@ class BlendPoll:
 
         late_seconds = 3 * self._usual_seconds * len(polled_urls)
         limit_seconds = _clamp(late_seconds, MIN_SILENCE_LIMIT_SECONDS, MAX_SILENCE_LIMIT_SECONDS)
-        wait_seconds = _clamp(late_seconds, MIN_WATCH_SECONDS, MAX_WATCH_SECONDS)
+        wait_seconds = _clamp(3 * late_seconds, MIN_WATCH_SECONDS, MAX_WATCH_SECONDS)
         if not await self._connect_standby(polled_urls):
             return
         while url := self._find_standby(polled_urls):
             check_time = time.monotonic()
-            watch = Watch(polled_urls[-1], round(wait_seconds * random.uniform(1, 1.1)))
+            watch = Watch(
+                polled_urls[-1], round(wait_seconds * random.uniform(MIN_WATCH_FRACTION, 1))
+            )
             if not await self._check_polled_nodes(url, polled_urls, watch):
                 return
             if not self._ranking.is_connected(url):
@@ -173,6 +179,9 @@ class BlendPoll:
         self, url: str, polled_urls: Sequence[str], watch: Watch | None = None
     ) -> bool:
         """Return False if the node at `url` ranks no polled node as owner or standby."""
+        timer = asyncio.get_running_loop().call_later(
+            KEEPALIVE_DELAY_SECONDS * random.uniform(1, 1.2), self._dispatcher.enable_keepalive
+        )
         try:
             async with asyncio.timeout(
                 CHECK_TIMEOUT_SECONDS + (watch.wait_seconds if watch else 0)
@@ -181,6 +190,8 @@ class BlendPoll:
         except TimeoutError:
             self._ranking.record_failure(url)
             return True
+        finally:
+            timer.cancel()
         if current is None:
             return True
         if current.round == self._round:

@@ -48,6 +48,17 @@ def test_a_watch_ends_with_its_wait_or_when_its_node_stops_computing(clock):
     assert released[3:] == ["expired"]
 
 
+@pytest.mark.parametrize(("urls", "expected_count"), [({"b"}, 600), ({"a"}, 256), (set(), 256)])
+def test_only_the_watches_of_a_failed_node_are_released_at_once(clock, urls, expected_count):
+    watches, released = held_requests.NodeWatches(), []
+    watches.release_requests({"a", "b"})
+    for _ in range(600):
+        watches.hold_request(create_request(clock), "a", 5, lambda: released.append(True))
+    clock.seconds += 6
+    watches.release_requests(urls)
+    assert len(released) == expected_count
+
+
 @pytest.mark.parametrize(("fetch_count", "refused_count"), [(100, 0), (1000, 1000)])
 def test_slow_fetches_are_refused_only_if_many_wait(clock, fetch_count, refused_count):
     admission, errors = held_requests.FetchAdmission(), []
