@@ -13,7 +13,6 @@ Integers = NDArray[np.int64]
 Bits = TypeVar("Bits", np.uint64, NDArray[np.uint64])
 
 MAX_DECAY_EXPONENT = 400.0
-MAX_FLOAT32 = float(np.finfo(np.float32).max)
 
 
 def compute_lower_median(values: Floats, default: float) -> Floats:

@@ -8,7 +8,7 @@ from typing import get_args
 import msgspec
 import numpy as np
 
-from protoblend.aggregation.arithmetic import MAX_FLOAT32
+from protoblend.aggregation.native.averaging import MAX_FLOAT32
 from protoblend.aggregation.rounds import PreparedRound
 from protoblend.aggregation.strategies import SUPPORTED_ALGORITHM_VERSIONS
 from protoblend.protocol.blends import COMPACT_TAG, PEERS_ONLY_TAG, encode_blend

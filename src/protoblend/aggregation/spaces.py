@@ -131,7 +131,7 @@ class PreparedSpace:
         return blends
 
     def _renews_deviations(self, site_id: str) -> bool:
-        """Sites take turns, but a withdrawal voids the deviations of all of them."""
+        """Refreshes are staggered over rounds, but a withdrawal invalidates every site's copy."""
         turn = (self._record.round + zlib.crc32(site_id.encode())) % _DEVIATIONS_INTERVAL_ROUNDS
         return turn == 0 or self._record.round == self._record.first_valid_round
 

@@ -124,7 +124,7 @@ class EtcdClient:
                 is_complete.set_result(None)
 
         async def add_response(index: int) -> None:
-            """Start at the member at `index`, and go on with those that are nobody's first."""
+            """Try the member at `index`, then those at which no concurrent call starts."""
             while True:
                 urls = sorted(self._get_urls(), key=self._slow_urls.__contains__)
                 urls = list(dict.fromkeys(urls[index : index + 1] + urls[member_count:] + urls))

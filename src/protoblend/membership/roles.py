@@ -22,7 +22,7 @@ from protoblend.membership.disk.history import (
 )
 from protoblend.membership.disk.identity import Disk
 from protoblend.membership.disk.probe import PROBE_INTERVAL_SECONDS, DiskProbe
-from protoblend.membership.disk.progress import DiskStateRecorder
+from protoblend.membership.disk_recorder import DiskStateRecorder
 from protoblend.membership.etcd.members import EtcdMembers
 from protoblend.membership.etcd.monitor import (
     MemberMonitor,

@@ -11,7 +11,7 @@ from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.admission import Admission
 from protoblend.membership.disk.guard import Action, Decision, decide_start
 from protoblend.membership.disk.identity import Progress, create_disk_id
-from protoblend.membership.disk.progress import DiskStateRecorder
+from protoblend.membership.disk_recorder import DiskStateRecorder
 from protoblend.membership.etcd.exits import is_damage_message
 from protoblend.membership.etcd.members import EtcdMembers
 from protoblend.membership.etcd.process import EtcdProcess, find_etcd_program

@@ -178,7 +178,7 @@ class NodeKeyState(msgspec.Struct):
     generation: str | None
     # None until the node has read the commit log.
     feature_level: int | None
-    # Those that its etcd member admits. A node of version 0.2.0 omits the field.
+    # The generations that the node's etcd member admits. Absent below feature level 3.
     admitted_generations: list[str] | None = None
 
 

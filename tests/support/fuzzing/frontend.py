@@ -149,7 +149,7 @@ SITE_REQUESTS = [
 GATEWAY_MESSAGES = [
     messages.Call(1, "Bearer a", "bus-1", True, messages.ProbeUpload(1, 2, (1, 1))),
     messages.Cancellation(1),
-    messages.Report(3, {}),
+    messages.FrontEndReport(3, {}),
 ]
 
 TARGETS = {

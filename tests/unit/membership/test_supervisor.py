@@ -12,7 +12,7 @@ from protoblend.config.node import load_node_bundle
 from protoblend.membership import supervisor
 from protoblend.membership.disk.guard import DiskReport
 from protoblend.membership.disk.identity import Disk, Progress
-from protoblend.membership.disk.progress import DiskStateRecorder
+from protoblend.membership.disk_recorder import DiskStateRecorder
 from protoblend.membership.etcd.process import EtcdProgram
 from protoblend.protocol.errors import UnavailableError
 from tests.support.cluster import create_test_cluster, wait_until

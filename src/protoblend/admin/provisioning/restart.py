@@ -100,7 +100,7 @@ async def _get_view(client: AdminClient, node: NodeAddress) -> NodeStatus | None
 
 
 async def _get_start_time(client: AdminClient, node: NodeAddress) -> float | None:
-    """It identifies the process, whose pid stays the same in a container."""
+    """The start time identifies a process. In a container, a restart keeps the pid."""
     view = await _get_view(client, node)
     return None if view is None else view.started_at
 

@@ -10,7 +10,6 @@ from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 
-from protoblend.aggregation.arithmetic import MAX_FLOAT32
 from protoblend.aggregation.native.jit import define_intrinsic
 from protoblend.aggregation.native.simd import (
     FLOAT32,
@@ -20,6 +19,8 @@ from protoblend.aggregation.native.simd import (
     emit_element_pointer,
     get_target_features,
 )
+
+MAX_FLOAT32 = float.fromhex("0x1.fffffep127")
 
 
 def define_row_sums(output_count: int, accumulates: bool = False) -> Callable[..., None]:

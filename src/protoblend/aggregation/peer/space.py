@@ -5,7 +5,8 @@ import functools
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation.arithmetic import MAX_FLOAT32, Floats, Integers, compute_lower_median
+from protoblend.aggregation.arithmetic import Floats, Integers, compute_lower_median
+from protoblend.aggregation.native.averaging import MAX_FLOAT32
 from protoblend.aggregation.native.jit import compile_kernel, map_ranges, start_call
 from protoblend.aggregation.panels import Panels, build_panels
 from protoblend.aggregation.peer import rule

@@ -19,7 +19,7 @@ _MAX_URGENT_WATCH_COUNT = 1024
 _MAX_OTHER_WATCH_COUNT = 256
 # Below the shortest timeouts that clients use.
 _MAX_FETCH_SECONDS = 1.5
-# Fewer waiting fetches are no overload: their clients' next handshakes would take a moment.
+# Below this many waiting fetches, none is refused: their clients could all reconnect quickly.
 _MIN_OVERLOAD_FETCH_COUNT = 128
 # Under overload, a queue of this length is short enough that a ready blend is never slow.
 _MAX_OVERLOAD_FETCH_COUNT = 256

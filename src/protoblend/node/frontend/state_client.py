@@ -112,7 +112,9 @@ class StateClient:
     ) -> None:
         counts, self._refusal_counts = self._refusal_counts, collections.Counter()
         self.channel.send_message(
-            messages.Report(connection_count, dict(counts), key_version, accepted_count, shed_count)
+            messages.FrontEndReport(
+                connection_count, dict(counts), key_version, accepted_count, shed_count
+            )
         )
 
     def expire_calls(self) -> None:

@@ -24,7 +24,7 @@ class GarbageCollector:
         gc.disable()
 
     async def collect_young_objects(self) -> None:
-        """Whatever survives, or is created during a delivery, waits for a full collection."""
+        """Survivors, and objects created during a delivery, wait for a full collection."""
         if not self._is_busy():
             gc.collect(0)
         gc.freeze()

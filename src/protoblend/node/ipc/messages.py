@@ -10,7 +10,7 @@ from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.messages import CurrentRound
 
-# The state process sends a `Status` at this interval, and each front end answers with a `Report`.
+# The state process sends a `Status` at this interval, and gets a `FrontEndReport` in response.
 STATUS_INTERVAL_SECONDS = 0.25
 
 
@@ -120,11 +120,11 @@ class Cancellation(_Message):
     call_id: int
 
 
-class Report(_Message):
+class FrontEndReport(_Message):
     connection_count: int
     # The refusals that the front end decided by itself since its last report.
     refusal_counts: dict[ErrorCode, int]
-    # That of the last status, whose key pair the front end has loaded.
+    # The `Status.key_version` of the key pair that the front end has loaded.
     key_version: int = 0
     # New connections since the last report: those that got a handshake, and those that were shed.
     accepted_count: int = 0
@@ -184,7 +184,7 @@ class Status(_Message):
     key_version: int = 0
 
 
-FrontEndMessage = Call | Cancellation | Report
+FrontEndMessage = Call | Cancellation | FrontEndReport
 StateMessage = Response | Status
 
 

@@ -79,7 +79,7 @@ class FrontEnd:
             messages.FrontEndMessage, self._handle_message, front_end_count
         )
         # None until the process serves.
-        self.report: messages.Report | None = None
+        self.report: messages.FrontEndReport | None = None
         self._handle_call = handle_call
         self._metrics = metrics
         self._deviations = DeviationCache()

@@ -43,7 +43,7 @@ def test_one_newer_record_invalidates_an_old_disk(recorded):
     assert decide(create_report("a"), b=create_report("b"), c=observer) is Action.INVALIDATE
 
 
-def test_a_peer_that_missed_a_rejoin_does_not_invalidate_the_new_disk():
+def test_a_node_that_missed_a_rejoin_does_not_invalidate_the_new_disk():
     own = create_report("a", progress=Progress("later", disk_epoch=1, counter=1))
     assert decide(own, b=create_report("b")) is Action.START
 

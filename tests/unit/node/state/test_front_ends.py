@@ -25,7 +25,7 @@ async def test_a_busy_front_end_gets_longer_than_a_blocked_one(command, state, e
             await asyncio.sleep(0.5)
             await wait_until(lambda: f"State:\t{state}" in status_path.read_text())
             front_end, statuses, close_counts = FrontEnd(process, None, None, 1), [], []
-            front_end.report = messages.Report(0, {})
+            front_end.report = messages.FrontEndReport(0, {})
             front_end.channel = SimpleNamespace(
                 send_message=statuses.append, close=lambda: close_counts.append(len(statuses))
             )
@@ -38,7 +38,7 @@ async def test_a_busy_front_end_gets_longer_than_a_blocked_one(command, state, e
 
 async def test_a_front_end_whose_reports_are_queued_behind_other_messages_is_kept():
     front_end = FrontEnd(SimpleNamespace(pid=0), None, None, 1)
-    front_end.report, front_end.channel = messages.Report(0, {}), Mock()
+    front_end.report, front_end.channel = messages.FrontEndReport(0, {}), Mock()
     for call_id in range(100):
         front_end.send_status(None)
         front_end._handle_message(messages.Cancellation(call_id))

@@ -7,7 +7,8 @@ See journal/single-peer-blends.md.
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation.arithmetic import MAX_FLOAT32, Floats, Rows, mix_bits
+from protoblend.aggregation.arithmetic import Floats, Rows, mix_bits
+from protoblend.aggregation.native.averaging import MAX_FLOAT32
 from protoblend.aggregation.native.jit import compile_inline, compile_subroutine
 from protoblend.aggregation.native.simd import view_row
 from protoblend.protocol.limits import CLASS_COUNT

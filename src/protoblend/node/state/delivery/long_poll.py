@@ -31,7 +31,7 @@ _IDLE_SECONDS = 1.0
 
 
 class _Poll:
-    """Is its own `BlendWaiter`: a future and its callback would add six objects to each poll."""
+    """Implements `BlendWaiter`: a future and its callback would add six objects to each poll."""
 
     __slots__ = (
         "after",

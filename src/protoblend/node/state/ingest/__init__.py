@@ -1,1 +1,1 @@
-"""Commits uploads."""
+"""Takes uploads from the dispatcher, and commits them in batches."""

@@ -54,7 +54,7 @@ _PREFETCH_FRACTION_UNTIL_CLOSE = 0.25
 
 
 class LostUploadError(ProblemError):
-    """Has the code of an expired blend, which clients skip."""
+    """Uses the error code `blend_expired`, after which clients skip the round."""
 
     def __init__(self, round_number: int) -> None:
         super().__init__(

@@ -49,7 +49,7 @@ class RoundResults:
         return self._scheduler.computed_round
 
     def is_idle(self, round_number: int) -> bool:
-        """Return whether that is the newest closed round, and this node has nothing to compute."""
+        """Return whether this node has finished the newest closed round, and is idle."""
         job = self._scheduler.get_live_job()
         return job is not None and job.round == round_number == self.computed_round and job.is_idle
 

@@ -57,12 +57,6 @@ class Scheduler:
     def get_kernel_failure(self) -> str | None:
         return self._job.get_kernel_failure() if self._job else None
 
-    def get_preparing_seconds(self) -> float:
-        """Return for how long the live job has been loading or preparing its round, or else 0."""
-        job = self._job
-        is_preparing = job is not None and job.loaded is None and not job.is_lost
-        return time.monotonic() - self._start_time if is_preparing else 0.0
-
     def start_newest_job(self) -> RoundJob | None:
         """Make the newest closed round the live one, unless it is already. Return its job."""
         newest_round = self._follower.state.newest_closed_round

@@ -7,17 +7,17 @@ from protoblend.protocol.errors import UnavailableError
 OWNER = NodeAddress(name="owner", host="localhost", port=1, peer_port=2)
 
 
-class FakePeers:
+class FakeNodeClient:
     """Holds the blends of even sites, and returns each one's key instead."""
 
-    def __init__(self, is_silent=False):
-        self.is_silent = is_silent
+    def __init__(self, is_unresponsive=False):
+        self.is_unresponsive = is_unresponsive
         self.call_count = 0
 
     async def call(self, address, method, keys, response_type, timeout_seconds):
         self.call_count += 1
         await asyncio.sleep(0)
-        if self.is_silent:
+        if self.is_unresponsive:
             raise UnavailableError("timeout")
         return [None if int(key.site_id) % 2 else key for key in keys]
 
@@ -28,17 +28,17 @@ async def fetch_blends(fetcher, keys):
 
 
 async def test_concurrent_requests_share_calls_and_get_their_own_blends():
-    peers, keys = FakePeers(), [BlendKey(7, str(index)) for index in range(1200)]
-    results = await fetch_blends(BlendFetcher(peers), keys)
+    client, keys = FakeNodeClient(), [BlendKey(7, str(index)) for index in range(1200)]
+    results = await fetch_blends(BlendFetcher(client), keys)
     assert results[::2] == keys[::2]
     assert {type(result) for result in results[1::2]} == {UnavailableError}
-    assert peers.call_count == 3
+    assert client.call_count == 3
 
 
 async def test_one_timeout_releases_every_queued_request():
-    peers, keys = FakePeers(is_silent=True), [BlendKey(7, "0")] * 1200
-    fetcher = BlendFetcher(peers)
+    client, keys = FakeNodeClient(is_unresponsive=True), [BlendKey(7, "0")] * 1200
+    fetcher = BlendFetcher(client)
     assert {type(result) for result in await fetch_blends(fetcher, keys)} == {UnavailableError}
-    assert peers.call_count == 1
-    peers.is_silent = False
+    assert client.call_count == 1
+    client.is_unresponsive = False
     assert await fetch_blends(fetcher, keys[:1]) == keys[:1]
