@@ -34,8 +34,10 @@ async def test_node_is_down_across_compaction(create_cluster, node_count, fault,
             )
             # An expired checkpoint that is the base of a delta stays, and has a copy.
             bases = list_segment_numbers(cluster, observer, "checkpoint-copy")
-            indexes = set(list_segment_numbers(cluster, observer, "checkpoint")).difference(bases)
-            assert min(indexes) > known_checkpoint
+            indexes = sorted(list_segment_numbers(cluster, observer, "checkpoint"))
+            assert min(set(indexes).difference(bases)) > known_checkpoint
+            # The log is compacted up to the second newest checkpoint, which may be a base too.
+            assert indexes[-2] > known_checkpoint
         await verify_recovery(cluster, load, faulty_node)
         await wait_until(
             lambda: min(list_segment_numbers(cluster, faulty_node, "uploads")) > missed_round

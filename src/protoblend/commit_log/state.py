@@ -309,7 +309,10 @@ class ClusterState(Registry, kw_only=True):
 
     def _record_checkpoint(self, command: commands.RecordCheckpoint) -> Refusal | None:
         # A node that loaded this very checkpoint already lists it, and must prune like the others.
-        if command.log_index < max(self.checkpoint_digests, default=0):
+        # It must also accept the overlapping checkpoints that they recorded before it, because a
+        # later delta may have one of them as its base.
+        select_limit = min if self.feature_level >= 3 else max
+        if command.log_index < select_limit(self.checkpoint_digests, default=0):
             return None
         digests = {command.log_index: command.digest} | self.checkpoint_digests
         if (base := command.base) and digests[command.log_index] == command.digest:

@@ -115,6 +115,35 @@ def test_a_node_that_loaded_a_checkpoint_prunes_like_the_others():
         assert state.checkpoint_digests == {5: b"b", 9: b"c"}
 
 
+@settings(derandomize=True, max_examples=300, deadline=None)
+@given(st.permutations("aaaabbbbcccc"))
+def test_overlapping_checkpoints_give_the_same_state_from_any_loaded_one(writers):
+    """Each writer alternates between encoding the state and recording that checkpoint."""
+    state, pending, log, snapshots, newest_index = create_state(), {}, {}, {}, 0
+    state.feature_level, state.checkpoint_digests = 3, {0: bytes(32)}
+    for index, writer in enumerate(writers, 1):
+        if command := pending.pop(writer, None):
+            state.apply(log.setdefault(index, command))
+            if command.log_index in state.checkpoint_digests:
+                newest_index = max(newest_index, command.log_index)
+            else:
+                del snapshots[command.log_index]
+        else:
+            base = state.checkpoint_bases.get(newest_index) or DeltaBase(newest_index, bytes(32))
+            fields = {"oldest_index": newest_index, "base": None if writer == "a" else base}
+            pending[writer] = commands.RecordCheckpoint(
+                log_index=index, epoch=0, digest=bytes(32), **fields
+            )
+            snapshots[index] = encode_state(state)
+    for loaded_index, payload in snapshots.items():
+        loaded = decode_state(payload)
+        loaded.checkpoint_digests[loaded_index] = bytes(32)
+        for index, command in log.items():
+            if index > loaded_index:
+                loaded.apply(command)
+        assert list_retained_segments(loaded) == list_retained_segments(state)
+
+
 def test_longer_retention_does_not_revive_expired_uploads():
     state = create_state(upload_retention_rounds=2)
     for round_number in range(1, 5):
