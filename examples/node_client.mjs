@@ -3,7 +3,7 @@
 //   node examples/node_client.mjs UPLOAD.json SITE_ID CA.pem URL [URL ...]
 //
 // The token is in $PROTOBLEND_TOKEN. docs/api.md explains each rule. Firmware should
-// also save its pending upload and its last blend, which this example does not.
+// also save its pending upload, its last blend and `cutoffTimes`, which this example does not.
 
 import { createHash } from "node:crypto";
 import { once } from "node:events";
@@ -11,6 +11,7 @@ import { readFileSync, realpathSync } from "node:fs";
 import https from "node:https";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
+import { checkServerIdentity } from "node:tls";
 import { fileURLToPath } from "node:url";
 
 const POLL_SECONDS = 120;
@@ -53,11 +54,29 @@ export function computeDigest(upload) {
   return createHash("sha256").update(canonical).digest("hex");
 }
 
+// Returns an error if the certificate predates the last known rotation of node keys.
+// `cutoffTimes` maps a CA's name to the highest cutoff, in Unix seconds, that it has announced.
+export function checkCutoff(certificate, cutoffTimes) {
+  const knownTime = cutoffTimes.get(certificate.issuer.CN) ?? 0;
+  if (Date.parse(certificate.valid_from) < knownTime * 1000) {
+    return Error("the certificate predates the last rotation of node keys");
+  }
+  const match = /(?:^|, )DNS:(\d{1,12})\.cutoff\.invalid(?:,|$)/.exec(certificate.subjectaltname);
+  if (match) cutoffTimes.set(certificate.issuer.CN, Math.max(knownTime, Number(match[1])));
+}
+
 class SiteClient {
   constructor(siteId, token, urls, ca) {
     Object.assign(this, { siteId, token, urls });
     this.nodeIndex = Math.floor(Math.random() * urls.length);
-    this.agent = new https.Agent({ ca, keepAlive: true });
+    this.cutoffTimes = new Map();
+    this.agent = new https.Agent({
+      ca,
+      keepAlive: true,
+      maxCachedSessions: 0, // A resumed session would skip the check below.
+      checkServerIdentity: (host, certificate) =>
+        checkServerIdentity(host, certificate) ?? checkCutoff(certificate, this.cutoffTimes),
+    });
   }
 
   async sendOnce(path, body, timeoutSeconds) {
