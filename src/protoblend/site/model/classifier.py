@@ -18,7 +18,7 @@ from protoblend.site.model.features import FeatureScaler, replace_outliers
 from protoblend.site.model.filtering import filter_likelihoods, summarize_posteriors
 from protoblend.site.model.parameters import Parameters
 
-# A row has the last of these that applies. docs/algorithm.md defines them.
+# A row has the last of these that applies. docs/agent.md defines them.
 STATUSES = OK, UNCALIBRATED, OUT_OF_RANGE, MOVED, STUCK = (
     "ok",
     "uncalibrated",
