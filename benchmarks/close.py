@@ -1,6 +1,6 @@
 """Time the state process's part of a close, with one waiting poll for each site.
 
-    python benchmarks/close.py --sites 80000 --cache /tmp/uploads.msgpack
+    python benchmarks/close.py --sites 80000 --cache uploads.msgpack
     py-spy record --gil --nonblocking -f raw -o gil.txt -- python benchmarks/close.py
 
 The scheduler, kernel, delivery and channels are real. The commit log is a stand-in, every upload is

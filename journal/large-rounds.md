@@ -1,5 +1,7 @@
 # The state process with 100,000 to 1,000,000 sites
 
+Partly superseded by [sharded-inputs](sharded-inputs.md) and [recovery](recovery.md).
+
 ## Problem
 
 One event loop applies the log, sends heartbeats and releases blends, and it shares the GIL with the

@@ -1,5 +1,7 @@
 # The node's speed
 
+Partly superseded by [front-ends](front-ends.md).
+
 ## Problem
 
 The kernel has its own entry ([kernel-speed.md](kernel-speed.md)). This one is about everything
@@ -8,7 +10,7 @@ around it: acknowledgements, connections, delivery and memory. Current figures a
 
 ## The baseline
 
-The tag `baseline` is commit `89680d0`, the first that did the whole job. On one loaded machine it
+The baseline is commit `89680d0`, the first that did the whole job. On one loaded machine it
 ran 4,000 sites for three rounds on three nodes, with one killed mid-round. All 12,000 receipts and
 blends passed the check, and close-to-blend p99 was 0.89 s.
 

@@ -1,0 +1,119 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, what
+failed, and the choice. Figures and module names are those of the time; [the docs](../README.md#documentation)
+describe the present. "An earlier prototype" and "the design study" are throwaway programs that are
+not in this repository.
+
+## Counting at a site
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [recorded-csi](recorded-csi.md) | The estimator for recorded signals | |
+| [site-model](site-model.md) | The first estimator | By [recorded-csi](recorded-csi.md) |
+| [adaptation](adaptation.md) | The first adaptation to unlabelled rows | By [recorded-csi](recorded-csi.md) |
+| [site-model-designs](site-model-designs.md) | A shared encoder, or one that each site trains | |
+| [late-labels](late-labels.md) | Labels that arrive after their rows | |
+| [reset-blocks](reset-blocks.md) | Keeping samples private across a reset | |
+
+## Peers and blends
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [peer-rule](peer-rule.md) | The default strategy | |
+| [unlabelled-peers](unlabelled-peers.md) | Peers of sites without labels | In part, by [room-types](room-types.md) |
+| [room-types](room-types.md) | Sharing only where it helps | |
+| [reference-set](reference-set.md) | A bounded set of peers for any fleet size | |
+| [cell-search](cell-search.md) | Peer search in linear time | In part, by [reference-set](reference-set.md) |
+| [single-peer-blends](single-peer-blends.md) | Blends that would reveal one site | |
+| [space-definitions](space-definitions.md) | Which sites share a space | |
+| [withdrawals](withdrawals.md) | Removing a site from other sites' counts | |
+| [exact-arithmetic](exact-arithmetic.md) | The same bytes on every machine | |
+| [kernel-speed](kernel-speed.md) | The kernel against its hardware limits | |
+| [compact-blends](compact-blends.md) | One byte for each value of a blend | |
+
+## Consensus and storage
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [commit-log](commit-log.md) | The commit log in etcd | In part, by [stale-reads](stale-reads.md) and [commit-log-cpu](commit-log-cpu.md) |
+| [stale-reads](stale-reads.md) | Majority reads and revocations | |
+| [commit-log-cpu](commit-log-cpu.md) | etcd's CPU time, and a node's start | |
+| [replication](replication.md) | Quorum writes and repair | In part, by [unchanged-uploads](unchanged-uploads.md) |
+| [unchanged-uploads](unchanged-uploads.md) | Storing a repeated upload once | |
+| [stale-uploads](stale-uploads.md) | Stale and duplicate uploads | |
+| [disk-guard](disk-guard.md) | Keeping an empty or old disk from voting | |
+| [rejoin-speed](rejoin-speed.md) | Filling an empty disk | |
+| [failure-or-loss](failure-or-loss.md) | Telling a failure from lost data | |
+| [feature-levels](feature-levels.md) | Rolling upgrades. Nodes of level 1 no longer run beside new ones | |
+
+## Serving and scale
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [scheduling](scheduling.md) | Which node computes which blend | |
+| [sharded-inputs](sharded-inputs.md) | A node holds only the reference set and its shards | |
+| [large-rounds](large-rounds.md) | The state process with 100,000 sites and more | In part, by [sharded-inputs](sharded-inputs.md) and [recovery](recovery.md) |
+| [million-sites](million-sites.md) | A plan on paper | By [large-rounds](large-rounds.md) and [reference-set](reference-set.md) |
+| [node-speed](node-speed.md) | Acknowledgements, delivery and memory | In part, by [front-ends](front-ends.md) |
+| [front-ends](front-ends.md) | Front ends and one state process | In part, by [recovery](recovery.md) and [site-connections](site-connections.md) |
+| [site-connections](site-connections.md) | A front end's TLS and HTTP | |
+| [hedging](hedging.md) | When a site asks a second node | In part, by [recovery](recovery.md) |
+| [recovery](recovery.md) | A whole fleet that reconnects | |
+| [flower-comparison](flower-comparison.md) | A round against Flower | |
+
+## Devices
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [agent-input](agent-input.md) | The agent's CSV columns | |
+| [site-state](site-state.md) | A site's durable state | In part, by [flash-writes](flash-writes.md) |
+| [flash-writes](flash-writes.md) | Fewer writes to flash | |
+| [site-traffic](site-traffic.md) | A site's network traffic | In part, by [unchanged-uploads](unchanged-uploads.md) and [compact-blends](compact-blends.md) |
+| [site-footprint](site-footprint.md) | A site's memory and CPU. Only the agent now limits the allocator | |
+| [site-package](site-package.md) | A package without server code | |
+
+## Operations and security
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [operations](operations.md) | The operators' tools | |
+| [load-balancers](load-balancers.md) | Nodes behind one URL | |
+| [credentials](credentials.md) | Tokens that no bundle reveals | In part, by [token-disclosure](token-disclosure.md) |
+| [token-disclosure](token-disclosure.md) | Who may have a token, and what a restore may assume | |
+| [node-certificates](node-certificates.md) | Refusing earlier node certificates. Its first lines give the present order of a rotation | |
+| [certificate-cutoff](certificate-cutoff.md) | Making sites refuse a stolen server key | |
+
+## Monitoring
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [dashboard](dashboard.md) | The fleet view and the checks for suspect sites | In part, by [site-table](site-table.md) |
+| [outcome-report](outcome-report.md) | The report on whether sharing helps | In part, by [site-table](site-table.md) |
+| [site-table](site-table.md) | Site summaries behind the report and the dashboard | |
+| [labelling-visits](labelling-visits.md) | Choosing sites to label by similarity | By [labelling-rule](labelling-rule.md) |
+| [labelling-rule](labelling-rule.md) | Choosing them by a simple rule | |
+
+## Evaluation
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [evaluation](evaluation.md) | The evaluation harness | |
+| [recorded-evaluation](recorded-evaluation.md) | Evaluating on recordings, and the verdict | |
+| [fleet-generators](fleet-generators.md) | Generated fleets and scenarios | |
+| [multipath-generator](multipath-generator.md) | A generator from a radio channel | |
+| [motion-generator](motion-generator.md) | A generator that matches recordings | |
+
+## Tests and audits
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [fault-testing](fault-testing.md) | The fault matrix | |
+| [history-checker](history-checker.md) | Checking the promises from the clients' records | |
+| [separate-machines](separate-machines.md) | The promises on separate machines | |
+| [promise-audit](promise-audit.md) | Each promise, and what checks it | |
+| [compatibility-tests](compatibility-tests.md) | Testing against released versions | |
+| [audit](audit.md) | The node and the SDK against their libraries | |
+| [input-audit](input-audit.md) | Inputs, dependencies and layout | |
+| [cluster-audit](cluster-audit.md) | The cluster code of 0.3.0 | |
+| [user-trials](user-trials.md) | Whole tasks from the docs alone | |
