@@ -36,6 +36,15 @@ those of the same path. Making each import the whole truth of its path was rejec
 rolling exports drop old lines that are still true. So an import replaces its own span and the rest of
 the previous import that it overlaps, and `--replace` does the remainder.
 
+One early time in the first line extended that span, and removed all 75 samples of the previous hour's
+import. An import is now refused if the gap after its earliest line holds labels of another version
+of the file.
+
+The agent reads a date without an offset as UTC. With a sensor and a door counter both in Paris time,
+`--time-zone Europe/Paris` matched labels an hour away, with a mean label error of 2.4. The rows could
+also be in UTC, so the command asks. `--row-time-zone` converts the labels; an option of the agent
+would not have repaired the rows that are already recorded.
+
 ## Results
 
 `python -m benchmarks.accuracy.door_counter` ran agents of the device package on three nodes. MAE of

@@ -38,10 +38,25 @@ site does that when the round number jumps; see [the cluster audit](cluster-audi
 `Encoder.space` now ends with a digest, so `SiteModel` and `aggregate` are right without a cluster.
 A stored encoder of an earlier version keeps its space.
 
-## What cannot be known
-
-A site of version 0.2.0 is assumed to match the first upgraded one. If such a fleet mixes orders or
-names under one feature count, the sites that differ from the first share only with upgraded ones.
-
 `tests/compatibility/test_released_peers.py` runs old, upgraded, new, reordered and different agents
 on three nodes. All but the different one count every row right, and that one gets no blend.
+
+## Cohorts that differ from the first site
+
+The first version assumed that every site of version 0.2.0 matches the first upgraded one. A fleet
+whose buses and shops had different orders or names was right before its upgrade, but not during it:
+an upgraded shop left the order or the space of its old peers, forgot its blends and stopped counting.
+
+| Option | Why not |
+|---|---|
+| An upgraded site never changes | Two orders in one cohort stay wrong, and a new device never meets its cohort |
+| A definition for each cohort | One stray site that upgrades first reorders all others |
+| **Wait until the cohort is upgraded** | Chosen, and the only one built |
+
+Only a site that contradicts a definition asks, before each upload, whether its cohort has uploaded
+without a status tag within a day. Nodes answer from the [site table](site-table.md), so a cohort
+changes in one round. Meanwhile the site uses the order in which its blend is less than half as far
+from its own means, and otherwise the one that it has. It keeps blends that pass this test.
+
+Until its cohort has changed, a new device with that cohort's names has no peers. An encoder that
+cannot be inverted allows no test: its site has no blend for one round after the change.
