@@ -23,7 +23,8 @@ _Value = TypeVar("_Value")
 
 # The store's own records are named `site/NAME/HASH`. All others are the model's.
 _KEY_PREFIX = "site/"
-_CHECKPOINT_PREFIXES = ("unlabelled/", "history/")
+_HISTORY_PREFIX = "history/"
+_CHECKPOINT_PREFIXES = ("unlabelled/", _HISTORY_PREFIX)
 
 
 class SiteSettings(msgspec.Struct):
@@ -56,8 +57,8 @@ class SiteContent:
         # Sorted 8-byte digests of the rows that the agent of version 0.1 learned.
         self.legacy_row_digests: bytes | None = None
         self.label_sources: dict[str, LabelSource] = {}
-        # None if the next save is a checkpoint.
-        self._checkpoint_records: dict[str, bytes] | None = None
+        # The records of each prefix at its last checkpoint. The next save renews an absent one.
+        self._checkpoints: dict[str, dict[str, bytes]] = {}
         self._encoded_values: dict[str, tuple[object, str, bytes]] = {}
 
     @property
@@ -70,13 +71,13 @@ class SiteContent:
     def set_blend(self, blend: Blend | None) -> None:
         if blend and self.blend and self.blend.classes and not blend.classes:
             # After a crash, an empty blend could not restore the previous one.
-            self.require_checkpoint()
+            self._checkpoints.pop(_HISTORY_PREFIX, None)
         self.blend = blend
         if self.model and blend and blend.round >= self.settings.min_blend_round:
             self.model.apply_blend(blend)
 
     def require_checkpoint(self) -> None:
-        self._checkpoint_records = None
+        self._checkpoints = {}
 
     def export_records(self) -> Mapping[str, bytes]:
         """Return a snapshot for `save`, which may then run while the model changes."""
@@ -108,9 +109,11 @@ class SiteContent:
             values |= {f"prototype_{label}": row.tobytes() for label, row in rows}
         records = dict(self._encode_value(*item) for item in values.items() if item[1] is not None)
         model_records = self.model.export_records() if self.model else {}
-        if self._checkpoint_records is None:
-            self._checkpoint_records = _select_checkpoint(model_records)
-        return _Snapshot(records | self._checkpoint_records, model_records)
+        for prefix in _CHECKPOINT_PREFIXES:
+            if prefix not in self._checkpoints:
+                self._checkpoints[prefix] = _select_records(model_records, prefix)
+            records |= self._checkpoints[prefix]
+        return _Snapshot(records, model_records)
 
     def import_records(self, records: dict[str, bytes]) -> None:
         """Invert `export_records`, also that of version 0.2. Raises `ValueError`."""
@@ -138,7 +141,8 @@ class SiteContent:
         if encoder and self.settings.applied_plan:
             encoder = spaces.apply_plan(encoder, self.settings.applied_plan[0])
         self.model = SiteModel.from_records(records, encoder) if records else None
-        self._checkpoint_records = _select_checkpoint(records) if space else None
+        prefixes = _CHECKPOINT_PREFIXES if space else ()
+        self._checkpoints = {prefix: _select_records(records, prefix) for prefix in prefixes}
         blend = decode_value("blend", Blend)
         if blend and (deviations := decode_value("deviations", FleetDeviations)):
             blend = msgspec.structs.replace(blend, fleet_deviations=deviations)
@@ -173,5 +177,5 @@ class _Snapshot(Mapping[str, bytes]):
         return len(self._keys)
 
 
-def _select_checkpoint(records: Mapping[str, bytes]) -> dict[str, bytes]:
-    return {key: records[key] for key in records if key.startswith(_CHECKPOINT_PREFIXES)}
+def _select_records(records: Mapping[str, bytes], prefix: str) -> dict[str, bytes]:
+    return {key: records[key] for key in records if key.startswith(prefix)}

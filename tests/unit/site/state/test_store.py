@@ -1,9 +1,13 @@
 """Changes to a site's state directory."""
 
+import numpy as np
 import pytest
 
+from protoblend import create_encoder
+from protoblend.protocol.blends import Blend
 from protoblend.site.client.state import Outbox
 from protoblend.site.state.store import SiteStore
+from tests.support.agent_rows import FEATURE_COUNT, draw_features
 
 
 @pytest.mark.parametrize("keeps_labels", [False, True])
@@ -14,3 +18,17 @@ def test_reset_site_still_refuses_replaced_node_certificates(tmp_path, keeps_lab
         store.save()
     with SiteStore(tmp_path) as store:
         assert store.outbox == Outbox(cutoff_times={"CA": 1000})
+
+
+def test_empty_blend_saves_the_previous_one_but_no_unlabelled_rows(tmp_path):
+    encoder, rows = create_encoder(FEATURE_COUNT), draw_features(np.arange(600) % 3, seed=0)
+    with SiteStore(tmp_path) as store:
+        store.set_encoder(encoder)
+        store.save()
+        store.model.add_unlabelled_rows(rows)
+        store.set_blend(Blend("a", 1, encoder.space, "", (0, 1, 2), bytes(rows[:3]), 3 * (30.0,)))
+        store.set_blend(Blend("a", 2, encoder.space, "", (), b"", ()))
+        store.save()
+    assert b"unlabelled/rows" not in (tmp_path / "state-a.log").read_bytes()
+    with SiteStore(tmp_path) as store:
+        assert store.model.predict(rows[3:6]).tolist() == [0, 1, 2]
