@@ -1,5 +1,8 @@
 # A site model for recorded CSI
 
+[whole-day-model.md](whole-day-model.md) supersedes the adaptation, the empty room and the decision against
+smoothing. The metric, the calibration and the unlabelled mean still work as described here.
+
 ## Problem
 
 On the Wi-CaL recordings (Choi and others, 2022), tested on another day, the estimator of release
