@@ -10,6 +10,7 @@ from protoblend.config.tls import NodeTls
 from protoblend.node.http.listener import bind_socket, serve_protocol
 from protoblend.node.state.access.node_keys import create_caller_check
 from protoblend.node.state.routes.admin_access import AccessRoutes
+from protoblend.node.state.routes.admin_backups import BackupRoutes
 from protoblend.node.state.routes.admin_cluster import ClusterRoutes
 from protoblend.node.state.routes.admin_rounds import RoundRoutes
 from protoblend.node.state.routes.admin_sites import InventoryRoutes
@@ -77,7 +78,8 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
             OutcomeCollector(follower),
             encode_openapi_document,
         ),
-        ClusterRoutes(follower, status, replication.upgrader, rounds.owners, replication.reader),
+        ClusterRoutes(follower, status, replication.upgrader, rounds.owners),
+        BackupRoutes(follower, replication.reader),
         AccessRoutes(
             node.bundle,
             tls,

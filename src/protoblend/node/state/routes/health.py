@@ -10,9 +10,7 @@ from prometheus_client.registry import Collector
 from protoblend.node.http.operations import Operation
 from protoblend.node.state.routes import context
 from protoblend.protocol.errors import ErrorCode, UnavailableError
-from protoblend.protocol.messages import (
-    JSON_MEDIA_TYPE,
-)
+from protoblend.protocol.messages import JSON_MEDIA_TYPE
 
 _PUBLIC_OUTCOME_METRICS = (
     "protoblend_summarized_round",

@@ -12,6 +12,7 @@ from protoblend import __version__
 from protoblend.node.http.operations import Operation, collect_operations
 from protoblend.node.http.site_operations import SITE_OPERATIONS
 from protoblend.node.state.routes.admin_access import AccessRoutes
+from protoblend.node.state.routes.admin_backups import BackupRoutes
 from protoblend.node.state.routes.admin_cluster import ClusterRoutes
 from protoblend.node.state.routes.admin_rounds import RoundRoutes
 from protoblend.node.state.routes.admin_sites import InventoryRoutes
@@ -37,6 +38,7 @@ OPERATIONS = SITE_OPERATIONS | collect_operations(
     SpaceRoutes,
     HealthRoutes,
     ClusterRoutes,
+    BackupRoutes,
     InventoryRoutes,
     AccessRoutes,
     RoundRoutes,

@@ -18,25 +18,19 @@ from protoblend.commit_log.outcomes import (
     merge_periods,
 )
 from protoblend.commit_log.state import ClusterState
-from protoblend.protocol.health import join_words
+from protoblend.node.state.views.report.summary import MIN_GAIN, build_summary
 from protoblend.protocol.reports import (
-    MAX_RELIABLE_ERROR,
     FleetReport,
     GroupOutcome,
     Outcome,
     PeriodOutcome,
     Trend,
     Verdict,
-    format_cohort,
 )
 
-# Sites report their gain to two decimals.
-_MIN_GAIN = 0.005
 _NORMAL_QUANTILE = 1.96
 # Student's t at 97.5% for 1 to 4 degrees of freedom. Above, 1.96 + 3 / degrees is within 2%.
 _T_QUANTILES = (12.71, 4.30, 3.18, 2.78)
-_MAX_NAMED_COHORT_COUNT = 3
-_MIN_NAMED_SHARE = 0.01
 _DECIMAL_COUNT = 4
 # A larger change of the gain that is within its margin is no evidence that the gain is steady.
 _MAX_STEADY_CHANGE = 0.1
@@ -79,10 +73,8 @@ def build_report(history: list[Period], shortlists: Shortlists, start_time: floa
         )
 
     fleet, *cohorts = map(build_group, total)
-    answer, *details = _describe_outcomes(fleet, cohorts)
-    accuracy = _describe_accuracy(fleet, cohorts, shortlists.unreliable_site_count)
     return FleetReport(
-        summary=[answer, *accuracy, *details, *_describe_device_faults(periods)],
+        summary=build_summary(fleet, cohorts, periods, shortlists.unreliable_site_count),
         round_count=sum(period.round_count for period in periods),
         newest_round=history[-1].last_round if history else None,
         fleet=fleet,
@@ -168,7 +160,7 @@ def _compute_margin(tally: Tally) -> float | None:
 def _judge_gain(outcome: Outcome) -> Verdict:
     if outcome.gain is None:
         return "unmeasured"
-    if outcome.gain_margin is None or abs(outcome.gain) <= max(outcome.gain_margin, _MIN_GAIN):
+    if outcome.gain_margin is None or abs(outcome.gain) <= max(outcome.gain_margin, MIN_GAIN):
         return "unclear"
     return "helping" if outcome.gain > 0 else "hurting"
 
@@ -179,7 +171,7 @@ def _compute_trend(earlier: Outcome, later: Outcome) -> tuple[float | None, Tren
     change = round(later.gain - earlier.gain, _DECIMAL_COUNT)
     if earlier.gain_margin is None or later.gain_margin is None:
         return change, "unknown"
-    if abs(change) <= max(math.hypot(earlier.gain_margin, later.gain_margin), _MIN_GAIN):
+    if abs(change) <= max(math.hypot(earlier.gain_margin, later.gain_margin), MIN_GAIN):
         return change, "steady" if abs(change) <= _MAX_STEADY_CHANGE else "unknown"
     return change, "improving" if change > 0 else "worsening"
 
@@ -216,94 +208,3 @@ def _build_point(period: Period, outcome: Outcome) -> PeriodOutcome:
     fields: dict[str, Any] = msgspec.structs.asdict(period)
     del fields["cohorts"]
     return PeriodOutcome(**fields, **msgspec.structs.asdict(outcome))
-
-
-def _describe_outcomes(fleet: GroupOutcome, cohorts: list[GroupOutcome]) -> list[str]:
-    if not fleet.history:
-        return ["No round of this period has been summarized."]
-    if not fleet.participating_site_count:
-        return ["No site took part in this period."]
-    context = [f"On average, {fleet.participation:.0%} of the enrolled sites took part."]
-    for share, clause in [
-        (fleet.fallback_share, "stopped using blends, because their own labels favour that"),
-        (
-            fleet.unlabelled_share,
-            "share no labels: they depend on blends, but cannot measure a gain",
-        ),
-    ]:
-        if (share or 0) >= _MIN_NAMED_SHARE:
-            context.insert(0, f"{share:.0%} of the sites {clause}.")
-    if fleet.gain is None:
-        return [
-            "Whether sharing helps is unknown: no site reports a gain.",
-            "A site measures its gain on held-out labels, once it has a blend.",
-            *context,
-        ]
-    opening = {"helping": "Sharing helps", "hurting": "Sharing hurts"}.get(
-        fleet.verdict, "Sharing has no clear effect"
-    )
-    margin = f" ± {fleet.gain_margin:.2f}" if (fleet.gain_margin or 0) >= _MIN_GAIN else ""
-    sentences = [
-        f"{opening} at the sites that measure it: blends {'lower' if fleet.gain >= 0 else 'raise'}"
-        f" the counting error by {abs(fleet.gain):.2f}{margin} people.",
-        f"{fleet.helped_share:.0%} of the participating sites are helped, {fleet.hurt_share:.0%} "
-        f"are hurt and {fleet.unmeasured_share:.0%} are unmeasured.",
-        *context,
-    ]
-    if fleet.trend == "steady":
-        sentences.append("The gain is steady.")
-    elif fleet.trend != "unknown":
-        sentences.append(
-            f"The gain is {fleet.trend}: {fleet.gain_change:+.2f} from the earlier half of the "
-            "rounds to the later half."
-        )
-    ranked = sorted((c for c in cohorts if c.scope == "cohort"), key=lambda c: c.gain or 0)
-    for opening, selected in [
-        ("It helps", [cohort for cohort in reversed(ranked) if cohort.verdict == "helping"]),
-        ("It hurts", [cohort for cohort in ranked if cohort.verdict == "hurting"]),
-        ("The gain is falling for", [cohort for cohort in ranked if cohort.trend == "worsening"]),
-    ]:
-        if selected and len(cohorts) > 1:
-            sentences.append(f"{opening} {_join_cohorts(selected)}.")
-    return sentences
-
-
-def _describe_accuracy(
-    fleet: GroupOutcome, cohorts: list[GroupOutcome], unreliable_count: int
-) -> list[str]:
-    sentences = []
-    if fleet.error is not None:
-        ranked = sorted(
-            (cohort.error, format_cohort(cohort.room_type, cohort.hardware))
-            for cohort in cohorts
-            if cohort.scope == "cohort" and cohort.error is not None
-        )
-        ends = [f"{error:.2f} for {name}" for error, name in ranked]
-        extent = f": from {ends[0]} to {ends[-1]}" if len(ends) > 1 else ""
-        sentences.append(
-            f"The counting error is {fleet.error:.2f} people at the sites that measure it{extent}."
-        )
-    if unreliable_count:
-        sentences.append(
-            f"Counts are unreliable at {unreliable_count:,} of the last day's sites: uncalibrated, "
-            f"moved, stuck, or with an error above {MAX_RELIABLE_ERROR:g} people."
-        )
-    return sentences
-
-
-def _describe_device_faults(periods: Sequence[Period]) -> list[str]:
-    if not periods or not (count := periods[-1].compute_total().device_fault_count):
-        return []
-    return [
-        f"In round {periods[-1].last_round}, {count:,} of the sites reported a duplicate site ID, "
-        "a moved device or a stuck sensor. The dashboard lists them under Device fault."
-    ]
-
-
-def _join_cohorts(cohorts: list[GroupOutcome]) -> str:
-    names = [
-        f"{format_cohort(cohort.room_type, cohort.hardware)} ({cohort.gain:+.2f})"
-        for cohort in cohorts[:_MAX_NAMED_COHORT_COUNT]
-    ]
-    other_count = len(cohorts) - len(names)
-    return join_words([*names, f"{other_count} more"] if other_count else names)
