@@ -57,11 +57,17 @@ class SiteLists:
         }
         self._lock = asyncio.Lock()
         self._open_round_version: object = None
+        self._registry_version: object = None
         self._next_update_time = 0.0
 
     async def get_page(self, state: ClusterState, category: SiteCategory, page: slice) -> SitePage:
         async with self._lock:
             await self._update_silent_sites(state)
+        # The next table may wait for measurements that have a low priority.
+        if self._registry_version != state.registry_version:
+            self._registry_version = state.registry_version
+            rows = self._table.find_rows(state.excluded_sites)
+            self._rows["excluded"] = np.sort(rows[rows >= 0])
         table, rows = self._table, self._rows[category]
         return SitePage(
             round=table.round or None,
