@@ -9,9 +9,10 @@ not in this repository.
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [recorded-csi](recorded-csi.md) | The estimator for recorded signals | |
+| [whole-day-model](whole-day-model.md) | Adapting through whole days, statuses and the filter | |
+| [recorded-csi](recorded-csi.md) | The estimator for recorded signals | In part, by [whole-day-model](whole-day-model.md) |
 | [site-model](site-model.md) | The first estimator | By [recorded-csi](recorded-csi.md) |
-| [adaptation](adaptation.md) | The first adaptation to unlabelled rows | By [recorded-csi](recorded-csi.md) |
+| [adaptation](adaptation.md) | The first adaptation to unlabelled rows | By [recorded-csi](recorded-csi.md) and [whole-day-model](whole-day-model.md) |
 | [site-model-designs](site-model-designs.md) | A shared encoder, or one that each site trains | |
 | [late-labels](late-labels.md) | Labels that arrive after their rows | |
 | [reset-blocks](reset-blocks.md) | Keeping samples private across a reset | |
@@ -116,4 +117,5 @@ not in this repository.
 | [audit](audit.md) | The node and the SDK against their libraries | |
 | [input-audit](input-audit.md) | Inputs, dependencies and layout | |
 | [cluster-audit](cluster-audit.md) | The cluster code of 0.3.0 | |
+| [site-audit](site-audit.md) | The site code of 0.3.0 | |
 | [user-trials](user-trials.md) | Whole tasks from the docs alone | |

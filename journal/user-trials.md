@@ -76,6 +76,9 @@ aarch64, and the units under a running systemd.
 
 ## Left
 
+The first two were fixed later: see [space-definitions](space-definitions.md) and
+[token-disclosure](token-disclosure.md).
+
 - Sites with the same column names in different orders share a space, and would exchange permuted
   prototypes. The manual requires one order. Sorting by name would instead mismatch new sites with
   those of 0.1.0. This follows from the design, and was not run.
