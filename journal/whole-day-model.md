@@ -88,9 +88,11 @@ model, so compare within a row.
 
 - Without labels, signal strength differs fourfold between Wi-CaL's links, and slow noise looks like a
   span of counts. Adaptation therefore helps most schedules and every empty row (3.0 to 0.04), but a
-  room that is always nearly full is worse than without it (3.1 to 3.3 against 1.9, on 8 sites). The
-  unadapted counter reads nearly everything as full. The interval is what covers this case.
-- `links` with only empty labels, and `days`, are worse than in 0.2.0. Their rows do follow the prior.
+  room that is always nearly full is worse than without it (3.1 to 3.3 against 1.9, on 8 sites, before
+  the last changes to the empty room). The unadapted counter reads nearly everything as full. The
+  interval is what covers this case.
+- `links` with 0, only empty or 3 labels is 9% to 21% worse than in 0.2.0, and labelled `days` up to
+  6%. Their rows do follow the prior.
 - The model did not shrink. With the filter, statuses, corrections and the digest index, it has 3,860
   lines and 150 named constants, against 3,010 and 132. The table shows that most tuned ones are flat.
 
