@@ -99,3 +99,23 @@ tunnel took one, partly for the five shed attempts of each site.
 | `SCHED_IDLE` for front ends | 3.6 s, but loading was hardly faster, and other programs could starve them |
 | `SCHED_BATCH` for front ends, at 50,000 uploads a second on one machine | 6,706 to 7,349 receipts a second, against 7,151 to 8,058 |
 | Counting the heap's blocks twice a second, to time full collections | It took 10% of the GIL. It now runs every 17 s |
+
+## Process settings across a close
+
+One node of 4 cores on a busy machine took 2,000 uploads a second, with a close every 3 s. Each row
+has three alternating runs. The first run of each was disturbed, so the latencies show only that no
+setting matters much at this size.
+
+| Without | Close to blend p99 (s) | Peak memory (MiB) | Decision |
+|---|---|---|---|
+| Nothing | 1.38, 0.68, 0.68 | 880, 738, 735 | |
+| The allocator's trim and mmap thresholds | 0.74, 0.64, 0.71 | 729, 739, 743 | Deleted |
+| One arena | 1.22, 0.66, 0.59 | 831, 885, 854 | Kept, for memory |
+| The short GIL interval | 1.67, 0.72, 0.65 | 735, 730, 751 | Kept: beside a saturated loop, a thread's 300 system calls took up to 0.024 s instead of up to 3.7 s |
+| The collector's threshold in front ends | 1.12, 0.73, 0.71 | 751, 743, 716 | Kept: 100,000 requests on 20,000 connections took 1.3 to 1.5 s instead of 1.4 to 2.1 s |
+
+## Watches that expired together
+
+Watches first lasted 20 to 22 s. With a million sites and a paused aggregator, they all expired while
+the nodes still computed, and 90,000 calls stalled each state process for seconds. They now last 24 to
+40 s, and a front end releases 1,024 a second unless the watched node has failed.
