@@ -76,6 +76,10 @@ def simulate_sites(
             min=0, help="Rounds that the buses miss before a storm. Each is closed early."
         ),
     ] = 48,
+    stall_timeout: Annotated[
+        float,
+        typer.Option(min=1, metavar="SECONDS", help="Give up this long after a close is due."),
+    ] = 180.0,
     seed: Annotated[int, typer.Option(min=0, help="Selects the fleet and its traffic.")] = 0,
     history: Annotated[
         Path | None,
@@ -118,6 +122,7 @@ def simulate_sites(
         fault=NodeFault() if kill_node else None,
         offline_round_count=offline_rounds,
         seed=seed,
+        stall_timeout_seconds=stall_timeout,
         history_directory=history,
         site_range=None if site_range is None else parse_site_range(site_range),
         first_round=first_round,

@@ -6,6 +6,7 @@ See journal/sharded-inputs.md.
 """
 
 import asyncio
+import collections
 import math
 import time
 from collections.abc import AsyncIterator, Callable, Iterable
@@ -36,9 +37,12 @@ from protoblend.protocol.uploads import Upload
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.reader import LostRecordsError
+from protoblend.runtime.tasks import spawn_task
 
 _RECEIPTS_PER_STEP = 16384
 _UPLOADS_PER_STEP = 1024
+# After a restart, a step mostly waits for the busy event loops of two nodes.
+_CONCURRENT_STEP_COUNT = 3
 _PREFETCHED_UPLOADS_PER_STEP = 8192
 # The shards are looked up again after this many, because a node that starts first owns them all.
 _MAX_UPLOADS_PER_PREFETCH = 32768
@@ -209,9 +213,14 @@ class RoundInputs:
             await asyncio.sleep(0)
         # A batch then reads few segments, and adjacent records.
         rows = rows[np.lexsort((index.positions[rows], index.payload_rounds[rows]))]
+        loads = collections.deque[asyncio.Task[dict[str, Upload]]]()
         for start in range(0, len(rows), _UPLOADS_PER_STEP):
             keys = index.list_keys(rows[start : start + _UPLOADS_PER_STEP])
-            yield await self._cache.load_uploads(keys, retain=retain)
+            loads.append(spawn_task(self._cache.load_uploads(keys, retain=retain)))
+            if len(loads) == _CONCURRENT_STEP_COUNT:
+                yield await loads.popleft()
+        while loads:
+            yield await loads.popleft()
 
     async def _index_receipts(self, source: RoundReceipts | Manifest) -> _PartialIndex:
         """Index the receipts that exist at the time of the call."""

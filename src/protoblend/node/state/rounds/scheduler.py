@@ -72,7 +72,9 @@ class Scheduler:
     async def schedule_shards(self) -> None:
         await self._follower.round_signal.wait(_POLL_INTERVAL_SECONDS)
         self._owners.refresh()
-        if self._follower.current_state is None or (job := self.start_newest_job()) is None:
+        # During a replay of the log, the newest closed round is not known yet.
+        job = self.start_newest_job() if self._follower.failure is None else self._job
+        if job is None:
             return
         if self.computed_round != job.round and (job.is_idle or job.is_lost):
             self.computed_round = job.round

@@ -211,3 +211,11 @@ async def test_uploads_collected_before_a_checkpoint_was_loaded_are_not_trusted(
     (digest,) = await cluster.commit_uploads(["s"], sequence=2)
     await cluster.close_round()
     assert await node.load_digest("s") == digest.hex()
+
+
+async def test_no_round_is_loaded_during_a_replay_of_the_log(node, monkeypatch):
+    await node.cluster.close_round()
+    replay = property(lambda _: "replaying", lambda *_: None)
+    monkeypatch.setattr(type(node.cluster.nodes["c"].follower), "failure", replay, raising=False)
+    await node.scheduler.schedule_shards()
+    assert node.scheduler.get_live_job() is None
