@@ -102,6 +102,7 @@ not in this repository.
 |---|---|---|
 | [evaluation](evaluation.md) | The evaluation harness | |
 | [recorded-evaluation](recorded-evaluation.md) | Evaluating on recordings, and the verdict | |
+| [whole-day-benchmark](whole-day-benchmark.md) | Measuring counts through whole days | |
 | [fleet-generators](fleet-generators.md) | Generated fleets and scenarios | |
 | [multipath-generator](multipath-generator.md) | A generator from a radio channel | |
 | [motion-generator](motion-generator.md) | A generator that matches recordings | |
