@@ -170,6 +170,22 @@ async def test_without_a_cluster_version_the_oldest_program_decides(
     assert len(node.processes) == process_count
 
 
+@pytest.mark.parametrize("has_quorum", [False, True])
+@pytest.mark.parametrize(("program_version", "process_count"), [((3, 5), 1), ((3, 7), 0)])
+async def test_the_initial_version_of_a_new_cluster_counts_as_unknown(
+    node, has_quorum, program_version, process_count
+):
+    """etcd reports version 3.0 for as long as a member that failed at the first start is down."""
+    node.members.get_cluster_version.return_value = (3, 0)
+    await node.recorder.load_disk()
+    await node.supervisor.record_cluster_version()
+    await node.recorder.save_progress()
+    node.admission.has_quorum.return_value = has_quorum
+    node.exit, node.program_version = (-9, ""), program_version
+    await node.make_attempts(1)
+    assert len(node.processes) == process_count
+
+
 async def test_no_member_starts_on_a_disk_that_fails_writes(node):
     node.disk.save = Mock(side_effect=OSError(errno.EIO, "Input/output error"))
     await node.make_attempts(2)
