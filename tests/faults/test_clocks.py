@@ -45,7 +45,7 @@ async def test_cluster_starts_with_three_different_clocks(create_cluster):
     faulty_nodes = cluster.random.sample(cluster.names, 2)
     for name, offset_seconds in zip(faulty_nodes, OFFSETS_SECONDS.values(), strict=True):
         cluster.injectors[name].set_faults(clock_offset_seconds=offset_seconds)
-    cluster.start_nodes(*cluster.names)
+    cluster.start_nodes(*cluster.local.node_names)
     await cluster.wait_until_ready()
     async with run_load(cluster) as load:
         await require_regular_rounds(load, 1)

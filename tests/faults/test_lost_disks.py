@@ -151,7 +151,7 @@ async def test_a_stale_member_answers_a_rejoining_member(create_cluster):
     missed the replacement, so it gives out the identifier of the removed member.
     """
     cluster = await create_cluster(5, has_proxies=True)
-    nodes = sorted(cluster.local.cluster.nodes, key=lambda node: str(node.etcd_peer_port))
+    nodes = sorted(cluster.local.cluster.aggregators, key=lambda node: str(node.etcd_peer_port))
     stale, *others, faulty_node = (node.name for node in nodes)
     async with run_load(cluster) as load:
         await cluster.kill_nodes(faulty_node)

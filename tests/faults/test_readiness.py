@@ -114,8 +114,8 @@ async def test_blends_are_served_with_a_full_commit_log_and_full_disks(
     tokens = enroll_sites(config)
     run_round(config, tokens)
     # Without a checkpoint, no node can free space in etcd.
-    for injector in cluster.injectors.values():
-        await injector.inject_faults(fsync_error="ENOSPC")
+    for name in cluster.names:
+        await cluster.injectors[name].inject_faults(fsync_error="ENOSPC")
     async with open_etcd_client(cluster) as etcd:
         await fill_commit_log(cluster, etcd)
         for name in cluster.names:

@@ -74,8 +74,8 @@ async def test_no_disk_that_first_stored_the_payloads_is_needed(create_cluster):
 @pytest.mark.fault_matrix
 async def test_a_new_aggregator_replaces_one_that_holds_the_payloads(create_cluster):
     cluster = await create_cluster(start=False)
-    new_node = cluster.add_node("aggregator")
-    cluster.start_nodes(*cluster.names)
+    initial_names, new_node = cluster.local.node_names, cluster.add_node("aggregator")
+    cluster.start_nodes(*initial_names)
     await cluster.wait_until_ready()
     async with run_load(cluster, uploads="fleet") as load:
         removed_node, survivor = await cluster.choose_nodes("leader", 2)

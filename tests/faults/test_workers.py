@@ -31,8 +31,8 @@ async def test_worker_leaves_and_returns(create_cluster, fault, moment):
 @pytest.mark.fault_matrix
 async def test_worker_joins_while_an_aggregator_is_down(create_cluster):
     cluster = await create_cluster(start=False)
-    worker = cluster.add_node("worker")
-    cluster.start_nodes(*cluster.names)
+    initial_names, worker = cluster.local.node_names, cluster.add_node("worker")
+    cluster.start_nodes(*initial_names)
     await cluster.wait_until_ready()
     async with run_load(cluster) as load:
         await cluster.kill_nodes(*await cluster.choose_nodes("leader"))
