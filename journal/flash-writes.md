@@ -38,6 +38,22 @@ so a single day's figure depends on whether it holds one.
 The benchmark's first version was wrong. Its sites were taken for moved ones, stopped publishing and
 got empty blends, and equal runs gave 11 to 20 MB. It now counts the full blends.
 
+## Compaction without garbage
+
+Counting the written bytes by record showed a rewrite of 6 MB (11 MB at 512 features) of logs that had
+little garbage: the limit came from the live size at the last rewrite, and the state had grown since.
+It is now computed again first. An empty blend also no longer writes the unlabelled rows. Both
+changes were measured together, in one run:
+
+| Features | No labels | 3 a round | Hourly door counter | 60 a round |
+|---|---|---|---|---|
+| 256 | 13.1 | 15.8 | 20.4 | 28.7 |
+| 512 | 17.5 | 21.7 | | |
+
+This postpones a compaction, and does not avoid it. By calculation, the long-run mean with 60 labelled
+rows a round is still about 35 MB, and at most 28 MB in the other cases. A run with only the first
+change, on an overloaded machine, got full blends in 107 to 135 rounds and wrote 14 to 38 MB.
+
 ## A failed medium
 
 Any read error now marks a copy as damaged, except those that say nothing about the file, such as

@@ -55,5 +55,7 @@ the occupied rows of another recorded day, without and with one day's file:
 | Small | 0.99 to 0.44 | 2.46 to 1.30 | 1.40 to 0.50 | 1.23 to 1.01 |
 | Medium | 4.26 to 1.30 | 3.70 to 0.88 | 1.39 to 0.07 | 1.82 to 0.53 |
 
+With the final model, the mean of these cases is 1.78 to 0.75.
+
 A week of 60,480 labels for 30,240 rows of 256 features took a running agent 2.5 s. Importing it again
 changed no sample.
