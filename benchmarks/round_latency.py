@@ -11,8 +11,6 @@ The last line is the headline figure.
 import argparse
 import asyncio
 import json
-import os
-import signal
 import sys
 
 import msgspec
@@ -23,8 +21,6 @@ from protoblend.cli.output import print_notice
 from protoblend.cli.simulation_output import print_report
 from protoblend.simulation.load.options import NodeFault, SimulationOptions
 from protoblend.simulation.load.simulation import Simulation
-
-OUTAGE_SECONDS = 15
 
 
 def parse_arguments():
@@ -44,31 +40,15 @@ def parse_arguments():
     parser.add_argument("--offline-rounds", type=int, default=48)
     parser.add_argument(
         "--fault",
-        choices=["kill", "pause", "restart"],
-        help="of the etcd leader's node, at the close of the middle round; restart kills every "
-        f"node at the first close, for {OUTAGE_SECONDS} s",
+        choices=["kill", "pause"],
+        help="of the etcd leader's node, at the close of the middle round",
     )
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--json", type=argparse.FileType("w"), help="also write every figure here")
     return parser.parse_args()
 
 
-async def restart_nodes(simulation, local):
-    """Each node gets its previous cores."""
-    await simulation.wait_for_round(0, 0.0)
-    cores = {name: os.sched_getaffinity(local.get_pid(name)) for name in local.node_names}
-    own_cores = os.sched_getaffinity(0)
-    with simulation.declare_outage():
-        for name in cores:
-            local.signal_node(name, signal.SIGKILL)
-        await asyncio.sleep(OUTAGE_SECONDS)
-    for name in cores:
-        os.sched_setaffinity(0, cores[name])
-        local.start_node(name)
-    os.sched_setaffinity(0, own_cores)
-
-
-async def run_simulation(options, usage, restarted_cluster):
+async def run_simulation(options, usage):
     simulation = Simulation(options, print_notice)
 
     async def sample_nodes():
@@ -77,19 +57,15 @@ async def run_simulation(options, usage, restarted_cluster):
             usage.take_sample()
             await asyncio.sleep(2)
 
-    tasks = [asyncio.create_task(sample_nodes())]
-    if restarted_cluster:
-        tasks.append(asyncio.create_task(restart_nodes(simulation, restarted_cluster)))
+    sampling_task = asyncio.create_task(sample_nodes())
     try:
         return await simulation.run()
     finally:
-        for task in tasks:
-            task.cancel()
+        sampling_task.cancel()
 
 
 def main():
     arguments = parse_arguments()
-    fault = arguments.fault
     with open_cluster(arguments) as local:
         options = SimulationOptions(
             cluster_directory=local.directory,
@@ -103,11 +79,11 @@ def main():
             plain_fraction=arguments.plain_fraction,
             json_fraction=arguments.json_fraction,
             offline_round_count=arguments.offline_rounds,
-            fault=NodeFault(fault, "close") if fault in ("kill", "pause") else None,
+            fault=NodeFault(arguments.fault, "close") if arguments.fault else None,
             seed=arguments.seed,
         )
         usage = NodeUsage(local)
-        report = uvloop.run(run_simulation(options, usage, local if fault == "restart" else None))
+        report = uvloop.run(run_simulation(options, usage))
     print_report(report)
     usage.print_usage()
     if arguments.json:
