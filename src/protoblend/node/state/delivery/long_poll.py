@@ -28,6 +28,8 @@ from protoblend.replication.follower import LogFollower
 # A blend that exists is awaited for at least this long, whatever `wait_seconds` is.
 _COMPUTE_TIMEOUT_SECONDS = 30.0
 _IDLE_SECONDS = 1.0
+# After one slow read of the log, the retries of every waiting site would make the next one slower.
+_MAX_REFUSALS_PER_STEP = 1024
 
 
 class _Poll:
@@ -133,7 +135,7 @@ class Delivery:
         self._waits.run_after(synchronize, (), call, check_first)
 
     async def release_polls(self) -> None:
-        """Wait for a close or a loss of the commit log, and check every waiting poll."""
+        """Wait for a close or a loss of the commit log, and check the waiting polls."""
         follower = self._follower
         if follower.failure is not None or follower.state.round == self._released_round:
             await follower.round_signal.wait(_IDLE_SECONDS)
@@ -142,7 +144,8 @@ class Delivery:
                 return
             self._released_round = follower.state.round
             self._abandoned.discard_blends()
-        for index, poll in enumerate(list(self._waiting), 1):
+        max_count = None if follower.failure is None else _MAX_REFUSALS_PER_STEP
+        for index, poll in enumerate(list(itertools.islice(self._waiting, max_count)), 1):
             if poll in self._waiting:
                 poll.call.run_step(self._check_poll, poll)
             if index % MAX_STEPS_PER_ITERATION == 0:

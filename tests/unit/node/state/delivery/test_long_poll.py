@@ -277,3 +277,14 @@ async def test_behind_many_slow_fetches_only_ready_blends_are_served(node, monke
     assert not node.blends[1, "new"].done()
     node.close_round([])
     await wait_until(node.blends[1, "new"].cancelled, 20, 0.01)
+
+
+async def test_one_failed_read_of_the_log_refuses_only_some_of_many_polls(node):
+    for index in range(1500):
+        node.start_poll(f"site-{index}")
+    await run_iterations()
+    node.failure = "no quorum"
+    for expected_count in (1024, 1500):
+        node.round_signal.notify()
+        await run_iterations()
+        assert len(node.replies) == expected_count
