@@ -12,6 +12,7 @@ Booleans = NDArray[np.bool_]
 Rows = NDArray[np.float32] | Floats
 
 _MIN_LOGIT = -50.0
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 
 class ClassMeans(NamedTuple):
@@ -35,6 +36,17 @@ def concatenate_selected(
     first.take(first_indices, out=records[: len(first_indices)], mode="clip")
     second.take(second_indices, out=records[len(first_indices) :], mode="clip")
     return records
+
+
+def select_spaced_indices(row_count: int, max_count: int) -> slice | Integers:
+    """Index up to `max_count` evenly spaced rows.
+
+    The offset varies from step to step. A fixed one could select a single class of periodic labels.
+    """
+    if (step := 1 + row_count // max_count) == 1:
+        return slice(None)
+    blocks = np.arange(row_count // step)
+    return (step * (blocks + blocks * _GOLDEN_RATIO % 1)).astype(np.int64)
 
 
 def sort_columns(rows: Rows) -> Rows:

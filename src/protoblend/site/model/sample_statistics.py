@@ -6,7 +6,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
-from protoblend.site.model.arrays import Booleans, ClassMeans, Floats, Integers, Rows
+from protoblend.site.model.arrays import (
+    Booleans,
+    ClassMeans,
+    Floats,
+    Integers,
+    Rows,
+    select_spaced_indices,
+)
 from protoblend.site.model.features import FeatureScaler
 from protoblend.site.model.noise import Scatter
 
@@ -36,12 +43,12 @@ class SampleSet(NamedTuple):
     indices: Integers
     labels: Integers
 
-    def select(self, selection: slice | Booleans) -> "SampleSet":
+    def select(self, selection: slice | Booleans | Integers) -> "SampleSet":
         return SampleSet(self.rows, self.indices[selection], self.labels[selection])
 
     def subsample(self) -> "SampleSet":
         """Return evenly spaced samples, which suffice for a check."""
-        return self.select(slice(None, None, 1 + len(self.labels) // _MAX_SUBSAMPLE_SIZE))
+        return self.select(select_spaced_indices(len(self.labels), _MAX_SUBSAMPLE_SIZE))
 
     def get_rows(self, selection: slice | Booleans = slice(None)) -> Rows:
         """Return the selected rows: a view if they are consecutive, and else a copy."""
