@@ -22,7 +22,9 @@ async def require_regular_rounds(load, round_count):
 
 @pytest.mark.parametrize(
     ("node_count", "direction", "scope"),
-    create_matrix((3, 5), OFFSETS_SECONDS, ("minority", "majority", "all")),
+    create_matrix(
+        (3, 5), OFFSETS_SECONDS, ("minority", "majority", "all"), quick=["3-ahead-minority"]
+    ),
 )
 async def test_clocks_are_stepped_and_corrected(create_cluster, node_count, direction, scope):
     cluster = await create_cluster(node_count)

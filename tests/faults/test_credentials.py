@@ -17,10 +17,9 @@ from tests.support.api_client import create_upload_body
 from tests.support.cluster import MANUAL_ROUND_SECONDS, run_cli, run_cli_json, wait_until
 from tests.support.credentials import copy_bundle, find_exposed_tokens, list_open_ports
 from tests.support.faults.load import run_load
+from tests.support.faults.scenarios import create_matrix
 from tests.support.operations import call_until_answered, enroll_sites, get_nodes, run_round
 from tests.support.released import create_released_environment
-
-pytestmark = pytest.mark.fault_matrix
 
 
 async def rotate_secrets(directory, *secrets):
@@ -28,7 +27,7 @@ async def rotate_secrets(directory, *secrets):
         await asyncio.to_thread(run_cli, "secrets", "rotate", secret, "--cluster", directory)
 
 
-@pytest.mark.parametrize("has_down_node", [False, True])
+@pytest.mark.parametrize("has_down_node", create_matrix((False, True), quick=["True"]))
 async def test_secrets_rotate_under_load(create_cluster, monkeypatch, tmp_path, has_down_node):
     cluster = await create_cluster(worker_count=1)
     directory = cluster.local.directory
@@ -58,6 +57,7 @@ def released_cluster(tmp_path):
         LocalCluster(directory).stop()
 
 
+@pytest.mark.fault_matrix
 async def test_a_released_cluster_upgrades_and_recovers_from_a_theft(released_cluster, tmp_path):
     local, cluster = released_cluster, released_cluster.cluster
     option = ["--cluster", local.directory]
@@ -107,6 +107,7 @@ async def test_a_released_cluster_upgrades_and_recovers_from_a_theft(released_cl
     assert find_exposed_tokens(stolen_bundle, new_tokens.values()) == []
 
 
+@pytest.mark.fault_matrix
 async def test_nodes_on_separate_machines_receive_their_keys(start_cluster, tmp_path):
     machines = start_cluster(worker_count=1)
     # The operator's bundles are now copies, as they are for nodes on other machines.

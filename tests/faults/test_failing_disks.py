@@ -39,7 +39,7 @@ def end_faults(cluster):
 
 @pytest.mark.parametrize(
     ("node_count", "fault", "role"),
-    create_matrix([3], DISK_FAULTS, ("leader", "follower"))
+    create_matrix([3], DISK_FAULTS, ("leader", "follower"), quick=["3-failed-fsync-leader"])
     + create_matrix([5], DISK_FAULTS, ["leader"]),
 )
 async def test_disks_of_a_minority_fail(create_cluster, node_count, fault, role):

@@ -49,7 +49,7 @@ FAULTS = PROCESS_FAULTS | {
 }
 
 
-@pytest.mark.parametrize(("node_count", "run"), create_matrix((3, 5), range(2)))
+@pytest.mark.parametrize(("node_count", "run"), create_matrix((3, 5), range(2), quick=["3-0"]))
 async def test_random_faults(create_cluster, node_count, run):
     cluster = await create_cluster(node_count, has_proxies=True)
 

@@ -16,7 +16,9 @@ from tests.support.faults.scenarios import create_matrix
 FAULTS = ("kill", "restart", "pause", "pause-state", "kill-etcd", "kill-front-ends")
 
 
-@pytest.mark.parametrize(("fault", "role"), create_matrix(FAULTS, ("leader", "follower")))
+@pytest.mark.parametrize(
+    ("fault", "role"), create_matrix(FAULTS, ("leader", "follower"), quick=["kill-leader"])
+)
 async def test_agents_and_tokens_while_a_node_fails(create_cluster, tmp_path, fault, role):
     cluster = await create_cluster(worker_count=1, node_options={"front_end_count": 2})
     fleet = AgentFleet(cluster.admin, cluster.local.cluster, tmp_path / "agents", 3, cluster.seed)

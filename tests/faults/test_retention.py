@@ -17,7 +17,8 @@ def list_segment_numbers(cluster, name, kind):
 
 @pytest.mark.parametrize(
     ("node_count", "fault", "is_wiped"),
-    create_matrix((3, 5), ("kill", "pause"), [False]) + create_matrix([3], ["kill"], [True]),
+    create_matrix((3, 5), ("kill", "pause"), [False], quick=["3-kill-False"])
+    + create_matrix([3], ["kill"], [True]),
 )
 async def test_node_is_down_across_compaction(create_cluster, node_count, fault, is_wiped):
     cluster = await create_cluster(node_count, upload_retention_rounds=UPLOAD_RETENTION_ROUNDS)

@@ -12,8 +12,7 @@ from protoblend.protocol.uploads import encode_upload
 from tests.support.cluster import wait_until
 from tests.support.faults import disks
 from tests.support.faults.injector import Injector
-
-pytestmark = pytest.mark.fault_matrix
+from tests.support.faults.scenarios import create_matrix
 
 SITE_ID = "site"
 # Sends the upload from its standard input, prints the receipt, then prints the blend's round.
@@ -85,8 +84,10 @@ async def finish_round(cluster, processes, receipts):
     return (await cluster.admin.get_uploads(round_number, [SITE_ID]))[SITE_ID]
 
 
-@pytest.mark.parametrize("is_round_closed", [False, True])
-@pytest.mark.parametrize("keeps_outbox", [False, True])
+@pytest.mark.parametrize(
+    ("keeps_outbox", "is_round_closed"),
+    create_matrix((False, True), (False, True), quick=["True-True"]),
+)
 async def test_site_dies_during_an_upload(cluster, start_site, keeps_outbox, is_round_closed):
     for node_injector in cluster.injectors.values():
         node_injector.set_faults(upload_fsync_stall=True)
@@ -104,6 +105,7 @@ async def test_site_dies_during_an_upload(cluster, start_site, keeps_outbox, is_
     assert await finish_round(cluster, [process], [await read_receipt(process)]) == upload
 
 
+@pytest.mark.fault_matrix
 async def test_cloned_sites_both_get_true_receipts(cluster, start_site, tmp_path):
     original = await start_site(cluster.create_upload())
     receipts = [await read_receipt(original)]
@@ -116,6 +118,7 @@ async def test_cloned_sites_both_get_true_receipts(cluster, start_site, tmp_path
     assert await finish_round(cluster, clones, receipts) in uploads.values()
 
 
+@pytest.mark.fault_matrix
 async def test_site_boots_in_1970(cluster, start_site, injector):
     injector.set_faults(clock_offset_seconds=-time.time())
     upload = cluster.create_upload()

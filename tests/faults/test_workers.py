@@ -15,7 +15,9 @@ def count_served_blends(cluster, load, name):
     )
 
 
-@pytest.mark.parametrize(("fault", "moment"), create_matrix(("kill", "pause"), MOMENTS))
+@pytest.mark.parametrize(
+    ("fault", "moment"), create_matrix(("kill", "pause"), MOMENTS, quick=["kill-at-close"])
+)
 async def test_worker_leaves_and_returns(create_cluster, fault, moment):
     cluster = await create_cluster(worker_count=2)
     async with run_load(cluster) as load:
