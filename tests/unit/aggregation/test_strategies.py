@@ -53,13 +53,19 @@ def test_peer_matches_reference(fleet, parameters):
 
 
 def test_peer_with_8_bit_levels_matches_reference():
+    """Rounding errors change the trend variance of 3 sites, which hold 0.5% of the rows.
+
+    For each, the two best variances differ by under 1% in likelihood.
+    """
+    prototypes, sample_counts = generate_fleet(600, 24)
+    expected = reference.blend_peer(prototypes, sample_counts)
+    check_peer(aggregate(prototypes, sample_counts, parameters=UNMASKED), expected, 0.01)
+
+
+def test_offset_only_peer_with_8_bit_levels_matches_reference():
     prototypes, sample_counts = generate_fleet(600, 24)
     actual = blend_with_tags(prototypes, sample_counts, {PEERS_ONLY_TAG: ""}, UNMASKED)
     check_peer(actual, reference.blend_peer(prototypes, sample_counts, is_offset_only=True), 0.01)
-    # For about 1% of the sites, rounding errors make the calibration choose another trend variance.
-    blends = aggregate(prototypes, sample_counts, parameters=UNMASKED)[0]
-    errors = np.abs(blends - reference.blend_peer(prototypes, sample_counts)[0])
-    assert np.quantile(errors.max(axis=(1, 2)), 0.98) < 0.04
 
 
 @pytest.mark.parametrize("tags", [{}, {PEERS_ONLY_TAG: ""}])
