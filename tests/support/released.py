@@ -5,6 +5,7 @@ import functools
 import io
 import os
 import subprocess
+import sys
 import tarfile
 from pathlib import Path
 
@@ -31,3 +32,10 @@ def extract_released_source(version):
 def create_released_environment(version, **variables):
     """Return the environment in which this interpreter imports `protoblend` of `version`."""
     return {**os.environ, "PYTHONPATH": str(extract_released_source(version)), **variables}
+
+
+def compile_released_kernels(version):
+    """Fill the kernel cache of `version`, which every node of its first cluster would compile."""
+    program = "import protoblend.aggregation.golden as golden; golden.verify_golden_digest()"
+    environment = create_released_environment(version)
+    subprocess.run([sys.executable, "-c", program], env=environment, check=True)
