@@ -105,9 +105,7 @@ def _fit_curve(
         curve, error, metric, anchors, sample.vacancy_log_odds, parameters
     )
     # Anchors are coarse, so a curve that still fits the rows outweighs them.
-    means = aligned = _limit_change(
-        curve, aligned, error.drift_share * (1 + curve.label_deficit / 2), metric, sample
-    )
+    means = aligned = _limit_change(curve, aligned, error.drift_share, metric, sample)
     for _ in range(_REFINEMENT_STEP_COUNT):
         discriminant = build_discriminant(means, metric, parameters.inverse_temperature)
         posteriors, change_rate = _assign_rows(discriminant, curve.prior, sample, parameters)
@@ -125,6 +123,9 @@ def _fit_curve(
     )
     discriminant = build_discriminant(means, metric, parameters.inverse_temperature)
     ambiguity = max(1 - 4 * abs(anchors.autocorrelation), float(sample.vacancy_log_odds > 0))
+    if curve.label_deficit == 1 and not sample.is_empty.any():
+        # Neither a label nor the empty room fixes the position, so only the rows' span does.
+        ambiguity = max(ambiguity, 1 - anchors.signal_share**2)
     deviations = _compute_count_deviations(
         curve, metric, variances, ambiguity, error.drift_share, parameters
     )

@@ -179,10 +179,11 @@ def _list_hypotheses(class_count: int, anchor_count: int) -> Integers:
 def _compute_log_priors(
     classes: Integers, prior: Floats, vacancy_log_odds: float, parameters: Parameters
 ) -> Floats:
-    low, high = classes[:, 0], classes.max(axis=1)
-    frequencies = np.append(prior[1], prior[1:])
-    ranks = np.cumsum(frequencies) / frequencies.sum()
-    logits = np.log(frequencies[low] * frequencies[high]) + vacancy_log_odds * (high == 0)
+    """A rare count is an extreme as often as a frequent one, so only `prior[-1]` matters."""
+    low, high, known_count = classes[:, 0], classes.max(axis=1), len(prior) - 1
+    log_odds = np.append(np.zeros(known_count), np.log(prior[-1] * known_count))
+    ranks = np.minimum(np.arange(len(prior)), known_count - 1) / known_count
+    logits = log_odds[low] + log_odds[high] + vacancy_log_odds * (high == 0)
     return np.asarray(logits + parameters.span_log_odds * (ranks[high] - ranks[low] / 2))
 
 

@@ -69,10 +69,13 @@ def find_empty_room(
     is_beyond = (rows @ direction)[~is_empty] > motion
     if len(is_beyond) >= RUN_LENGTH and is_beyond.mean() > 0.75:
         gap = np.median(activities[~is_quiet]) - level
-    is_still = motion - curve.means[0] @ direction < 2 * parameters.max_empty_motion
-    if is_still and is_empty.mean() > 0.5 and occupied.row_count >= _WINDOW_LENGTH:
+    if is_empty.mean() > 0.5 and occupied.row_count >= _WINDOW_LENGTH:
         ratio = np.mean(np.diag(occupied.matrix) / variances) / occupied.row_count
-        gap = max(gap, np.log(ratio + 1e-30) - level)
+        labelled_gap = np.log(ratio + 1e-30) - level
+        # The curve's first mean may be extrapolated, so it cannot reject a wide gap.
+        is_still = motion - curve.means[0] @ direction < 2 * parameters.max_empty_motion
+        if is_still or labelled_gap >= 2 * parameters.min_quiet_gap:
+            gap = max(gap, labelled_gap)
     rise = is_empty @ rows / is_empty.sum() - curve.means[0]
     is_low = rise @ compute_count_axis(curve.means, metric) < 0.45 * positions[-2]
     # People also pause, but briefly.

@@ -120,10 +120,8 @@ class ScaledSite:
     def compute_local_weights(self) -> Floats:
         """Return the weight of the curve without the blend, for rows of each class."""
         is_labelled = np.isin(np.arange(self.class_count + 1), self._own.labels)
-        weight = self._data.parameters.local_weight * (1 - self._label_deficit)
-        return np.asarray(
-            weight * is_labelled * (self._blend is not None and is_labelled.sum() > 2)
-        )
+        has_both_curves = self._blend is not None and is_labelled.sum() > 2
+        return np.asarray(self._data.parameters.local_weight * is_labelled * has_both_curves)
 
     def remove_blend(self) -> "ScaledSite":
         site = copy.copy(self)
@@ -148,6 +146,8 @@ class ScaledSite:
         extension, rest = build_extrapolation(len(means)), self._data.parameters.out_of_range_prior
         # Without labels, rows beyond the curve are more likely a stronger signal.
         rest *= max(1 - self._label_deficit, 0.01) ** 2
+        # The peers' frequencies stand in for the site's own only while it has few labels.
+        blend = blend and blend._replace(counts=blend.counts**self._label_deficit)
         prior = (1 - rest) * estimate_class_prior(self._data.labels, blend, len(means))
         return LabelledCurve(
             extension @ means,
