@@ -17,6 +17,7 @@ from protoblend.site.errors import raise_problems_as_value_errors
 # The default encoder of this many features has 64 MB of weights.
 MAX_FEATURE_COUNT = 16_384
 _FORMAT_NAME = "protoblend-encoder"
+_INITIAL_ARRAY_NAMES = "initial_weights", "initial_bias"
 _DIGEST_SUFFIX = re.compile(r"-[0-9a-f]{16}$")
 # Below this, decoding would amplify the rounding of float32 prototypes too much.
 _MIN_SINGULAR_VALUE_RATIO = 1e-4
@@ -83,6 +84,8 @@ class Encoder:
         # Unlike `space`, this also identifies an encoder that was stored without a digest.
         self.unique_space = f"{prefix[: MAX_IDENTIFIER_LENGTH - len(digest) - 1]}-{digest}"
         self.space = self.unique_space
+        # The weights and the bias before any local training. None while they are the present ones.
+        self._initial_parameters: tuple[NDArray[np.float32], NDArray[np.float32]] | None = None
 
     def replace(
         self,
@@ -91,7 +94,7 @@ class Encoder:
         bias: ArrayLike | None = None,
         space: str | None = None,
     ) -> "Encoder":
-        """Return the same encoder after local training, or with its inputs in another order."""
+        """Return the same encoder after local training, or in another space."""
         encoder = Encoder(
             self.weights if weights is None else weights,
             self.bias if bias is None else bias,
@@ -99,6 +102,24 @@ class Encoder:
             trains_locally=self.trains_locally,
         )
         encoder.space, encoder.unique_space = space or self.space, self.unique_space
+        encoder._initial_parameters = self._initial_parameters
+        if self.trains_locally and weights is not None and not self._initial_parameters:
+            encoder._initial_parameters = self.weights, self.bias
+        return encoder
+
+    def reorder_inputs(self, indices: ArrayLike, space: str) -> "Encoder":
+        """Return the same encoder in `space`, for the feature columns `indices`."""
+        order, initial = np.asarray(indices), self._initial_parameters
+        encoder = self.replace(weights=self.weights[order], space=space)
+        encoder._initial_parameters = initial and (initial[0][order], initial[1])
+        return encoder
+
+    def revert_training(self) -> "Encoder":
+        """Return the encoder as it was before local training; `self` if there was none."""
+        if not (initial := self._initial_parameters):
+            return self
+        encoder = self.replace(weights=initial[0], bias=initial[1])
+        encoder._initial_parameters = None
         return encoder
 
     def encode(self, features: ArrayLike) -> NDArray[np.float64]:
@@ -140,7 +161,7 @@ class Encoder:
         return np.asarray((embeddings - self.bias) @ self.decoding_weights)
 
     def to_arrays(self) -> Arrays:
-        return {
+        return dict(zip(_INITIAL_ARRAY_NAMES, self._initial_parameters or (), strict=False)) | {
             # A reader of version 0.2 knows only this one, and uploads under it.
             "space": np.array(self.name or self.space),
             "spaces": np.array([self.space, self.unique_space]),
@@ -155,6 +176,9 @@ class Encoder:
         encoder = cls(arrays["weights"], arrays["bias"], space, trains_locally=trains_locally)
         spaces = arrays.get("spaces", [space, space if trains_locally else encoder.unique_space])
         encoder.space, encoder.unique_space = map(str, spaces)
+        if initial := [arrays[name] for name in _INITIAL_ARRAY_NAMES if name in arrays]:
+            weights, bias = initial
+            encoder._initial_parameters = weights, bias
         return encoder
 
     def save(self, path: str | Path) -> None:

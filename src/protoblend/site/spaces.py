@@ -87,7 +87,7 @@ def apply_plan(encoder: FeatureEncoder, plan: SpacePlan) -> FeatureEncoder:
         return encoder
     indices = list(plan.input_indices or range(encoder.feature_count))
     if isinstance(encoder, Encoder):
-        return encoder.replace(weights=encoder.weights[indices], space=plan.space)
+        return encoder.reorder_inputs(indices, plan.space)
     return _ReorderedEncoder(encoder, plan.space, np.argsort(indices))
 
 
@@ -95,7 +95,7 @@ def revert_plan(encoder: FeatureEncoder, plan: SpacePlan, space: str) -> Feature
     """Invert `apply_plan`. `space` is that of the original encoder."""
     if isinstance(encoder, Encoder) and plan != SpacePlan(space):
         indices = np.argsort(plan.input_indices or np.arange(encoder.feature_count))
-        return encoder.replace(weights=encoder.weights[indices], space=space)
+        return encoder.reorder_inputs(indices, space)
     return encoder.original if isinstance(encoder, _ReorderedEncoder) else encoder
 
 

@@ -169,7 +169,7 @@ class SiteModel:
 
     def forget_blends(self) -> None:
         """Drop the blends and the published unlabelled mean, as when a space changes meaning."""
-        self._state = self._state._replace(history=None, shared_mean=None)
+        self._state = self._state.drop_blends()._replace(shared_mean=None)
 
     def get_samples(self) -> tuple[NDArray[np.float32], Integers, Floats | None]:
         """Return the retained samples' features, labels and, if all have one, times."""
@@ -262,17 +262,19 @@ class SiteModel:
 
     def apply_blend(self, blend: Blend) -> None:
         """Learn from `blend`. One of another space is ignored, and repeating one has no effect."""
-        state, encoder, history = self._state, self.encoder, self._state.history
-        if blend.space != encoder.space:
+        state, history = self._state, self._state.history
+        if blend.space != state.encoder.space:
             return
         context = state.tags_digest + blend.settings_digest
         is_new_round = history is None or history.round != blend.round
         # A correction may have withdrawn the very peers behind the site's earlier blends.
-        if history and is_new_round and history.context not in (context, blend.settings_digest):
-            history = None
+        valid_contexts = context, blend.settings_digest
+        if history is None or (is_new_round and history.context not in valid_contexts):
+            state = state.drop_blends()
+        encoder, history = state.encoder, state.history
         latest = None if self.mode == "none" else convert_blend(blend, encoder)
         if latest is None:
-            self._state = state._replace(history=history)
+            self._state = state
             return
         is_training = isinstance(encoder, Encoder) and encoder.trains_locally
         if history and not is_training and history.is_minor_update(blend.round, latest):

@@ -54,6 +54,13 @@ class ModelState(NamedTuple):
     def max_count(self) -> int:
         return min(self.capacity or CLASS_COUNT, CLASS_COUNT - 1)
 
+    def drop_blends(self) -> "ModelState":
+        """Return the state without its blends, and without what its encoder learned from them."""
+        state, encoder = self._replace(history=None, training_round_count=0), self.encoder
+        if isinstance(encoder, Encoder) and (initial := encoder.revert_training()) is not encoder:
+            return state._replace(encoder=initial, shared_mean=None)
+        return state
+
 
 class _OpaqueEncoder(NamedTuple):
     """Stands in for an encoder whose parameters the state does not hold."""
