@@ -1,5 +1,7 @@
 """`CountClassifier`: a fitted model as plain data, and the estimates that it gives."""
 
+from dataclasses import dataclass
+from functools import cached_property
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -15,7 +17,12 @@ from protoblend.site.model.arrays import (
     normalize_rows,
 )
 from protoblend.site.model.features import FeatureScaler, replace_outliers
-from protoblend.site.model.filtering import filter_likelihoods, summarize_posteriors
+from protoblend.site.model.filtering import (
+    build_error_kernel,
+    build_transitions,
+    filter_likelihoods,
+    summarize_posteriors,
+)
 from protoblend.site.model.parameters import Parameters
 
 # A row has the last of these that applies. docs/agent.md defines them.
@@ -57,7 +64,8 @@ class CountEstimates(_Counts):
         return estimates
 
 
-class CountClassifier(NamedTuple):
+@dataclass(frozen=True)
+class CountClassifier:
     scaler: FeatureScaler
     adaptation: Adaptation
     parameters: Parameters
@@ -71,39 +79,60 @@ class CountClassifier(NamedTuple):
     def estimate_counts(self, rows: Rows) -> CountEstimates:
         """Count each row by itself."""
         likelihoods, _ = self._compute_likelihoods(rows, is_sequence=False)
-        return self._summarize_posteriors(normalize_rows(likelihoods * self.adaptation.prior))
+        posteriors = normalize_rows(likelihoods * self.adaptation.prior)
+        values = summarize_posteriors(posteriors, self._error_kernel)
+        return self._create_estimates(values, values[0] > self._max_known_count)
 
     def filter_counts(self, rows: Rows, belief: Floats) -> tuple[CountEstimates, Floats]:
         """Count the consecutive `rows[1:]`, and return the `belief` for the next call.
 
         It holds which of the last rows were out of range, then the belief of `filter_likelihoods`.
         """
-        likelihoods, is_beyond = self._compute_likelihoods(rows, is_sequence=True)
-        prior, change_rate = self.adaptation.prior, self.adaptation.change_rate
-        flags, belief = np.split(
-            belief if len(belief) >= _RANGE_ROW_COUNT else np.zeros(_RANGE_ROW_COUNT),
-            [_RANGE_ROW_COUNT],
-        )
+        likelihoods, is_beyond_labels = self._compute_likelihoods(rows, is_sequence=True)
+        belief = belief if len(belief) >= _RANGE_ROW_COUNT else np.zeros(_RANGE_ROW_COUNT)
+        flags, belief = belief[:_RANGE_ROW_COUNT], belief[_RANGE_ROW_COUNT:]
+        prior, weight = self.adaptation.prior, self.parameters.history_weight
         posteriors, belief = filter_likelihoods(
-            likelihoods[1:], belief, prior, change_rate, self.parameters
+            likelihoods[1:], belief, prior, self._transitions, weight
         )
-        estimates = self._summarize_posteriors(posteriors)
+        values = summarize_posteriors(posteriors, self._error_kernel)
+        is_beyond = values[0] > self._max_known_count
         # Hours beyond the range stretch the adapted curve, so the labelled one is asked too.
-        flags = np.append(
-            flags, (estimates.status == OUT_OF_RANGE) | is_beyond[1:] & self.is_calibrated
-        )
+        flags = np.concatenate([flags, is_beyond | is_beyond_labels[1:] & self.is_calibrated])
         sums = flags.cumsum()
         is_held = sums[_RANGE_ROW_COUNT:] - sums[:-_RANGE_ROW_COUNT] >= _RANGE_ROW_COUNT / 2
-        is_held &= estimates.high >= len(prior) - 2
-        estimates.high[is_held], estimates.status[is_held] = self.max_count, OUT_OF_RANGE
-        return estimates, np.append(flags[-_RANGE_ROW_COUNT:], belief)
+        is_beyond |= is_held & (values[2] >= self._max_known_count)
+        belief = np.concatenate([flags[-_RANGE_ROW_COUNT:], belief])
+        return self._create_estimates(values, is_beyond), belief
 
-    def _summarize_posteriors(self, posteriors: Floats) -> CountEstimates:
-        deviations, top = self.adaptation.count_deviations.copy(), posteriors.shape[1] - 2
+    @property
+    def _max_known_count(self) -> int:
+        return len(self.adaptation.prior) - 2
+
+    @cached_property
+    def _transitions(self) -> Floats | None:
+        prior, change_rate = self.adaptation.prior, self.adaptation.change_rate
+        return build_transitions(prior, change_rate, self.parameters)
+
+    @cached_property
+    def _error_kernel(self) -> Floats:
+        deviations = self.adaptation.count_deviations.copy()
         deviations[0] *= self.adaptation.empty_room is None
-        values = summarize_posteriors(posteriors, deviations)
-        is_beyond = values[0] > top
-        counts, low, high = np.minimum(values, top)
+        return build_error_kernel(deviations)
+
+    @cached_property
+    def _extent(self) -> float:
+        return float(np.abs(self.adaptation.discriminant.means).max(initial=0))
+
+    @cached_property
+    def _residual_weights(self) -> tuple[Floats, Floats]:
+        """For adapted and unadapted residuals: the features of both, in the unadapted scale."""
+        own, other = self.scaler, (self.unadapted or self).scaler
+        ratios = own.compute_units()[own.is_used] / other.compute_units()[own.is_used]
+        return ratios, own.is_used[other.is_used].astype(np.float64)
+
+    def _create_estimates(self, values: Integers, is_beyond: Booleans) -> CountEstimates:
+        counts, low, high = np.minimum(values, self._max_known_count)
         estimates = CountEstimates(counts, low, high, OK if self.is_calibrated else UNCALIBRATED)
         estimates.high[is_beyond], estimates.status[is_beyond] = self.max_count, OUT_OF_RANGE
         return estimates
@@ -112,7 +141,7 @@ class CountClassifier(NamedTuple):
         """Also mark the rows that are beyond the end of the labelled curve."""
         prior, is_beyond = self.adaptation.prior, np.zeros(len(rows), bool)
         likelihoods = np.empty((len(rows), len(prior)), order="F")
-        weights = self._weigh_features()
+        weights, unadapted_weights = self._residual_weights
         batch_size = 1 + _BATCH_VALUE_COUNT // rows.shape[1]
         for start in range(0, len(rows), batch_size):
             # A batch begins with the last row of the one before it.
@@ -122,22 +151,17 @@ class CountClassifier(NamedTuple):
             unadapted = scores
             if self.unadapted is not None:
                 unadapted, unadapted_sizes = self.unadapted._score_rows(features, is_sequence)
-                is_stale = (unadapted_sizes - _STALE_RESIDUAL_RATIO * sizes) @ weights < 0
+                limits = _STALE_RESIDUAL_RATIO * (sizes @ weights)
+                is_stale = unadapted_sizes @ unadapted_weights < limits
                 scores[is_stale] = unadapted[is_stale]
             is_beyond[batch] = unadapted[overlap:].argmax(axis=1) == len(prior) - 1
             likelihoods[batch] = scores[overlap:]
         return likelihoods, is_beyond
 
-    def _weigh_features(self) -> Floats:
-        """Return the inverse scale of each feature that is used with and without adaptation."""
-        scaler = (self.unadapted or self).scaler
-        scales = scaler.unscale_residuals(np.ones((1, len(scaler.scales))))[0]
-        return np.asarray(self.scaler.is_used / np.where(scaler.is_used, scales, np.inf))
-
     def _score_rows(self, features: Rows, is_sequence: bool) -> tuple[Floats, Floats]:
         """Return the likelihoods, and the size of each value's residual."""
         values, discriminant = self.scaler.scale_means(features), self.adaptation.discriminant
-        rows = replace_outliers(values, np.abs(discriminant.means).max(initial=0))
+        rows = replace_outliers(values, self._extent)
         logits = discriminant.compute_logits(rows)
         if self.adaptation.local:
             local, class_weights = self.adaptation.local
@@ -150,5 +174,5 @@ class CountClassifier(NamedTuple):
         if empty_room := self.adaptation.empty_room:
             logits[:, 0] += empty_room.compute_evidence(rows, is_sequence, self.parameters)
         likelihoods = compute_softmax(logits)
-        residuals = values - likelihoods @ discriminant.means
-        return likelihoods, self.scaler.unscale_residuals(residuals)
+        values -= likelihoods @ discriminant.means
+        return likelihoods, np.abs(values, out=values)

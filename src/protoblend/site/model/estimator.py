@@ -60,7 +60,7 @@ from protoblend.site.model.state import (
     import_records,
 )
 from protoblend.site.model.state_fit import Fit, FitKey, collect_data, fit_state
-from protoblend.site.model.unlabelled import UnlabelledRows, find_flat_rows
+from protoblend.site.model.unlabelled import UnlabelledRows
 
 # The model adds PEERS_ONLY_TAG, MODE_TAG and GAIN_TAG, and others as far as they fit.
 MAX_SITE_TAG_COUNT = MAX_TAG_COUNT - 3
@@ -193,7 +193,7 @@ class SiteModel:
     def find_sensor_faults(self, features: ArrayLike) -> Booleans:
         """Mark the rows of a stuck or dead sensor. Call it before `add_unlabelled_rows`."""
         rows = convert_features(features, self.encoder.feature_count)
-        return self._find_faults(rows, convert_rows(rows, self.encoder))
+        return self._check_rows(rows, convert_rows(rows, self.encoder), adds_rows=False)
 
     def set_encoder(self, encoder: FeatureEncoder) -> None:
         """Switch to another encoder. The samples stay, and so do blends that can be decoded."""
@@ -317,6 +317,8 @@ class SiteModel:
                 size = max(self.count_rows_until_adaptation() - 1, 1)
             batch = slice(start, start + size)
             part = self._count_batch(rows[batch], adapts)
+            if size >= len(rows) and start == 0:
+                return part
             estimates.counts[batch], estimates.low[batch], estimates.high[batch] = part
             estimates.status[batch], start = part.status, batch.stop
         return estimates
@@ -386,10 +388,9 @@ class SiteModel:
         return fit if fit and fit.key.is_near(FitKey.from_state(self._state)) else self._fit_state()
 
     def _count_batch(self, rows: NDArray[np.float32], adapts: bool) -> CountEstimates:
-        inputs = convert_rows(np.vstack([self._state.unlabelled.last_row, rows]), self.encoder)
-        is_faulty = self._find_faults(rows, inputs[1:])
-        if adapts:
-            self.add_unlabelled_rows(rows)
+        last_row = self._state.unlabelled.last_row
+        inputs = convert_rows(np.concatenate([last_row[None], rows]), self.encoder)
+        is_faulty = self._check_rows(rows, inputs[1:], adds_rows=adapts)
         fit = self._update_counting_fit()
         if fit.classifier is None:
             estimates = self._create_unknown_counts(len(rows))
@@ -413,11 +414,14 @@ class SiteModel:
         counts, low, high = np.zeros((3, row_count), np.int64)
         return CountEstimates(counts, low, high + self._state.max_count, UNCALIBRATED)
 
-    def _find_faults(self, rows: NDArray[np.float32], inputs: Rows) -> Booleans:
+    def _check_rows(self, rows: NDArray[np.float32], inputs: Rows, adds_rows: bool) -> Booleans:
+        """Mark the faulty `rows`. With `adds_rows`, also add them to the unlabelled stream."""
+        unlabelled, is_stuck, is_flat = self._state.unlabelled.check_rows(rows, adds_rows)
         is_dead = ~find_finite_rows(inputs)
-        if (is_flat := find_flat_rows(rows) & ~is_dead).any():
+        if (is_flat := is_flat & ~is_dead).any():
             is_dead[is_flat] = ~find_class_mean_rows(collect_data(self._state), inputs[is_flat])
-        return np.asarray(is_dead | self._state.unlabelled.find_stuck_rows(rows))
+        self._state = self._state._replace(unlabelled=unlabelled)
+        return is_dead | is_stuck
 
     def _validate_samples(self, features: ArrayLike) -> NDArray[np.float32]:
         rows = convert_features(features, self.encoder.feature_count)

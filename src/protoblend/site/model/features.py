@@ -34,12 +34,11 @@ class FeatureScaler(NamedTuple):
     scales: Floats
 
     def scale_means(self, means: Rows) -> Floats:
-        values = self._select_features(means).astype(np.float64)
-        if self.is_logarithmic:
-            np.arcsinh(values, out=values)
+        used = means if len(self.scales) == len(self.is_used) else means.compress(self.is_used, 1)
+        values = np.arcsinh(used, dtype=np.float64) if self.is_logarithmic else used.astype(float)
         values -= self.centers
         values /= self.scales
-        return values
+        return np.asarray(values)
 
     def scale_rows(self, rows: Rows) -> Floats:
         """Like `scale_means`, but a value far outside its feature's range becomes the center."""
@@ -58,18 +57,11 @@ class FeatureScaler(NamedTuple):
         slopes = 1 / np.hypot(1, origin) if self.is_logarithmic else 1
         return np.asarray((differences * slopes)[:, self.is_used] / self.scales)
 
-    def unscale_residuals(self, residuals: Floats) -> Floats:
-        """Return the sizes of scaled `residuals` in the features' units; 0 for unused features."""
-        sizes = np.abs(residuals)
-        sizes *= self.scales * np.cosh(self.centers) if self.is_logarithmic else self.scales
-        if self.is_used.all():
-            return sizes
-        expanded = np.zeros((len(sizes), len(self.is_used)))
-        expanded[:, self.is_used] = sizes
-        return expanded
-
-    def _select_features(self, rows: Rows) -> Rows:
-        return rows if self.is_used.all() else rows.compress(self.is_used, axis=1)
+    def compute_units(self) -> Floats:
+        """Return the change of each feature that scales to 1; infinite for an unused one."""
+        units = np.full(len(self.is_used), np.inf)
+        units[self.is_used] = self.scales * (np.cosh(self.centers) if self.is_logarithmic else 1)
+        return units
 
 
 def replace_outliers(values: Floats, extent: float = 0.0) -> Floats:
@@ -82,7 +74,7 @@ def replace_outliers(values: Floats, extent: float = 0.0) -> Floats:
 
 def find_sparse_columns(rows: Rows) -> Booleans:
     """Mark the columns that have their least value in most `rows`."""
-    return np.asarray((rows == rows.min(axis=0)).mean(axis=0) > 0.5)
+    return np.asarray((rows == rows.min(axis=0)).sum(axis=0, dtype=np.int32) > len(rows) / 2)
 
 
 def fit_scaler(labelled: Rows, unlabelled: Rows, blend_means: Floats) -> FeatureScaler:
@@ -96,7 +88,7 @@ def fit_scaler(labelled: Rows, unlabelled: Rows, blend_means: Floats) -> Feature
     is_used = np.any([part.min(axis=0) < part.max(axis=0) for part in parts], axis=0)
     is_used &= ~_find_monotonic_columns(sequence)
     is_logarithmic = all(map(is_magnitude_data, parts)) and any(map(_varies_widely, parts))
-    scaler = FeatureScaler(is_used, is_logarithmic, np.zeros(1), np.ones(1))
+    scaler = FeatureScaler(is_used, is_logarithmic, np.zeros(1), np.ones(is_used.sum()))
     means, variances = [], []
     for part in parts:
         values = scaler.scale_means(part)

@@ -19,7 +19,7 @@ _MIN_LIKELIHOOD = 1e-5
 _MAX_ODDS = 1000.0
 # Tempered likelihoods hide small changes, so the prediction must win by this margin in each row.
 _ODDS_DECAY = 0.85
-_INTERVAL_QUANTILES = (0.1, 0.9)
+_INTERVAL_QUANTILES = np.array([0.1, 0.9])[:, None, None]
 
 
 def estimate_change_rate(likelihoods: Floats, frequencies: Floats) -> float:
@@ -41,59 +41,60 @@ def smooth_runs(likelihoods: Floats, frequencies: Floats, change_rate: float) ->
 
 
 def filter_likelihoods(
-    likelihoods: Floats, belief: Floats, prior: Floats, change_rate: float, parameters: Parameters
+    likelihoods: Floats, belief: Floats, prior: Floats, transitions: Floats | None, weight: float
 ) -> tuple[Floats, Floats]:
     """Return the `[row, class]` posteriors, and the `belief` with which the next call continues.
 
         prediction = belief @ transitions
         posterior ~ (odds * prediction + prior) * likelihood
         odds *= decay * (prediction @ likelihood) / (prior @ likelihood)
-        belief ~ prediction * likelihood ** history_weight
+        belief ~ prediction * likelihood ** weight
 
     The odds are the last item of `belief`. One of another size starts a new sequence.
     """
-    # Correlated noise looks like a lasting count, so only a rate well below the limit is trusted.
-    switch_probability = (change_rate / parameters.max_change_rate) ** 4
-    if switch_probability >= 1:
+    if transitions is None:
         return normalize_rows(likelihoods * prior), np.empty(0)
-    transitions = _build_transitions(prior, max(switch_probability, 2 * change_rate))
-    belief = belief if len(belief) == len(prior) + 1 else np.append(prior, 1.0)
-    belief, odds = belief[:-1], float(belief[-1])
+    belief, odds = (belief[:-1], float(belief[-1])) if len(belief) == len(prior) + 1 else (prior, 1)
     ratios = np.ascontiguousarray(likelihoods / (likelihoods @ prior)[:, None])
     predictions, row_odds = np.empty_like(ratios), []
-    for prediction, ratio, evidence in zip(
-        predictions, ratios, ratios**parameters.history_weight, strict=True
-    ):
+    for prediction, ratio, evidence in zip(predictions, ratios, ratios**weight, strict=True):
         belief = belief.dot(transitions, prediction) * evidence / prediction.dot(evidence)
         row_odds.append(odds)
         odds = min(max(odds * _ODDS_DECAY * float(prediction.dot(ratio)), 1 / _MAX_ODDS), _MAX_ODDS)
     posteriors = (np.array(row_odds)[:, None] * predictions + prior) * ratios
-    return normalize_rows(posteriors), np.append(belief, odds)
+    return normalize_rows(posteriors), np.concatenate([belief, [odds]])
 
 
-def summarize_posteriors(posteriors: Floats, count_deviations: Floats) -> Integers:
-    """Return the `[3, row]` medians, which minimize the absolute error, and interval bounds.
-
-    The interval is that of the posterior convolved with the error of the calibration.
-    """
+def build_error_kernel(count_deviations: Floats) -> Floats:
+    """Return, for each class, the cumulative distribution of the count that it stands for."""
     classes = np.arange(len(count_deviations))
     errors = (classes - classes[:, None]) / (count_deviations[:, None] + 1e-6)
-    cumulative = posteriors @ compute_softmax(-np.square(errors) / 2).cumsum(axis=1)
+    return compute_softmax(-np.square(errors) / 2).cumsum(axis=1)
+
+
+def summarize_posteriors(posteriors: Floats, error_kernel: Floats) -> Integers:
+    """Return the `[3, row]` medians, which minimize the absolute error, and interval bounds."""
     counts = (posteriors.cumsum(axis=1) < 0.5).sum(axis=1)
-    low, high = ((cumulative < quantile).sum(axis=1) for quantile in _INTERVAL_QUANTILES)
+    low, high = (posteriors @ error_kernel < _INTERVAL_QUANTILES).sum(axis=2)
     return np.array([counts, np.minimum(low, counts), np.maximum(high, counts)])
 
 
 def _predict_steps(steps: Floats, frequencies: Floats, rate: Floats | float) -> Floats:
     """Return the forward messages of `[row, run, class]` likelihoods. One run cannot underflow."""
-    predictions, redraws = [frequencies * np.ones_like(rate * steps[0])], rate * frequencies
-    for step in steps[:-1]:
-        belief = predictions[-1] * step
-        predictions.append((1 - rate) * belief + redraws * belief.sum(axis=-1, keepdims=True))
-    return np.array(predictions)
+    transitions = (1 - rate) * np.eye(len(frequencies)) + rate * frequencies
+    predictions = np.empty((len(steps), *transitions.shape[:-2], *steps.shape[1:]))
+    predictions[0] = frequencies
+    for step, prediction, following in zip(steps, predictions, predictions[1:], strict=False):
+        np.matmul(prediction * step, transitions, out=following)
+    return predictions
 
 
-def _build_transitions(prior: Floats, switch_probability: float) -> Floats:
+def build_transitions(prior: Floats, change_rate: float, parameters: Parameters) -> Floats | None:
+    """Return the `[class, next class]` probabilities, or None if rows must not be filtered."""
+    # Correlated noise looks like a lasting count, so only a rate well below the limit is trusted.
+    if change_rate >= parameters.max_change_rate:
+        return None
+    switch_probability = max((change_rate / parameters.max_change_rate) ** 4, 2 * change_rate)
     size = len(prior)
     # A Metropolis step keeps `prior` as the stationary distribution.
     steps = (np.eye(size, k=1) + np.eye(size, k=-1)) * np.minimum(prior / prior[:, None], 1) / 2

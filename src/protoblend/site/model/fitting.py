@@ -4,11 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.site.model.adaptation import (
-    Adaptation,
-    adapt_to_rows,
-    fit_without_rows,
-)
+from protoblend.site.model.adaptation import Adaptation, adapt_to_rows, fit_without_rows
 from protoblend.site.model.arrays import (
     Booleans,
     ClassMeans,
@@ -19,9 +15,7 @@ from protoblend.site.model.arrays import (
 from protoblend.site.model.changes import MOVE_ROW_COUNT, find_last_change
 from protoblend.site.model.classifier import CountClassifier
 from protoblend.site.model.curve import Discriminant
-from protoblend.site.model.features import (
-    remove_glitches,
-)
+from protoblend.site.model.features import remove_glitches
 from protoblend.site.model.history import BlendHistory
 from protoblend.site.model.labelled import ScaledSite, SiteData
 from protoblend.site.model.unlabelled import RUN_LENGTH

@@ -1,17 +1,12 @@
 """What a site's samples and blends say before any adaptation: curve, noise and prior."""
 
 import copy
+import functools
 from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.site.model.arrays import (
-    ClassMeans,
-    Floats,
-    Integers,
-    Rows,
-    compute_quantiles,
-)
+from protoblend.site.model.arrays import ClassMeans, Floats, Integers, Rows, compute_quantiles
 from protoblend.site.model.calibration import (
     CLASS_POSITIONS,
     Calibration,
@@ -25,10 +20,7 @@ from protoblend.site.model.curve import (
     compute_axes,
     remove_directions,
 )
-from protoblend.site.model.features import (
-    find_sparse_columns,
-    fit_scaler,
-)
+from protoblend.site.model.features import find_sparse_columns, fit_scaler
 from protoblend.site.model.history import BlendHistory
 from protoblend.site.model.noise import Metric, Scatter, estimate_metric
 from protoblend.site.model.parameters import Parameters
@@ -102,9 +94,7 @@ class ScaledSite:
             deviations = self.scaler.scale_differences(history.fleet_deviations, origin)
             weight = np.sqrt(parameters.fleet_weight * self._label_deficit)
             errors.append(weight * np.clip(deviations, -_MAX_DEVIATION, _MAX_DEVIATION))
-        return estimate_metric(
-            scatter, np.vstack(errors), self._compute_min_variances(), parameters
-        )
+        return estimate_metric(scatter, np.vstack(errors), self._min_variances, parameters)
 
     def measure_gain_change(self, rows: Floats) -> float:
         """Return the largest log gain of a run of `rows`, relative to the labels or the blend."""
@@ -224,7 +214,8 @@ class ScaledSite:
             return fit_calibration(self._own, self._ages, blend.select(~is_outlier), whiten)
         return calibration
 
-    def _compute_min_variances(self) -> Floats:
+    @functools.cached_property
+    def _min_variances(self) -> Floats:
         """A sparse feature, as after a ReLU, can be 0 in all samples and non-zero later."""
         if not self.scatter.row_count:
             return np.full(len(self.scaler.scales), 1e-6)

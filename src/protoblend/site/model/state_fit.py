@@ -22,30 +22,24 @@ class FitKey(NamedTuple):
     """Two states of one model with equal keys have the same fit."""
 
     settings: tuple[object, ...]
-    # The number of samples ever added, and the labels and the classes of the retained ones.
+    # The number of samples ever added, and the labels of the retained ones.
     sample_count: int
     labels: bytes
-    classes: frozenset[int]
     refresh_index: int
 
     @classmethod
     def from_state(cls, state: ModelState) -> "FitKey":
         settings = state.encoder, state.history, state.mode, state.capacity, state.parameters
         labels = state.window.samples["label"].astype(np.int8).tobytes()
-        refresh_index = state.unlabelled.refresh_index
-        return cls(settings, state.window.log.length, labels, frozenset(labels), refresh_index)
+        return cls(settings, state.window.log.length, labels, state.unlabelled.refresh_index)
 
     def is_near(self, later: "FitKey") -> bool:
         """Whether `later` is the same state, apart from a few more samples of known classes."""
-        interval = (
-            (1 << min(self.sample_count, WINDOW_SIZE).bit_length()) // _FITS_PER_DOUBLING // 2
-        )
-        if (
-            0
-            < later.sample_count - self.sample_count
-            < interval - self.sample_count % (interval or 1)
-        ):
-            later = later._replace(sample_count=self.sample_count, labels=self.labels)
+        count = self.sample_count
+        interval = (1 << min(count, WINDOW_SIZE).bit_length()) // _FITS_PER_DOUBLING // 2
+        has_few_more = 0 < later.sample_count - count < interval - count % (interval or 1)
+        if has_few_more and set(later.labels) == set(self.labels):
+            later = later._replace(sample_count=count, labels=self.labels)
         return later == self
 
 

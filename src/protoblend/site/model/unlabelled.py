@@ -10,11 +10,7 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.site.model.arrays import (
-    Booleans,
-    Integers,
-    compute_squared_distances,
-)
+from protoblend.site.model.arrays import Booleans, Integers, compute_squared_distances
 
 # The sample consists of runs of consecutive rows, which show the noise and how long a count lasts.
 RUN_LENGTH = 16
@@ -68,21 +64,28 @@ class UnlabelledRows(NamedTuple):
         interval = _compute_refresh_interval(self.total_row_count)
         return interval - self.total_row_count % interval
 
-    def find_stuck_rows(self, features: NDArray[np.float32]) -> Booleans:
-        """Mark the rows of a stuck sensor, if `features` continue the stream."""
-        return self._count_repeats(features) >= _STUCK_REPEAT_COUNT
-
     def add_rows(self, features: NDArray[np.float32]) -> "UnlabelledRows":
-        """Return the state after `features`. Repeated and flat rows are not accepted."""
-        if not len(features):
-            return self
-        repeat_counts = self._count_repeats(features)
-        accepted = np.flatnonzero((repeat_counts == 0) & ~find_flat_rows(features))
-        state = self._replace(last_row=features[-1].copy(), repeat_count=int(repeat_counts[-1]))
-        while len(accepted):
-            batch, accepted = np.split(accepted, [state.count_rows_until_refresh()])
-            state = state._add_batch(features, batch)
-        return state
+        return self.check_rows(features, adds_rows=True)[0]
+
+    def check_rows(
+        self, features: NDArray[np.float32], adds_rows: bool
+    ) -> "tuple[UnlabelledRows, Booleans, Booleans]":
+        """Return the next state, and which `features` are stuck and which are flat.
+
+        A flat row has one value, such as 0, in every feature. No repeated or flat row is accepted.
+        """
+        repeat_counts, is_flat = np.zeros(len(features), np.int64), np.zeros(len(features), bool)
+        if features.shape[1] >= _MIN_CHECKED_FEATURE_COUNT:
+            repeat_counts = self._count_repeats(features)
+            (features == features[:, :1]).all(axis=1, out=is_flat)
+        state = self
+        if adds_rows and len(features):
+            state = self._replace(last_row=features[-1].copy(), repeat_count=int(repeat_counts[-1]))
+            [accepted] = ((repeat_counts == 0) & ~is_flat).nonzero()
+            while len(accepted):
+                size = state.count_rows_until_refresh()
+                state, accepted = state._add_batch(features, accepted[:size]), accepted[size:]
+        return state, repeat_counts >= _STUCK_REPEAT_COUNT, is_flat
 
     def _add_batch(self, features: NDArray[np.float32], batch: Integers) -> "UnlabelledRows":
         """Add `features[batch]`, which end at the next refresh or before it."""
@@ -103,11 +106,7 @@ class UnlabelledRows(NamedTuple):
     def _count_repeats(self, features: NDArray[np.float32]) -> Integers:
         """Return, for each row, the number of equal rows directly before it."""
         positions = np.arange(len(features))
-        if features.shape[1] < _MIN_CHECKED_FEATURE_COUNT:
-            return np.zeros_like(positions)
-        is_changed = np.append(
-            (features[:1] != self.last_row).any(axis=1), (features[1:] != features[:-1]).any(axis=1)
-        )
+        is_changed = (features != np.concatenate([self.last_row[None], features])[:-1]).any(axis=1)
         starts = np.where(is_changed, positions, -1 - self.repeat_count)
         return np.asarray(positions - np.maximum.accumulate(starts))
 
@@ -117,12 +116,6 @@ def split_runs(rows: NDArray[_Float]) -> NDArray[_Float]:
     return rows[len(rows) % RUN_LENGTH :].reshape(
         len(rows) // RUN_LENGTH, RUN_LENGTH, rows.shape[1]
     )
-
-
-def find_flat_rows(features: NDArray[np.float32]) -> Booleans:
-    """Mark the rows in which every feature has the same value, such as 0 or a saturated one."""
-    is_flat = (features == features[:, :1]).all(axis=1)
-    return np.asarray(is_flat & (features.shape[1] >= _MIN_CHECKED_FEATURE_COUNT))
 
 
 def remove_repeated_rows(rows: NDArray[_Float]) -> NDArray[_Float]:
