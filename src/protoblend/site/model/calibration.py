@@ -8,15 +8,13 @@ process, so even 20 samples determine the mixture weights by maximum likelihood.
 the shared term gets no weight, and the estimate is the one without a blend.
 """
 
-import functools
 from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
-from protoblend.site.model.arrays import ClassMeans, Floats, Integers
+from protoblend.site.model.arrays import Booleans, ClassMeans, Floats
 from protoblend.site.model.curve import compute_class_positions
 
 # Maps rows to coordinates in which noise has unit variance.
@@ -66,86 +64,57 @@ class Calibration:
 
     # Over all of those, in that order. It includes the blend's noise, but not the groups'.
     covariance: Floats
-    # The variance of one sample, in whitened units.
-    sample_variance: float
+    # Of the observed means, with all of their noise.
+    precision: Floats
+    # Its product with their whitened values.
+    scores: Floats
+    own: ClassMeans
     blend: ClassMeans
 
-    def estimate_means(self, own: ClassMeans, whiten: Whitener) -> Floats:
-        """Return the posterior mean of each class at present. Groups of `own` may be empty."""
-        groups = np.flatnonzero(own.counts)
-        own_count = len(groups)
-        blend_indices = len(own.labels) + np.arange(len(self.blend.labels))
-        precision = self._compute_precision(own, groups, blend_indices)
-        weights = (
-            self.covariance[-CLASS_COUNT:, np.concatenate([groups, blend_indices])] @ precision
-        )
-        values = np.concatenate([_center_rows(own.means[groups]), _center_rows(self.blend.means)])
-        means = weights @ values + own.means[groups].mean(axis=0)
-        if len(blend_indices) < 2:
-            return np.asarray(means)
-        # One more parameter, common to all dimensions: the gain of the site's signal.
-        shape = self._blend_shape
-        whitened = whiten(shape[groups])
-        gain = np.vdot(whitened, whiten(precision[:own_count] @ values)) / (
-            np.vdot(whitened, precision[:own_count, :own_count] @ whitened) + 1 / _GAIN_VARIANCE
-        )
-        return np.asarray(
-            means + gain * (shape[-CLASS_COUNT:] - weights[:, :own_count] @ shape[groups])
-        )
+    def estimate_means(self, whiten: Whitener) -> Floats:
+        """Return the posterior mean of each class at present."""
+        groups = slice(len(self.own.labels))
+        weights = self.covariance[-CLASS_COUNT:, :-CLASS_COUNT] @ self.precision
+        means = weights @ _center_means(self.own, self.blend) + self.own.means.mean(axis=0)
+        if len(self.blend.labels) >= 2:
+            # One more parameter, common to all dimensions: the gain of the site's signal.
+            shape = self._compute_blend_shape()
+            whitened = whiten(shape[groups])
+            gain = np.vdot(whitened, self.scores[groups]) / (
+                np.vdot(whitened, self.precision[groups, groups] @ whitened) + 1 / _GAIN_VARIANCE
+            )
+            means += gain * (shape[-CLASS_COUNT:] - weights[:, groups] @ shape[groups])
+        return np.asarray(means)
 
-    def compute_mean_covariance(self, own: ClassMeans) -> Floats:
+    def compute_mean_covariance(self) -> Floats:
         """Return the posterior covariance between the class means in one whitened dimension."""
-        indices = np.arange(len(own.labels) + len(self.blend.labels))
-        precision = self._compute_precision(own, *np.split(indices, [len(own.labels)]))
         cross, prior = np.hsplit(self.covariance[-CLASS_COUNT:], [-CLASS_COUNT])
         # The subtraction cancels large terms, and rounding can leave negative eigenvalues.
-        variances, axes = np.linalg.eigh(prior - cross @ precision @ cross.T)
+        variances, axes = np.linalg.eigh(prior - cross @ self.precision @ cross.T)
         return np.asarray(axes * np.maximum(variances, 1e-9) @ axes.T)
 
-    def find_blend_outliers(self, own: ClassMeans, whiten: Whitener) -> NDArray[np.bool_]:
+    def find_blend_outliers(self) -> Booleans:
         """Mark the blend's classes that all other rows predict far worse than the typical one."""
-        precision, scores = self._score_observations(own, whiten)
-        misfits = (np.square(scores).mean(axis=1) / np.diagonal(precision))[len(own.labels) :]
+        misfits = np.square(self.scores).mean(axis=1) / np.diagonal(self.precision)
+        misfits = misfits[len(self.own.labels) :]
         # The second factor allows for chance when there are few dimensions.
-        limit = _OUTLIER_MISFIT * (1 + 4 / scores.shape[1]) * max(np.median(misfits), 1.0)
+        limit = _OUTLIER_MISFIT * (1 + 4 / self.scores.shape[1]) * max(np.median(misfits), 1.0)
         return np.asarray(misfits > limit)
 
-    def compute_log_evidence(self, own: ClassMeans, whiten: Whitener) -> float:
+    def compute_log_evidence(self) -> float:
         """Return the log density of `own` given the blend, for each dimension."""
-        own_count = len(own.labels)
-        precision, scores = (rows[:own_count] for rows in self._score_observations(own, whiten))
-        misfit = np.vdot(scores, np.linalg.solve(precision[:, :own_count], scores))
+        groups = slice(len(self.own.labels))
+        precision, scores = self.precision[groups, groups], self.scores[groups]
+        misfit = np.vdot(scores, np.linalg.solve(precision, scores))
         # The offset's variance is arbitrary, so its factor of the determinant is divided out.
-        log_determinant = np.linalg.slogdet(precision[:, :own_count])[1] - np.log(
-            max(precision[:, :own_count].sum(), 1e-300)
-        )
+        log_determinant = np.linalg.slogdet(precision)[1] - np.log(max(precision.sum(), 1e-300))
         return float(log_determinant - misfit / scores.shape[1]) / 2
 
-    @functools.cached_property
-    def _blend_shape(self) -> Floats:
-        """The expected value of every point, given the blend alone."""
+    def _compute_blend_shape(self) -> Floats:
+        """Return the expected value of every point, given the blend alone."""
         indices = slice(-CLASS_COUNT - len(self.blend.labels), -CLASS_COUNT)
         columns = self.covariance[:, indices]
-        return np.asarray(
-            columns @ np.linalg.solve(columns[indices], _center_rows(self.blend.means))
-        )
-
-    def _score_observations(self, own: ClassMeans, whiten: Whitener) -> tuple[Floats, Floats]:
-        """Return the precision of all observations, and its product with their whitened values."""
-        own_count = len(own.labels)
-        indices = np.arange(own_count + len(self.blend.labels))
-        precision = self._compute_precision(own, indices[:own_count], indices[own_count:])
-        values = np.concatenate([_center_rows(own.means), _center_rows(self.blend.means)])
-        return precision, whiten(precision @ values)
-
-    def _compute_precision(
-        self, own: ClassMeans, groups: Integers, blend_indices: Integers
-    ) -> Floats:
-        indices = np.concatenate([groups, blend_indices])
-        covariance = self.covariance[indices[:, None], indices]
-        diagonal = np.arange(len(groups))
-        covariance[diagonal, diagonal] += self.sample_variance / own.counts[groups]
-        return np.asarray(np.linalg.inv(covariance), np.float64)
+        return np.asarray(columns @ np.linalg.solve(columns[indices], _center_means(self.blend)))
 
 
 def fit_calibration(
@@ -154,7 +123,7 @@ def fit_calibration(
     """Fit the mixture weights. `ages` gives each group of `own` a time from 0 (present) to 1."""
     blend = blend or own.select(slice(0))
     own_count, observed_count = len(own.labels), len(own.labels) + len(blend.labels)
-    values = whiten(np.concatenate([_center_rows(own.means), _center_rows(blend.means)]))
+    values = whiten(_center_means(own, blend))
     scatter = values @ values.T / values.shape[1]
     own_scale = 1 + np.trace(scatter[:own_count, :own_count]) / own_count
     blend_scale = 1 + np.trace(scatter[own_count:, own_count:]) / max(len(blend.labels), 1)
@@ -202,28 +171,21 @@ def fit_calibration(
         factor * np.einsum("i,ijk", weights[end - len(stack) : end], stack)
         for (stack, factor), end in zip(components, ends, strict=True)
     )
-    return Calibration(covariance, 1 + weights[-1], blend)
+    precision = np.linalg.inv(covariance[observed, observed] + (1 + weights[-1]) * sampling)
+    return Calibration(covariance, precision, precision @ values, own, blend)
 
 
 def _maximize_likelihood(kernels: Floats, fixed: Floats, scatter: Floats) -> Floats:
     """Return the weights w for which `scatter` is likeliest under `fixed + sum(w * kernels)`."""
     weights = np.full(len(kernels), 1 / len(kernels))
+    flat_kernels = kernels.reshape(len(kernels), -1)
     for exponent in _UPDATE_EXPONENTS:
-        weights = _update_kernel_weights(weights, kernels, fixed, scatter, exponent)
+        precision = np.linalg.inv(fixed + (weights @ flat_kernels).reshape(fixed.shape))
+        observed = flat_kernels @ (precision @ scatter @ precision).ravel()
+        expected = flat_kernels @ precision.ravel()
+        weights *= (observed / np.maximum(expected, 1e-30)).clip(1e-2, 1e2) ** exponent
     return weights
 
 
-def _update_kernel_weights(
-    weights: Floats, kernels: Floats, fixed: Floats, scatter: Floats, exponent: int
-) -> Floats:
-    """Return `weights` after one multiplicative step toward the maximum of the likelihood."""
-    flat_kernels = kernels.reshape(len(kernels), -1)
-    precision = np.linalg.inv(fixed + (weights @ flat_kernels).reshape(fixed.shape))
-    observed = flat_kernels @ (precision @ scatter @ precision).ravel()
-    expected = flat_kernels @ precision.ravel()
-    ratios = np.minimum(np.maximum(observed / np.maximum(expected, 1e-30), 1e-2), 1e2)
-    return np.asarray(weights * ratios**exponent)
-
-
-def _center_rows(rows: Floats) -> Floats:
-    return np.asarray(rows - rows.sum(axis=0) / max(len(rows), 1))
+def _center_means(*parts: ClassMeans) -> Floats:
+    return np.concatenate([means - means.sum(axis=0) / max(len(means), 1) for *_, means in parts])

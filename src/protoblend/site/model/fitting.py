@@ -76,14 +76,11 @@ def has_enough_labels(labels: Integers) -> bool:
 
 def detect_move(data: SiteData) -> bool:
     """Return whether the latest unlabelled rows are not from the room of the samples."""
-    if (data.labels > 0).sum() < _MIN_OCCUPIED_SAMPLE_COUNT or len(
-        data.unlabelled
-    ) < MOVE_ROW_COUNT:
+    rows, occupied_count = data.unlabelled[-MOVE_ROW_COUNT:], (data.labels > 0).sum()
+    if occupied_count < _MIN_OCCUPIED_SAMPLE_COUNT or len(rows) < MOVE_ROW_COUNT:
         return False
-    rows = data.unlabelled[-MOVE_ROW_COUNT:]
-    return ScaledSite(
-        data._replace(samples=data.samples.subsample(), unlabelled=rows)
-    ).detect_move()
+    data = data._replace(samples=data.samples.subsample(), unlabelled=rows)
+    return ScaledSite(data).detect_move()
 
 
 def find_class_mean_rows(data: SiteData, rows: Rows) -> Booleans:
@@ -101,7 +98,7 @@ def find_class_mean_rows(data: SiteData, rows: Rows) -> Booleans:
 
 def choose_blend(data: SiteData) -> ClassMeans | None:
     """Return the candidate of `data.history` that suits the site best."""
-    return ScaledSite(data._replace(samples=data.samples.subsample())).chosen_blend
+    return ScaledSite(data._replace(samples=data.samples.subsample())).choose_blend()[0]
 
 
 def validate_model(data: SiteData) -> Validation:

@@ -1,7 +1,7 @@
 """What a site's samples and blends say before any adaptation: curve, noise and prior."""
 
 import copy
-import functools
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -75,11 +75,13 @@ class ScaledSite:
             spreads = np.abs(scaled.means - np.median(scaled.means, axis=0))
             if (is_usable := spreads.max(axis=1, initial=0) < _MAX_BLEND_SPREAD).mean() > 0.5:
                 self._candidates.append((blend, scaled.select(is_usable)))
-        self._choose_blend()
-        labels = np.append(data.labels, self._blend.labels if self._blend else [])
-        self.class_count = min(int(labels.max(initial=0)), data.max_count) + 1
         occupied_count = int((data.labels > 0).sum())
         self._label_deficit = 1 / (1 + occupied_count / data.parameters.half_deficit_sample_count)
+
+    @cached_property
+    def class_count(self) -> int:
+        labels = np.append(self._data.labels, self._blend.labels if self._blend else [])
+        return min(int(labels.max(initial=0)), self._data.max_count) + 1
 
     def estimate_metric(self, scatter: Scatter, gain_change: float = 0.0) -> Metric:
         """Return the metric of the noise in `scatter`, and of the known errors of the means."""
@@ -123,13 +125,13 @@ class ScaledSite:
         if blend and len(labels := np.unique(self._own.labels)) < min(len(blend.labels), 2):
             # Samples of one count show an offset, but nothing about the blend's shape.
             calibration = fit_calibration(blend, np.zeros(len(blend.labels)), None, whiten)
-            means = calibration.estimate_means(blend, whiten)
+            means = calibration.estimate_means(whiten)
             means = (means + (self._own.means[-1:] - means[labels]).sum(axis=0))[classes]
             covariance = np.zeros((self.class_count, self.class_count))
         else:
             calibration = self._calibrate_blend(blend, whiten)
-            means = calibration.estimate_means(self._own, whiten)[classes]
-            covariance = calibration.compute_mean_covariance(self._own)[classes, classes]
+            means = calibration.estimate_means(whiten)[classes]
+            covariance = calibration.compute_mean_covariance()[classes, classes]
         if 0 not in self._own.labels and not (blend and 0 in blend.labels):
             # The first person changes the signal far more than an extrapolation suggests.
             covariance[0, 0] += 10 * np.square(whiten(means[-1] - means[0])).mean()
@@ -148,8 +150,7 @@ class ScaledSite:
 
     def stack_centered_means(self) -> Floats:
         """Return rows whose differences span the directions in which counts move a row."""
-        parts = [part.means for part in (self._own, self._blend) if part and len(part.labels)]
-        return np.concatenate([means - means.mean(axis=0) for means in parts])
+        return self._stack_means(self._blend)
 
     def detect_move(self) -> bool:
         unlabelled = self._data.unlabelled
@@ -157,7 +158,17 @@ class ScaledSite:
         level = compute_quantiles(self._data.samples.get_rows(slice(-MOVE_ROW_COUNT, None)), 0.5)
         gains = self.scaler.scale_differences(np.array([level, np.ones_like(level)]), level)
         rows, origin = self.scaler.scale_rows(unlabelled), self._own.means.mean(axis=0)
-        return is_other_room(rows, origin, self.stack_centered_means(), self.noise_scales, gains)
+
+        def is_moved(blend: ClassMeans | None) -> bool:
+            return is_other_room(rows, origin, self._stack_means(blend), self.noise_scales, gains)
+
+        # Choosing a blend costs far more than this check, and rarely changes its result.
+        results = {is_moved(scaled) for _, scaled in self._candidates}
+        return results.pop() if len(results) == 1 else is_moved(self._blend)
+
+    def _stack_means(self, blend: ClassMeans | None) -> Floats:
+        parts = [part.means for part in (self._own, blend) if part and len(part.labels)]
+        return np.concatenate([means - means.mean(axis=0) for means in parts])
 
     def _estimate_session_effects(self) -> Floats:
         """Return the groups' residuals from a smooth curve, as far as each is one recording.
@@ -181,17 +192,17 @@ class ScaledSite:
         persistence = np.mean(np.diff(self._data.labels) == 0)
         return np.asarray(np.sqrt(weight) * persistence**2 * residuals)
 
-    def _choose_blend(self) -> None:
-        """Choose the candidate that explains the samples best, or else has the most support."""
-        self.chosen_blend: ClassMeans | None = None
-        self._blend: ClassMeans | None = None
+    @cached_property
+    def _blend(self) -> ClassMeans | None:
+        return self.choose_blend()[1]
+
+    def choose_blend(self) -> tuple[ClassMeans, ClassMeans] | tuple[None, None]:
+        """Return the best candidate, raw and scaled: by the samples, or else by its support."""
         if not self._candidates or not self.scaler.is_used.any():
-            return
+            return None, None
         if len(self._candidates) > 1 and len(np.unique(self._own.labels)) > 1:
             scores = [
-                self._calibrate_blend(scaled, self._scale_noise).compute_log_evidence(
-                    self._own, self._scale_noise
-                )
+                self._calibrate_blend(scaled, self._scale_noise).compute_log_evidence()
                 for _, scaled in self._candidates
             ]
             scores[0] += _LATEST_EVIDENCE_ADVANTAGE
@@ -200,7 +211,7 @@ class ScaledSite:
             # The first candidate may be completed from the retained one, which is the last.
             is_outdated = scores[-1] < _LATEST_SUPPORT_ADVANTAGE * scores[max(len(scores) - 2, 0)]
             scores[0] += np.inf if is_outdated else 0
-        self.chosen_blend, self._blend = self._candidates[int(np.argmax(scores))]
+        return self._candidates[int(np.argmax(scores))]
 
     def _scale_noise(self, rows: Floats) -> Floats:
         return np.asarray(rows / self.noise_scales)
@@ -210,11 +221,11 @@ class ScaledSite:
             return fit_calibration(self._own, self._ages, None, whiten)
         blend = screen_blend(blend, self._data.labels, whiten)
         calibration = fit_calibration(self._own, self._ages, blend, whiten)
-        if (is_outlier := calibration.find_blend_outliers(self._own, whiten)).any():
+        if (is_outlier := calibration.find_blend_outliers()).any():
             return fit_calibration(self._own, self._ages, blend.select(~is_outlier), whiten)
         return calibration
 
-    @functools.cached_property
+    @cached_property
     def _min_variances(self) -> Floats:
         """A sparse feature, as after a ReLU, can be 0 in all samples and non-zero later."""
         if not self.scatter.row_count:

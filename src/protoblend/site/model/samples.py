@@ -11,13 +11,14 @@ digests of the blocks: a row that is added again is published only in the block 
 
 import hashlib
 import heapq
-from typing import Any, NamedTuple
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT, MIN_SAMPLE_COUNT
-from protoblend.site.encoder import convert_features
 from protoblend.site.model.arrays import (
     Booleans,
     Floats,
@@ -46,7 +47,8 @@ def create_sample_dtype(feature_count: int) -> np.dtype[np.void]:
     return np.dtype([*fields, ("features", "<f4", (feature_count,))])
 
 
-class SampleWindow(NamedTuple):
+@dataclass(frozen=True, eq=False)
+class SampleWindow:
     """The retained samples in order of arrival, and the digest of every sample ever added."""
 
     samples: NDArray[np.void]
@@ -67,15 +69,13 @@ class SampleWindow(NamedTuple):
         blocks = _find_blocks(self._compute_queues(digests))
         is_original = _mark_first_occurrences(digests >> LABEL_BITS, digests[:0])
         digests = digests[blocks[is_original[blocks].all(axis=1)]]
-        return self.create_empty(feature_count)._replace(
-            retired_digests=np.append(self.retired_digests, digests)
-        )
+        digests = np.append(self.retired_digests, digests)
+        return replace(self.create_empty(feature_count), retired_digests=digests)
 
     def add_samples(
-        self, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None
+        self, rows: NDArray[np.float32], labels: ArrayLike, times: ArrayLike | None
     ) -> "SampleWindow":
         """Return the window with those samples that are new, or `self` if none is."""
-        rows = convert_features(features, self.samples["features"].shape[1])
         new = _create_samples(rows, labels, times)
         digests = _compute_digests(new)
         related = self.log.find_same_rows(digests)
@@ -88,10 +88,9 @@ class SampleWindow(NamedTuple):
         return self._append_samples(new, digests)
 
     def set_labels(
-        self, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None
+        self, rows: NDArray[np.float32], labels: ArrayLike, times: ArrayLike | None
     ) -> "tuple[SampleWindow, int]":
         """Return the window in which these rows have `labels`, and how many samples changed."""
-        rows = convert_features(features, self.samples["features"].shape[1])
         new = _create_samples(rows, labels, times, NO_LABEL)
         digests = _compute_digests(new)
         is_last = _mark_first_occurrences(digests[::-1] >> LABEL_BITS, digests[:0])[::-1]
@@ -102,7 +101,7 @@ class SampleWindow(NamedTuple):
         )
         window, indices, corrected = self, current[old_indices], new["label"][new_indices]
         if change_count := int((self.samples["label"][indices] != corrected).sum()):
-            window = self._replace(samples=self.samples.copy())
+            window = replace(self, samples=self.samples.copy())
             window.samples["label"][indices] = corrected
         is_known = np.isin(digests >> LABEL_BITS, self.log.find_same_rows(digests) >> LABEL_BITS)
         if (is_new := ~is_known & (new["label"] != NO_LABEL)).any():
@@ -137,7 +136,7 @@ class SampleWindow(NamedTuple):
 
     def find_valid_indices(self) -> Integers:
         """Index the samples that have a label and are not corrupt, in time order if known."""
-        is_valid: Booleans = (self.samples["status"] != _SUPERSEDED) & ~self._find_unusable()
+        is_valid: Booleans = (self.samples["status"] != _SUPERSEDED) & ~self._is_unusable
         indices = np.flatnonzero(is_valid)
         if not np.isnan(times := self.samples["time"][indices]).any():
             indices = indices[np.argsort(times, kind="stable")]
@@ -145,7 +144,7 @@ class SampleWindow(NamedTuple):
 
     def select_published(self) -> NDArray[np.void]:
         """Return the complete blocks of valid original samples that have one label."""
-        is_valid = (self.samples["status"] == _ORIGINAL) & ~self._find_unusable()
+        is_valid = (self.samples["status"] == _ORIGINAL) & ~self._is_unusable
         labels, retired = self.samples["label"], self.retired_digests.reshape(-1, BLOCK_SIZE)
         is_unchanged = is_valid & (labels == self.digests & LABEL_MASK)
         is_restored = np.isin(retired, self.digests[is_unchanged]).all(axis=1)
@@ -176,7 +175,8 @@ class SampleWindow(NamedTuple):
         log = self.log.append_digests(new_digests)
         return SampleWindow(samples, digests[is_retained], log, self.retired_digests)
 
-    def _find_unusable(self) -> Booleans:
+    @cached_property
+    def _is_unusable(self) -> Booleans:
         return np.asarray(self._find_corrupt() | (self.samples["label"] == NO_LABEL))
 
     def _find_corrupt(self) -> Booleans:

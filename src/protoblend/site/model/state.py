@@ -140,13 +140,12 @@ class StateRecords(Mapping[str, bytes]):
                 _ENCODER_RECORDS[encoder] = _encode_part("encoder", arrays, zipfile.ZIP_DEFLATED)
             parts.append(_ENCODER_RECORDS[encoder])
         self._values: dict[str, bytes | DigestChunk | NDArray[np.generic]] = dict(parts)
-        samples, digests, log, retired = state.window
-        self._add_table(
-            "samples", samples, digests ^ samples["status"] << 32 ^ samples["label"] << 40
-        )
+        samples, retired = state.window.samples, state.window.retired_digests
+        versions = state.window.digests ^ samples["status"] << 32 ^ samples["label"] << 40
+        self._add_table("samples", samples, versions)
         for rows in (state.unlabelled.sample, state.unlabelled.pending):
             self._add_table("unlabelled/rows", rows, rows["features"].view("<u4").sum(1, np.int64))
-        for chunk in log.chunks:
+        for chunk in state.window.log.chunks:
             self._values[f"digests/{chunk.start:012x}-{chunk.checksum:x}"] = chunk
         self._values[f"retired/{retired.view(np.uint64).sum():x}"] = retired
 

@@ -16,9 +16,7 @@ def calibrate_with_site_model(own, blend, scales):
     def whiten(rows):
         return rows / scales
 
-    return fit_calibration(own, np.zeros(len(own.labels)), blend, whiten).estimate_means(
-        own, whiten
-    )
+    return fit_calibration(own, np.zeros(len(own.labels)), blend, whiten).estimate_means(whiten)
 
 
 def build_documented_kernels():
