@@ -39,9 +39,10 @@ def test_unlabelled_rows_fit_a_first_blend_to_a_site_without_labels():
     assert site.compute_mae(model) < 1.1 * fresh_mae
 
 
-def test_unlabelled_rows_locate_counts_that_were_never_labelled():
+@pytest.mark.parametrize("seed_count", [1, 6])
+def test_unlabelled_rows_locate_counts_that_were_never_labelled(seed_count):
     maes = np.zeros(2)
-    for site in (ToySite(seed=seed) for seed in range(6)):
+    for site in (ToySite(seed=seed) for seed in range(seed_count)):
         model = site.train(60, ALL_CLASSES[:9])
         errors = site.rng.normal(size=site.means.shape) / 2
         model.apply_blend(create_blend(ENCODER, site.means + errors))

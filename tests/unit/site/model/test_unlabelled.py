@@ -19,13 +19,13 @@ def collect_sample(stream, batch_size):
     return unlabelled.sample["features"][:, 0]
 
 
-@pytest.mark.parametrize("row_count", [700, 3000, 20_000])
-def test_sample_is_bounded_spans_the_recent_rows_and_ignores_batch_size(row_count):
+@pytest.mark.parametrize(("row_count", "min_span"), [(700, 420), (3000, 1350), (20_000, 7500)])
+def test_sample_is_bounded_spans_the_recent_rows_and_ignores_batch_size(row_count, min_span):
     stream = np.arange(row_count, dtype=np.float32)
     sample = collect_sample(stream, row_count)
     assert np.array_equal(sample, collect_sample(stream, 37))
     assert len(sample) >= MAX_ROW_COUNT
-    assert np.ptp(sample) > row_count / 3
+    assert np.ptp(sample) > min_span
     assert sample[-1] > 2 / 3 * row_count
 
 

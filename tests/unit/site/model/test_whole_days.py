@@ -7,7 +7,7 @@ import pytest
 
 from protoblend.protocol.uploads import ERROR_TAG, MODE_TAG, STATUS_TAG
 from protoblend.simulation.fleets.fleet import Scenario
-from protoblend.simulation.fleets.scenarios import GENERATORS
+from protoblend.simulation.fleets.scenarios import GENERATORS, SCENARIOS
 from protoblend.site.encoder import create_encoder
 from protoblend.site.model import SiteModel
 from tests.support.toy_site import ALL_CLASSES, create_blend
@@ -18,7 +18,7 @@ SITE_COUNT = 4
 
 class Room:
     def __init__(self, generator, index):
-        self.site = GENERATORS[generator](Scenario(SITE_COUNT, (1, 1), 1), 7, index)
+        self.site = GENERATORS[generator](Scenario(max(SITE_COUNT, index + 1), (1, 1), 1), 7, index)
         self.rng = np.random.default_rng(index)
         self.encoder = create_encoder(self.site.test.features.shape[1])
 
@@ -187,3 +187,12 @@ def test_upload_reports_the_error_and_stays_the_same_through_a_day():
     assert uploads[0].tags[STATUS_TAG] == "ok"
     assert 0.3 < float(uploads[0].tags[ERROR_TAG]) < 3
     assert len(model.build_upload({str(index): "" for index in range(13)}).tags) == 16
+
+
+def test_empty_room_without_a_label_is_found_however_the_curve_extrapolates():
+    for index in range(12):
+        site = GENERATORS["motion"](SCENARIOS["mostly_empty"], 7, index)
+        model = SiteModel(create_encoder(site.test.features.shape[1]))
+        model.add_samples(site.train.features, site.train.labels)
+        counts = model.count_rows(site.test.features, in_order=False).counts
+        assert counts[site.test.labels == 0].mean() < 0.15, f"site {index}"
