@@ -5,7 +5,15 @@ from typing import NamedTuple
 import numpy as np
 
 from protoblend.protocol.blends import is_magnitude_data
-from protoblend.site.model.arrays import Booleans, Floats, Rows, compute_quantiles, sort_columns
+from protoblend.site.model.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    Rows,
+    compute_quantiles,
+    select_spaced_indices,
+    sort_columns,
+)
 
 # A column is a counter, a clock or an identifier if, over at least this many consecutive rows,
 # this share of its changes have one sign.
@@ -16,6 +24,8 @@ _MAX_DEVIATION = 30.0
 # The scale of a feature ignores this share of the rows on either side.
 _TRIMMED_SHARE = 0.01
 _MAX_ROW_COUNT = 512
+# The median of this many samples is not that of a single corrupt one.
+_MIN_CLASS_SIZE = 3
 _MIN_SCALE = 1e-150
 # Magnitudes are compressed only if a fifth of them vary by this factor. Others are near normal.
 _MIN_RANGE_RATIO = 1.5
@@ -77,10 +87,12 @@ def find_sparse_columns(rows: Rows) -> Booleans:
     return np.asarray((rows == rows.min(axis=0)).sum(axis=0, dtype=np.int32) > len(rows) / 2)
 
 
-def fit_scaler(labelled: Rows, unlabelled: Rows, blend_means: Floats) -> FeatureScaler:
+def fit_scaler(
+    labelled: Rows, labels: Integers, unlabelled: Rows, blend_means: Floats
+) -> FeatureScaler:
     """Fit to the site's rows, which are in time order. If they are few, fit to the blend too."""
     sequence = unlabelled if len(unlabelled) >= _MIN_SEQUENCE_LENGTH else labelled
-    parts: list[Rows] = [labelled[:: 1 + len(labelled) // _MAX_ROW_COUNT], unlabelled]
+    parts: list[Rows] = [labelled[select_spaced_indices(len(labelled), _MAX_ROW_COUNT)], unlabelled]
     if len(sequence) < _MIN_SEQUENCE_LENGTH:
         parts.insert(0, blend_means)
     parts = [part for part in parts if len(part)]
@@ -104,6 +116,12 @@ def fit_scaler(labelled: Rows, unlabelled: Rows, blend_means: Floats) -> Feature
         (means[-1] - means[-2]) * (len(labelled) > 0) if len(unlabelled) and len(means) > 1 else 0
     )
     scales = np.maximum(np.sqrt(np.max(variances, axis=0)), 3 * np.abs(shifts) / _MAX_DEVIATION)
+    # So must a rare class, which trimming or subsampling has removed.
+    sizes = np.bincount(labels)
+    is_rare = (sizes >= _MIN_CLASS_SIZE) & (sizes <= 2 * _TRIMMED_SHARE * len(labels))
+    for label in np.flatnonzero(is_rare):
+        shifts = compute_quantiles(scaler.scale_means(labelled[labels == label]), 0.5) - means[-1]
+        scales = np.maximum(scales, 3 * np.abs(shifts) / _MAX_DEVIATION)
     return scaler._replace(centers=means[-1], scales=np.maximum(scales, _MIN_SCALE))
 
 

@@ -62,7 +62,7 @@ class ScaledSite:
 
     def __init__(self, data: SiteData) -> None:
         latest = data.history.latest.means if data.history else np.empty(data.unlabelled[:0].shape)
-        scaler = fit_scaler(data.samples.get_rows(), data.unlabelled, latest)
+        scaler = fit_scaler(data.samples.get_rows(), data.labels, data.unlabelled, latest)
         self._data, self.scaler = data, scaler
         self._own, self._ages, self.scatter, self.occupied_scatter = data.samples.summarize(scaler)
         occupied = self.occupied_scatter

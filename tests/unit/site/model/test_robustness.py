@@ -195,3 +195,15 @@ def test_withdrawal_voids_earlier_blends_in_every_mode(mode, first_digest):
     model.apply_blend(msgspec.structs.replace(empty_blend, settings_digest="b"))
     model.mode = "sharing"
     assert not model.can_predict
+
+
+@pytest.mark.parametrize(
+    "labels",
+    [np.arange(1536) % 4, np.repeat(range(4), [1000, 3, 3, 3])],
+    ids=["periodic", "mostly-empty"],
+)
+def test_no_labelled_class_is_taken_for_outliers(labels):
+    features, expected = draw_features(labels, 1), [0, 3, 1, 2]
+    model = SiteModel(create_encoder(features.shape[1]))
+    model.add_samples(features, labels)
+    assert model.predict(draw_features(expected, 2)).tolist() == expected
