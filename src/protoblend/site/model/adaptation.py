@@ -79,7 +79,7 @@ def adapt_to_rows(site: ScaledSite, rows: Floats, parameters: Parameters) -> Ada
     curve = site.estimate_curve(metric)
     empty_room, is_empty = find_empty_room(rows, curve, metric, site.occupied_scatter, parameters)
     sample = Sample(rows, is_empty, estimate_vacancy_log_odds(rows, curve, metric, parameters))
-    residuals = _compute_residuals(rows, _fit_curve(curve, metric, sample, parameters)[1])
+    residuals = _compute_residuals(rows, *_fit_curve(curve, metric, sample, parameters))
     # A metric is the largest array of a fit, so only one exists at a time.
     del metric
     scatter = site.occupied_scatter if empty_room else site.scatter
@@ -98,7 +98,7 @@ def adapt_to_rows(site: ScaledSite, rows: Floats, parameters: Parameters) -> Ada
 def _fit_curve(
     curve: LabelledCurve, metric: Metric, sample: Sample, parameters: Parameters
 ) -> tuple[Adaptation, Floats]:
-    """Return the adaptation in `metric`, and each row's expected value."""
+    """Return the adaptation in `metric`, and the `[row, class]` posteriors."""
     error = estimate_curve_error(curve, metric, sample.rows.mean(axis=0), parameters)
     anchors = find_anchors(sample, curve.means, metric, parameters)
     aligned, variances = align_curve(
@@ -129,7 +129,7 @@ def _fit_curve(
     deviations = _compute_count_deviations(
         curve, metric, variances, ambiguity, error.drift_share, parameters
     )
-    return Adaptation(discriminant, curve.prior, deviations, change_rate), posteriors @ means
+    return Adaptation(discriminant, curve.prior, deviations, change_rate), posteriors
 
 
 def _limit_change(
@@ -201,8 +201,9 @@ def _compute_count_deviations(
     )
 
 
-def _compute_residuals(rows: Floats, expected: Floats) -> Rows:
+def _compute_residuals(rows: Floats, adaptation: Adaptation, posteriors: Floats) -> Rows:
     """Return the noise of `rows`. A run's mean residual is an error of the curve, and no noise."""
+    expected = posteriors @ adaptation.discriminant.means
     np.clip(expected, -_MAX_EXPECTED_VALUE, _MAX_EXPECTED_VALUE, out=expected)
     runs = split_runs(np.subtract(rows, expected, out=np.empty(rows.shape, np.float32)))
     runs -= runs.mean(axis=1, keepdims=True)

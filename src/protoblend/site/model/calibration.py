@@ -167,6 +167,7 @@ def fit_calibration(
     # The last weight is the variance that correlation in time adds to each sample.
     kernels[-1] = sampling
     weights = _maximize_likelihood(kernels, fixed[observed, observed] + sampling, scatter)
+    del kernels, part
     covariance = fixed + sum(
         factor * np.einsum("i,ijk", weights[end - len(stack) : end], stack)
         for (stack, factor), end in zip(components, ends, strict=True)

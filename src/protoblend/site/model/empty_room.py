@@ -101,8 +101,9 @@ def _measure_activities(rows: Floats) -> tuple[Floats, Floats]:
     activity = log mean(variance in the window / quiet variance)
     """
     runs = split_runs(rows)
-    variances = _WINDOWS @ np.square(runs) - np.square(_WINDOWS @ runs)
-    variances = np.maximum(variances, 1e-12).reshape(-1, rows.shape[1])
+    variances = _WINDOWS @ np.square(runs)
+    variances -= (_WINDOWS @ runs) ** 2
+    variances = np.maximum(variances, 1e-12, out=variances).reshape(-1, rows.shape[1])
     typical = variances.mean(axis=0)
     quietest = np.argsort(variances @ (1 / typical))[: len(_WINDOWS)]
     quiet = variances[quietest].mean(axis=0) + _MIN_VARIANCE_SHARE * typical
