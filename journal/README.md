@@ -9,7 +9,8 @@ not in this repository.
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [whole-day-model](whole-day-model.md) | Adapting through whole days, statuses and the filter | |
+| [crowded-rooms](crowded-rooms.md) | Crowded and empty rooms without labels, and the cost of a count | |
+| [whole-day-model](whole-day-model.md) | Adapting through whole days, statuses and the filter | In part, by [crowded-rooms](crowded-rooms.md) |
 | [recorded-csi](recorded-csi.md) | The estimator for recorded signals | In part, by [whole-day-model](whole-day-model.md) |
 | [site-model](site-model.md) | The first estimator | By [recorded-csi](recorded-csi.md) |
 | [adaptation](adaptation.md) | The first adaptation to unlabelled rows | By [recorded-csi](recorded-csi.md) and [whole-day-model](whole-day-model.md) |

@@ -1,5 +1,7 @@
 # A site model for whole days
 
+In part superseded by [crowded-rooms](crowded-rooms.md), which changes the priors and the empty room.
+
 ## Problem
 
 The adaptation of release 0.2.0 moved the count curve until the mean count matched the prior, so it
