@@ -1,7 +1,9 @@
 """Admin routes for rounds."""
 
 import asyncio
+import io
 
+import msgspec
 from aiohttp import web
 
 from protoblend.node.http.operations import CLOSED_ROUND_ERRORS, MSGPACK_ONLY, Operation
@@ -17,6 +19,7 @@ from protoblend.protocol.admin import (
 from protoblend.protocol.blends import Blend, encode_blend
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.messages import (
+    MSGPACK_MEDIA_TYPE,
     CurrentRound,
 )
 from protoblend.protocol.rounds import Manifest, PayloadKey
@@ -40,6 +43,8 @@ class RoundRoutes:
         self._archive = archive
         self._reader = reader
         self._results = results
+        # Every driver of a load test asks for the same manifest: 60 MB for a million sites.
+        self._encoded_round, self._encoded_manifest = 0, b""
 
     @Operation(
         "GET /v1/admin/rounds",
@@ -79,7 +84,14 @@ class RoundRoutes:
         media_types=MSGPACK_ONLY,
     )
     async def get_manifest(self, request: web.Request) -> web.Response:
-        return context.create_msgpack_response(await self._load_closed_round(request))
+        manifest = await self._load_closed_round(request)
+        if self._encoded_round != manifest.record.round:
+            self._encoded_round = manifest.record.round
+            self._encoded_manifest = msgspec.msgpack.encode(manifest)
+        # aiohttp sends a file in pieces, and would copy all of a `bytes` body at once.
+        return web.Response(
+            body=io.BytesIO(self._encoded_manifest), content_type=MSGPACK_MEDIA_TYPE
+        )
 
     @Operation(
         "POST /v1/admin/rounds/{round}/uploads",
