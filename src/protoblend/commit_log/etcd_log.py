@@ -14,7 +14,7 @@ import contextlib
 import itertools
 import struct
 import zlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
@@ -111,6 +111,8 @@ class EtcdLog:
         self._key_range = {"key": prefix, "range_end": prefix + b"\xff"}
         # The members that have reported a revision that wrote none of these keys.
         self._gap_reporters: dict[int, set[int]] = {}
+        # For each call in flight, the items that any call has received since it began.
+        self._items_by_call: dict[object, dict[int, _KeyValue]] = {}
 
     async def append(self, entry: bytes, after_index: int) -> LogPage:
         """A transaction with a put goes through Raft, so one member's answer is current."""
@@ -123,8 +125,10 @@ class EtcdLog:
             _verify_items(result.get_items().values())
 
         request = {"success": [_create_put(key, entry), tail, count]}
-        result = await self._client.call("kv/txn", request, _Transaction, validate)
-        return await self._complete_page(after_index, result.get_items(), result.header.revision)
+        with self._collect_items() as items:
+            result = await self._client.call("kv/txn", request, _Transaction, validate)
+            self._share_items(result.get_items())
+        return await self._complete_page(after_index, items, result.header.revision)
 
     async def read(self, after_index: int) -> LogPage:
         return await self._read_page(after_index, 1)
@@ -194,12 +198,27 @@ class EtcdLog:
             _verify_items(result.kvs)
 
         request = self._create_range(min_mod_revision=after_index + 1)
-        results = await self._client.call_members(
-            member_count, "kv/range", request, _RangeResponse, validate
-        )
-        newest = max(results, key=lambda result: result.header.revision)
-        items = {item.mod_revision: item for item in newest.kvs}
+        with self._collect_items() as items:
+            results = await self._client.call_members(
+                member_count, "kv/range", request, _RangeResponse, validate
+            )
+            newest = max(results, key=lambda result: result.header.revision)
+            self._share_items({item.mod_revision: item for item in newest.kvs})
         return await self._complete_page(after_index, items, newest.header.revision)
+
+    @contextlib.contextmanager
+    def _collect_items(self) -> Iterator[dict[int, _KeyValue]]:
+        """On a slow link, keys are overwritten during every call, but an overlapping call has
+        usually read them. That saves the second round trip to etcd's history.
+        """
+        try:
+            yield self._items_by_call.setdefault(token := object(), {})
+        finally:
+            del self._items_by_call[token]
+
+    def _share_items(self, items: dict[int, _KeyValue]) -> None:
+        for collected in self._items_by_call.values():
+            collected.update(items)
 
     async def _complete_page(
         self, after_index: int, items: dict[int, _KeyValue], head_index: int

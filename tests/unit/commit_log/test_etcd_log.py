@@ -8,6 +8,7 @@ import pytest
 from protoblend.commit_log import etcd_client, etcd_log
 from protoblend.commit_log.interface import Checkpoint
 from protoblend.protocol.errors import UnavailableError
+from tests.support.cluster import wait_until
 
 # The key and the value that each revision wrote.
 WRITES = {
@@ -84,3 +85,22 @@ async def test_history_is_read_from_a_member_that_refuses_transactions_above_its
 
     client.call_member = call_full_member
     assert await log.read(2) == ({3: b"upload", 4: b"close", 6: b"overwrite"}, 6, 6)
+
+
+async def test_an_entry_that_an_overlapping_read_returned_is_not_read_from_history(monkeypatch):
+    monkeypatch.setitem(WRITES, 6, (b"entries/b/0", b"seal"))
+    log, client = create_log(4)
+    call_member, is_answered = client.call_member, asyncio.Event()
+
+    async def call_slow_member(*arguments):
+        client.call_member = call_member
+        await is_answered.wait()
+        return await call_member(*arguments)
+
+    client.call_member = call_slow_member
+    slow_read = asyncio.create_task(log.read_linearizable(3))
+    await wait_until(lambda: client.call_member == call_member, interval_seconds=0)
+    assert await log.read_linearizable(3) == ({4: b"close"}, 4, 4)
+    client.members = [6]
+    is_answered.set()
+    assert await slow_read == ({4: b"close", 6: b"seal"}, 6, 6)
