@@ -74,4 +74,5 @@ These come from reading, and were not reproduced.
   the next round that reads it has no blends until its site uploads again.
 - With three overlapping checkpoints, a node that loads the middle one ignores the record of the first.
   It could then refuse a delta of the first that the other nodes accept.
+  [The promise audit](promise-audit-0.3.md) later reproduced and fixed this.
 - An admin that holds the cluster directory has `admin.token`, and no record can show what it read.

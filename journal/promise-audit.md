@@ -1,5 +1,7 @@
 # The promises, and what checks each one
 
+The list still applies. [promise-audit-0.3.md](promise-audit-0.3.md) extends it, and supersedes the results.
+
 ## Problem
 
 The node was rebuilt as front ends and a state process, and gained deltas, draining, hashed tokens,
