@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
@@ -29,6 +29,7 @@ _DEFAULT_PREFIX = "sim"
 _SUFFICIENT_SECONDS = 60.0
 # A fault "at the close" starts just after it, before the node has delivered any blend.
 _FAULT_DELAY_SECONDS = 0.02
+_CONCURRENT_MANIFEST_COUNT = 4
 
 
 class Coordinator:
@@ -40,6 +41,7 @@ class Coordinator:
         self._options = options
         self._cluster = cluster
         self._report_progress = report_progress
+        self._manifest_semaphore = asyncio.Semaphore(_CONCURRENT_MANIFEST_COUNT)
         self._process_count = options.choose_process_count()
         # An SDK site holds two connections, and briefly a third. A plain one holds one per node.
         connections_per_site = 2.5 + options.plain_fraction * (len(cluster.nodes) - 1)
@@ -94,8 +96,15 @@ class Coordinator:
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
             with contextlib.suppress(UnavailableError):
                 # A site whose last upload was late may hold the blend of a later round.
-                for round_number in range(first_round, (await admin.get_current_round()).round):
-                    await _save_manifest(admin, history, round_number)
+                round_numbers = range(first_round, (await admin.get_current_round()).round)
+                await asyncio.gather(
+                    *(
+                        self._save_manifests(
+                            admin, history, round_numbers[offset::_CONCURRENT_MANIFEST_COUNT]
+                        )
+                        for offset in range(_CONCURRENT_MANIFEST_COUNT)
+                    )
+                )
         return Header(
             scenario=self._options.scenario,
             settings=settings,
@@ -207,8 +216,21 @@ class Coordinator:
                 f"Round {round_number} closed: {receipt_count:,} receipts and {blend_count:,} "
                 "blends so far"
             )
-            with contextlib.suppress(UnavailableError):
-                await _save_manifest(admin, history, round_number)
+            # On slow links a download can outlast a round, and must not delay the next report.
+            self._start_task(self._save_manifests(admin, history, [round_number]))
+
+    async def _save_manifests(
+        self, admin: AdminClient, history: History, round_numbers: Iterable[int]
+    ) -> None:
+        """Store manifests while the cluster is available. The checker reports a missing one."""
+        async with self._manifest_semaphore:
+            for round_number in round_numbers:
+                try:
+                    history.write_manifest(await admin.get_manifest(round_number))
+                except UnavailableError:
+                    return
+                except ProblemError:
+                    continue
 
     async def _inject_fault(self, fault: NodeFault, injector: FaultInjector) -> None:
         index = 0 if self._options.scenario == "storm" else self._options.round_count // 2
@@ -256,16 +278,6 @@ class Coordinator:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
-
-
-async def _save_manifest(admin: AdminClient, history: History, round_number: int) -> None:
-    """Store the manifest. The checker reports a round that has none."""
-    try:
-        history.write_manifest(await admin.get_manifest(round_number))
-    except UnavailableError:
-        raise
-    except ProblemError:
-        return
 
 
 async def _restore_interval(admin: AdminClient, interval_seconds: float) -> None:
