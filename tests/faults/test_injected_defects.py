@@ -1,7 +1,10 @@
 """The history checker must fail when a real node has a deliberate bug."""
 
+import contextlib
+
 import pytest
 
+from protoblend.simulation.history.files import History, HistoryError
 from protoblend.simulation.history.violations import Rule
 from tests.support.cluster import wait_until
 from tests.support.faults.load import run_load
@@ -30,6 +33,20 @@ def append_segments(source_directory, target_directory):
         if not path.name.endswith("-index"):
             with (target_directory / "segments" / path.name).open("ab") as file:
                 file.write(path.read_bytes())
+
+
+def has_recorded_an_older_blend(cluster):
+    """Return whether a running site has received an older blend after a newer one."""
+    newest_rounds = {}
+    batches = History(cluster.local.directory / "history").get_part(0).read_batches()
+    # The site process may be writing the last batch.
+    with contextlib.suppress(HistoryError):
+        for exchange in (exchange for batch in batches for exchange in batch.exchanges):
+            if exchange.kind == "blend" and exchange.status == 200:
+                if exchange.answer_round < newest_rounds.get(exchange.site_id, 0):
+                    return True
+                newest_rounds[exchange.site_id] = exchange.answer_round
+    return False
 
 
 async def test_acknowledgement_before_replication_is_caught(create_cluster):
@@ -71,10 +88,9 @@ async def test_stale_read_is_caught(create_cluster):
     async with run_failing_load(cluster) as load:
         await load.wait_for_moment("before-close")
         await cluster.injectors[faulty_node].inject_faults(defect=True)
-        # A stale answer needs a request for a blend of a round whose close the node has missed.
-        # On a busy machine, no site gets that far within one round's time.
-        status = await cluster.admin.get_status(cluster.list_others(faulty_node)[0])
-        await load.wait_for_blends(status.round + 1)
+        # Do not wait for every site's blend: a site that always asks the faulty node for the open
+        # round gets no receipt until the defect ends.
+        await wait_until(lambda: has_recorded_an_older_blend(cluster))
         cluster.injectors[faulty_node].set_faults()
     assert Rule.STALE_BLEND in load.report.violation_counts
 
