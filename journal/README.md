@@ -59,6 +59,8 @@ not in this repository.
 | [million-sites](million-sites.md) | A plan on paper | By [large-rounds](large-rounds.md) and [reference-set](reference-set.md) |
 | [node-speed](node-speed.md) | Acknowledgements, delivery and memory | In part, by [front-ends](front-ends.md) |
 | [front-ends](front-ends.md) | Front ends and one state process | In part, by [recovery](recovery.md) and [site-connections](site-connections.md) |
+| [million-sites-on-twelve-nodes](million-sites-on-twelve-nodes.md) | The runs with 100,000 to a million sites, and the restart that failed | |
+| [ten-million-sites](ten-million-sites.md) | A plan on paper | |
 | [close-gil-time](close-gil-time.md) | The GIL time of a large close | |
 | [site-connections](site-connections.md) | A front end's TLS and HTTP | |
 | [hedging](hedging.md) | When a site asks a second node | In part, by [recovery](recovery.md) |

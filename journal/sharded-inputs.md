@@ -31,7 +31,9 @@ selection, and to find any site's upload. CPU seconds for a million receipts, on
 | A sorted list and a dictionary, as before | 3.5 | 1.2, with the GIL |
 | NumPy columns, merged by a stable sort | 1.0, and 0.05 for each merge | 0.12, in a thread |
 
-The columns take 63 bytes a site. A stable sort is linear on the part that is already sorted, so the
+These columns took 63 bytes a site. Two more came later: the order of the commits, for adjacent reads,
+and the prefetched upload itself, because looking each one up again took 1 to 3 s of a close with 100,000
+sites. A stable sort is linear on the part that is already sorted, so the
 same merge serves a prefetch, the close and a cold start (0.46 s).
 
 ## What needed care
