@@ -116,6 +116,7 @@ not in this repository.
 | Entry | Subject | Superseded |
 |---|---|---|
 | [fault-testing](fault-testing.md) | The fault matrix | |
+| [continuous-integration](continuous-integration.md) | A case of every fault test file in CI, on 2 and 32 cores | |
 | [history-checker](history-checker.md) | Checking the promises from the clients' records | |
 | [separate-machines](separate-machines.md) | The promises on separate machines | |
 | [promise-audit](promise-audit.md) | Each promise, and what checks it | |
