@@ -67,3 +67,20 @@ No experiment isolated any of these causes.
 
 The full storm, the first round's burst, the kernel and `benchmarks/interfaces.py` were not run in this
 comparison. The page's figures for the kernel, storage and a node's start come from earlier commits of 0.3.0.
+
+## Pacing does not cause the storm's tail
+
+The same storm ran three times each, alternately, on `585a43a` and with `APPEND_INTERVAL_SECONDS` at 2 ms.
+Every run passed its check. The host was contended in the first run with 20 ms.
+
+| Each run | 20 ms | 2 ms |
+|---|---|---|
+| Live receipt p50, ms | 94, 42, 47 | 35, 62, 37 |
+| Reconnection to blend p99, s | 4.8, 0.81, 3.9 | 0.90, 4.2, 0.58 |
+| The first state process's CPU, s | 19.6, 15.4, 17.3 | 17.7, 19.7, 18.3 |
+| etcd's CPU, s | 6.2, 6.8, 6.8 | 9.2, 8.1, 9.3 |
+
+Among the fast runs, pacing costs a live receipt about 6 ms. The tail has two modes under both settings,
+and the three earlier runs did not show the slow one. Its cause is not known. Only `f846f0a`, `36d55f8`
+and `69e7e58` changed the source in between. One guess is that rounds which close in quick succession leave
+the absent sites' blends uncached, so that nodes recompute several old rounds in turn.
