@@ -7,7 +7,7 @@ import functools
 import time
 
 from protoblend.node.state.delivery.blend_fetcher import BlendFetcher, BlendKey
-from protoblend.node.state.rounds.job import BlendWaiter
+from protoblend.node.state.rounds.job import BlendWaiter, RoundJob
 from protoblend.node.state.rounds.owners import Owners
 from protoblend.node.state.rounds.recomputer import BlendRecomputer
 from protoblend.node.state.rounds.scheduler import Scheduler
@@ -99,10 +99,10 @@ class BlendSource:
         job = self._scheduler.get_live_job()
         if job is not None and job.round == key.round:
             return job.blends.get(key.site_id)
-        job = self._scheduler.get_retired_job()
-        if job is not None and job.round == key.round:
-            self._retired_use_time = time.monotonic()
-            return job.blends.get(key.site_id)
+        for job in self._scheduler.list_retired_jobs():
+            if job.round == key.round:
+                self._retired_use_time = time.monotonic()
+                return job.blends.get(key.site_id)
         if key.round == self._follower.state.newest_closed_round:
             return None
         return await run_disk_call(self._cache.get_blend, key.site_id, key.round)
@@ -111,12 +111,16 @@ class BlendSource:
         await run_disk_call(self._cache.put_blends, blends)
 
     async def cache_absent_site_blends(self) -> None:
-        """Give the previous round's blends of sites that missed the newest one to their owners."""
-        job = self._scheduler.get_retired_job()
-        if job is None or self._scheduler.computed_round <= job.round:
-            return
-        if time.monotonic() - self._retired_use_time < _RETIRED_IDLE_SECONDS:
-            return
+        """Give the owners the earlier rounds' blends of sites that have uploaded nothing since."""
+        jobs = self._scheduler.list_retired_jobs()
+        for job in jobs:
+            is_in_use = time.monotonic() - self._retired_use_time < _RETIRED_IDLE_SECONDS
+            if job is not jobs[-1] or (
+                self._scheduler.computed_round > job.round and not is_in_use
+            ):
+                await self._cache_job_blends(job)
+
+    async def _cache_job_blends(self, job: RoundJob) -> None:
         state = self._follower.state
         blends_by_node: dict[NodeAddress, list[Blend]] = collections.defaultdict(list)
         async for blends in iterate_batches(list(job.blends.values()), _BLENDS_PER_STEP):

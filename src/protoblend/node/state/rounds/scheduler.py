@@ -1,5 +1,6 @@
 """Runs a job for the newest closed round, and takes over the shards of late nodes."""
 
+import collections
 import logging
 import time
 
@@ -17,6 +18,8 @@ _POLL_INTERVAL_SECONDS = 0.1
 # A node is late after twice the time that this one needed, plus time for its heartbeat.
 _TAKEOVER_FACTOR = 2.0
 _TAKEOVER_MARGIN_SECONDS = 1.0
+# More than one accumulates only if rounds close faster than their blends are cached.
+_MAX_RETIRED_JOB_COUNT = 8
 
 
 class Scheduler:
@@ -38,8 +41,8 @@ class Scheduler:
         self._pool = pool
         self._metrics = metrics
         self._job: RoundJob | None = None
-        # The job before the live one, until its blends have been cached.
-        self._retired_job: RoundJob | None = None
+        # The jobs before the live one, oldest first, until their blends have been cached.
+        self._retired_jobs = collections.deque[RoundJob](maxlen=_MAX_RETIRED_JOB_COUNT)
         self._start_time = 0.0
         self._takeover_time = 0.0
         self._assigned_nodes: frozenset[str] | None = None
@@ -47,12 +50,12 @@ class Scheduler:
     def get_live_job(self) -> RoundJob | None:
         return self._job
 
-    def get_retired_job(self) -> RoundJob | None:
-        return self._retired_job
+    def list_retired_jobs(self) -> list[RoundJob]:
+        return list(self._retired_jobs)
 
     def release_retired_job(self, job: RoundJob) -> None:
-        if self._retired_job is job:
-            self._retired_job = None
+        if job in self._retired_jobs:
+            self._retired_jobs.remove(job)
 
     def get_kernel_failure(self) -> str | None:
         return self._job.get_kernel_failure() if self._job else None
@@ -63,7 +66,7 @@ class Scheduler:
         if newest_round is not None and (self._job is None or self._job.round != newest_round):
             if self._job is not None:
                 self._job.retire()
-            self._retired_job = self._job
+                self._retired_jobs.append(self._job)
             self._job = RoundJob(newest_round, self._inputs, self._pool, self._metrics)
             self._start_time, self._assigned_nodes = time.monotonic(), None
             self._assign_shards(self._job)

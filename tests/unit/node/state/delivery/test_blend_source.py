@@ -32,7 +32,7 @@ class Node:
     """Stands in for everything around a `BlendSource`. A blend's space names its origin."""
 
     def __init__(self, directory):
-        self.job, self.retired_job, self.computed_round = Job(1), None, 1
+        self.job, self.retired_jobs, self.computed_round = Job(1), [], 1
         self.state = SimpleNamespace(newest_closed_round=1, oldest_upload_round=1, latest_rounds={})
         self.owner = SimpleNamespace(address=OWNER, computed_round=1)
         self.owner_blends, self.sent_blends = {}, []
@@ -40,7 +40,8 @@ class Node:
         self.source = blend_source.BlendSource("node", self, self, self, self, cache, self)
 
     def close_round(self):
-        self.retired_job, self.job = self.job, Job(self.job.round + 1)
+        self.retired_jobs.append(self.job)
+        self.job = Job(self.job.round + 1)
         self.computed_round = self.state.newest_closed_round = self.job.round
 
     def start_newest_job(self):
@@ -48,12 +49,11 @@ class Node:
 
     get_live_job = start_newest_job
 
-    def get_retired_job(self):
-        return self.retired_job
+    def list_retired_jobs(self):
+        return list(self.retired_jobs)
 
     def release_retired_job(self, job):
-        if self.retired_job is job:
-            self.retired_job = None
+        self.retired_jobs.remove(job)
 
     def get_owners(self, site_id):
         return [self.owner]
@@ -95,7 +95,16 @@ async def test_the_previous_round_stays_in_memory_while_sites_ask_for_it(node, m
     node.state.latest_rounds = {"absent": 1, "present": 2}
     assert await node.source.request_blend(1, "absent") == absent_blend
     await node.source.cache_absent_site_blends()
-    assert node.retired_job is not None
+    assert node.retired_jobs
     clock.seconds += 2
     await node.source.cache_absent_site_blends()
-    assert (node.retired_job, node.sent_blends) == (None, [absent_blend])
+    assert (node.retired_jobs, node.sent_blends) == ([], [absent_blend])
+
+
+async def test_blends_are_cached_although_two_rounds_close_before_that(node):
+    absent_blend = await node.job.request_blend("absent")
+    node.state.latest_rounds = {"absent": 1}
+    node.close_round()
+    node.close_round()
+    await node.source.cache_absent_site_blends()
+    assert (node.retired_jobs, node.sent_blends) == ([], [absent_blend])
