@@ -81,6 +81,7 @@ Every run passed its check. The host was contended in the first run with 20 ms.
 | etcd's CPU, s | 6.2, 6.8, 6.8 | 9.2, 8.1, 9.3 |
 
 Among the fast runs, pacing costs a live receipt about 6 ms. The tail has two modes under both settings,
-and the three earlier runs did not show the slow one. Its cause is not known. Only `f846f0a`, `36d55f8`
-and `69e7e58` changed the source in between. One guess is that rounds which close in quick succession leave
-the absent sites' blends uncached, so that nodes recompute several old rounds in turn.
+and the three earlier runs did not show the slow one. A local run of each mode
+found the cause. In the slow one, every node recomputed old rounds 6 to 8 times, and in the fast one never.
+A node kept one retired job, so a round that closed soon after another replaced it before its absent
+sites' blends were cached. It now keeps up to eight. The storm has not been timed again since.
