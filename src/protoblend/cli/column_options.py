@@ -12,7 +12,10 @@ TimeColumnOption = Annotated[
     str | None, typer.Option(metavar="NAME", help="Default: time, timestamp or similar.")
 ]
 TimeFormatOption = Annotated[
-    str | None, typer.Option(metavar="FORMAT", help="Such as '%d/%m/%Y %H:%M'.")
+    str | None,
+    typer.Option(
+        metavar="FORMAT", help="Such as '%d/%m/%Y %H:%M', excel (day numbers) or seconds."
+    ),
 ]
 FeatureColumnsOption = Annotated[
     str | None,

@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from protoblend.cli.column_options import LabelColumnOption, TimeColumnOption, TimeFormatOption
-from protoblend.cli.output import format_count, print_line, print_notice
+from protoblend.cli.output import format_count, print_line
 from protoblend.errors import ExpectedError
 
 StateOption = Annotated[
@@ -71,9 +71,10 @@ def label_rows(
     except ValueError as error:
         raise ExpectedError(f"{input_path}: {error}. No label was imported") from None
     if has_used_time_zone and not time_zone:
-        if is_device_local or row_zone:
-            raise ExpectedError(f"the times in {input_path} have no offset; pass --time-zone")
-        print_notice("Reading the times as UTC. If they are local, pass --time-zone and --replace.")
+        raise ExpectedError(
+            f"the times in {input_path} have no offset; pass their zone as --time-zone, such as "
+            "Europe/Paris or UTC. No label was imported"
+        )
     source = input_path if input_path == "-" else ascii(os.path.abspath(input_path))
     labels = msgspec.structs.replace(
         labels,

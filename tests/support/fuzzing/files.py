@@ -21,6 +21,7 @@ from protoblend.protocol.certificates import format_cutoff_name, parse_cutoff_na
 from protoblend.site.agent.columns import ColumnOptions
 from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.rows import Row, RowReader
+from protoblend.site.agent.times import AmbiguousTimeError
 from protoblend.site.encoder import create_encoder
 from protoblend.site.errors import StateError
 from protoblend.site.labels import LabelResult, create_periods
@@ -109,7 +110,10 @@ def check_agent_input(content):
             return False
         if not has_fast_path:
             reader._parse_plain_row = lambda text: None
-        rows = [row for row in reader if isinstance(row, Row)]
+        try:
+            rows = [row for row in reader if isinstance(row, Row)]
+        except AmbiguousTimeError:
+            return False
         results.append([row._replace(features=row.features.tolist()) for row in rows])
     assert results[0] == results[1]
     for row in rows:

@@ -150,6 +150,16 @@ async def test_command_works_whether_or_not_the_site_runs(site, create_site, tmp
     assert not list(tmp_path.glob("labels-*"))
 
 
+async def test_times_without_an_offset_need_their_zone(site, tmp_path):
+    text = "start,end,label\n2027-01-15 08:00,2027-01-15 08:30,2\n"
+    command = "site", "label", "-", "--state", tmp_path
+    result = await asyncio.to_thread(run_cli, *command, input=text, expected_status=1)
+    assert "--time-zone" in result.stderr
+    assert set(get_labels(site)) == {None}
+    await asyncio.to_thread(run_cli, *command, "--time-zone", "UTC", input=text)
+    assert get_labels(site).count(2) == 15
+
+
 async def test_reset_forgets_the_rows_and_the_command_says_so(call_agent, tmp_path):
     await call_agent(format_rows(FEATURES, time=TIMES))
     options = {"input": "time,label\n2020-01-01 10:00+01:00,1\n", "expected_status": 1}

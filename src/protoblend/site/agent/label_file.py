@@ -47,7 +47,7 @@ def read_label_file(
     header = Header(header_cells, options)
     time_columns = _find_time_columns(header, header_cells)
     parsers = [
-        TimeParser(header.names[indices[-1]], options.time_format, time_zone)
+        TimeParser(header.names[indices[-1]], options.time_format, time_zone, is_file=True)
         for indices in time_columns
     ]
     sites = {i: "" for i, x in enumerate(header_cells) if " ".join(split_name(x)) in _SITE_NAMES}

@@ -21,7 +21,7 @@ from protoblend.runtime.csv_records import (
 )
 from protoblend.site.agent.cells import is_missing, is_number, parse_label, parse_number
 from protoblend.site.agent.columns import ColumnOptions, ColumnTypes, Header, format_names
-from protoblend.site.agent.times import TimeParser
+from protoblend.site.agent.times import AmbiguousTimeError, TimeParser
 from protoblend.site.encoder import MAX_FEATURE_COUNT
 
 _MAX_FEATURE_VALUE = float(np.finfo(np.float32).max)
@@ -68,7 +68,8 @@ class RowReader:
 
     Lines before the header are skipped. A later header, as after a restart of the sensor, replaces
     it. Features are always returned in the order of `feature_names`. Without `reads_ahead`, these
-    include columns of text until `drop_text_columns` is called.
+    include columns of text until `drop_text_columns` is called. Iterating raises only
+    `AmbiguousTimeError`.
     """
 
     def __init__(
@@ -89,7 +90,7 @@ class RowReader:
         if reads_ahead:
             self.drop_text_columns()
         time_name = "".join(self.header.names[index] for index in self.header.time_indices[-1:])
-        self._time_parser = TimeParser(time_name, options.time_format)
+        self._time_parser = TimeParser(time_name, options.time_format, is_file=self.is_file)
 
     @property
     def invalid_row_count(self) -> int:
@@ -154,6 +155,8 @@ class RowReader:
                 continue
             try:
                 row = self._parse_row(row_number + 1, text)
+            except AmbiguousTimeError as error:
+                raise AmbiguousTimeError(f"line {line_number}: {error}") from None
             except ValueError as error:
                 if not self._replace_header(text, is_comment=False):
                     row_number += 1

@@ -1,7 +1,6 @@
 """Converts the text of a time column to Unix seconds, and finds times that cannot be right."""
 
 import contextlib
-import logging
 import re
 from datetime import UTC, datetime, timedelta, tzinfo
 
@@ -11,11 +10,14 @@ from numpy.typing import NDArray
 from protoblend.site.agent.columns import split_name
 
 _UNITS_PER_SECOND = {"ms": 1e3, "millis": 1e3, "us": 1e6, "micros": 1e6, "ns": 1e9, "nanos": 1e9}
+_SECOND_UNITS = {"s", "sec", "secs", "seconds"}
 # The year 5138. A larger value has a smaller unit.
 _MAX_UNIX_SECONDS = 1e11
 _SPREADSHEET_EPOCH = datetime(1899, 12, 30)
 # The years 2020 to 2049.
 _SPREADSHEET_DAYS = 43831, 54789
+# A smaller step is over 100 rows a second, or under 15 minutes in day numbers.
+_MIN_UPTIME_STEP = 0.01
 # YYYYMMDD, YYYYMMDDhhmm or YYYYMMDDhhmmss.
 _COMPACT_TIME = re.compile(r"(20\d\d)(0[1-9]|1[0-2])([0-3]\d)(?:(\d\d)(\d\d)(\d\d(?:\.\d+)?)?)?")
 _YEAR_FIRST_DATE = re.compile(r"(?P<year>\d{4})[-/.](?P<month>\d\d?)[-/.](?P<day>\d\d?)")
@@ -32,31 +34,61 @@ _MAX_OUTLIER_SHARE = 0.01
 # With fewer times, none stands out.
 _MIN_ORDERED_COUNT, _MIN_ISOLATED_COUNT = 10, 20
 
-_logger = logging.getLogger("protoblend.site")
+
+class AmbiguousTimeError(ValueError):
+    """The unit of a whole column is unknown, so skipping one row does not help."""
 
 
 class TimeParser:
     """Parses the values of the column `name`, in `time_format` (of `strptime`) if it is given.
 
     The format "excel" means a spreadsheet's day numbers. A time without an offset is in
-    `time_zone`. A number is in the unit that `name` ends with, or else in the largest of seconds,
-    milliseconds, microseconds and nanoseconds that gives a year before 5138.
+    `time_zone`. A number is in seconds with the format "seconds", in the unit that `name` ends
+    with, or else in the largest of seconds, milliseconds, microseconds and nanoseconds that gives a
+    year before 5138.
+
+    A column that starts with a possible day number is ambiguous if `is_file`. Otherwise it is a
+    sensor's uptime, unless its first step is too small for that.
     """
 
-    def __init__(self, name: str, time_format: str | None = None, time_zone: tzinfo = UTC) -> None:
+    def __init__(
+        self,
+        name: str,
+        time_format: str | None = None,
+        time_zone: tzinfo = UTC,
+        *,
+        is_file: bool = False,
+    ) -> None:
         # Whether a time without an offset has been parsed.
         self.has_used_time_zone = False
         # Whether a time with another offset than that of UTC has been parsed.
         self.has_local_time = False
         self._time_zone = time_zone
         self._name = name
-        self._time_format = time_format
-        self._units_per_second = _UNITS_PER_SECOND.get("".join(split_name(name)[-1:]))
+        self._is_file = is_file
+        self._time_format = None if time_format == "seconds" else time_format
+        unit = "".join(split_name(name)[-1:])
+        self._units_per_second = 1.0 if time_format == "seconds" else _UNITS_PER_SECOND.get(unit)
+        self._may_be_days = not self._units_per_second and unit not in _SECOND_UNITS
         self._has_compact_time = False
         self._last_number: float | None = None
 
     def parse_time(self, text: str) -> float:
         """Raises `ValueError` if `text` is no time, or an ambiguous one such as 01/02/2027."""
+        previous_number = self._last_number
+        seconds = self._parse_text(text)
+        if self._may_be_days and self._last_number != previous_number:
+            self._may_be_days = _SPREADSHEET_DAYS[0] <= seconds < _SPREADSHEET_DAYS[1] and (
+                previous_number is None or abs(seconds - previous_number) < _MIN_UPTIME_STEP
+            )
+            if self._may_be_days and (self._is_file or previous_number is not None):
+                raise AmbiguousTimeError(
+                    f"{self._name[:40]} is {text[:40]!r}, which may be a spreadsheet's day number "
+                    "or seconds; pass --time-format excel or --time-format seconds"
+                )
+        return seconds
+
+    def _parse_text(self, text: str) -> float:
         try:
             if self._time_format == "excel":
                 days = float(text.replace(",", "."))
@@ -78,13 +110,6 @@ class TimeParser:
 
     def _parse_number(self, text: str) -> float:
         value = float(text)
-        is_first = self._last_number is None and not self._units_per_second
-        if is_first and _SPREADSHEET_DAYS[0] <= value < _SPREADSHEET_DAYS[1]:
-            _logger.warning(
-                "reading %s %s as seconds; for spreadsheet days, pass --time-format excel",
-                self._name[:40],
-                text[:40],
-            )
         # An uptime must not turn into a date as it grows.
         is_continued = value / 2 < (self._last_number or 0) < 2 * value
         match = None if self._units_per_second or is_continued else _COMPACT_TIME.fullmatch(text)

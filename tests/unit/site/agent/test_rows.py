@@ -158,10 +158,39 @@ def test_time_formats(text, expected_seconds):
     assert TimeParser("time").parse_time(text) == expected_seconds
 
 
-def test_spreadsheet_day_number_needs_its_format(caplog):
-    assert TimeParser("time").parse_time("46395.5590278") == 46395.5590278
-    assert "--time-format excel" in caplog.text
-    assert TimeParser("time", "excel").parse_time("46395.5590278") == 1799414700
+def test_file_with_day_numbers_is_refused():
+    with pytest.raises(ValueError, match=r"line 2: time is '46395\.5'.*--time-format excel"):
+        parse_rows("time,label,a\n46395.5,1,0.5\n46396.5,1,0.7\n")
+
+
+@pytest.mark.parametrize(
+    ("name", "time_format", "expected_seconds"),
+    [
+        ("time", "excel", 1799414700),
+        ("time", "seconds", 46395.5590278),
+        ("time_s", None, 46395.5590278),
+    ],
+)
+def test_format_or_name_gives_the_unit_of_a_day_number(name, time_format, expected_seconds):
+    parser = TimeParser(name, time_format, is_file=True)
+    assert parser.parse_time("46395.5590278") == expected_seconds
+
+
+def test_piped_day_numbers_are_refused_at_their_first_step():
+    parser = TimeParser("time")
+    for _ in range(2):
+        parser.parse_time("46395.5")
+    with pytest.raises(ValueError, match="--time-format excel"):
+        parser.parse_time("46395.5000694")
+
+
+@pytest.mark.parametrize(
+    ("is_file", "seconds"),
+    [(False, [46395.5, 46396, 46396.001]), (True, [43830, 43831, 43831.001])],
+)
+def test_uptime_is_not_taken_for_day_numbers(is_file, seconds):
+    parser = TimeParser("time", is_file=is_file)
+    assert [parser.parse_time(str(value)) for value in seconds] == seconds
 
 
 def test_uptime_never_turns_into_a_date():
