@@ -16,7 +16,7 @@ async def start_defective_cluster(create_cluster, defect):
     cluster = await create_cluster(start=False)
     for injector in cluster.injectors.values():
         injector.environment["FAULT_DEFECT"] = defect
-    cluster.start_nodes(*cluster.names)
+    cluster.start_nodes(*cluster.local.node_names)
     await cluster.wait_until_ready()
     return cluster
 
@@ -92,7 +92,7 @@ async def test_stale_read_is_caught(create_cluster):
         # round gets no receipt until the defect ends.
         await wait_until(lambda: has_recorded_an_older_blend(cluster))
         cluster.injectors[faulty_node].set_faults()
-    assert Rule.STALE_BLEND in load.report.violation_counts
+    assert {Rule.STALE_BLEND, Rule.VERSION_REGRESSION} <= load.report.violation_counts.keys()
 
 
 async def test_vote_from_an_empty_disk_is_caught(create_cluster):

@@ -150,7 +150,7 @@ async def test_an_etcd_two_versions_ahead_never_starts(create_cluster, tmp_path_
 async def test_an_alarm_and_a_failed_kernel_call_show_in_readiness_and_heal(create_cluster):
     cluster = await create_cluster(start=False)
     cluster.injectors["node1"].environment["FAULT_DEFECT"] = "kernel-memory-error"
-    cluster.start_nodes(*cluster.names)
+    cluster.start_nodes(*cluster.local.node_names)
     await cluster.wait_until_ready()
     config = cluster.local.cluster
     tokens = enroll_sites(config)

@@ -2,7 +2,9 @@
 
 import pytest
 
+from protoblend.commit_log.interface import CompactedError
 from tests.support.cluster import wait_until
+from tests.support.faults.etcd import open_etcd_client
 from tests.support.faults.load import run_load
 from tests.support.faults.process_faults import PROCESS_FAULTS
 from tests.support.faults.scenarios import create_matrix, verify_recovery
@@ -39,6 +41,11 @@ async def test_node_is_down_across_compaction(create_cluster, node_count, fault,
             assert min(set(indexes).difference(bases)) > known_checkpoint
             # The log is compacted up to the second newest checkpoint, which may be a base too.
             assert indexes[-2] > known_checkpoint
+            # The newest checkpoint's file exists before its compaction, so ask etcd too.
+            async with open_etcd_client(cluster, observer) as etcd:
+                request = {"key": "AA==", "revision": known_checkpoint + 1}
+                with pytest.raises(CompactedError):
+                    await etcd.call("kv/range", request, dict)
         await verify_recovery(cluster, load, faulty_node)
         await wait_until(
             lambda: min(list_segment_numbers(cluster, faulty_node, "uploads")) > missed_round
