@@ -75,6 +75,8 @@ class Site:
     ) -> None:
         if mode not in ("sharing", "shadow"):
             raise ValueError(f"mode is {mode!r}; expected 'sharing' or 'shadow'")
+        # An array or the columns of a data frame have no truth value.
+        feature_names = [] if feature_names is None else [str(name) for name in feature_names]
         encoder = load_encoder(encoder) if isinstance(encoder, str | PathLike) else encoder
         if (
             feature_names
@@ -93,7 +95,7 @@ class Site:
         try:
             self._store.set_site_id(site_id)
             if feature_names:
-                self._store.set_feature_names(list(feature_names))
+                self._store.set_feature_names(feature_names)
             self._store.set_encoder(encoder)
             self._state = SavedModel(self._store)
             with self._state.lock_model() as model:

@@ -101,3 +101,9 @@ async def test_program_cannot_reorder_the_features_of_saved_samples(create_site)
     create_site(feature_names=list("abcdefgh")).close()
     with pytest.raises(StateError, match="another order"):
         create_site(feature_names=list("bacdefgh"))
+
+
+async def test_feature_names_may_be_an_array(create_site):
+    create_site(feature_names=np.array(list("abcdefgh"))).close()
+    with pytest.raises(StateError, match=r"starts with \['a', 'b'"):
+        create_site(feature_names=list("bacdefgh"))
