@@ -224,6 +224,20 @@ def is_default_encoder(encoder: FeatureEncoder) -> bool:
     )
 
 
+def is_untrained_encoder(encoder: FeatureEncoder) -> bool:
+    """Return whether `encoder` has the form of `create_encoder`, with any dimension and seed."""
+    if not isinstance(encoder, Encoder):
+        return False
+    initial = encoder.revert_training()
+    indices = np.arange(max(initial.weights.shape))
+    rows, columns = indices % initial.feature_count, indices % initial.dimension
+    return (
+        not initial.bias.any()
+        and int(np.count_nonzero(initial.weights)) == len(indices)
+        and np.allclose(np.square(initial.weights[rows, columns]), 1 / np.bincount(rows)[rows])
+    )
+
+
 @functools.cache
 def _get_default_space(feature_count: int) -> str:
     return create_encoder(feature_count).space

@@ -21,7 +21,13 @@ from protoblend.protocol.blends import Blend
 from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import Upload
 from protoblend.runtime.csv_records import normalize_name
-from protoblend.site.encoder import Encoder, FeatureEncoder, convert_features, is_default_encoder
+from protoblend.site.encoder import (
+    Encoder,
+    FeatureEncoder,
+    convert_features,
+    is_default_encoder,
+    is_untrained_encoder,
+)
 
 # A blend has a column order if its squared distance in the other is this many times as large.
 _MIN_DISTANCE_RATIO = 2.0
@@ -63,9 +69,11 @@ def plan_space(
         indices = np.argsort(defined_ranks)[ranks]
     elif is_default_encoder(encoder):
         space, indices = f"columns-{len(names)}-{digest}", ranks
+    elif is_untrained_encoder(encoder):
+        space, indices = _derive_space(space, digest), ranks
     elif not definitions[-1].value:
         # A trained encoder needs one order, and the cluster has no capacity to store it.
-        space = "columns-" + hashlib.sha256(f"{space}:{own.value}".encode()).hexdigest()[:16]
+        space = _derive_space(space, own.value)
     is_reordered = (indices != np.arange(len(names))).any()
     return SpacePlan(space, tuple(indices.tolist()) if is_reordered else ()), definitions
 
@@ -140,6 +148,10 @@ class _ReorderedEncoder:
     def encode(self, features: ArrayLike) -> NDArray[np.float64]:
         rows = convert_features(features, self.feature_count)
         return self.original.encode(rows.take(self._feature_indices, axis=1))
+
+
+def _derive_space(space: str, columns: str) -> str:
+    return "columns-" + hashlib.sha256(f"{space}:{columns}".encode()).hexdigest()[:16]
 
 
 def _parse_ranks(text: str) -> NDArray[np.uint16]:

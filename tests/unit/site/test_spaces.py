@@ -107,3 +107,21 @@ async def test_feature_names_may_be_an_array(create_site):
     create_site(feature_names=np.array(list("abcdefgh"))).close()
     with pytest.raises(StateError, match=r"starts with \['a', 'b'"):
         create_site(feature_names=list("bacdefgh"))
+
+
+@pytest.mark.parametrize(
+    "options", [{"dimension": 2}, {"dimension": 7}, {"seed": 1}, {"trains_locally": True}]
+)
+def test_untrained_encoder_with_other_names_gets_another_space(options):
+    def plan_encoder(encoder, names):
+        [first] = plan_space(encoder, ["a", "b", "c"], {})[1]
+        return apply_plan(encoder, plan_space(encoder, list(names), {first.key: first.value})[0])
+
+    encoder = create_encoder(3, **options)
+    planned, reordered, other = (plan_encoder(encoder, names) for names in ("xyz", "zxy", "uvw"))
+    default = plan_encoder(create_encoder(3), "xyz")
+    assert len({encoder.space, planned.space, other.space, default.space}) == 4
+    assert reordered.space == planned.space
+    assert reordered.encode([[4, 1, 2]]).tolist() == planned.encode([[1, 2, 4]]).tolist()
+    trained = Encoder(2 * encoder.weights)
+    assert plan_encoder(trained, "xyz").space == trained.space
