@@ -78,6 +78,8 @@ def change_settings(
     _print_settings(settings, as_json)
     if not as_json:
         print_line("These apply from the next round on. `protoblend rounds close` opens it now.")
+        if algorithm_version == "auto":
+            print_line("The algorithm version now rises to the newest that every node supports.")
 
 
 def _print_settings(settings: "RoundSettings", as_json: bool) -> None:
