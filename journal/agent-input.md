@@ -64,3 +64,19 @@ one garbled quote would swallow the next rows, and delay their counts.
 
 A wrong guess: numbers at the very end of a file were first enough to make a feature. A battery level
 in every tenth row then invalidated nine rows of ten, whenever the file ended on one.
+
+## Two warnings that stood for wrong results
+
+**Day numbers.** With only a warning, a year of a spreadsheet's rows still became six minutes. A file
+whose first time is a day number of 2020 to 2049 is now refused until `--time-format` or the column's name
+gives the unit. Guessing days was rejected, because those values are also 12:10 to 15:13 in seconds
+since midnight. Refusing them on a pipe was rejected too: an agent that restarts in those hours of its
+sensor's uptime would stop counting. There the first step decides, since a step below 0.01 would be
+over 100 rows a second. Piped day numbers whose first rows are 15 minutes or more apart still pass.
+
+**Labels without a zone.** On a device in UTC, `site label` read times without an offset as UTC, with a
+notice. A door counter in local time then labelled the rows of another hour, and the site shared
+them. Such a file now always needs `--time-zone`.
+
+Afterwards, 219 rewritten forms of a label file, a site list, the agent's input and a fleet file were
+each read correctly or refused. Reversing the fleet file's columns changed one of its 108 counts.

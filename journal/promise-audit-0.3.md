@@ -117,10 +117,27 @@ Neither the whole matrix nor the three clusters ran again with shared reads.
 | Change | Verdict |
 |---|---|
 | `test_retention.py` ignores checkpoints that stay as bases | **Looser.** A base can also be the checkpoint up to which the log is compacted, so the absent node might have missed no compaction. The test now also requires the two newest checkpoints to be newer than that node's |
-| Five cases start the configured workers, or apply their fault only to aggregators | Made in this audit, like the assertion above, and not checked independently. Without `FAULT_SHARDED` they do the same as before |
+| Five cases start the configured workers, or apply their fault only to aggregators | Made in this audit, like the assertion above, and [checked afterwards](#a-second-check-of-the-test-edits). Without `FAULT_SHARDED` they do the same as before |
 | `wait_for_replica` needs every referenced payload; the upgrade test probes each node with a delta; the scheduler test checks order and digests | Stricter |
 | `AgentFleet` checks space definitions outside the history | As strict: any answer but the proposed value, 429, 503 or none is a violation, and so is a 401 for a current token |
 | The plain client backs off after a slow failure, and follows `Protoblend-Retry-Here` | Its timeouts, the checker's 60 s and the change of node for each new request are the same. The load under overload is lighter, so results hold only for clients that back off as docs/api.md asks. No test has a fleet that does not |
 | Dashboard: the full-disk test sends changed content | As strict. An unchanged upload needs no disk space |
 | Dashboard: the outage test's pattern `Error` became `\wError\|Error:` | Still matches every exception name but a bare `Error`, which is now a column |
 | The heat map covers a day; a chart has 70 points; a visit's counts run to 20; `test_visits.py` follows the new rule | Exact values of the new behavior. No test replaces that of a group which only unlabelled means reveal, because the rule no longer finds one |
+
+## A second check of the test edits
+
+Each diff was read against the test before it, with one question: what can pass now that failed then?
+
+| Edit | Finding | Change |
+|---|---|---|
+| The assertion of `test_retention.py` | **Still slightly looser.** A checkpoint's file exists before its compaction. In that interval the log is compacted only up to the third newest, which could be an ignored base | While the node is down, etcd must also refuse the revision after that node's checkpoint as compacted. With compaction removed from the node, only this assertion failed |
+| The five repairs for `FAULT_SHARDED=1` | As strict. Without workers, each new expression equals the old one. Workers have no etcd member and store no segments, so leaving them out of those faults removes nothing | Two more set-ups passed with their workers stopped: that of the injected defects, and of the failed kernel call. They now start them |
+| `test_stale_read_is_caught`, edited twice | The assertion was the same, but the defect lasts until one site's version goes backward, which is easier to detect than a missed close. `test_checker.py` has the scripted cases of `STALE_BLEND` | It also requires `VERSION_REGRESSION`, which the test has seen for itself |
+| `test_vote_from_an_empty_disk_is_caught` gives the lagging node earlier payloads | As strict. They come from a copy made before the isolated round, and include no etcd file, so they neither cause nor hide the loss. The defect must still trigger | None |
+| The plain client backs off | **Looser, and a changed workload.** After a timeout it waited up to 2 s instead of 20 ms, which is a whole round, so fewer requests raced each failover. Only the handshake overload test needs that | `plain_backs_off` is false in every other fault test |
+
+With these changes, ten cases passed at their first run, on four cores of a machine with a load average
+of about 30: two of retention, the two injected defects, three pauses, an isolated leader, slow links
+and the plain storm with a paused node. So did the eight cases of the two set-ups with `FAULT_SHARDED=1`.
+The whole matrix did not run.
