@@ -2,6 +2,7 @@
 
 This changes the use of room types in [unlabelled-peers.md](unlabelled-peers.md), from algorithm
 version 3. Unless a section says otherwise, figures are with the site model of 0.2.0.
+[new-room-types.md](new-room-types.md) supersedes its rule for unknown names.
 
 ## Problem
 

@@ -20,7 +20,7 @@ from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload, cre
 GOLDEN_DIGESTS = {
     1: "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2",
     2: "f77b45d35d2b643758a424a781c0d1e75d8563f7a379ad9a4841331934866e15",
-    3: "dd16d9a5e3513cec2bc29660dfe553d6b6eb31a1ce6a47a2342eb86620e55bee",
+    3: "245ff65c8b8f3e2d48804e9ebb28ad75a47720ae4a322615f83fdcc281078c20",
 }
 _COHORT_COUNT = 5
 
@@ -115,9 +115,13 @@ def _build_uploads(
         # Tags-only sites match both tags, or the room type alone.
         classes = np.flatnonzero(counts >= 3) if site % 13 != 1 else np.arange(0)
         tags = {ROOM_TYPE_TAG: str(cohort), HARDWARE_TAG: str(site % 7 if site % 2 else 0)}
-        # Sites without labels whose room type is misspelled, or has no labelled site.
-        if space == "names" and site % 7 < 2:
-            classes, tags[ROOM_TYPE_TAG] = classes[:0], f"new {site}" if site % 7 else f"{cohort}."
+        if space == "names":
+            # Sites without labels whose room type is misspelled, resembles the name of another
+            # type, or has no labelled site.
+            names = f"Room-{cohort}", f"rooom {cohort}", f"roof {site % 3}", f"new {site % 2}"
+            tags[ROOM_TYPE_TAG] = f"room {cohort}"
+            if site % 14 < len(names):
+                classes, tags[ROOM_TYPE_TAG] = classes[:0], names[site % 14]
         tags |= {PEERS_ONLY_TAG: ""} if site % 4 == 0 else {}
         values = np.clip(rows[classes] * scale, -MAX_FLOAT32, MAX_FLOAT32)
         has_mean = has_means and site % 3 != 0

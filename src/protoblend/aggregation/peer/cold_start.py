@@ -12,6 +12,7 @@ from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.calibration import OwnRows
 from protoblend.aggregation.peer.blending.tiles import Fleet, Reach, Tile, blend_tile
 from protoblend.aggregation.peer.search.distances import SITE_MASK, compute_keys
+from protoblend.aggregation.peer.search.room_types import RoomTypes
 from protoblend.aggregation.peer.search.selection import Selection
 from protoblend.aggregation.peer.search.signatures import Centroids, Signatures
 from protoblend.aggregation.peer.search.space_statistics import compute_bandwidths
@@ -71,15 +72,24 @@ def list_required_tags(tags: dict[str, str]) -> list[tuple[Tag, ...]]:
 
 
 class TagBlender:
-    """Gives a site the blend of the median peer that has its tags. Thread-safe."""
+    """Gives a site the blend of the median peer that has its tags. Thread-safe.
+
+    With `room_types`, a peer matches its inferred room type instead of the one in its tag.
+    """
 
     def __init__(
-        self, table: SiteTable, signatures: Signatures, peer_rows: PeerRows, fleet: Fleet
+        self,
+        table: SiteTable,
+        signatures: Signatures,
+        peer_rows: PeerRows,
+        fleet: Fleet,
+        room_types: RoomTypes | None,
     ) -> None:
         self._table = table
         self._signatures = signatures
         self._peer_rows = peer_rows
         self._fleet = fleet
+        self._room_types = room_types
         # By required tags. None if too few peers match them.
         self._blends: dict[tuple[Tag, ...], TileBlends | None] = {}
 
@@ -109,7 +119,10 @@ class TagBlender:
     def _peers_by_tag(self) -> dict[Tag, Integers]:
         peers_by_tag = defaultdict(list)
         for site in self._signatures.peers.tolist():
-            for tag in self._table.tags[site].items():
+            tags = self._table.tags[site]
+            if types := self._room_types:
+                tags = tags | types.correct_tags(int(types.indices[site]), tags)
+            for tag in tags.items():
                 if not tag[0].startswith(STATUS_TAG_PREFIX):
                     peers_by_tag[tag].append(site)
         return {tag: np.array(sites) for tag, sites in peers_by_tag.items()}

@@ -51,7 +51,6 @@ class PeerSpace:
         self.fleet = _describe_fleet(table, statistics, parameters, thread_count)
         noise = compute_noise(signatures.rows.weights, invert_counts(table.sample_counts))
         self.typical_noise = float(compute_lower_median(noise[statistics.sample], default=1.0))
-        self.tag_blender = TagBlender(table, signatures, statistics.peer_rows, self.fleet)
         self.cells: Cells | None = None
         if uses_cells:
             relative_noise = noise / self.typical_noise
@@ -59,6 +58,8 @@ class PeerSpace:
         sample = signatures.rows.select_sites(statistics.sample)
         self._sample_search = CentroidSearch(signatures, sample, statistics, parameters, 1)
         self.room_types = get_room_types()
+        types = self.room_types if table.algorithm_version >= 3 else None
+        self.tag_blender = TagBlender(table, signatures, statistics.peer_rows, self.fleet, types)
 
     @functools.cached_property
     def holder_counts(self) -> list[int]:

@@ -104,9 +104,11 @@ def compute_own_type_share(prepared, sites):
 @pytest.mark.parametrize("kind", ["right", "wrong", "missing", "misspelled"])
 def test_room_type_is_inferred_from_the_means_of_the_fleet(site_count, kind):
     prototypes, sample_counts, means = build_offset_fleet(site_count)
-    tags = [{"room_type": str(site % 3)} for site in range(site_count)]
+    types = "bus", "classroom", "hotel_room"
+    tags = [{"room_type": types[site % 3]} for site in range(site_count)]
     for site in range(0, site_count, 5):
-        names = {"right": str(site % 3), "wrong": str((site + 1) % 3), "misspelled": f"x{site}"}
+        misspelled = ("buss", "clasrom", "hotle_room")[site % 3]
+        names = {"right": types[site % 3], "wrong": types[(site + 1) % 3], "misspelled": misspelled}
         tags[site] = {"room_type": names[kind]} if kind in names else {}
     uploads, sites = build_uploads(prototypes, sample_counts, "a", tags, means), range(0, 75, 5)
     assert compute_own_type_share(prepare_round(uploads), sites) > 0.95

@@ -6,6 +6,7 @@ a ridge classifier learns the types from the fleet's own means and tags, of whic
 """
 
 import functools
+import itertools
 from collections import Counter
 from typing import NamedTuple
 
@@ -20,7 +21,8 @@ from protoblend.aggregation.peer.search.type_names import SpellingIndex
 from protoblend.aggregation.sites import Recipients, SiteTable, sample_irregularly, split_evenly
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
 
-# A type with fewer labelled sites cannot serve a site.
+# A type with fewer peers cannot serve a site. From algorithm version 3, only peers that have
+# labelled an occupied room count.
 MIN_PEER_COUNT = 2
 _SAMPLE_SIZE = 384
 # A type with fewer sampled sites is not learned.
@@ -39,9 +41,19 @@ class SiteTypes(NamedTuple):
 
     # An index into the space's types, or NO_TYPE.
     indices: Integers
-    # Whether labelled sites have the site's type and hardware. If none of them is near the site,
-    # its tag is wrong: other hardware cannot be the cause.
+    # Whether MIN_PEER_COUNT peers have the site's type.
+    has_peers: Flags
+    # Whether some of them also have its hardware. If none of them is near the site, its tag is
+    # wrong: other hardware cannot be the cause.
     has_cohort: Flags
+
+
+class _NamedTypes(NamedTuple):
+    """`[site]`: what each site's tag names."""
+
+    tagged: Integers
+    # If the tagged type has no peers: the type of which it may be a misspelling. Else NO_TYPE.
+    similar: Integers
 
 
 class RoomTypes:
@@ -57,21 +69,23 @@ class RoomTypes:
         names = dict.fromkeys(tags.get(ROOM_TYPE_TAG) for tags in table.tags)
         self._names = [name for name in names if name is not None]
         self._indices_by_name = {name: index for index, name in enumerate(self._names)}
-        self._count_peers(table)
+        peers = np.flatnonzero(table.class_masks >> int(self._presumes_tags))
+        self._index_names(table, peers)
         sites = np.arange(len(table.tags))
+        tagged, similar = self._read_tags(table, sites)
+        self._has_tagged_peers = self._find_served_types(tagged[peers])
         # `[reference site]`
-        self.indices = tagged = self._read_tags(table, sites)
-        is_eligible = (table.mean_addresses != 0) & (tagged != NO_TYPE)
+        self.indices = tagged
+        is_eligible = (table.mean_addresses != 0) & (tagged != NO_TYPE) & (similar == NO_TYPE)
         is_eligible[table.excluded_sites] = False
         sample = sample_irregularly(np.flatnonzero(is_eligible), _SAMPLE_SIZE)
         values, counts = np.unique(tagged[sample], return_counts=True)
         self._learned_types = types = values[counts >= _MIN_TYPE_SIZE]
         sample = sample[np.isin(tagged[sample], types)]
+        self._training_set = _read_means(table, sample), tagged[sample, None] == types
         # Whether the means confirm the tags. If not, types are the tags as they were uploaded.
         self.is_verified = is_refuted = False
         if len(types) >= 2:
-            is_tagged = tagged[sample, None] == types
-            self._classifier = TypeClassifier(_read_means(table, sample), is_tagged)
             self.is_verified = self._classifier.is_significant
             is_refuted = len(sample) >= _MIN_REFUTING_SAMPLE_SIZE
         # Whether they confirm them, or are too few to refute them.
@@ -87,59 +101,71 @@ class RoomTypes:
                 self._list_confirmed(Recipients(table, sites), sites, tagged, labels, misfits)
             ] = NO_TYPE
             self.indices = self._choose_types(table, sites, tagged, labels)
+        self.indices = self._correct_spellings(table, sites, self.indices, similar)
+        # A peer whose tag was replaced serves the type that it has now.
+        peer_types = (self.indices if self._presumes_tags else tagged)[peers]
+        self._has_peers = self._find_served_types(peer_types)
+        hardware = (table.tags[site].get(HARDWARE_TAG) for site in peers.tolist())
+        self._cohorts = set(zip(peer_types.tolist(), hardware, strict=True))
+        self._is_misspelled = similar != NO_TYPE
 
     def infer_types(self, recipients: Recipients, thread_count: int) -> SiteTypes:
         table, reference_indices = recipients
         types, others = self.indices[reference_indices], np.flatnonzero(reference_indices < 0)
-        types[others] = tagged = self._read_tags(table, others)
+        tagged, similar = self._read_tags(table, others)
+        types[others] = tagged
         if self.is_verified and len(others):
             labels, misfits = self._classify_sites(table, others, tagged, thread_count)
             labels[self._list_confirmed(recipients, others, tagged, labels, misfits)] = NO_TYPE
             types[others] = self._choose_types(table, others, tagged, labels)
+        types[others] = self._correct_spellings(table, others, types[others], similar)
+        is_misspelled = self._is_misspelled[reference_indices]
+        is_misspelled[others] = similar != NO_TYPE
         cohorts = zip(types.tolist(), (tags.get(HARDWARE_TAG) for tags in table.tags), strict=True)
         has_cohort = np.fromiter((cohort in self._cohorts for cohort in cohorts), np.bool_)
-        return SiteTypes(types, has_cohort & self._has_peers[types])
+        has_peers = self._has_peers[types]
+        return SiteTypes(types, has_peers, has_peers & has_cohort & ~is_misspelled)
 
     def correct_tags(self, room_type: int, tags: dict[str, str]) -> dict[str, str]:
         """Return a site's `tags`, or only its `room_type` if its mean shows another than they name.
 
         A similar name alone is no reason to share, so a misspelled tag stays as it is.
         """
-        if room_type == self._find_type(tags.get(ROOM_TYPE_TAG)):
+        if room_type in self._find_types(tags.get(ROOM_TYPE_TAG)):
             return tags
         return {ROOM_TYPE_TAG: self._names[room_type]}
 
-    def _count_peers(self, table: SiteTable) -> None:
-        """Find the types and cohorts that have labelled sites, and index their spellings."""
-        peer_tags = (table.tags[site] for site in np.flatnonzero(table.class_masks).tolist())
-        cohorts = Counter((tags.get(ROOM_TYPE_TAG), tags.get(HARDWARE_TAG)) for tags in peer_tags)
-        counts = Counter[str | None]()
-        for (name, _), count in cohorts.items():
-            counts[name] += count
+    @functools.cached_property
+    def _classifier(self) -> TypeClassifier:
+        return TypeClassifier(*self._training_set)
+
+    def _index_names(self, table: SiteTable, peers: Integers) -> None:
+        """Define `_find_types`, which returns the fields of `_NamedTypes` for one name."""
+        counts = Counter(table.tags[site].get(ROOM_TYPE_TAG) for site in peers.tolist())
         ranked = counts.most_common(_SPELLED_TYPE_COUNT if self._presumes_tags else 0)
         spellings = SpellingIndex([name for name, n in ranked if name and n >= MIN_PEER_COUNT])
         indices_by_name = self._indices_by_name
 
         @functools.lru_cache(_BLOCK_SIZE)
-        def find_type(name: str | None) -> int:
+        def find_types(name: str | None) -> tuple[int, int]:
             if name is None:
-                return NO_TYPE
-            match = spellings.find_equal_name(name)
-            if match is None and counts[name] < MIN_PEER_COUNT:
-                match = spellings.find_similar_name(name)
-            return indices_by_name.get(match or name, len(indices_by_name))
+                return NO_TYPE, NO_TYPE
+            name = spellings.find_equal_name(name) or name
+            match = spellings.find_similar_name(name) if counts[name] < MIN_PEER_COUNT else None
+            tagged = indices_by_name.get(name, len(indices_by_name))
+            return tagged, indices_by_name[match] if match else NO_TYPE
 
-        self._find_type = find_type
-        self._cohorts = {(find_type(name), hardware) for name, hardware in cohorts}
-        # The last two entries are those of unknown names and of NO_TYPE.
-        peer_counts = np.zeros(len(self._names) + 2, np.int64)
-        for name, count in counts.items():
-            peer_counts[find_type(name)] += count
-        self._has_peers = peer_counts >= MIN_PEER_COUNT
+        self._find_types = find_types
 
-    def _read_tags(self, table: SiteTable, sites: Integers) -> Integers:
-        types = (self._find_type(table.tags[site].get(ROOM_TYPE_TAG)) for site in sites.tolist())
-        return np.fromiter(types, np.int64, len(sites))
+    def _find_served_types(self, peer_types: Integers) -> Flags:
+        """Mark the types with enough peers. The last two are unknown names and NO_TYPE."""
+        type_count = len(self._names) + 2
+        return np.bincount(peer_types % type_count, minlength=type_count) >= MIN_PEER_COUNT
+
+    def _read_tags(self, table: SiteTable, sites: Integers) -> _NamedTypes:
+        pairs = (self._find_types(table.tags[site].get(ROOM_TYPE_TAG)) for site in sites.tolist())
+        types = np.fromiter(itertools.chain.from_iterable(pairs), np.int64, 2 * len(sites))
+        return _NamedTypes(*types.reshape(-1, 2).T.copy())
 
     def _classify_sites(
         self, table: SiteTable, sites: Integers, tagged: Integers, thread_count: int
@@ -150,7 +176,7 @@ class RoomTypes:
         """
         labels, has_mean = np.full(len(sites), NO_TYPE), table.mean_addresses[sites] != 0
         is_rare = (tagged != NO_TYPE) & ~np.isin(tagged, self._learned_types)
-        positions = np.flatnonzero(has_mean & ~(is_rare & self._has_peers[tagged]))
+        positions = np.flatnonzero(has_mean & ~(is_rare & self._has_tagged_peers[tagged]))
         misfits = np.zeros(len(sites))
 
         def classify_range(start: int, stop: int) -> None:
@@ -200,23 +226,32 @@ class RoomTypes:
     ) -> Integers:
         """Return the types of the classifier's `labels` where they may replace the `tagged` ones.
 
-        A tag without peers may name a new kind of room, for which the classifier has no label. It
-        is replaced only if the site cannot count alone, the classifier had a choice of labelled
-        types, and the site's mean is typical of the chosen one.
+        A tag without peers may name a new kind of room, and no mean can rule that out. So its sites
+        keep it, and no peer with another tag joins them.
         """
         types = np.where(labels == NO_TYPE, tagged, self._learned_types[labels])
         if not self._presumes_tags:
             return types
-        is_new = (types != tagged) & (tagged != NO_TYPE) & ~self._has_peers[tagged]
-        types[is_new] = tagged[is_new]
-        if np.count_nonzero(self._has_peers[self._learned_types]) >= 2:
-            positions = np.flatnonzero(is_new)
-            positions = positions[~table.addresses[sites[positions], 1:].any(axis=1)]
-            for label in np.unique(labels[positions]).tolist():
-                group = positions[labels[positions] == label]
-                is_typical = self._classifier.find_typical(_read_means(table, sites[group]), label)
-                types[group[is_typical]] = self._learned_types[label]
-        return types
+        has_peers, is_peer = self._has_tagged_peers, table.addresses[sites, 1:].any(axis=1)
+        is_kept = (tagged != NO_TYPE) & (~has_peers[tagged] | is_peer & ~has_peers[types])
+        return np.where(is_kept, tagged, types)
+
+    def _correct_spellings(
+        self, table: SiteTable, sites: Integers, types: Integers, similar: Integers
+    ) -> Integers:
+        """Replace `types` by the `similar` ones, unless a site's mean is not typical of that type.
+
+        Similar names can be those of different rooms, as `ship` and `shop` are.
+        """
+        corrected = np.where(similar == NO_TYPE, types, similar)
+        has_mean = table.mean_addresses[sites] != 0
+        for label, room_type in enumerate(self._learned_types.tolist()):
+            positions = np.flatnonzero(has_mean & (similar == room_type))
+            for start in range(0, len(positions), _BLOCK_SIZE):
+                block = positions[start : start + _BLOCK_SIZE]
+                is_typical = self._classifier.find_typical(_read_means(table, sites[block]), label)
+                corrected[block] = np.where(is_typical, room_type, types[block])
+        return corrected
 
 
 def _read_means(table: SiteTable, sites: Integers) -> Floats:

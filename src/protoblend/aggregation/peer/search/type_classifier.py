@@ -60,7 +60,7 @@ class TypeClassifier:
             sizes = np.maximum(targets.sum(axis=0), 1)
             self._type_scores = multiply_exactly(targets.T, scores) / sizes[:, None]
             squares = np.square(scores - self._type_scores[labels])
-            self._variance = math.fsum(squares.ravel()) / (squares.size - site_count)
+            self._variance = math.fsum(squares.ravel()) / max(squares.size - site_count, 1)
             if iteration == 0:
                 # Before any relabelling, which would confirm itself.
                 predictions = self._choose_types(scores, np.zeros_like(is_tagged))
@@ -101,7 +101,8 @@ class TypeClassifier:
         leverages = sum_columns(np.square(features)) + ridge - sum_columns(explained)
         # The diagonal gives each member's leverage with that member left out.
         max_leverage = _MAX_LEVERAGE_RATIO / compute_lower_median(inverse.diagonal(), default=1.0)
-        is_near = sum_columns(np.square(residuals)) <= max_residual
+        # The score of a single type is constant, and tells nothing.
+        is_near = (sum_columns(np.square(residuals)) <= max_residual) | (residuals.shape[1] == 1)
         return np.asarray(is_near & (leverages <= max_leverage))
 
     def _compress_magnitudes(self, means: Floats) -> Floats:
@@ -121,7 +122,7 @@ class TypeClassifier:
         return labels
 
     def _compute_costs(self, scores: Floats, is_tagged: Flags) -> Floats:
-        costs: Floats = -2 * self._variance * _TAG_LOG_ODDS * is_tagged
+        costs: Floats = np.where(is_tagged, -2 * self._variance * _TAG_LOG_ODDS, 0.0)
         for column, type_scores in zip(scores.T, self._type_scores.T, strict=True):
             costs += np.square(column[:, None] - type_scores)
         return costs

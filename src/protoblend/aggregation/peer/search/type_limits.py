@@ -58,7 +58,7 @@ def penalize_keys(
                 query_keys[column] = key if _is_match(peer_types[column], own_type) else penalized
         if is_restricted:
             has_few_peers = MIN_PEER_COUNT <= match_count < _SUFFICIENT_PEER_COUNT
-            other_count = min(match_count, BANDWIDTH_RANK) * has_few_peers
+            other_count = min(match_count, BANDWIDTH_RANK) * has_few_peers * types.has_peers[query]
             _restrict_other_types(query_keys, own_type, peer_types, other_count)
 
 

@@ -3,9 +3,12 @@
 Only ASCII is normalized, because Unicode's tables differ between Python versions.
 """
 
+import itertools
 import re
 import string
 from collections.abc import Sequence
+
+_Key = tuple[str, ...]
 
 _NORMALIZATION = str.maketrans(
     string.ascii_uppercase + string.punctuation + string.whitespace + "\N{NO-BREAK SPACE}",
@@ -14,6 +17,8 @@ _NORMALIZATION = str.maketrans(
 # A number or a single letter tells types apart, as in `hall 2` and `type_b`.
 _DESIGNATOR_PATTERN = re.compile(r"[0-9]+|(?<![^ ])[^ ](?![^ ])")
 _MIN_MISSPELLED_LENGTH = 3
+# A name of these lengths may have two errors. The upper limit bounds the number of its keys.
+_MIN_LONG_LENGTH, _MAX_LONG_LENGTH = 8, 20
 
 
 class SpellingIndex:
@@ -23,7 +28,11 @@ class SpellingIndex:
         self._names = names
         ranked_names = [*enumerate(names)][::-1]
         self._equal_ranks = {_join_words(name): rank for rank, name in ranked_names}
-        self._similar_ranks = {key: rank for rank, name in ranked_names for key in _list_keys(name)}
+        # By the number of characters that are deleted from the other name.
+        self._similar_ranks: list[dict[_Key, int]] = [{}, {}, {}]
+        for rank, name in ranked_names:
+            for own_count, other_count in _list_deletion_counts(name):
+                self._similar_ranks[other_count] |= dict.fromkeys(_list_keys(name, own_count), rank)
 
     def find_equal_name(self, name: str) -> str | None:
         """Return the name that differs from `name` at most in case, spaces and punctuation."""
@@ -31,8 +40,16 @@ class SpellingIndex:
         return None if rank is None else self._names[rank]
 
     def find_similar_name(self, name: str) -> str | None:
-        """Like `find_equal_name`, but also allow one added, missing, moved or wrong character."""
-        ranks = [self._similar_ranks[key] for key in _list_keys(name) if key in self._similar_ranks]
+        """Like `find_equal_name`, but also allow one added, missing, moved or wrong character.
+
+        One more character may be added to a long name, or be missing from it.
+        """
+        ranks = [
+            ranks_by_key[key]
+            for deletion_count, ranks_by_key in enumerate(self._similar_ranks)
+            for key in _list_keys(name, deletion_count)
+            if key in ranks_by_key
+        ]
         return self._names[min(ranks)] if ranks else None
 
 
@@ -40,10 +57,18 @@ def _join_words(name: str) -> str:
     return name.translate(_NORMALIZATION).replace(" ", "")
 
 
-def _list_keys(name: str) -> list[tuple[str, ...]]:
-    """Return the name whole and without each character. Similar names have a key in common."""
+def _list_deletion_counts(name: str) -> list[tuple[int, int]]:
+    """Return how many characters may be deleted from `name` and from another to make them equal."""
+    is_long = len(_join_words(name)) >= _MIN_LONG_LENGTH
+    return [(0, 0), (0, 1), (1, 0), (1, 1)] + [(0, 2), (2, 0), (1, 2), (2, 1)] * is_long
+
+
+def _list_keys(name: str, deletion_count: int) -> list[_Key]:
+    """Return each variant of `name` without `deletion_count` characters, with its designators."""
     text = _join_words(name)
-    deletion_count = len(text) if len(text) >= _MIN_MISSPELLED_LENGTH else 0
-    variants = [text, *(text[:index] + text[index + 1 :] for index in range(deletion_count))]
+    max_count = 0 if len(text) < _MIN_MISSPELLED_LENGTH else 1 + (len(text) <= _MAX_LONG_LENGTH)
+    if deletion_count > max_count:
+        return []
     designators = _DESIGNATOR_PATTERN.findall(name.translate(_NORMALIZATION))
-    return [(variant, *designators) for variant in variants]
+    variants = itertools.combinations(text, len(text) - deletion_count)
+    return [("".join(variant), *designators) for variant in variants]

@@ -14,15 +14,19 @@ from tests.unit.aggregation.fleets import (
 SITE_ID = format_site_id(0)
 
 
-def prepare_fleet(groups, cohorts=(), **record_fields):
-    """Each group is (room type, site count, classes). Types not in `cohorts` have one signal."""
+def prepare_fleet(groups, cohorts=(), wrong_tags=None, **record_fields):
+    """Each group is (room type, site count, classes). Types not in `cohorts` have one signal.
+
+    `wrong_tags` maps a site's index to the room type that it reports.
+    """
     names = [name for name, site_count, _ in groups for _ in range(site_count)]
     classes = [labels for _, site_count, labels in groups for _ in range(site_count)]
     prototypes, _ = generate_fleet(len(names), 32, cohort_count=1)
     for seed, name in enumerate(cohorts):
         prototypes[np.array(names) == name] += 0.3 * np.random.default_rng(seed).normal(size=32)
     sample_counts = [30 * np.isin(np.arange(21), labels) for labels in classes]
-    tags, means = [{"room_type": name} for name in names], dict(enumerate(prototypes[:, 1]))
+    tags = [{"room_type": (wrong_tags or {}).get(site, name)} for site, name in enumerate(names)]
+    means = dict(enumerate(prototypes[:, 1]))
     uploads = build_uploads(prototypes, sample_counts, "a", tags, means)
     return prepare_round(uploads, **record_fields)
 
@@ -53,11 +57,44 @@ def test_bus_in_a_small_fleet_keeps_the_labelled_buses_among_its_peers():
         assert sum(peer.weight for peer in item.peers if peer.site_id <= format_site_id(2)) > 0.4
 
 
-def test_new_kind_of_room_is_not_assigned_to_a_known_type():
-    groups = [("tram", 1, []), ("hotel_room", 40, range(3)), ("shop", 40, range(11))]
-    assert get_classes(prepare_fleet(groups, ["shop", "tram"])) == ()
-    # With the signal of a shop, `tram` is taken for another name of it.
-    assert get_classes(prepare_fleet(groups, ["hotel_room"])) == tuple(range(11))
+@pytest.mark.parametrize("tram_count", [1, 5, 40])
+@pytest.mark.parametrize("cohorts", [["shop", "tram"], ["hotel_room"]], ids=["own", "of-shops"])
+@pytest.mark.parametrize("parameters", [{}, {"reference_count": 30}])
+def test_new_kind_of_room_gets_no_blend_whatever_its_signal(tram_count, cohorts, parameters):
+    groups = [("tram", tram_count, []), ("hotel_room", 40, range(3)), ("shop", 40, range(11))]
+    prepared = prepare_fleet(groups, cohorts, parameters=parameters)
+    blends = prepared.compute_blends([format_site_id(site) for site in range(tram_count)])
+    assert {blend.classes for blend in blends} == {()}
+
+
+def test_labelled_shops_with_the_signal_of_trams_do_not_become_their_peers():
+    groups = [("tram", 40, []), ("tram", 3, range(11)), ("shop", 40, range(11))]
+    wrong_tags = dict.fromkeys(range(40, 43), "shop")
+    assert get_classes(prepare_fleet(groups, ["tram"], wrong_tags)) == ()
+
+
+def test_hotel_rooms_that_are_tagged_as_buses_give_a_bus_no_blend():
+    groups = [("bus", 40, []), ("hotel_room", 40, range(3)), ("shop", 40, range(11))]
+    wrong_tags = dict.fromkeys(range(40, 44), "bus")
+    assert get_classes(prepare_fleet(groups, ["bus", "shop"], wrong_tags)) == ()
+
+
+@pytest.mark.parametrize("cohorts", [[], ["bus"]])
+def test_buses_that_labelled_only_their_empty_rooms_admit_no_other_type(cohorts):
+    groups = [("bus", 1, []), ("bus", 3, [0]), ("hotel_room", 9, range(3))]
+    prepared = prepare_fleet(groups, cohorts)
+    assert get_classes(prepared) == (0,)
+    assert list_peers(prepared, SITE_ID) == {1, 2, 3}
+
+
+@pytest.mark.parametrize("ship_count", [1, 40])
+@pytest.mark.parametrize("others", [[], [("hotel_room", 40, range(3))]])
+def test_similar_name_is_a_misspelling_only_if_the_signal_is_typical(ship_count, others):
+    groups = [("ship", ship_count, []), ("shop", 40, range(11)), *others]
+    assert get_classes(prepare_fleet(groups, ["hotel_room", "ship"])) == ()
+    prepared = prepare_fleet(groups, ["hotel_room"])
+    assert get_classes(prepared) == tuple(range(11))
+    assert list_peers(prepared, SITE_ID) <= set(range(ship_count, ship_count + 40))
 
 
 @pytest.mark.parametrize("name", ["Bus", "buss"])

@@ -17,6 +17,13 @@ def test_similar_name_has_one_error(name):
     assert INDEX.find_similar_name(name) == "classroom"
 
 
-@pytest.mark.parametrize("name", ["bar", "tram", "hotel_lobby", "hall 3", "type_b", "1", ""])
+@pytest.mark.parametrize("name", ["clasrom", "classsrooms", "klasroom", "calssrooms"])
+def test_long_name_may_have_a_second_error(name):
+    assert INDEX.find_similar_name(name) == "classroom"
+
+
+@pytest.mark.parametrize(
+    "name", ["bar", "busses", "tram", "cloakroom", "hotel_lobby", "hall 3", "type_b", "1", ""]
+)
 def test_other_word_or_designator_is_not_similar(name):
     assert INDEX.find_similar_name(name) is None
