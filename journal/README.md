@@ -24,7 +24,8 @@ not in this repository.
 |---|---|---|
 | [peer-rule](peer-rule.md) | The default strategy | |
 | [unlabelled-peers](unlabelled-peers.md) | Peers of sites without labels | In part, by [room-types](room-types.md) |
-| [room-types](room-types.md) | Sharing only where it helps | |
+| [room-types](room-types.md) | Sharing only where it helps | In part, by [new-room-types](new-room-types.md) |
+| [new-room-types](new-room-types.md) | No blend for a room type without labels | |
 | [reference-set](reference-set.md) | A bounded set of peers for any fleet size | |
 | [cell-search](cell-search.md) | Peer search in linear time | In part, by [reference-set](reference-set.md) |
 | [single-peer-blends](single-peer-blends.md) | Blends that would reveal one site | |
