@@ -12,10 +12,9 @@ import tempfile
 import time
 from pathlib import Path
 
-import aiohttp
-
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.commit_log.etcd_client import EtcdClient
+from protoblend.commit_log.http_client import HttpClient
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
 from protoblend.membership.etcd.process import EtcdProcess
@@ -50,10 +49,9 @@ async def compare_layouts(directory):
     bundle = load_node_bundle(cluster.get_bundle_directory(node.name))
     peer_urls = {node.name: node.format_url(node.etcd_peer_port)}
     process = EtcdProcess(bundle, bundle.data_directory, peer_urls, is_new=True)
-    connector = aiohttp.TCPConnector(ssl=NodeTls(bundle).node_client)
     try:
-        async with aiohttp.ClientSession(connector=connector) as session:
-            client = EtcdClient(session, lambda: [node.format_url(node.etcd_client_port)])
+        async with HttpClient(NodeTls(bundle).node_client) as http_client:
+            client = EtcdClient(http_client, lambda: [node.format_url(node.etcd_client_port)])
             await asyncio.sleep(3)
             for key_count in (18, 90, 4000, 40_000):
                 prefix = b"%d/" % key_count

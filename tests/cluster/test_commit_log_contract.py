@@ -2,11 +2,11 @@
 
 import asyncio
 
-import aiohttp
 import pytest
 
 from protoblend.commit_log.etcd_client import EtcdClient
 from protoblend.commit_log.etcd_log import EtcdLog
+from protoblend.commit_log.http_client import HttpClient
 from protoblend.commit_log.interface import Checkpoint, CompactedError
 from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.config.node import load_node_bundle
@@ -23,11 +23,10 @@ async def etcd_client(start_cluster):
     bundle = load_node_bundle(cluster.get_bundle_directory(node.name))
     peer_urls = {node.name: node.format_url(node.etcd_peer_port)}
     process = EtcdProcess(bundle, bundle.data_directory, peer_urls, is_new=True)
-    connector = aiohttp.TCPConnector(ssl=NodeTls(bundle).node_client)
-    async with aiohttp.ClientSession(connector=connector) as session:
+    async with HttpClient(NodeTls(bundle).node_client) as http_client:
         # Nothing listens on the node's own port, so every test also covers failover.
         urls = [node.url, node.format_url(node.etcd_client_port)]
-        client = EtcdClient(session, lambda: urls)
+        client = EtcdClient(http_client, lambda: urls)
         async with asyncio.timeout(60):
             while isinstance(
                 await catch_error(EtcdLog(client, "c", "w", lambda: 1).get_checkpoint()), Exception

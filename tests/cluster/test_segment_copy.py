@@ -1,7 +1,6 @@
 """The node route for segment ranges. A rejoin would hide its failure by fetching single records."""
 
-import aiohttp
-
+from protoblend.commit_log.http_client import HttpClient
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
 from protoblend.replication.node_client import NodeClient
@@ -19,8 +18,8 @@ async def test_a_round_is_copied_from_a_running_node(embedded_cluster, tmp_path)
     digests = {bytes.fromhex(answer.message["digest"]) for answer in answers}
     store = SegmentStore(tmp_path)
     context = NodeTls(load_node_bundle(cluster.get_bundle_directory("node1"))).node_client
-    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context)) as session:
-        peers = NodeClient(session, cluster.config.cluster_id)
+    async with HttpClient(context) as http_client:
+        peers = NodeClient(http_client, cluster.config.cluster_id)
         copier = SegmentCopier(create_replica("copy", store), peers, lambda: cluster.nodes)
         await copier.copy_segment(key, set(digests), len(digests))
     assert store.list_digests(key) == digests

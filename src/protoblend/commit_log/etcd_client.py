@@ -7,9 +7,9 @@ import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
 
-import aiohttp
 import msgspec
 
+from protoblend.commit_log.http_client import HttpClient
 from protoblend.commit_log.interface import CompactedError
 from protoblend.protocol.errors import UnavailableError
 from protoblend.runtime.hedging import call_hedged
@@ -37,8 +37,8 @@ class _Versions(msgspec.Struct):
 
 
 class EtcdClient:
-    def __init__(self, session: aiohttp.ClientSession, get_urls: Callable[[], list[str]]) -> None:
-        self._session = session
+    def __init__(self, client: HttpClient, get_urls: Callable[[], list[str]]) -> None:
+        self._client = client
         self._get_urls = get_urls
         self._slow_urls: set[str] = set()
         self._preference_expiry_time = 0.0
@@ -177,15 +177,13 @@ class EtcdClient:
         self, url: str, data: bytes | None, response_type: type[_Response], timeout_seconds: float
     ) -> _Response:
         try:
-            async with (
-                asyncio.timeout(timeout_seconds),
-                self._session.request("GET" if data is None else "POST", url, data=data) as reply,
-            ):
-                body = await reply.read()
-            if reply.status == 200:
+            status, body = await self._client.send_request(url, data, timeout_seconds)
+            if status == 200:
                 # The gateway writes 64-bit integers as strings.
                 return msgspec.json.decode(body, type=response_type, strict=False)
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+        except UnavailableError as error:
+            raise UnavailableError(f"etcd at {url}: {error.detail}") from None
+        except msgspec.DecodeError as error:
             raise UnavailableError(f"etcd at {url}: {type(error).__name__}") from None
         if b"required revision has been compacted" in body:
             raise CompactedError

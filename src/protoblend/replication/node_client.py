@@ -1,11 +1,10 @@
 """Calls to other nodes: MessagePack over mutual TLS, version 1."""
 
-import asyncio
 from typing import TypeVar
 
-import aiohttp
 import msgspec
 
+from protoblend.commit_log.http_client import HttpClient
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError, decode_problem
 
@@ -18,8 +17,8 @@ def format_node_path(cluster_id: str, method: str) -> str:
 
 
 class NodeClient:
-    def __init__(self, session: aiohttp.ClientSession, cluster_id: str) -> None:
-        self._session = session
+    def __init__(self, client: HttpClient, cluster_id: str) -> None:
+        self._client = client
         self._cluster_id = cluster_id
 
     async def call(
@@ -34,17 +33,15 @@ class NodeClient:
         url = address.format_url(address.peer_port) + format_node_path(self._cluster_id, method)
         body = request if isinstance(request, bytes) else msgspec.msgpack.encode(request)
         try:
-            async with (
-                asyncio.timeout(timeout_seconds),
-                self._session.post(url, data=body) as reply,
-            ):
-                content = await reply.read()
-            if reply.status == 200:
+            status, content = await self._client.send_request(url, body, timeout_seconds)
+            if status == 200:
                 return msgspec.msgpack.decode(content, type=response_type)
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+        except UnavailableError as error:
+            raise UnavailableError(f"node {address.name}: {error.detail}") from None
+        except msgspec.DecodeError as error:
             raise UnavailableError(f"node {address.name}: {type(error).__name__}") from None
         if (problem := decode_problem(content)) is None:
-            raise UnavailableError(f"node {address.name}: HTTP {reply.status}")
+            raise UnavailableError(f"node {address.name}: HTTP {status}")
         if problem.code == ErrorCode.DISK_FULL:
             raise ProblemError(ErrorCode.DISK_FULL, problem.detail)
         raise UnavailableError(f"node {address.name}: {problem.detail}")

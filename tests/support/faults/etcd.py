@@ -2,9 +2,8 @@
 
 import contextlib
 
-import aiohttp
-
 from protoblend.commit_log.etcd_client import EtcdClient
+from protoblend.commit_log.http_client import HttpClient
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
 
@@ -16,6 +15,5 @@ async def open_etcd_client(cluster, *names):
     nodes = [config.get_node(name) for name in names or cluster.names]
     tls = NodeTls(load_node_bundle(config.get_bundle_directory(nodes[0].name)))
     urls = [node.format_url(node.etcd_client_port) for node in nodes]
-    connector = aiohttp.TCPConnector(ssl=tls.node_client)
-    async with aiohttp.ClientSession(connector=connector) as session:
-        yield EtcdClient(session, lambda: urls)
+    async with HttpClient(tls.node_client) as http_client:
+        yield EtcdClient(http_client, lambda: urls)

@@ -8,9 +8,9 @@ from pathlib import Path
 from typing import NoReturn
 
 import aiofastnet
-import aiohttp
 import uvloop
 
+from protoblend.commit_log.http_client import HttpClient
 from protoblend.config.node import PID_FILE, NodeBundle, load_node_bundle
 from protoblend.config.tls import NodeTls
 from protoblend.node.ipc.garbage import (
@@ -20,7 +20,6 @@ from protoblend.node.ipc.garbage import (
 )
 from protoblend.node.ipc.process import configure_process
 from protoblend.node.logs import configure_logging, log_loop_error
-from protoblend.node.state.access.node_keys import create_callee_check
 from protoblend.node.state.loops import start_node
 from protoblend.node.state.pid_file import PidFile
 from protoblend.node.state.servers import start_servers
@@ -32,7 +31,6 @@ from protoblend.storage.key_pairs import finish_installation
 logger = logging.getLogger(__name__)
 
 _MAINTENANCE_INTERVAL_SECONDS = 2.0
-_READ_BUFFER_SIZE_BYTES = 1 << 22
 
 
 def run_node(directory: Path) -> NoReturn:
@@ -61,15 +59,8 @@ async def _serve_node(bundle: NodeBundle) -> None:
         # Not in a thread: a handshake fails if its context changes meanwhile.
         tls.reload_changed_files()
 
-    async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=tls.node_client, limit=0, keepalive_timeout=60),
-        timeout=aiohttp.ClientTimeout(),
-        cookie_jar=aiohttp.DummyCookieJar(),
-        skip_auto_headers=("Accept-Encoding", "User-Agent"),
-        middlewares=[create_callee_check(tls)],
-        read_bufsize=_READ_BUFFER_SIZE_BYTES,
-    ) as session:
-        node = create_node(bundle, session)
+    async with HttpClient(tls.node_client, lambda: tls.generation) as http_client:
+        node = create_node(bundle, http_client)
         maintain_servers = await start_servers(node, tls)
         lifecycle = node.sites.lifecycle
         collector = GarbageCollector(lifecycle.should_defer_maintenance, lifecycle.is_close_near)
@@ -90,5 +81,5 @@ async def _serve_node(bundle: NodeBundle) -> None:
             await node.sites.lifecycle.drain_sites()
             for task in tasks:
                 task.cancel()
-        # Requests in flight now fail on the closed session, which need not be logged.
+        # Requests in flight may fail from now on, which need not be logged.
         logging.disable()

@@ -4,10 +4,9 @@ import functools
 from collections.abc import Callable
 from dataclasses import dataclass
 
-import aiohttp
-
 from protoblend.commit_log.etcd_client import EtcdClient
 from protoblend.commit_log.etcd_log import EtcdLog
+from protoblend.commit_log.http_client import HttpClient
 from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.config.node import NodeBundle
 from protoblend.membership.heartbeats import FailureDetector, Heartbeat
@@ -122,7 +121,7 @@ class Node:
     readiness: Readiness
 
 
-def create_node(bundle: NodeBundle, session: aiohttp.ClientSession) -> Node:
+def create_node(bundle: NodeBundle, http_client: HttpClient) -> Node:
     # These two callbacks go to components that `readiness` and `rounds` are built from.
     def create_heartbeat() -> Heartbeat:
         return readiness.create_heartbeat()
@@ -131,7 +130,7 @@ def create_node(bundle: NodeBundle, session: aiohttp.ClientSession) -> Node:
         return rounds.owners.is_first_aggregator(bundle.config.node.name)
 
     metrics = Metrics()
-    replication = _create_replication(bundle, session, create_heartbeat, is_first_aggregator)
+    replication = _create_replication(bundle, http_client, create_heartbeat, is_first_aggregator)
     access = _create_access(bundle, replication)
     rounds = _create_rounds(bundle, metrics, replication, create_heartbeat)
     sites = _create_site_service(bundle, metrics, replication, rounds, access.authenticator)
@@ -150,7 +149,7 @@ def create_node(bundle: NodeBundle, session: aiohttp.ClientSession) -> Node:
 
 def _create_replication(
     bundle: NodeBundle,
-    session: aiohttp.ClientSession,
+    http_client: HttpClient,
     create_heartbeat: Callable[[], Heartbeat],
     is_first_aggregator: Callable[[], bool],
 ) -> Replication:
@@ -165,14 +164,14 @@ def _create_replication(
         urls = (node.format_url(node.etcd_client_port) for node in nodes if node.etcd_client_port)
         return list(dict.fromkeys(urls))
 
-    client = NodeClient(session, config.cluster_id)
+    client = NodeClient(http_client, config.cluster_id)
     heartbeats = FailureDetector(
         config.node, client, create_heartbeat, lambda: role.list_aggregators()
     )
     store = SegmentStore(data_directory / SEGMENT_DIRECTORY)
     replica = Replica(name, store, config.min_free_disk_bytes, lambda: role.get_disk_id())
     replicator = Replicator(replica, client, heartbeats.list_live_nodes)
-    etcd = EtcdClient(session, list_etcd_urls)
+    etcd = EtcdClient(http_client, list_etcd_urls)
     follower = LogFollower(
         EtcdLog(etcd, config.cluster_id, name, lambda: len(role.list_aggregators()))
         if config.commit_log == "etcd"

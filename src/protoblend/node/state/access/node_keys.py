@@ -1,6 +1,6 @@
 """Checks the keys that an admin sends to this node, and the certificates of other nodes."""
 
-from aiohttp import ClientHandlerType, ClientMiddlewareType, ClientRequest, ClientResponse, web
+from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
@@ -57,14 +57,3 @@ def create_caller_check(tls: NodeTls) -> Middleware:
         return await handler(request)
 
     return check_caller
-
-
-def create_callee_check(tls: NodeTls) -> ClientMiddlewareType:
-    """Return the middleware of the session that calls other nodes and etcd members."""
-
-    async def check_callee(request: ClientRequest, handler: ClientHandlerType) -> ClientResponse:
-        # The name is part of the connection pool's key, so earlier connections are not reused.
-        request.server_hostname = tls.generation
-        return await handler(request)
-
-    return check_callee
