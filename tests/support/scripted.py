@@ -120,7 +120,8 @@ class ScriptedNode:
 
     def clear_upload_cache(self):
         for _ in range(2):
-            self.replica.uploads._start_generation()
+            self.replica.uploads.expire_caches(round_seconds=0)
+        self.replica.uploads.expire_caches(round_seconds=600)
 
     def get_path(self, kind, number):
         return self.directory / f"{number}.{kind}"

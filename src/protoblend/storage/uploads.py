@@ -22,7 +22,9 @@ PayloadReference = tuple[int, int]
 
 # The limits of each of the cache's two generations.
 _GENERATION_SIZE_BYTES = 128 << 20
-_GENERATION_SECONDS = 10.0
+_MAX_GENERATION_SECONDS = 10.0
+# Nodes prefetch at least this often in a round, and read each upload once.
+_MIN_GENERATIONS_PER_ROUND = 4
 # An index is compared with its file again after this time, and in each new round.
 _INDEX_CHECK_INTERVAL_SECONDS = 1.0
 # Writing a payload again is faster than waiting for the scan of a large segment.
@@ -66,12 +68,12 @@ class UploadStore:
         self._old_payloads: dict[bytes, bytes] = {}
         self._new_size_bytes = 0
         self._generation_time = time.monotonic()
+        self._generation_seconds = _MAX_GENERATION_SECONDS
         self._checks: dict[int, _IndexCheck] = {}
 
     def cache_payloads(self, records: Records) -> None:
         """Nodes read an upload soon after its commit, and must not wait for a disk then."""
-        if self._new_size_bytes > _GENERATION_SIZE_BYTES:
-            self._start_generation()
+        self._start_generation_if_due()
         self._new_payloads.update(records)
         self._new_size_bytes += sum(map(len, records.values()))
 
@@ -82,10 +84,11 @@ class UploadStore:
             if (payload := self._new_payloads.get(digest) or self._old_payloads.get(digest))
         }
 
-    def expire_caches(self) -> None:
+    def expire_caches(self, round_seconds: float) -> None:
         """Call this every few seconds."""
-        if time.monotonic() - self._generation_time > _GENERATION_SECONDS:
-            self._start_generation()
+        seconds = round_seconds / _MIN_GENERATIONS_PER_ROUND
+        self._generation_seconds = min(seconds, _MAX_GENERATION_SECONDS)
+        self._start_generation_if_due()
         self._checks = {key: check for key, check in self._checks.items() if not check.task.done()}
 
     async def find_absent(
@@ -138,6 +141,8 @@ class UploadStore:
             check = self._checks[payload_round] = _IndexCheck(spawn_task(load), open_round, now)
         return check
 
-    def _start_generation(self) -> None:
-        self._old_payloads, self._new_payloads = self._new_payloads, {}
-        self._new_size_bytes, self._generation_time = 0, time.monotonic()
+    def _start_generation_if_due(self) -> None:
+        now, is_full = time.monotonic(), self._new_size_bytes > _GENERATION_SIZE_BYTES
+        if is_full or now - self._generation_time >= self._generation_seconds:
+            self._old_payloads, self._new_payloads = self._new_payloads, {}
+            self._new_size_bytes, self._generation_time = 0, now

@@ -75,7 +75,8 @@ def _is_following(node: Node) -> bool:
 
 async def _delete_expired_segments(node: Node) -> None:
     replication, is_worker = node.replication, node.bundle.config.node.role == "worker"
-    replication.replicator.replica.uploads.expire_caches()
+    round_seconds = replication.follower.state.open_round.record.duration_seconds
+    replication.replicator.replica.uploads.expire_caches(round_seconds)
     await delete_expired_segments(
         replication.store, replication.follower.state, is_worker=is_worker
     )
