@@ -35,6 +35,8 @@ class ConnectionOpener:
 
     async def _open_connections(self) -> None:
         ranking, schedule = self._ranking, self._schedule
+        while overload_seconds := ranking.get_overload_seconds():
+            await asyncio.sleep(overload_seconds + random.uniform(0.5, 1))
         if not schedule.is_round_open:
             await asyncio.sleep(random.uniform(0.5, 1))
         if not schedule.is_round_open:
@@ -48,6 +50,8 @@ class ConnectionOpener:
         tried_urls = set()
         for offset_seconds in sorted(offsets):
             await asyncio.sleep(start_time + offset_seconds - time.monotonic())
+            if ranking.get_overload_seconds():
+                return
             if urls := [url for url in ranking.list_unconnected_owners() if url not in tried_urls]:
                 tried_urls.add(urls[0])
                 await schedule.probe_current_round(urls[0])

@@ -53,6 +53,12 @@ async def _wait_in_steps(delay_seconds: float) -> None:
         await asyncio.sleep(delay_seconds / _HEDGE_DELAY_STEP_COUNT)
 
 
+def _is_shed(attempt: Attempt, *, is_sent: bool) -> bool:
+    """Return whether a node closed the connection of the failed `attempt` in its accept queue."""
+    is_slow = attempt.duration_seconds >= MAX_HANDSHAKE_DELAY_SECONDS
+    return is_slow and not is_sent and attempt.error != "timeout"
+
+
 class RetryPlan:
     """One request's failures, and from them which node to try next and when. No I/O."""
 
@@ -85,8 +91,7 @@ class RetryPlan:
         next_urls = [url for url in urls if url not in self._tried_urls]
         blocked_seconds = max(0, min(self._retry_at.get(url, 0) for url in urls) - now)
         is_timeout = attempt.error == "timeout"
-        is_slow = attempt.duration_seconds >= MAX_HANDSHAKE_DELAY_SECONDS
-        is_shed = is_slow and not is_sent and not is_timeout
+        is_shed = _is_shed(attempt, is_sent=is_sent)
         should_stay = (
             RETRY_HERE_HEADER in attempt.headers
             and now < self._overload_start_time + MAX_RETRY_HERE_SECONDS
@@ -271,6 +276,8 @@ class Dispatcher:
             self._accepts_deltas = DELTA_UPLOADS_HEADER in attempt.headers
         if attempt.status is None:
             self.ranking.record_failure(url)
+            if _is_shed(attempt, is_sent=is_request_sent(asyncio.current_task())):
+                self.ranking.record_overload()
         elif attempt.status < 500:
             self.ranking.record_answer(url, attempt.headers.get(OWNERS_HEADER))
         return attempt

@@ -29,6 +29,8 @@ MIN_CONNECTION_LEAD_SECONDS = 2.5
 MAX_STANDBY_IDLE_SECONDS = 180.0
 # The first watch is sent at most this long after the close.
 MAX_WATCH_DELAY_SECONDS = 2.5
+# A missing standby connection is opened after this much silence, once nodes have noticed a pause.
+MIN_CONNECT_DELAY_SECONDS, MAX_CONNECT_DELAY_SECONDS = 2.0, 2.9
 # Watches that expire together, while nodes compute, would overload them.
 MIN_WATCH_SECONDS, MAX_WATCH_SECONDS = 8.0, 40.0
 MIN_WATCH_FRACTION = 0.6
@@ -97,7 +99,8 @@ class BlendPoll:
             lead_seconds = random.randint(POLL_MARGIN_SECONDS, 3 * POLL_MARGIN_SECONDS)
             wait_seconds = min(MAX_POLL_SECONDS, remaining_seconds - lead_seconds)
         is_on_owner = self._ranking.owner_urls[:1] in ([], self._ranking.rank_nodes()[:1])
-        if not is_on_owner and remaining_seconds > 2 * MIN_CONNECTION_LEAD_SECONDS:
+        will_connect = not is_on_owner and self._ranking.get_overload_seconds() < remaining_seconds
+        if will_connect and remaining_seconds > 2 * MIN_CONNECTION_LEAD_SECONDS:
             # The next poll can use the connection to the owner.
             return min(wait_seconds, math.ceil(WINDOW_FRACTION * remaining_seconds) + 1)
         return wait_seconds
@@ -137,7 +140,7 @@ class BlendPoll:
         late_seconds = 3 * self._usual_seconds * len(polled_urls)
         limit_seconds = _clamp(late_seconds, MIN_SILENCE_LIMIT_SECONDS, MAX_SILENCE_LIMIT_SECONDS)
         wait_seconds = _clamp(3 * late_seconds, MIN_WATCH_SECONDS, MAX_WATCH_SECONDS)
-        if not await self._connect_standby(polled_urls):
+        if not await self._connect_standby(polled_urls, start_time):
             return
         while url := self._find_standby(polled_urls):
             check_time = time.monotonic()
@@ -161,14 +164,16 @@ class BlendPoll:
         delay_seconds = max(0, limit_seconds - get_silence_seconds())
         await asyncio.sleep(delay_seconds + random.uniform(0, limit_seconds))
 
-    async def _connect_standby(self, polled_urls: Sequence[str]) -> bool:
+    async def _connect_standby(self, polled_urls: Sequence[str], start_time: float) -> bool:
         """Open a missing second connection. Return as `_check_polled_nodes` does."""
         urls = [url for url in self._ranking.rank_nodes() if url not in polled_urls]
         # After a failure, other sites may still need their first connection.
-        if not urls or self._find_standby(polled_urls) or self._ranking.get_suspect_seconds():
+        is_recovering = self._ranking.get_suspect_seconds() or self._ranking.get_overload_seconds()
+        if not urls or self._find_standby(polled_urls) or is_recovering:
             return True
         self._dispatcher.enable_keepalive()
-        await asyncio.sleep(random.uniform(MIN_HEDGE_DELAY_SECONDS, MIN_UNWATCHED_SECONDS))
+        delay_seconds = random.uniform(MIN_CONNECT_DELAY_SECONDS, MAX_CONNECT_DELAY_SECONDS)
+        await asyncio.sleep(max(start_time, self._close_time) + delay_seconds - time.monotonic())
         return await self._check_polled_nodes(urls[0], polled_urls)
 
     def _find_standby(self, polled_urls: Sequence[str]) -> str | None:

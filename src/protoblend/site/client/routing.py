@@ -9,6 +9,8 @@ from urllib.parse import urlsplit
 
 # How long a node that did not answer ranks last, unless it answers sooner.
 SUSPECT_SECONDS = 30.0
+# For this long after a shed handshake, other sites may still need one for their blend.
+OVERLOAD_SECONDS = 60.0
 
 
 def parse_node_url(url: str) -> str:
@@ -34,7 +36,7 @@ class NodeRanking:
         random.shuffle(self._configured_urls)
         self.owner_urls: list[str] = []
         self._failed_at: dict[str, float] = {}
-        self._latest_failure_time = -math.inf
+        self._latest_failure_time = self._overload_time = -math.inf
         self._answered_at: dict[str, float] = {}
 
     def rank_nodes(self) -> list[str]:
@@ -50,6 +52,10 @@ class NodeRanking:
     def get_suspect_seconds(self) -> float:
         """Return the time until the latest failure of any node is `SUSPECT_SECONDS` old."""
         return max(0, self._latest_failure_time + SUSPECT_SECONDS - time.monotonic())
+
+    def get_overload_seconds(self) -> float:
+        """Return the time until the latest shed handshake is `OVERLOAD_SECONDS` old."""
+        return max(0, self._overload_time + OVERLOAD_SECONDS - time.monotonic())
 
     def get_idle_seconds(self, url: str) -> float:
         """Return the time since the node last answered on a connection that is still open."""
@@ -71,6 +77,9 @@ class NodeRanking:
     def record_failure(self, url: str) -> None:
         self._failed_at[url] = self._latest_failure_time = time.monotonic()
         self._answered_at.pop(url, None)
+
+    def record_overload(self) -> None:
+        self._overload_time = time.monotonic()
 
     def forget_connections(self, kept_urls: Sequence[str] = ()) -> None:
         self._answered_at = {url: at for url, at in self._answered_at.items() if url in kept_urls}

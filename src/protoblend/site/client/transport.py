@@ -74,7 +74,7 @@ class _Response(aiohttp.ClientResponse):
         return await super().start(connection)
 
 
-def is_request_sent(task: asyncio.Task[Attempt]) -> bool:
+def is_request_sent(task: asyncio.Task[Attempt] | None) -> bool:
     """Return False while the request of `task` waits for its connection."""
     return task in _request_sockets
 

@@ -1,5 +1,6 @@
 import asyncio
 import socket
+import time
 
 import msgspec
 import pytest
@@ -8,7 +9,7 @@ from aiohttp import web
 from protoblend import BlendExpiredError, ClusterUnavailableError
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.messages import RETRY_HERE_HEADER
-from protoblend.site.client import polling, transport
+from protoblend.site.client import connections, polling, routing, transport
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import (
     answer_with,
@@ -240,3 +241,20 @@ async def test_expired_blend_keeps_the_last_one(cluster, client, uploads):
 async def test_waiting_without_an_upload_is_an_error(client):
     with pytest.raises(ValueError, match="call send_upload"):
         await client.wait_for_blend()
+
+
+async def test_no_optional_connection_is_opened_soon_after_a_shed_handshake(
+    cluster, create_client, uploads, monkeypatch
+):
+    def shed_connection(reader, writer):
+        asyncio.get_running_loop().call_later(1.1, writer.close)
+
+    monkeypatch.setattr(routing, "OVERLOAD_SECONDS", 5)
+    monkeypatch.setattr(connections, "WINDOW_FRACTION", 0)
+    client, start_time = create_client(urls=cluster.urls[0]), time.monotonic()
+    async with await asyncio.start_server(shed_connection, "127.0.0.1", 0) as server:
+        url = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        assert await client.schedule.probe_current_round(url) is None
+    await run_round(cluster, client, uploads[0])
+    await wait_until(lambda: count_handshakes(cluster) == [1, 1, 0], 20, 0.05)
+    assert time.monotonic() - start_time > 1.1 + 5
