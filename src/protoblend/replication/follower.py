@@ -35,26 +35,20 @@ from protoblend.commit_log.state import ClusterState, Outcome
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.replicator import Replicator
 from protoblend.runtime.tasks import Signal, spawn_task
-from protoblend.runtime.utilization import UtilizationMeter
 from protoblend.storage.segments import SegmentKey
 
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 0.5
 STALE_AFTER_SECONDS = 2.0
-# A busy node appends at least this many receipts, at this interval.
-BUSY_RECEIPT_COUNT = 2
-APPEND_INTERVAL_SECONDS = 0.02
-# For this long after such an append starts, requests wait for the next one instead of a read.
-_APPEND_WAIT_SECONDS = APPEND_INTERVAL_SECONDS + 0.005
+# For this many batch intervals after an append starts, requests wait for the next one.
+_APPEND_WAIT_FACTOR = 1.25
 # On a slow link, this many more reads may overlap the loop's, evenly spaced, so that a request
 # does not wait for one read to end before its own can begin.
 _MAX_OVERLAP_COUNT = 8
 _MIN_OVERLAP_SPACING_SECONDS = 0.02
 # Bounds the rate of reads that etcd gets from all nodes together.
 _READ_SPACING_SECONDS_PER_WORKER = 0.01
-# Consecutive reads would fill a busy event loop, and starve the threads that load a round.
-_BUSY_UTILIZATION = 0.7
 _ANNOUNCEMENT_FEATURE_LEVEL = 3
 # Other tasks run after entries have been applied for this long.
 _APPLY_STEP_SECONDS = 0.02
@@ -83,10 +77,11 @@ class LogFollower:
         # Notified when the open round changes and when a read fails.
         self.round_signal = Signal()
         self.current_state: ClusterState | None = None
+        # Above zero, this spaces reads and batches while CPU time is short. See `BatchPacer`.
+        self.batch_interval_seconds = 0.0
         self._replicator = replicator
         self._read_signal = Signal()
         self._count_workers = count_workers
-        self._meter = UtilizationMeter()
         self._announce_index = announce_index
         # The waiting calls of `synchronize`, numbered from 1 in their order of arrival.
         self._barriers: collections.deque[_Barrier] = collections.deque()
@@ -96,7 +91,7 @@ class LogFollower:
         # `_barrier_count` at the start of the newest linearizable read or append.
         self._covered_count = 0
         self._announced_index = 0
-        # The monotonic start times of the newest busy append, of the newest read, and of the
+        # The monotonic start times of the newest batch's append, of the newest read, and of the
         # newest call that reached the head.
         self._append_time = self._read_time = self._head_time = -math.inf
         self._is_catching_up = False
@@ -162,7 +157,7 @@ class LogFollower:
         self.require_quorum()
         self.require_feature_level(command.feature_level)
         outcomes = self._outcomes[command.request_id] = []
-        if _count_receipts(command) >= BUSY_RECEIPT_COUNT:
+        if is_batch := isinstance(command, CommitReceipts | CommitUploads):
             self._append_time = time.monotonic()
         try:
             with contextlib.suppress(CompactedError):
@@ -173,7 +168,7 @@ class LogFollower:
             del self._outcomes[command.request_id]
         if not outcomes:
             raise UnavailableError("the outcome was compacted before this node read it")
-        if not isinstance(command, CommitReceipts | CommitUploads):
+        if not is_batch:
             spawn_task(self.announce_entries())
         return outcomes[0]
 
@@ -219,13 +214,12 @@ class LogFollower:
             return min(oldest.arrival_time, self._head_time) + _POLL_INTERVAL_SECONDS
         # Appends can fail or stall while reads work, so a barrier's wait for one is bounded.
         append_time = min(self._append_time, oldest.arrival_time)
-        return max(append_time + _APPEND_WAIT_SECONDS, self._read_time + self._get_read_spacing())
+        append_time += _APPEND_WAIT_FACTOR * self.batch_interval_seconds
+        return max(append_time, self._read_time + self._get_read_spacing())
 
     def _get_read_spacing(self) -> float:
         seconds = _READ_SPACING_SECONDS_PER_WORKER * self._count_workers()
-        if len(self._barriers) > 1 and self._meter.get_utilization() > _BUSY_UTILIZATION:
-            seconds = max(seconds, APPEND_INTERVAL_SECONDS)
-        return min(seconds, _POLL_INTERVAL_SECONDS)
+        return min(max(seconds, self.batch_interval_seconds), _POLL_INTERVAL_SECONDS)
 
     async def _overlap_reads(self, spacing_seconds: float) -> None:
         """Only the loop's own read decides `failure`, so errors of these are ignored."""
@@ -339,9 +333,3 @@ class LogFollower:
         # A checkpoint cannot contain its own digest.
         state.checkpoint_digests[checkpoint.log_index] = checkpoint.digest
         return state
-
-
-def _count_receipts(command: Command) -> int:
-    if isinstance(command, CommitReceipts):
-        return len(command.new) + len(command.unchanged)
-    return len(command.uploads) if isinstance(command, CommitUploads) else 0

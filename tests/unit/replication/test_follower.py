@@ -130,3 +130,19 @@ async def test_a_close_is_announced_and_receipts_are_not(follower):
     await follower.submit(CloseRound(round=1, closed_at=0, is_scheduled=False))
     await asyncio.sleep(0)
     follower._announce_index.assert_awaited_once_with(2)
+
+
+async def test_a_request_waits_for_the_next_append_only_while_batches_are_paced(follower):
+    await follower.submit(CommitReceipts(round=1, epoch=0, new=[], unchanged=[]))
+    barrier = asyncio.create_task(follower.synchronize())
+    for _ in range(10):
+        await asyncio.sleep(0)
+    follower.log.reads.get_nowait().set_result(LogPage({}, 1, 1))
+    await barrier
+    follower.batch_interval_seconds = 3600
+    barrier = asyncio.create_task(follower.synchronize())
+    for _ in range(10):
+        await asyncio.sleep(0)
+    await follower.submit(CommitReceipts(round=1, epoch=0, new=[], unchanged=[]))
+    await barrier
+    assert follower.log.reads.empty()

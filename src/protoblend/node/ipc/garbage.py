@@ -5,8 +5,12 @@ several during a close. Only failures leave reference cycles. See journal/recove
 """
 
 import gc
+import logging
 import sys
+import time
 from collections.abc import Callable
+
+logger = logging.getLogger(__name__)
 
 # Python's own trigger counts allocations minus frees, which bounds nothing under a steady load.
 YOUNG_INTERVAL_SECONDS = 0.5
@@ -32,6 +36,9 @@ class GarbageCollector:
     async def collect_old_objects(self) -> None:
         limit = _FULL_COLLECTION_GROWTH * self._block_count
         if not (self._is_busy() or self._is_close_near()) and sys.getallocatedblocks() > limit:
+            start_time = time.monotonic()
             gc.unfreeze()
-            gc.collect()
+            object_count = gc.collect()
             self._block_count = sys.getallocatedblocks()
+            seconds = time.monotonic() - start_time
+            logger.info("a full collection freed %d objects in %.2f s", object_count, seconds)

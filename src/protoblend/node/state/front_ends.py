@@ -165,6 +165,10 @@ class FrontEndPool:
         """Return the front ends that serve."""
         return [front_end.process.pid for front_end in self._front_ends if front_end.report]
 
+    def is_saturated(self) -> bool:
+        """Return whether no front end is idle at this moment."""
+        return bool(pids := self.list_pids()) and all(map(_is_runnable, pids))
+
     def count_connections(self) -> int:
         return sum(each.report.connection_count for each in self._front_ends if each.report)
 

@@ -10,6 +10,7 @@ from protoblend.membership.roles import Role
 from protoblend.node.ipc.messages import STATUS_INTERVAL_SECONDS
 from protoblend.node.state.delivery.long_poll import Delivery
 from protoblend.node.state.front_ends import STOPPING_REASON, FrontEndPool
+from protoblend.node.state.pacing import BatchPacer
 from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.node.state.rounds.owners import Owners
 from protoblend.node.state.rounds.scheduler import Scheduler
@@ -50,6 +51,7 @@ class SiteLifecycle:
         self._heartbeats = heartbeats
         self._owners = owners
         self._clock = clock
+        self._pacer = BatchPacer()
         self._shared_outage_deadline = -math.inf
         # The last times at which `is_delivering` was false before it became true, and was true.
         self._delivery_start_time = self._delivery_end_time = self._idle_time = time.monotonic()
@@ -80,6 +82,8 @@ class SiteLifecycle:
 
     async def publish_status(self) -> None:
         """Send the status, and wait until the next one is due."""
+        # First, because a status wakes the front ends.
+        self._pace_batches()
         self._send_status()
         await self._follower.round_signal.wait(STATUS_INTERVAL_SECONDS)
 
@@ -95,6 +99,11 @@ class SiteLifecycle:
             remaining_seconds = max(_HANDOVER_SECONDS - elapsed_seconds, _DRAIN_STEP_SECONDS)
             fraction = _DRAIN_STEP_SECONDS / remaining_seconds
             self._delivery.refuse_waiting_polls(fraction, STOPPING_REASON)
+
+    def _pace_batches(self) -> None:
+        is_short_of_cpu = self.should_defer_maintenance() or self._front_ends.is_saturated()
+        self._pacer.record_sample(STATUS_INTERVAL_SECONDS, is_short_of_cpu=is_short_of_cpu)
+        self._follower.batch_interval_seconds = self._pacer.get_interval_seconds()
 
     def _send_status(self) -> None:
         state = self._follower.current_state

@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from protoblend.node.state import lifecycle
+from protoblend.protocol.rounds import RoundSettings
 from tests.support.scripted import Clock
 
 
@@ -16,6 +17,7 @@ class Node:
         self.failure = self.current_state = None
         self.round_signal, self.has_backlog = AsyncMock(), False
         self.state, self.computed_round = SimpleNamespace(newest_closed_round=1), 1
+        self.state.settings, self.has_busy_front_ends = RoundSettings(), False
         self.serving_nodes = {
             name: SimpleNamespace(
                 address=SimpleNamespace(name=name, url=name), computed_round=1, is_serving=True
@@ -33,6 +35,9 @@ class Node:
 
     def send_statuses(self, record, reason, urls, *, is_outage_shared):
         self._status = SimpleNamespace(urls=urls, is_outage_shared=is_outage_shared)
+
+    def is_saturated(self):
+        return self.has_busy_front_ends
 
     def get_waiting_reason(self):
         return None
@@ -75,3 +80,12 @@ async def test_a_lasting_outage_is_shared_only_if_a_majority_has_it(
     node.failure, node.live_names, node.nodes["b"].is_serving = "no quorum", live_names, is_serving
     assert (await node.get_status(1)).is_outage_shared
     assert (await node.get_status(10)).is_outage_shared == expected
+
+
+@pytest.mark.parametrize("cause", ["has_backlog", "has_busy_front_ends"])
+async def test_batches_are_paced_during_a_long_delivery_or_saturation(node, cause):
+    for is_active in (False, True, False):
+        setattr(node, cause, is_active)
+        for _ in range(12):
+            await node.get_status(0.25)
+        assert (node.batch_interval_seconds > 0) is is_active

@@ -19,7 +19,6 @@ from protoblend.commit_log.commands import (
 )
 from protoblend.commit_log.receipts import UploadOutcome
 from protoblend.node.state.calls import SiteCall
-from protoblend.node.state.ingest.pacing import BatchPacer
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.replicator import Replicator
 from protoblend.runtime.tasks import spawn_task
@@ -33,6 +32,7 @@ _BUSY_BATCH_COUNT = 2
 _BUSY_SPACING_SECONDS = 0.04
 # Every aggregator handles every node's batches. Unpaced, they shrink until its loop is saturated.
 _SPACING_SECONDS_PER_NODE = 0.003
+_MIN_SPACING_SECONDS = 0.008
 _LINEAR_NODE_COUNT = 7
 _TIMER_RESOLUTION_SECONDS = 0.001
 
@@ -66,13 +66,10 @@ class UploadBatcher:
         self._queue: collections.deque[PendingUpload] = collections.deque()
         self._in_flight_count = 0
         self._start_time = float("-inf")
-        self._arrival_time = float("-inf")
-        self._pacer = BatchPacer()
         self._timer: asyncio.Handle | None = None
 
     def add_upload(self, upload: PendingUpload) -> None:
         self._queue.append(upload)
-        self._arrival_time = time.monotonic()
         if self._timer is None or len(self._queue) == _MAX_BATCH_UPLOAD_COUNT:
             # Uploads that arrive in this iteration of the loop join the batch.
             self._schedule_batches(0)
@@ -92,7 +89,6 @@ class UploadBatcher:
             if batch := self._take_batch():
                 self._in_flight_count += 1
                 self._start_time = time.monotonic()
-                self._pacer.record_batch(len(batch), self._start_time, self._arrival_time)
                 spawn_task(self._run_batch(batch))
         # Uploads of disconnected clients must not pile up behind a stalled commit.
         while self._queue and not self._queue[0].call.is_pending:
@@ -106,11 +102,12 @@ class UploadBatcher:
         spacing_seconds = (
             _SPACING_SECONDS_PER_NODE * node_count * max(1, node_count / _LINEAR_NODE_COUNT)
         )
+        # A batch of a one-node cluster is cheap.
+        if node_count:
+            spacing_seconds = max(spacing_seconds, _MIN_SPACING_SECONDS)
         if self._in_flight_count >= _BUSY_BATCH_COUNT:
             spacing_seconds = max(spacing_seconds, _BUSY_SPACING_SECONDS)
-        start_time = self._start_time + spacing_seconds
-        # A batch of a one-node cluster is cheap.
-        return max(start_time, self._pacer.get_start_time()) if node_count else start_time
+        return self._start_time + max(spacing_seconds, self._follower.batch_interval_seconds)
 
     def _take_batch(self) -> list[PendingUpload]:
         """Take uploads of one round whose clients still wait."""

@@ -209,9 +209,7 @@ class Ingest:
 
     def _read_log(self, call: SiteCall, step: Callable[[], None]) -> None:
         def check_token(state: ClusterState) -> None:
-            assert isinstance(call.credential, SiteCredential)
-            if not state.is_token_current(*call.credential):
-                raise create_token_error()
+            _require_current_token(call, state)
             step()
 
         self._waits.run_after(self._follower.synchronize, (), call, check_token)
@@ -283,6 +281,11 @@ class Ingest:
             self._created_uploads.inc()
             highest_sequence = receipts.get_highest_sequence(call.site_id)
             call.send_reply(messages.ReceiptReply(query.content.digest, highest_sequence, True))
+        elif outcome in (UploadOutcome.DUPLICATE, UploadOutcome.CONFLICT):
+            # The commit was a read of the log too.
+            _require_current_token(call, self._follower.state)
+            acknowledge = functools.partial(self._acknowledge_upload, call, query, is_new=False)
+            self._read_receipts(call, query.round, acknowledge)
         else:
             self._answer_upload(call, query, outcome)
 
@@ -331,6 +334,12 @@ class Ingest:
             open_round=open_round,
             highest_sequence=max(receipts, default=None),
         )
+
+
+def _require_current_token(call: SiteCall, state: ClusterState) -> None:
+    assert isinstance(call.credential, SiteCredential)
+    if not state.is_token_current(*call.credential):
+        raise create_token_error()
 
 
 def _is_reusable(state: ClusterState, latest: LatestUpload) -> bool:

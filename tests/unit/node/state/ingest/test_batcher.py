@@ -27,6 +27,7 @@ class Script:
         self.results = {}
         # (payloads, future) and (command, future)
         self.writes, self.appends = asyncio.Queue(), asyncio.Queue()
+        self.batch_interval_seconds = 0.0
         self._batcher = batcher.UploadBatcher(self, self, lambda: 0)
 
     def add_upload(self, payload, site_id=None, round_number=1):

@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 import threading
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -184,3 +184,13 @@ async def test_a_round_of_another_algorithm_version_validates_the_content_again(
     await cluster.close_round()
     reply = await cluster.ingest.put_delta("s", (1, 1), CONTENT.digest)
     assert reply == ContentRequest(1, CONTENT.payload)
+
+
+async def test_only_a_duplicate_that_no_commit_has_found_needs_a_read_of_the_log(cluster):
+    follower = cluster.nodes["a"].follower
+    follower.synchronize = AsyncMock(return_value=follower.state)
+    duplicate = ReceiptReply(OTHER.digest, 1, False)
+    replies = await asyncio.gather(*(cluster.ingest.put_upload("s", OTHER) for _ in range(2)))
+    assert (replies[1], follower.synchronize.await_count) == (duplicate, 0)
+    reply = await cluster.ingest.put_upload("s", OTHER)
+    assert (reply, follower.synchronize.await_count) == (duplicate, 1)
