@@ -84,8 +84,21 @@ time.time = _get_time
 threading.Thread(target=_poll_control_file, daemon=True).start()
 
 if source_host := os.environ.get("FAULT_SOURCE_HOST"):
+    import aiofastnet
     from aiohttp import TCPConnector
 
+    def _patch_loop(loop, patch_loop=aiofastnet.patch_loop):
+        create_connection = patch_loop(loop).create_connection
+
+        def connect_from_source_host(*arguments, **options):
+            source = {} if options.get("sock") else {"local_addr": (source_host, 0)}
+            return create_connection(*arguments, **options, **source)
+
+        loop.create_connection = connect_from_source_host
+        return loop
+
+    aiofastnet.patch_loop = _patch_loop
+    # Released nodes connect through aiohttp.
     TCPConnector.__init__ = functools.partialmethod(
         TCPConnector.__init__, local_addr=(source_host, 0)
     )
