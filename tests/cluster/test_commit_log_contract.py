@@ -1,6 +1,7 @@
 """One contract for both commit log backends."""
 
 import asyncio
+import random
 
 import pytest
 
@@ -87,6 +88,40 @@ async def test_entries_are_read_in_order_across_pages_and_checkpoints(log):
             await log.set_checkpoint(Checkpoint(number, b"digest"))
     assert (await read_entries(log))[0] == expected
     assert b"x" * 900_000 in (await log.append(b"x" * 900_000, index)).entries.values()
+
+
+async def test_the_history_of_uneven_writers_is_read_whole_with_few_ranges(etcd_client):
+    logs = [EtcdLog(etcd_client, "c", f"node{index}", lambda: 1) for index in range(12)]
+    await logs[0].set_checkpoint(Checkpoint(0, b"initial"))
+    expected, index, range_counts = [b"entry %d" % number for number in range(600)], 0, []
+    writers = random.Random(0).choices(logs, weights=range(1, 13), k=len(expected))
+    for log, entry in zip(writers, expected, strict=True):
+        index = (await log.append(entry, index)).last_index
+
+    async def count_ranges(ranges, *arguments, read_ranges=etcd_client.read_ranges):
+        range_counts.append(len(ranges))
+        return await read_ranges(ranges, *arguments)
+
+    etcd_client.read_ranges = count_ranges
+    assert await read_entries(logs[0]) == (expected, index)
+    assert sum(range_counts) < len(expected) / 6
+
+
+async def test_pages_shrink_until_their_reads_no_longer_time_out(etcd_client, etcd_log):
+    await etcd_log.set_checkpoint(Checkpoint(0, b"initial"))
+    index = 0
+    for number in range(100):
+        index = (await etcd_log.append(b"%d" % number, index)).last_index
+
+    async def read_few_ranges(ranges, *arguments, read_ranges=etcd_client.read_ranges):
+        if len(ranges) > 3:
+            raise UnavailableError("timeout")
+        return await read_ranges(ranges, *arguments)
+
+    etcd_client.read_ranges = read_few_ranges
+    *failures, page = [await catch_error(etcd_log.read(0)) for _ in range(3)]
+    assert all(isinstance(failure, UnavailableError) for failure in failures)
+    assert next(iter(page.entries.values())) == b"0"
 
 
 async def test_concurrent_appends_see_prefixes_of_one_order(log):

@@ -31,7 +31,10 @@ from protoblend.protocol.errors import UnavailableError
 _MAX_RANGE_COUNT = 120
 # Every call reads all keys of all writers. With fewer, more entries come from history.
 _KEYS_PER_WRITER = 4
-_ENTRIES_PER_PAGE = 50 * _KEYS_PER_WRITER
+# The number of entries that a page reads from history follows their size, which is 50 bytes to
+# 400 kB. A page that is too large would time out in every attempt.
+_PAGE_SIZE_BYTES = 2 << 20
+_MIN_PAGE_LENGTH, _INITIAL_PAGE_LENGTH, _MAX_PAGE_LENGTH = 4, 128, 1024
 # Big-endian, so that etcd's byte comparison orders checkpoints by index.
 _CHECKPOINT_INDEX = struct.Struct(">Q")
 _CHECKSUM_SIZE_BYTES = 4
@@ -113,6 +116,7 @@ class EtcdLog:
         self._gap_reporters: dict[int, set[int]] = {}
         # For each call in flight, the items that any call has received since it began.
         self._items_by_call: dict[object, dict[int, _KeyValue]] = {}
+        self._page_length = _INITIAL_PAGE_LENGTH
 
     async def append(self, entry: bytes, after_index: int) -> LogPage:
         """A transaction with a put goes through Raft, so one member's answer is current."""
@@ -224,14 +228,12 @@ class EtcdLog:
         self, after_index: int, items: dict[int, _KeyValue], head_index: int
     ) -> LogPage:
         """Add the entries that were overwritten before `items` were read."""
-        last_index = min(head_index, after_index + _ENTRIES_PER_PAGE)
         # Revision 1 is the empty store.
-        revisions = range(max(after_index, 1) + 1, last_index + 1)
-        if overwritten := [revision for revision in revisions if revision not in items]:
-            items |= await self._read_windows(overwritten)
-        missing = [revision for revision in overwritten if revision not in items]
-        for start in range(0, len(missing), _MAX_RANGE_COUNT):
-            items |= await self._read_revisions(missing[start : start + _MAX_RANGE_COUNT])
+        revisions = range(max(after_index, 1) + 1, head_index + 1)
+        remaining = itertools.filterfalse(items.__contains__, revisions)
+        if overwritten := list(itertools.islice(remaining, self._page_length)):
+            revisions = range(revisions.start, next(remaining, revisions.stop))
+            items |= await self._read_history(overwritten, len(items))
         entries = {
             revision: items[revision].value[:-_CHECKSUM_SIZE_BYTES]
             for revision in revisions
@@ -239,21 +241,49 @@ class EtcdLog:
         }
         return LogPage(entries, revisions.stop - 1, head_index)
 
-    async def _read_windows(self, revisions: list[int]) -> dict[int, _KeyValue]:
-        """Each range reads as many revisions as a writer has keys, so none of them is overwritten.
-        A repeated append or a writer with fewer keys can still leave some of them out.
+    async def _read_history(self, revisions: list[int], key_count: int) -> dict[int, _KeyValue]:
+        """Return the items of `revisions`, since which about `key_count` keys have been written.
+
+        A range costs etcd a read of every key. So wide windows come first, although they miss the
+        entries that were overwritten within them.
         """
+        page_length, items = self._page_length, {}
+        try:
+            if len(revisions) > key_count > 2 * _KEYS_PER_WRITER:
+                items = await self._read_windows(revisions, key_count // 2)
+            missing = [revision for revision in revisions if revision not in items]
+            items |= await self._read_windows(missing, _KEYS_PER_WRITER)
+            # A repeated append or a writer with fewer keys overwrites within such a window too.
+            missing = [revision for revision in missing if revision not in items]
+            for start in range(0, len(missing), _MAX_RANGE_COUNT):
+                items |= await self._read_revisions(missing[start : start + _MAX_RANGE_COUNT])
+        except UnavailableError:
+            self._page_length = max(page_length // 4, _MIN_PAGE_LENGTH)
+            raise
+        if len(revisions) == page_length:
+            size_bytes = sum(len(item.value) for item in items.values())
+            fitting_length = page_length * _PAGE_SIZE_BYTES // max(size_bytes, 1)
+            self._page_length = max(
+                min(fitting_length, 2 * page_length, _MAX_PAGE_LENGTH), _MIN_PAGE_LENGTH
+            )
+        return items
+
+    async def _read_windows(self, revisions: list[int], width: int) -> dict[int, _KeyValue]:
+        """Cover `revisions` with windows of `width`, and read each key's last item in each."""
         ranges, stop = [], 0
         for start in revisions:
             if start > stop:
-                stop = min(start + _KEYS_PER_WRITER - 1, revisions[-1])
+                stop = min(start + width - 1, revisions[-1])
                 ranges.append(self._create_range(revision=stop, min_mod_revision=start))
 
         def validate(result: _Transaction) -> None:
             _verify_items(result.get_items().values())
 
-        result = await self._client.read_ranges(ranges, _Transaction, validate)
-        return result.get_items()
+        items: dict[int, _KeyValue] = {}
+        for start in range(0, len(ranges), _MAX_RANGE_COUNT):
+            batch = ranges[start : start + _MAX_RANGE_COUNT]
+            items |= (await self._client.read_ranges(batch, _Transaction, validate)).get_items()
+        return items
 
     async def _read_revisions(self, revisions: list[int]) -> dict[int, _KeyValue]:
         """A revision without an item is skipped once two members agree: it is another program's."""

@@ -1,6 +1,7 @@
 """The state that a new or restored cluster starts from."""
 
 from protoblend.commit_log.commands import FEATURE_LEVEL, NEWEST_VERSIONS
+from protoblend.commit_log.latest_rounds import LatestRounds
 from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.commit_log.state import ClusterState
 from protoblend.commit_log.voters import Membership
@@ -34,7 +35,7 @@ def create_initial_state(
         first_round = max(int(now * 1000), first_round)
         state = snapshot
         state.membership = membership
-        state.latest_rounds = {}
+        state.latest_rounds = LatestRounds()
         # The old cluster may have issued tokens that the snapshot does not know.
         state.min_token_generation = first_round
         state.checkpoint_digests, state.checkpoint_bases = {}, {}

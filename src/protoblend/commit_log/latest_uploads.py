@@ -9,6 +9,7 @@ import sys
 
 import msgspec
 
+from protoblend.commit_log.commands import UploadReference
 from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, decode_column, encode_column
 
 _NUMBER_COLUMN_COUNT = 5
@@ -92,9 +93,21 @@ class LatestUploads:
         payload_rounds[row], payload_sequences[row] = upload.payload_round, upload.payload_sequence
         rounds[row], sequences[row] = upload.round, upload.sequence
 
-    def set_receipt(self, site_id: str, round_number: int, sequence: int) -> None:
-        """Record that the site has sent its latest upload again."""
-        row = self._rows[site_id]
+    def find_row(self, site_id: str, payload_round: int, payload_sequence: int) -> int | None:
+        """Return the site's row, if its latest payload was stored with that receipt."""
+        row = self._rows.get(site_id)
+        if row is None or self._columns[1][row] != payload_round:
+            return None
+        return row if self._columns[2][row] == payload_sequence else None
+
+    def create_reference(self, row: int, sequence: int) -> tuple[UploadReference, int]:
+        """Return the upload of `row` with `sequence`, and its sketch."""
+        digest = bytes(self._digests[row * DIGEST_SIZE_BYTES : (row + 1) * DIGEST_SIZE_BYTES])
+        upload = UploadReference(self._site_ids[row], sequence, digest, self._space_keys[row])
+        return upload, self._columns[0][row]
+
+    def set_receipt(self, row: int, round_number: int, sequence: int) -> None:
+        """Record that the site of `row` has sent its latest upload again."""
         self._columns[-2][row], self._columns[-1][row] = round_number, sequence
 
     def remove_sites(self, site_ids: list[str]) -> None:

@@ -13,6 +13,7 @@ from collections.abc import Iterator, KeysView
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from protoblend.commit_log.commands import Digest, Sequence, UploadReference
 from protoblend.protocol.limits import MAX_SPACES_PER_ROUND, MAX_UPLOADS_PER_SITE_AND_ROUND
@@ -45,6 +46,10 @@ class UploadOutcome(enum.Enum):
     PAYLOAD_REQUIRED = enum.auto()
 
 
+# Python 3.11 takes ten times as long to look up an enum's member as a global.
+CREATED = UploadOutcome.CREATED
+
+
 def classify_resend(committed_digest: bytes, digest: bytes) -> UploadOutcome:
     """Return the outcome of an upload whose key already has a receipt."""
     return UploadOutcome.DUPLICATE if committed_digest == digest else UploadOutcome.CONFLICT
@@ -67,7 +72,7 @@ class RoundReceipts:
         self._effective_rows: dict[str, int] = {}
         self._next_rows = array.array("i")
         # A site occupies one space at a time, so it cannot use up the round's limit.
-        self._site_counts_by_space: collections.Counter[str] = collections.Counter()
+        self._site_counts_by_space: dict[str, int] = {}
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, RoundReceipts) and self.build_manifest() == other.build_manifest()
@@ -146,12 +151,14 @@ class RoundReceipts:
     def add_upload(
         self, upload: UploadReference, sketch: int = 0, payload_age: int = 0
     ) -> UploadOutcome:
-        outcome = self.classify_upload(
-            upload.site_id, upload.sequence, upload.digest, upload.space_key
-        )
-        if outcome is UploadOutcome.CREATED:
-            self._append_row(upload, sketch, payload_age)
-        return outcome
+        first_row = self._effective_rows.get(upload.site_id, _NO_ROW)
+        # Nothing refuses a site's first upload in a known space.
+        if first_row != _NO_ROW or upload.space_key not in self._site_counts_by_space:
+            outcome = self.classify_upload(*msgspec.structs.astuple(upload))
+            if outcome is not CREATED:
+                return outcome
+        self._append_row(upload, sketch, payload_age, first_row)
+        return CREATED
 
     def copy_columns(self) -> "StoredReceipts":
         return StoredReceipts(
@@ -168,14 +175,16 @@ class RoundReceipts:
     def from_stored(cls, stored: "StoredReceipts") -> "RoundReceipts":
         """No limit applies to stored receipts. Raises `ValueError`."""
         receipts = cls(stored.record)
-        for row in stored.iterate_rows():
-            receipts._append_row(*row)
+        receipts._load_columns(stored)
+        for upload in stored.iterate_legacy_uploads():
+            receipts._append_row(
+                upload, 0, 0, receipts._effective_rows.get(upload.site_id, _NO_ROW)
+            )
         return receipts
 
     def build_manifest(self) -> Manifest:
         """The round must be closed. No step holds the GIL for long, so a thread can call this."""
-        starts = range(0, self.upload_count, _ROWS_PER_STEP)
-        steps = [slice(start, start + _ROWS_PER_STEP) for start in starts]
+        steps = _split_rows(self.upload_count)
         names = [np.array([site.encode() for site in self._site_ids[step]]) for step in steps]
         sequences = np.frombuffer(self._sequences, np.int64)
         order = np.lexsort((sequences, np.concatenate(names or [np.empty(0, "S1")])))
@@ -193,9 +202,33 @@ class RoundReceipts:
     def _get_digest(self, row: int) -> bytes:
         return bytes(self._digests[row * DIGEST_SIZE_BYTES : (row + 1) * DIGEST_SIZE_BYTES])
 
-    def _append_row(self, upload: UploadReference, sketch: int, payload_age: int) -> None:
-        row, first_row = len(self._site_ids), self._effective_rows.get(upload.site_id, _NO_ROW)
-        space_key = sys.intern(upload.space_key)
+    def _load_columns(self, stored: "StoredReceipts") -> None:
+        """Fill an empty table, several times faster than `_append_row` would."""
+        self._sequences = decode_column(stored.sequences)
+        self._digests = bytearray(stored.row_digests)
+        self._sketches = decode_column(stored.sketches)
+        self._payload_ages = bytearray(stored.payload_ages)
+        site_ids, first_rows = stored.site_ids, np.empty(len(stored.site_ids), np.intp)
+        for step in _split_rows(len(site_ids)):
+            rows = itertools.count(step.start)
+            first_rows[step] = found = [*map(self._effective_rows.setdefault, site_ids[step], rows)]
+            self._site_ids += map(site_ids.__getitem__, found)
+            self._space_keys += map(sys.intern, stored.row_space_keys[step])
+        next_rows, counts = _link_rows(first_rows, np.array(self._sequences))
+        self._next_rows.frombytes(next_rows.tobytes())
+        self._receipt_counts = bytearray(counts)
+        later_rows, site_counts = np.flatnonzero(counts > 1), collections.Counter[str]()
+        for step in _split_rows(len(site_ids)):
+            self._effective_rows.update((site_ids[row], row) for row in later_rows[step].tolist())
+            space_keys = itertools.compress(self._space_keys[step], self._receipt_counts[step])
+            site_counts.update(space_keys)
+        self._site_counts_by_space = dict(site_counts)
+
+    def _append_row(
+        self, upload: UploadReference, sketch: int, payload_age: int, first_row: int
+    ) -> None:
+        """`first_row` is the site's effective row so far."""
+        row, space_key = len(self._site_ids), sys.intern(upload.space_key)
         self._site_ids.append(upload.site_id if first_row == _NO_ROW else self._site_ids[first_row])
         self._sequences.append(upload.sequence)
         self._digests += upload.digest
@@ -212,12 +245,30 @@ class RoundReceipts:
         self._next_rows.append(first_row)
         self._effective_rows[upload.site_id] = row
         counts = self._site_counts_by_space
-        counts[space_key] += 1
+        counts[space_key] = counts.get(space_key, 0) + 1
         if first_row != _NO_ROW:
             self._receipt_counts[first_row] = 0
             counts[previous_key := self._space_keys[first_row]] -= 1
             if not counts[previous_key]:
                 del counts[previous_key]
+
+
+def _split_rows(row_count: int) -> list[slice]:
+    return [slice(start, start + _ROWS_PER_STEP) for start in range(0, row_count, _ROWS_PER_STEP)]
+
+
+def _link_rows(
+    first_rows: NDArray[np.intp], sequences: NDArray[np.uint64]
+) -> tuple[NDArray[np.intc], NDArray[np.uint8]]:
+    """Return `_next_rows` and `_receipt_counts`, given the first row of each row's site."""
+    order = np.lexsort((sequences, first_rows))
+    is_same_site = np.diff(first_rows[order]) == 0
+    lower_rows, higher_rows = order[:-1][is_same_site], order[1:][is_same_site]
+    next_rows = np.full(len(order), _NO_ROW, np.intc)
+    next_rows[higher_rows] = lower_rows
+    counts = np.minimum(np.bincount(first_rows), 255).astype(np.uint8)[first_rows]
+    counts[lower_rows] = 0
+    return next_rows, counts
 
 
 class StoredReceipts(msgspec.Struct):
@@ -237,15 +288,16 @@ class StoredReceipts(msgspec.Struct):
     digests: dict[str, dict[Sequence, Digest]] = {}
     space_keys: dict[str, str] = {}
 
-    def iterate_rows(self) -> Iterator[tuple[UploadReference, int, int]]:
-        """Yield each receipt with its sketch and its payload's age. Raises `ValueError`."""
+    def __post_init__(self) -> None:
+        lengths = {len(self.sequences) / 8, len(self.sketches) / 8, len(self.payload_ages)}
+        lengths |= {len(self.site_ids), len(self.row_space_keys)}
+        if len(lengths := lengths | {len(self.row_digests) / DIGEST_SIZE_BYTES}) != 1:
+            raise ValueError(f"the columns of the receipts have lengths {sorted(lengths)}")
+
+    def iterate_legacy_uploads(self) -> Iterator[UploadReference]:
+        """Yield the receipts of feature levels 1 and 2."""
         for site_id, site_receipts in self.digests.items():
             space_key = self.space_keys.get(site_id, "")
             for sequence, digest in site_receipts.items():
-                yield UploadReference(site_id, sequence, digest, space_key), 0, 0
-        for upload in self.uploads:
-            yield upload, 0, 0
-        digests = np.frombuffer(self.row_digests, f"V{DIGEST_SIZE_BYTES}").tolist()
-        columns = self.site_ids, decode_column(self.sequences), digests, self.row_space_keys
-        uploads = itertools.starmap(UploadReference, zip(*columns, strict=True))
-        yield from zip(uploads, decode_column(self.sketches), self.payload_ages, strict=True)
+                yield UploadReference(site_id, sequence, digest, space_key)
+        yield from self.uploads

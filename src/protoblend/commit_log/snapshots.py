@@ -1,4 +1,4 @@
-"""The MessagePack encoding of the state, which checkpoints and backups hold."""
+"""The MessagePack encoding of the state, which checkpoints and backups hold, and of manifests."""
 
 import itertools
 import struct
@@ -6,10 +6,12 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
 
+from protoblend.commit_log.latest_rounds import LatestRounds
 from protoblend.commit_log.latest_uploads import LatestUploads, StoredLatestUploads
 from protoblend.commit_log.receipts import RoundReceipts, StoredReceipts
 from protoblend.commit_log.registry import SiteRecord
 from protoblend.commit_log.state import ClusterState
+from protoblend.protocol.rounds import Manifest
 
 # A chunk takes a few milliseconds to encode.
 _ITEMS_PER_CHUNK = 4096
@@ -28,7 +30,7 @@ def iterate_state_chunks(state: ClusterState) -> Iterator[bytes]:
     level = state.feature_level
     large_values = {
         "sites": _iterate_map(state.sites.copy()),
-        "latest_rounds": _iterate_map(state.latest_rounds.copy()),
+        "latest_rounds": _iterate_latest_rounds(state.latest_rounds.copy()),
         "latest_uploads": _iterate_columns(state.latest_uploads.copy_columns()),
         "open_round": _iterate_receipts(state.open_round, level),
         "unsealed_rounds": _iterate_nested_map(
@@ -38,6 +40,10 @@ def iterate_state_chunks(state: ClusterState) -> Iterator[bytes]:
     return _iterate_nested_map(
         {name: large_values.get(name) or [_encode(value)] for name, value in values.items()}
     )
+
+
+def iterate_manifest_chunks(manifest: Manifest) -> Iterator[bytes]:
+    return _iterate_columns(manifest)
 
 
 def encode_state(state: ClusterState) -> bytes:
@@ -51,8 +57,10 @@ def decode_state(payload: bytes) -> ClusterState:
     state = msgspec.msgpack.decode(_encode(fields), type=ClusterState, dec_hook=_decode_table)
     for part in _split_map(sites):
         state.sites |= msgspec.msgpack.decode(part, type=dict[str, SiteRecord])
+    rounds: dict[str, int] = {}
     for part in _split_map(latest_rounds):
-        state.latest_rounds |= msgspec.msgpack.decode(part, type=dict[str, int])
+        rounds |= msgspec.msgpack.decode(part, type=dict[str, int])
+    state.latest_rounds = LatestRounds(rounds)
     return state
 
 
@@ -78,6 +86,12 @@ def _decode_table(table_type: type, fields: object) -> RoundReceipts | LatestUpl
     )
 
 
+def _iterate_latest_rounds(table: LatestRounds) -> Iterator[bytes]:
+    while table.merge_step():
+        yield b""
+    yield from _iterate_map(table.merge_all())
+
+
 def _iterate_receipts(receipts: RoundReceipts, feature_level: int) -> Iterator[bytes]:
     if feature_level >= _COLUMN_FEATURE_LEVEL:
         return _iterate_columns(receipts.copy_columns())
@@ -93,6 +107,7 @@ def _iterate_columns(table: msgspec.Struct) -> Iterator[bytes]:
             if isinstance(value, list)
             else map(_encode, [value])
             for name, value in msgspec.structs.asdict(table).items()
+            if value is not msgspec.UNSET
         }
     )
 

@@ -12,9 +12,10 @@ from typing import Literal
 import msgspec
 
 from protoblend.commit_log import commands
+from protoblend.commit_log.latest_rounds import LatestRounds
 from protoblend.commit_log.latest_uploads import LatestUpload, LatestUploads
 from protoblend.commit_log.outcomes import OutcomeHistory
-from protoblend.commit_log.receipts import RoundReceipts, UploadOutcome
+from protoblend.commit_log.receipts import CREATED, RoundReceipts, UploadOutcome
 from protoblend.commit_log.registry import CONCURRENT_CHANGE, Refusal, Registry
 from protoblend.commit_log.spaces import SpaceDefinitions
 from protoblend.commit_log.voters import Membership
@@ -66,8 +67,7 @@ class ClusterState(Registry, kw_only=True):
     unsealed_rounds: dict[int, RoundReceipts] = msgspec.field(default_factory=dict)
     # Uploads and blends of earlier rounds have expired.
     oldest_upload_round: int = 0
-    # The latest closed round that each site took part in.
-    latest_rounds: dict[str, int] = msgspec.field(default_factory=dict)
+    latest_rounds: LatestRounds = msgspec.field(default_factory=LatestRounds)
     checkpoint_digests: dict[int, bytes] = msgspec.field(default_factory=dict)
     admin_request_ids: list[bytes] = msgspec.field(default_factory=list)
     # Level 2.
@@ -113,10 +113,11 @@ class ClusterState(Registry, kw_only=True):
 
     def is_payload_referable(self, payload_round: int) -> bool:
         """Return whether a new receipt may refer to the segment of `payload_round`."""
-        return (
-            payload_round >= self.oldest_upload_round
-            and 0 <= self.round - payload_round <= MAX_PAYLOAD_AGE_ROUNDS
-        )
+        return payload_round in self._get_referable_rounds()
+
+    def _get_referable_rounds(self) -> range:
+        first_round = max(self.oldest_upload_round, self.round - MAX_PAYLOAD_AGE_ROUNDS)
+        return range(first_round, self.round + 1)
 
     def get_stored_round(self, round_number: int) -> ClosedRound | None:
         return self.closed_rounds.get(round_number) or self.referenced_rounds.get(round_number)
@@ -131,6 +132,7 @@ class ClusterState(Registry, kw_only=True):
         return self.unsealed_rounds.get(round_number)
 
     def apply(self, command: commands.Command) -> Outcome:
+        self.latest_rounds.merge_step()
         match command:
             case commands.CloseRound():
                 if command.round == self.round:
@@ -226,9 +228,8 @@ class ClusterState(Registry, kw_only=True):
     def _commit_receipts(self, command: commands.CommitReceipts) -> list[UploadOutcome]:
         if command.round != self.round:
             return [UploadOutcome.ROUND_CLOSED] * (len(command.new) + len(command.unchanged))
-        return [self._commit_new(command.round, receipt) for receipt in command.new] + [
-            self._commit_unchanged(command.round, receipt) for receipt in command.unchanged
-        ]
+        outcomes = [self._commit_new(command.round, receipt) for receipt in command.new]
+        return outcomes + self._commit_unchanged(command.unchanged)
 
     def _commit_new(self, round_number: int, receipt: commands.NewReceipt) -> UploadOutcome:
         site_id, sequence = receipt.site_id, receipt.sequence
@@ -236,31 +237,31 @@ class ClusterState(Registry, kw_only=True):
             return UploadOutcome.TOKEN_REVOKED
         site_id = self.latest_uploads.intern_site_id(site_id)
         upload = commands.UploadReference(site_id, sequence, receipt.digest, receipt.space_key)
-        if (outcome := self.open_round.add_upload(upload, receipt.sketch)) is UploadOutcome.CREATED:
+        if (outcome := self.open_round.add_upload(upload, receipt.sketch)) is CREATED:
             key = round_number, sequence
             self.latest_uploads.set_upload(
                 LatestUpload(site_id, upload.digest, upload.space_key, receipt.sketch, *key, *key)
             )
         return outcome
 
-    def _commit_unchanged(
-        self, round_number: int, receipt: commands.UnchangedReceipt
-    ) -> UploadOutcome:
-        if not self.is_token_current(receipt.site_id, receipt.token_generation):
-            return UploadOutcome.TOKEN_REVOKED
-        latest, sequence = self.latest_uploads.get_upload(receipt.site_id), receipt.sequence
-        if (
-            latest is None
-            or latest.payload_round != round_number - receipt.payload_age
-            or latest.payload_sequence != receipt.payload_sequence
-            or not self.is_payload_referable(latest.payload_round)
-        ):
-            return UploadOutcome.PAYLOAD_REQUIRED
-        upload = commands.UploadReference(latest.site_id, sequence, latest.digest, latest.space_key)
-        outcome = self.open_round.add_upload(upload, latest.sketch, receipt.payload_age)
-        if outcome is UploadOutcome.CREATED:
-            self.latest_uploads.set_receipt(latest.site_id, round_number, sequence)
-        return outcome
+    def _commit_unchanged(self, receipts: list[commands.UnchangedReceipt]) -> list[UploadOutcome]:
+        """Most of a replay's time is spent here."""
+        round_number, referable_rounds = self.round, self._get_referable_rounds()
+        latest, outcomes = self.latest_uploads, []
+        for receipt in receipts:
+            payload_round = round_number - receipt.payload_age
+            row = latest.find_row(receipt.site_id, payload_round, receipt.payload_sequence)
+            if not self.is_token_current(receipt.site_id, receipt.token_generation):
+                outcome = UploadOutcome.TOKEN_REVOKED
+            elif row is None or payload_round not in referable_rounds:
+                outcome = UploadOutcome.PAYLOAD_REQUIRED
+            else:
+                upload, sketch = latest.create_reference(row, receipt.sequence)
+                outcome = self.open_round.add_upload(upload, sketch, receipt.payload_age)
+                if outcome is CREATED:
+                    latest.set_receipt(row, round_number, receipt.sequence)
+            outcomes.append(outcome)
+        return outcomes
 
     def _seal_round(self, command: commands.SealRound) -> Refusal | None:
         closed = self.get_stored_round(command.round)
@@ -286,10 +287,9 @@ class ClusterState(Registry, kw_only=True):
             upload_count=receipts.upload_count,
             max_payload_age=receipts.max_payload_age,
         )
-        self.latest_rounds.update(zip(receipts.site_ids, itertools.repeat(record.round)))
-        for site_id in record.excluded_sites:
-            if site_id not in self.sites:
-                self.latest_rounds.pop(site_id, None)
+        self.latest_rounds.add_round(record.round, receipts.site_ids)
+        deleted_ids = (site_id for site_id in record.excluded_sites if site_id not in self.sites)
+        self.latest_rounds.remove_sites(deleted_ids)
         self._apply_retention()
         interval = self.settings.round_interval_seconds
         origin = record.closes_at if command.is_scheduled else command.closed_at
@@ -358,8 +358,7 @@ class ClusterState(Registry, kw_only=True):
                 self._withdraw_sites(list(filter(self.is_shared, command.site_ids)))
                 self._exclude_from_open_round(command.site_ids)
                 self._delete_sites(command.site_ids)
-                for site_id in command.site_ids:
-                    self.latest_rounds.pop(site_id, None)
+                self.latest_rounds.remove_sites(command.site_ids)
                 self.latest_uploads.remove_sites(command.site_ids)
             case commands.ChangeOperators():
                 return self._change_operators(command)

@@ -3,11 +3,9 @@
 import time
 from collections.abc import Callable
 
-import msgspec
-
 from protoblend.commit_log.commands import RecordCheckpoint, SealRound
 from protoblend.commit_log.interface import Checkpoint
-from protoblend.commit_log.snapshots import iterate_state_chunks
+from protoblend.commit_log.snapshots import iterate_manifest_chunks, iterate_state_chunks
 from protoblend.commit_log.state import ClusterState
 from protoblend.protocol.rounds import ROUNDS_PER_DELTA_BASE, DeltaBase
 from protoblend.replication.archive import ReceiptArchive
@@ -22,9 +20,10 @@ _MAX_SEAL_DELAY_SECONDS = 90.0
 # Above this backlog, every aggregator seals rounds.
 _MAX_UNSEALED_ROUND_COUNT = 2
 # Bounds etcd's size and a restart's replay in very long rounds. A large fleet's checkpoint costs
-# far more, so its limit grows with the sites.
+# far more, so its limit grows with the sites, up to a replay of a few seconds.
 _MAX_ENTRIES_BETWEEN_CHECKPOINTS = 5000
 _MAX_ENTRIES_PER_SITE = 0.1
+_MAX_ENTRIES_OF_LARGE_FLEET = 25_000
 # The pause after any node's checkpoint. Compaction stays at least this far behind, so a node of a
 # large fleet that lags for seconds need not reload the state.
 _CHECKPOINT_PAUSE_SECONDS_PER_ROW = 1.5e-4
@@ -66,7 +65,8 @@ class Checkpointer:
         state = self._follower.state
         entry_count = self._follower.applied_index - max(state.checkpoint_digests)
         summary = _summarize_state(state)
-        max_count = max(_MAX_ENTRIES_BETWEEN_CHECKPOINTS, _MAX_ENTRIES_PER_SITE * len(state.sites))
+        fleet_count = min(_MAX_ENTRIES_PER_SITE * len(state.sites), _MAX_ENTRIES_OF_LARGE_FLEET)
+        max_count = max(_MAX_ENTRIES_BETWEEN_CHECKPOINTS, fleet_count)
         # A seal is followed by a checkpoint anyway, which is then smaller.
         is_log_long = entry_count > max_count and not state.unsealed_rounds
         is_due = summary != self._checkpointed_summary or is_log_long
@@ -88,12 +88,12 @@ class Checkpointer:
     async def _seal_round(self, round_number: int) -> None:
         if round_number not in self._follower.state.unsealed_rounds:
             return
-        payload = msgspec.msgpack.encode(await self._archive.get_manifest(round_number))
+        chunks = iterate_manifest_chunks(await self._archive.get_manifest(round_number))
         state = self._follower.state
         epoch = state.membership.epoch
         key = SegmentKey("manifest", round_number)
         digest, base = await write_compressed_payload(
-            self._replicator, key, [payload], state, _choose_manifest_base(state, round_number)
+            self._replicator, key, chunks, state, _choose_manifest_base(state, round_number)
         )
         await self._follower.submit_or_raise(
             SealRound(round=round_number, epoch=epoch, manifest_digest=digest, base=base)

@@ -55,6 +55,9 @@ _APPLY_STEP_SECONDS = 0.02
 _RETRY_DELAY_SECONDS = 0.05
 _TIMER_RESOLUTION_SECONDS = 0.001
 
+# Takes the index after which to read.
+_LogCall = Callable[[int], Awaitable[LogPage]]
+
 
 class _Barrier(NamedTuple):
     number: int
@@ -237,7 +240,7 @@ class LogFollower:
                 self._read_time = time.monotonic()
                 reads.append(spawn_task(read_page()))
 
-    async def _apply_call(self, call: Callable[[int], Awaitable[LogPage]]) -> LogPage:
+    async def _apply_call(self, call: _LogCall) -> LogPage:
         """Make a linearizable `call`. If it reaches the head, release the earlier barriers."""
         barrier_count = self._covered_count = self._barrier_count
         epoch = self.state.membership.epoch
@@ -268,16 +271,29 @@ class LogFollower:
             page = await self._apply_call(self.log.read_linearizable)
         else:
             page = await self._apply_page(self.log.read)
-        while self.applied_index < page.head_index:
-            self._is_catching_up = True
-            await self._apply_page(self.log.read)
+        if self.applied_index < page.head_index:
+            await self._catch_up()
         if self.state.membership.epoch == epoch:
             self._release_barriers(barrier_count)
 
-    async def _apply_page(self, call: Callable[[int], Awaitable[LogPage]]) -> LogPage:
+    async def _catch_up(self) -> None:
+        """Read each page while the one before it is applied."""
+        self._is_catching_up = True
+        read = spawn_task(_time_call(self.log.read, self.applied_index))
+        while True:
+            page, start_time = await read
+            if (after_index := max(page.last_index, self.applied_index)) >= page.head_index:
+                return await self._apply_page_entries(page, start_time)
+            read = spawn_task(_time_call(self.log.read, after_index))
+            await self._apply_page_entries(page, start_time)
+
+    async def _apply_page(self, call: _LogCall) -> LogPage:
+        page, start_time = await _time_call(call, self.applied_index)
+        await self._apply_page_entries(page, start_time)
+        return page
+
+    async def _apply_page_entries(self, page: LogPage, start_time: float) -> None:
         """Pages of concurrent calls overlap, but each starts at or below `applied_index`."""
-        start_time = time.monotonic()
-        page = await call(self.applied_index)
         # With the lock, concurrent pages do not add up to one long step.
         async with self._apply_lock:
             step_time = time.monotonic()
@@ -290,7 +306,6 @@ class LogFollower:
             self.applied_index = max(self.applied_index, page.last_index)
         if self.applied_index >= page.head_index:
             self._head_time = max(self._head_time, start_time)
-        return page
 
     def _apply_entry(self, index: int, entry: bytes) -> None:
         previous_round = self.state.round
@@ -333,3 +348,9 @@ class LogFollower:
         # A checkpoint cannot contain its own digest.
         state.checkpoint_digests[checkpoint.log_index] = checkpoint.digest
         return state
+
+
+async def _time_call(call: _LogCall, after_index: int) -> tuple[LogPage, float]:
+    """Return the page, and the monotonic time at which `call` started."""
+    start_time = time.monotonic()
+    return await call(after_index), start_time

@@ -1,7 +1,10 @@
+from unittest import mock
+
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from protoblend.commit_log.commands import UploadReference
+from protoblend.commit_log.latest_rounds import LatestRounds
 from protoblend.commit_log.latest_uploads import LatestUpload, LatestUploads
 from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.protocol.rounds import RoundRecord
@@ -42,3 +45,49 @@ def test_the_latest_uploads_behave_like_a_dictionary(operations):
             table.set_upload(expected[site_id])
     for form in (table, LatestUploads(table.copy_columns())):
         assert list(map(form.get_upload, "abcde")) == list(map(expected.get, "abcde"))
+
+
+@settings(derandomize=True, deadline=None)
+@given(
+    keys=st.lists(st.tuples(SITE_IDS, st.integers(0, 4), st.sampled_from("xyz"))),
+    load_index=st.integers(0, 20),
+)
+@mock.patch("protoblend.commit_log.receipts.MAX_SPACES_PER_ROUND", 2)
+@mock.patch("protoblend.commit_log.receipts.MAX_UPLOADS_PER_SITE_AND_ROUND", 3)
+@mock.patch("protoblend.commit_log.receipts._ROWS_PER_STEP", 2)
+def test_loaded_receipts_decide_later_uploads_like_the_original(keys, load_index):
+    original, loaded = (RoundReceipts(RoundRecord(round=1)) for _ in range(2))
+    for index, (site_id, sequence, space_key) in enumerate(keys):
+        if index >= load_index:
+            loaded = RoundReceipts.from_stored(loaded.copy_columns())
+        fields = site_id, sequence, space_key.encode() * 32, space_key
+        expected = original.classify_upload(*fields)
+        for form in (original, loaded):
+            assert form.add_upload(UploadReference(*fields)) is expected
+    assert list(loaded.site_ids) == list(original.site_ids)
+    assert loaded.get_effective_columns() == original.get_effective_columns()
+
+
+@settings(derandomize=True, deadline=None)
+@given(
+    operations=st.lists(
+        st.tuples(st.sampled_from(["close", "remove", "merge", "copy"]), st.sets(SITE_IDS))
+    )
+)
+@mock.patch("protoblend.commit_log.latest_rounds._SITES_PER_STEP", 2)
+def test_the_latest_rounds_do_not_depend_on_the_progress_of_the_merge(operations):
+    table, expected = LatestRounds(), {}
+    for number, (operation, site_ids) in enumerate(operations, 1):
+        if operation == "close":
+            table.add_round(number, site_ids)
+            expected |= dict.fromkeys(site_ids, number)
+        elif operation == "remove":
+            table.remove_sites(site_ids)
+            expected = {key: value for key, value in expected.items() if key not in site_ids}
+        elif operation == "merge":
+            table.merge_step()
+        else:
+            table, original = table.copy(), table
+            original.remove_sites(site_ids)
+        assert list(map(table.get, "abcde")) == [expected.get(key, 0) for key in "abcde"]
+    assert table.merge_all() == expected

@@ -80,7 +80,7 @@ def test_deletion_against_an_upload_in_the_open_round():
     state.apply(create_commit(site_id="s"))
     state.apply(create_close(1))
     assert state.unsealed_rounds[1].record.excluded_sites == ("s",)
-    assert (state.latest_rounds, state.open_round.record.excluded_sites) == ({}, ())
+    assert (state.latest_rounds.merge_all(), state.open_round.record.excluded_sites) == ({}, ())
 
 
 def test_tags_survive_a_rotation_and_a_file_without_their_column():

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 from collections.abc import AsyncIterator
 
 from protoblend.node.state.rounds.inputs import LostUploadError, RoundInputs
@@ -10,13 +9,14 @@ from protoblend.node.state.rounds.loaded import LoadedRound
 from protoblend.node.state.rounds.pool import ComputePool
 from protoblend.protocol.blends import Blend
 from protoblend.replication.follower import LogFollower
-from protoblend.runtime.tasks import spawn_task
+from protoblend.runtime.tasks import iterate_batches, spawn_task
 from protoblend.runtime.threads import run_disk_call
 from protoblend.storage.blend_cache import BlendCache
 
 _KEEP_PREPARED_SECONDS = 10.0
 # Preparing a round costs more than this many blends do.
 _EXTRA_SITE_COUNT = 256
+_SITES_PER_STEP = 16384
 
 
 class BlendRecomputer:
@@ -69,14 +69,21 @@ class BlendRecomputer:
         try:
             is_loaded = round_number in self._loaded
             async with self.open_round(round_number) as loaded:
-                site_ids = set(self._requested[round_number])
-                if not is_loaded:
-                    latest_rounds = self._follower.state.latest_rounds.items()
-                    absent = (site for site, latest in latest_rounds if latest == round_number)
-                    site_ids.update(itertools.islice(absent, _EXTRA_SITE_COUNT))
+                site_ids = set() if is_loaded else await self._find_absent_sites(round_number)
+                site_ids |= self._requested[round_number]
                 blends = await loaded.compute_blends(site_ids)
             # A stalled disk must not hold up the blends.
             spawn_task(run_disk_call(self._cache.put_blends, blends))
             return dict.fromkeys(site_ids) | {blend.site_id: blend for blend in blends}
         finally:
             del self._batches[round_number], self._requested[round_number]
+
+    async def _find_absent_sites(self, round_number: int) -> set[str]:
+        """Return some of the sites that have taken part in no later round."""
+        state = self._follower.state
+        absent_ids: list[str] = []
+        async for batch in iterate_batches(list(state.sites), _SITES_PER_STEP):
+            absent_ids += [s for s in batch if state.latest_rounds.get(s, 0) == round_number]
+            if len(absent_ids) >= _EXTRA_SITE_COUNT:
+                break
+        return set(absent_ids[:_EXTRA_SITE_COUNT])

@@ -1,11 +1,11 @@
 """Admin routes for rounds."""
 
 import asyncio
-import io
+import weakref
 
-import msgspec
 from aiohttp import web
 
+from protoblend.commit_log.snapshots import iterate_manifest_chunks
 from protoblend.node.http.operations import CLOSED_ROUND_ERRORS, MSGPACK_ONLY, Operation
 from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.node.state.rounds.inputs import create_blend_expired_error
@@ -27,6 +27,7 @@ from protoblend.protocol.uploads import compute_digest
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.reader import RecordReader
+from protoblend.runtime.tasks import iterate_batches, spawn_task
 
 
 class RoundRoutes:
@@ -43,8 +44,8 @@ class RoundRoutes:
         self._archive = archive
         self._reader = reader
         self._results = results
-        # Every driver of a load test asks for the same manifest: 60 MB for a million sites.
-        self._encoded_round, self._encoded_manifest = 0, b""
+        # Concurrent requests share a round's encoded manifest: 60 MB for a million sites.
+        self._encodings = weakref.WeakValueDictionary[int, asyncio.Task[list[bytes]]]()
 
     @Operation(
         "GET /v1/admin/rounds",
@@ -83,15 +84,11 @@ class RoundRoutes:
         errors=(ErrorCode.NOT_FOUND, ErrorCode.RECEIPT_EXPIRED),
         media_types=MSGPACK_ONLY,
     )
-    async def get_manifest(self, request: web.Request) -> web.Response:
+    async def get_manifest(self, request: web.Request) -> web.StreamResponse:
         manifest = await self._load_closed_round(request)
-        if self._encoded_round != manifest.record.round:
-            self._encoded_round = manifest.record.round
-            self._encoded_manifest = msgspec.msgpack.encode(manifest)
-        # aiohttp sends a file in pieces, and would copy all of a `bytes` body at once.
-        return web.Response(
-            body=io.BytesIO(self._encoded_manifest), content_type=MSGPACK_MEDIA_TYPE
-        )
+        if (task := self._encodings.get(manifest.record.round)) is None:
+            task = self._encodings[manifest.record.round] = spawn_task(_encode_manifest(manifest))
+        return await context.send_parts(request, await asyncio.shield(task), MSGPACK_MEDIA_TYPE)
 
     @Operation(
         "POST /v1/admin/rounds/{round}/uploads",
@@ -143,6 +140,10 @@ class RoundRoutes:
         return round_number, {
             site_id: key for site_id in site_ids if (key := receipts.get_payload_key(site_id))
         }
+
+
+async def _encode_manifest(manifest: Manifest) -> list[bytes]:
+    return [chunk async for (chunk,) in iterate_batches(iterate_manifest_chunks(manifest), 1)]
 
 
 def _compute_blend_digests(blends: list[Blend]) -> dict[str, str]:

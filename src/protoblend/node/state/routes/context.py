@@ -23,6 +23,7 @@ from protoblend.replication.follower import LogFollower
 
 _Message = TypeVar("_Message")
 
+_WRITE_SIZE_BYTES = 1 << 20
 OPERATOR = web.RequestKey("operator", OperatorCredential)
 
 
@@ -96,13 +97,20 @@ async def send_list(
         item_count += len(batch)
     # 0xdd starts a MessagePack array with a 32-bit length.
     parts = [b"\xdd" + item_count.to_bytes(4), *parts] if is_msgpack else [b"[", *parts, b"]"]
+    return await send_parts(request, parts, media_type)
+
+
+async def send_parts(
+    request: web.Request, parts: list[bytes], media_type: str
+) -> web.StreamResponse:
     response = web.StreamResponse()
     response.content_type, response.content_length = media_type, sum(map(len, parts))
     with contextlib.suppress(ConnectionError):
         await response.prepare(request)
         for part in parts:
-            await response.write(part)
-            await asyncio.sleep(0)
+            for start in range(0, len(part), _WRITE_SIZE_BYTES):
+                await response.write(part[start : start + _WRITE_SIZE_BYTES])
+                await asyncio.sleep(0)
     return response
 
 

@@ -22,7 +22,7 @@ def summarize_site(state: ClusterState, site_id: str) -> SiteSummary:
         site_id,
         site.revoked,
         site_id in state.excluded_sites,
-        state.latest_rounds.get(site_id),
+        state.latest_rounds.get(site_id) or None,
         cohort.room_type,
         cohort.hardware,
     )
