@@ -3,11 +3,15 @@
 import asyncio
 import collections
 import re
+import shutil
 
 import pytest
 
+from protoblend.storage.segments import SegmentKey, SegmentStore
 from tests.support.api_client import ApiClient
-from tests.support.faults.load import run_load
+from tests.support.cluster import wait_until
+from tests.support.deltas import put_whole
+from tests.support.faults.load import run_delta_load, run_load
 from tests.support.faults.process_faults import PROCESS_FAULTS
 from tests.support.faults.scenarios import create_matrix
 
@@ -45,6 +49,57 @@ async def test_fleet_reconnects_after_every_node_restarts(
         for injector in cluster.injectors.values():
             injector.set_faults()
     assert not handshake_seconds or count_connections(cluster, cluster.names)["shed"] > 0
+
+
+@pytest.mark.parametrize("worker_disks", create_matrix(("kept", "emptied")))
+async def test_workers_load_from_slow_aggregators_after_every_node_restarts(
+    create_cluster, worker_disks
+):
+    cluster = await create_cluster(
+        worker_count=4, node_options=NODE_OPTIONS, parameters={"reference_count": 6}
+    )
+    async with run_delta_load(cluster, site_count=120, round_interval_seconds=5) as load:
+        await load.wait_for_full_round()
+        await load.wait_for_moment("before-close")
+        with load.declare_outage():
+            async with PROCESS_FAULTS["kill"](cluster, *cluster.local.node_names):
+                for name in cluster.local.node_names:
+                    if name in cluster.names:
+                        cluster.injectors[name].set_faults(upload_read_delay_seconds=0.1)
+                    elif worker_disks == "emptied":
+                        shutil.rmtree(cluster.get_data_directory(name))
+        await cluster.wait_until_ready()
+        await load.wait_for_full_round()
+        for name in cluster.names:
+            assert cluster.injectors[name].was_triggered("upload_read_delay_seconds")
+            cluster.injectors[name].set_faults()
+
+
+@pytest.mark.parametrize("fault", create_matrix(("stalled", "deleted"), quick=["stalled"]))
+async def test_a_restarted_worker_needs_no_upload_from_the_aggregators(create_cluster, fault):
+    cluster = await create_cluster(worker_count=1, node_options=NODE_OPTIONS)
+    api, key = ApiClient(cluster.local.cluster), SegmentKey("uploads", 1)
+    api.change_sites(site_ids := [f"site-{index}" for index in range(10)])
+    for site_id in site_ids:
+        assert put_whole(api, site_id, (1, 1), cluster.create_upload()).status == 201
+    api.close_round()
+
+    def open_store(name):
+        return SegmentStore(cluster.get_data_directory(name) / "segments")
+
+    expected = await cluster.admin.get_blend_digests(1, site_ids, "node1")
+    await wait_until(lambda: len(open_store("worker1").list_digests(key)) == len(site_ids))
+    async with PROCESS_FAULTS["kill"](cluster, *cluster.local.node_names):
+        for name in cluster.names:
+            if fault == "stalled":
+                cluster.injectors[name].set_faults(upload_read_stall=True)
+            else:
+                open_store(name).delete_segment(key)
+    await cluster.wait_until_ready()
+    assert await cluster.admin.get_blend_digests(1, site_ids, "worker1") == expected
+    if fault == "deleted":
+        assert await cluster.admin.get_blend_digests(1, site_ids, "node1") == expected
+        await wait_until(lambda: len(open_store("node1").list_digests(key)) == len(site_ids))
 
 
 @pytest.mark.parametrize(

@@ -109,7 +109,9 @@ class ScriptedNode:
         self.is_reachable = True
         self._cluster = cluster
         self.store = SegmentStore(directory)
-        self.replica = Replica(address.name, self.store, 0, lambda: address.name)
+        self.replica = Replica(
+            address.name, self.store, 0, lambda: address.name, is_cache=address.role == "worker"
+        )
         self.replicator = Replicator(self.replica, cluster, self._list_live_nodes)
         self.follower = LogFollower(cluster.log, self.replicator, lambda: 0, AsyncMock())
         self.reader = RecordReader(self.follower, self.replicator)
@@ -218,4 +220,5 @@ class ScriptedCluster:
 
 
 def _create_address(name):
-    return NodeAddress(name=name, host=name, port=1, peer_port=2)
+    role = "worker" if name.startswith("worker") else "aggregator"
+    return NodeAddress(name=name, host=name, port=1, peer_port=2, role=role)

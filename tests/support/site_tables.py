@@ -90,12 +90,15 @@ class MemoryCluster:
         state = self.state
         node = SimpleNamespace(read_count=0, follower=SimpleNamespace(state=state))
 
-        async def read_uploads(keys):
+        async def read_uploads(keys, retain):
             node.read_count += len(keys)
             return {digest: self._payloads[digest] for _, digest in keys}
 
         async def get_receipts(round_number):
             return state.unsealed_rounds[round_number]
+
+        async def find_read_order(payload_rounds, digests):
+            return payload_rounds.argsort()
 
         async def call_all(_method, request, *_):
             return {
@@ -107,8 +110,10 @@ class MemoryCluster:
             return SimpleNamespace(round=state.newest_closed_round, assigned_shards=shards)
 
         archive = SimpleNamespace(get_receipts=get_receipts)
-        cache = UploadCache(SimpleNamespace(read_uploads=read_uploads))
-        inputs = RoundInputs(node.follower, archive, cache, lambda: shards, lambda: 600.0)
+        cache = UploadCache(
+            SimpleNamespace(read_uploads=read_uploads, find_read_order=find_read_order)
+        )
+        inputs = RoundInputs(node.follower, archive, cache, None, lambda: 600.0)
         node.results = RoundResults(SimpleNamespace(get_live_job=get_live_job), None, inputs)
         node.summarizer = Summarizer(node.results, SimpleNamespace(call_all=call_all))
         node.tables = TableLoader(node.follower, node.results, node.summarizer)

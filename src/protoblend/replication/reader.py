@@ -5,9 +5,11 @@ decided again for each read, so a copy that reappears is used.
 """
 
 import asyncio
-import itertools
 from collections.abc import Awaitable, Collection, Iterable
 from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
 
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.rounds import PayloadKey
@@ -24,8 +26,6 @@ from protoblend.storage.uploads import split_by_segment
 _Result = TypeVar("_Result")
 
 _CONCURRENT_READ_COUNT = 4
-# Sorting and grouping this many keys takes about 50 ms.
-_KEYS_PER_STEP = 32768
 
 
 class LostRecordsError(ProblemError):
@@ -45,25 +45,19 @@ class RecordReader:
         self._follower = follower
         self._replicator = replicator
 
-    async def read_uploads(self, keys: Iterable[PayloadKey]) -> dict[bytes, bytes]:
+    async def read_uploads(
+        self, keys: Iterable[PayloadKey], *, retain: bool = False
+    ) -> dict[bytes, bytes]:
         """Return the payload of each of `keys` by digest, from memory, the disk or other nodes.
 
         Raises `LostRecordsError` or `UnavailableError`.
         """
-        remaining, payloads = iter(keys), {}
-        while step := list(itertools.islice(remaining, _KEYS_PER_STEP)):
-            if len(step) > MAX_RECORDS_PER_READ:
-                step = await self._replicator.replica.uploads.sort_by_offset(step)
-            payloads.update(await self._read_concurrently(step))
-        return payloads
-
-    async def _read_concurrently(self, keys: list[PayloadKey]) -> dict[bytes, bytes]:
         batches = iter(split_by_segment(keys, MAX_RECORDS_PER_READ))
         payloads: dict[bytes, bytes] = {}
 
         async def read_batches() -> None:
             for key, digests in batches:
-                read = self._replicator.read(key, digests, uses_cache=True)
+                read = self._replicator.read(key, digests, uses_cache=True, retain=retain)
                 payloads.update(await self._classify_failure(key, read))
                 # A read from the cache does not suspend.
                 await asyncio.sleep(0)
@@ -75,6 +69,12 @@ class RecordReader:
             for reader in readers:
                 reader.cancel()
         return payloads
+
+    async def find_read_order(
+        self, payload_rounds: NDArray[np.int64], digests: NDArray[np.void]
+    ) -> NDArray[np.intp]:
+        """Return the indexes of the uploads in the order of this node's copies."""
+        return await self._replicator.replica.uploads.find_read_order(payload_rounds, digests)
 
     async def read_records(self, key: SegmentKey, digests: Collection[bytes]) -> dict[bytes, bytes]:
         """Return all of `digests`, or raise `LostRecordsError` or `UnavailableError`."""

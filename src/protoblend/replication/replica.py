@@ -12,6 +12,7 @@ import msgspec
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.runtime.tasks import spawn_task
 from protoblend.runtime.threads import run_disk_call
+from protoblend.storage.index import get_prefix
 from protoblend.storage.parts import find_newest_checkpoint
 from protoblend.storage.records import Records
 from protoblend.storage.segments import SegmentKey, SegmentStore
@@ -60,8 +61,14 @@ class Replica:
         store: SegmentStore,
         min_free_bytes: int,
         get_disk_id: Callable[[], str | None],
+        *,
+        is_cache: bool = False,
     ) -> None:
-        """`get_disk_id` returns None while the disk must not count toward a quorum."""
+        """`get_disk_id` returns None while the disk must not count toward a quorum.
+
+        A worker's replica `is_cache`: it has only the uploads that the worker computes with.
+        """
+        self.is_cache = is_cache
         self.node_name = node_name
         self.store = store
         self.uploads = UploadStore(store)
@@ -84,6 +91,11 @@ class Replica:
         read_time = min(self._read_start_times.copy().values(), default=now)
         read_time = max(read_time, self.store.progress_time)
         return now - min([read_time, *self._write_start_times.values()]) > _STALL_SECONDS
+
+    def is_cache_miss(self, key: SegmentKey, digests: Iterable[bytes]) -> bool:
+        """Return whether a read of a cache would wait for an fsync, and then find nothing."""
+        index = self.store.get_cached_index(key) if self.is_cache and key in self._queues else None
+        return index is not None and not any(map(index.find_location, map(get_prefix, digests)))
 
     async def buffer_records(self, request: StoreRequest) -> StoreResponse:
         """Keep uploads in memory only. A node of release 0.2.0 sends them to every worker."""
@@ -137,7 +149,7 @@ class Replica:
             ) from None
 
     def _queue_write(self, request: StoreRequest) -> _Write:
-        if request.key.kind == "uploads":
+        if request.key.kind == "uploads" and not self.is_cache:
             self.uploads.cache_payloads(request.records)
         queued_count = sum(map(len, self._queues.values()))
         if self._queued_bytes > _MAX_QUEUED_BYTES or queued_count >= _MAX_QUEUED_WRITE_COUNT:

@@ -14,9 +14,9 @@ from protoblend.commit_log.voters import Membership
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.rounds import DeltaBase
-from protoblend.protocol.uploads import compute_digest
 from protoblend.replication.node_client import NodeClient
 from protoblend.replication.replica import ReadRequest, Replica, StoreRequest, StoreResponse
+from protoblend.replication.source_load import SourceLoad
 from protoblend.runtime.hedging import call_hedged
 from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.compression import decompress_payload, parse_base
@@ -26,6 +26,7 @@ from protoblend.storage.parts import (
     list_base_segments,
     list_part_digests,
 )
+from protoblend.storage.records import hash_holding_gil
 from protoblend.storage.segments import SegmentKey, SegmentKind
 from protoblend.storage.uploads import PayloadReference
 
@@ -39,6 +40,8 @@ _CONFIRMATION_TIMEOUT_SECONDS = 0.1
 _READ_HEDGE_DELAY_SECONDS = 0.3
 # Hedging a large read doubles the work of nodes that are only busy.
 _READ_HEDGE_DELAY_SECONDS_PER_RECORD = 0.003
+# A read from a live node is hedged only after this multiple of the next node's latency.
+_READ_HEDGE_LATENCY_FACTOR = 3.0
 # A node that falls further behind is skipped, and repairs itself later.
 _MAX_WRITES_IN_FLIGHT_PER_NODE = 32
 # Each write to a silent node opens a connection and holds it until the timeout.
@@ -72,7 +75,7 @@ class Replicator:
         self._client = client
         self._list_live_nodes = list_live_nodes
         self._write_counts: collections.Counter[str] = collections.Counter()
-        self._read_counts: collections.Counter[str] = collections.Counter()
+        self._source_loads = collections.defaultdict[str, SourceLoad](SourceLoad)
 
     async def write(
         self,
@@ -137,11 +140,17 @@ class Replicator:
         return next(iter(records))
 
     async def read(
-        self, key: SegmentKey, digests: Collection[bytes], *, uses_cache: bool = False
+        self,
+        key: SegmentKey,
+        digests: Collection[bytes],
+        *,
+        uses_cache: bool = False,
+        retain: bool = False,
     ) -> dict[bytes, bytes]:
         """Return all of `digests`, or raise `UnavailableError`.
 
         That is a `MissingRecordsError` only if the local disk was read and lacks the records.
+        With `retain`, a worker stores the uploads that it fetches.
         """
         records = self.replica.uploads.get_cached_payloads(digests) if uses_cache else {}
         if not (missing := [digest for digest in digests if digest not in records]):
@@ -149,7 +158,8 @@ class Replicator:
         local_failure = None
         # A disk that hangs or fails must not block data that other nodes hold.
         try:
-            records |= await self._read_local_records(key, missing)
+            if not self.replica.is_cache_miss(key, missing):
+                records |= await self._read_local_records(key, missing)
         except UnavailableError as error:
             local_failure = error
         for batch in split_digests([digest for digest in missing if digest not in records]):
@@ -157,8 +167,8 @@ class Replicator:
                 fetched = await self.fetch(key, batch, uses_cache=uses_cache)
             except MissingRecordsError as error:
                 raise local_failure or error from None
-            # Only the repairer stores uploads, so a worker's disk gets none.
-            if key.kind != "uploads":
+            # On an aggregator, only the repairer stores fetched uploads.
+            if key.kind != "uploads" or (retain and self.replica.is_cache):
                 # A slow or full disk must not hold up the reader.
                 spawn_task(self.replica.store_records(StoreRequest(key, fetched)))
             records |= fetched
@@ -194,11 +204,25 @@ class Replicator:
         missing = set(digests)
         records = {}
         answered_names = set()
+        attempts: list[tuple[NodeAddress, float]] = []
+
+        def should_hedge(address: NodeAddress) -> bool:
+            if address.role == "worker" and key.kind == "uploads":
+                return False
+            source, start_time = attempts[-1]
+            latency_seconds = self._source_loads[address.name].estimate_latency()
+            is_slow = time.monotonic() - start_time > _READ_HEDGE_LATENCY_FACTOR * latency_seconds
+            return is_slow or source not in self._list_live_nodes()
 
         async def fetch_from(address: NodeAddress) -> None:
-            request = ReadRequest(key, list(missing), uses_cache)
-            for payload in await self._request_records(address, request):
-                if (digest := compute_digest(payload)) in missing:
+            attempts.append((address, time.monotonic()))
+            async with self._source_loads[address.name].admit_read():
+                if not missing:
+                    return
+                request = ReadRequest(key, list(missing), uses_cache)
+                payloads = await self._request_records(address, request)
+            for payload in payloads:
+                if (digest := hash_holding_gil(payload)) in missing:
                     missing.remove(digest)
                     records[digest] = payload
             answered_names.add(address.name)
@@ -209,31 +233,28 @@ class Replicator:
             missing
         )
         try:
-            await call_hedged(fetch_from, self._list_sources(key), delay_seconds)
+            await call_hedged(fetch_from, self._list_sources(), delay_seconds, should_hedge)
         except UnavailableError:
             raise MissingRecordsError(
                 key, set(missing), set(answered_names), dict(records)
             ) from None
+        finally:
+            # Attempts that are still queued then send no request.
+            missing.clear()
         return records
 
-    def _list_sources(self, key: SegmentKey) -> list[NodeAddress]:
-        """Return the aggregators, the least busy first. A worker may have kept a checkpoint."""
-        nodes = [
-            node
-            for node in self._list_live_nodes()
-            if node.role == "aggregator" or key.kind != "uploads"
-        ]
+    def _list_sources(self) -> list[NodeAddress]:
+        """Return the aggregators, the least busy first. A worker may have the last copy."""
+        nodes = self._list_live_nodes()
         random.shuffle(nodes)
-        return sorted(nodes, key=lambda node: (node.role == "worker", self._read_counts[node.name]))
+        loads = self._source_loads
+        return sorted(nodes, key=lambda node: (node.role == "worker", loads[node.name].read_count))
 
     async def _request_records(self, address: NodeAddress, request: ReadRequest) -> list[bytes]:
-        self._read_counts[address.name] += 1
-        try:
+        with self._source_loads[address.name].time_request():
             return await self._client.call(
                 address, "read-records", request, list[bytes], _READ_TIMEOUT_SECONDS
             )
-        finally:
-            self._read_counts[address.name] -= 1
 
     async def _read_local_records(
         self, key: SegmentKey, digests: list[bytes]

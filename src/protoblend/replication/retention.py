@@ -44,13 +44,16 @@ async def delete_expired_segments(
     """An aggregator follows retention. A worker keeps what the newest closed round needs."""
     rounds = state.list_stored_rounds()[-1 if is_worker else 0 :]
     oldest_round = rounds[0][0] if rounds else 0
+    oldest_payload_round = state.oldest_payload_round
+    if is_worker and rounds:
+        oldest_payload_round = oldest_round - rounds[0][1].max_payload_age
     # For each kind, the oldest number to keep, and the older ones that are bases.
     limits: dict[SegmentKind, tuple[int, Collection[int]]] = {
         "checkpoint": (
             min(state.checkpoint_digests),
             {base.number for base in state.checkpoint_bases.values()},
         ),
-        "uploads": (oldest_round if is_worker else state.oldest_payload_round, ()),
+        "uploads": (oldest_payload_round, ()),
         "manifest": (
             oldest_round,
             {closed.manifest_base.number for _, closed in rounds if closed.manifest_base},
@@ -59,3 +62,16 @@ async def delete_expired_segments(
     limits |= {copy_kind: limits[kind] for kind, copy_kind in COPY_KINDS.items()}
     for kind, (oldest_number, kept_numbers) in limits.items():
         await run_disk_call(store.delete_below, kind, oldest_number, kept_numbers)
+    if is_worker:
+        await run_disk_call(_limit_cached_uploads, store)
+
+
+def _limit_cached_uploads(store: SegmentStore) -> None:
+    """Delete the oldest segments, until they take at most half of the available space."""
+    keys = map(get_upload_segment, store.list_numbers("uploads"))
+    sizes = {key: version[1] for key in keys if (version := store.get_version(key))}
+    excess_bytes = (sum(sizes.values()) - store.get_free_bytes()) // 2
+    for key, size_bytes in sizes.items():
+        if excess_bytes > 0:
+            store.delete_segment(key)
+            excess_bytes -= size_bytes

@@ -17,27 +17,33 @@ async def call_hedged(
     call: Callable[[_Target], Coroutine[Any, Any, _Result]],
     targets: Iterable[_Target],
     hedge_delay_seconds: float,
+    should_hedge: Callable[[_Target], bool] = lambda target: True,
 ) -> _Result:
     """Try each target in turn, when the previous one fails or after `hedge_delay_seconds`.
+
+    A delay starts a call only to a target for which `should_hedge` is true.
 
     Earlier calls keep running, so a slow target can still win. The others run to their timeout,
     because cancelling one would close its TLS connection. Only `UnavailableError` counts as a
     failure of one target; it is raised when all have failed.
     """
-    remaining = list(targets)[::-1]
+    remaining = list(targets)
     pending: set[asyncio.Task[_Result]] = set()
     failure = UnavailableError("no other node is known")
+    done: set[asyncio.Task[_Result]] = set()
     try:
         while remaining or pending:
-            if remaining:
-                pending.add(asyncio.create_task(call(remaining.pop())))
+            is_hedge = bool(pending) and not done
+            for index, target in enumerate(remaining):
+                if not is_hedge or should_hedge(target):
+                    pending.add(asyncio.create_task(call(remaining.pop(index))))
+                    hedge_delay_seconds *= _DELAY_GROWTH if is_hedge else 1
+                    break
             done, pending = await asyncio.wait(
                 pending,
                 timeout=hedge_delay_seconds if remaining else None,
                 return_when=asyncio.FIRST_COMPLETED,
             )
-            if not done:
-                hedge_delay_seconds *= _DELAY_GROWTH
             for task, error in [(task, task.exception()) for task in done]:
                 if not isinstance(error, UnavailableError):
                     return task.result()

@@ -12,6 +12,7 @@ import zlib
 from collections.abc import Iterator
 
 import numpy as np
+from numpy.typing import NDArray
 
 from protoblend.storage.records import Location, Locations
 
@@ -72,6 +73,15 @@ class SegmentIndex:
 
     def find_location(self, prefix: int) -> Location | None:
         return next(self.iterate_locations(prefix), None)
+
+    def estimate_offsets(self, prefixes: NDArray[np.uint64]) -> NDArray[np.uint64]:
+        """Return a record's offset, or the file's size if it is absent or was added recently."""
+        known_prefixes, known_offsets, _ = map(np.asarray, self._columns)
+        rows = np.searchsorted(known_prefixes, prefixes)
+        is_found = rows < np.searchsorted(known_prefixes, prefixes, side="right")
+        offsets = np.full(len(prefixes), self.version[1], np.uint64)
+        offsets[is_found] = known_offsets[rows[is_found]]
+        return offsets
 
     def sort_rows(self) -> None:
         """Move the locations that `add_locations` has added into the compact columns."""

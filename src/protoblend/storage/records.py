@@ -9,6 +9,8 @@ import os
 import struct
 from collections.abc import Callable, Iterator, Mapping
 
+from protoblend.storage.scattered_reads import read_ranges
+
 _MAGIC = b"\xf7PBSEG1\n"
 _HEADER = struct.Struct("<8sI32s")
 _SEARCH_SIZE_BYTES = 1 << 16
@@ -38,7 +40,7 @@ def encode_records(records: Records, offset: int) -> tuple[list[bytes], Location
     return parts, locations
 
 
-def _hash_holding_gil(payload: bytes | memoryview) -> bytes:
+def hash_holding_gil(payload: bytes | memoryview) -> bytes:
     if len(payload) > _BLOCK_SIZE_BYTES:
         return hashlib.sha256(payload).digest()
     view, hasher = memoryview(payload), hashlib.sha256()
@@ -66,12 +68,15 @@ def read_records(
     descriptor: int, locations: list[Location]
 ) -> Iterator[tuple[Location, bytes | None, bytes]]:
     """Yield each location with its record's digest and payload. A damaged one has no digest."""
-    for group in _group_locations(locations):
-        start = group[0][0] - _HEADER.size
-        block = os.pread(descriptor, max(map(sum, group)) - start, start)
+    groups = _group_locations(locations)
+    starts = [group[0][0] - _HEADER.size for group in groups]
+    ranges = [
+        (start, max(map(sum, group)) - start) for start, group in zip(starts, groups, strict=True)
+    ]
+    for group, start, block in zip(groups, starts, read_ranges(descriptor, ranges), strict=True):
         for offset, size_bytes in group:
             payload = block[offset - start : offset - start + size_bytes]
-            digest = _hash_holding_gil(payload)
+            digest = hash_holding_gil(payload)
             header = _HEADER.pack(_MAGIC, size_bytes, digest)
             is_intact = block.startswith(header, offset - start - _HEADER.size)
             yield (offset, size_bytes), digest if is_intact else None, payload
@@ -121,7 +126,7 @@ def scan_records(
         if (
             magic == _MAGIC
             and sum(location) <= file_size_bytes
-            and _hash_holding_gil(reader.read_bytes(*location)) == digest
+            and hash_holding_gil(reader.read_bytes(*location)) == digest
         ):
             locations[digest] = location
             # A torn record passes its check if the next one begins with its missing bytes.

@@ -152,6 +152,10 @@ class SegmentStore:
         except FileNotFoundError:
             return None
 
+    def get_cached_index(self, key: SegmentKey) -> SegmentIndex | None:
+        """Return an index that may be outdated. This method does not block."""
+        return self._indexes.get(key)
+
     def find_missing(self, key: SegmentKey, digests: Iterable[bytes]) -> set[bytes]:
         """Return those of `digests` that the index lacks."""
         if (index := self.load_index(key)) is None:

@@ -10,6 +10,9 @@ import time
 from collections.abc import Iterable
 from typing import NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
 from protoblend.protocol.rounds import PayloadKey
 from protoblend.runtime.tasks import spawn_task
 from protoblend.runtime.threads import run_disk_call
@@ -102,16 +105,22 @@ class UploadStore:
             if (index := indexes.get(payload_round)) is None or not index.find_location(prefix)
         ]
 
-    async def sort_by_offset(self, keys: list[PayloadKey]) -> list[PayloadKey]:
-        """Return `keys` in the order of their records, so that neighbors can share a read."""
-        indexes = await self._get_indexes({key[0] for key in keys}, 0)
+    async def find_read_order(
+        self, payload_rounds: NDArray[np.int64], digests: NDArray[np.void]
+    ) -> NDArray[np.intp]:
+        """Return the indexes of a stable sort of the payloads by segment and offset."""
+        indexes = await self._get_indexes(set(np.unique(payload_rounds).tolist()), 0)
 
-        def get_offset(key: PayloadKey) -> int:
-            index = indexes.get(key[0])
-            location = None if index is None else index.find_location(get_prefix(key[1]))
-            return location[0] if location else 0
+        def sort_payloads() -> NDArray[np.intp]:
+            prefixes = digests.view(">u8")[:: digests.itemsize // 8].astype(np.uint64)
+            offsets = np.zeros(len(digests), np.uint64)
+            for payload_round, index in indexes.items():
+                if index is not None:
+                    is_in_segment = payload_rounds == payload_round
+                    offsets[is_in_segment] = index.estimate_offsets(prefixes[is_in_segment])
+            return np.lexsort((offsets, payload_rounds))
 
-        return sorted(keys, key=get_offset)
+        return await asyncio.to_thread(sort_payloads)
 
     async def _get_indexes(
         self, payload_rounds: set[int], open_round: int

@@ -31,3 +31,10 @@ async def test_a_slow_target_can_still_win():
 async def test_the_error_is_raised_when_every_target_fails():
     with pytest.raises(UnavailableError, match="refused"):
         await call_hedged(call_target, ["failing", "failing"], 0.01)
+
+
+async def test_a_target_that_is_unfit_for_a_hedge_is_called_only_after_a_failure():
+    is_fit = "unfit".__ne__
+    assert await call_hedged(call_target, ["slow", "unfit"], 0.001, is_fit) == "slow"
+    assert await call_hedged(call_target, ["silent", "unfit", "fit"], 0.001, is_fit) == "fit"
+    assert await call_hedged(call_target, ["failing", "unfit"], 3600, is_fit) == "unfit"

@@ -29,9 +29,9 @@ async def start_node(node: Node) -> list[Loop]:
         replication.follower.run(),
         run_periodically(replication.heartbeats.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS),
         run_periodically(rounds.scheduler.schedule_shards, 0),
+        run_periodically(rounds.inputs.prefetch_periodically, 0, lambda: _may_prefetch(node)),
     ]
     steps: list[tuple[Callable[[], Awaitable[object]], float]] = [
-        (rounds.inputs.prefetch_periodically, 0),
         (rounds.blends.cache_absent_site_blends, 0.5),
         (functools.partial(_delete_expired_segments, node), 5.0),
         (node.access.authenticator.save_operators, 0.1),
@@ -71,6 +71,13 @@ def _create_maintenance_loops(node: Node) -> list[Loop]:
 def _is_following(node: Node) -> bool:
     replication = node.replication
     return replication.follower.failure is None and replication.role.get_waiting_reason() is None
+
+
+def _may_prefetch(node: Node) -> bool:
+    """After a restart, the aggregators first serve the round whose blends sites wait for."""
+    return _is_following(node) and (
+        not node.rounds.scheduler.is_recovering() or node.sites.lifecycle.is_close_near()
+    )
 
 
 async def _delete_expired_segments(node: Node) -> None:

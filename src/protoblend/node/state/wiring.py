@@ -169,7 +169,13 @@ def _create_replication(
         config.node, client, create_heartbeat, lambda: role.list_aggregators()
     )
     store = SegmentStore(data_directory / SEGMENT_DIRECTORY)
-    replica = Replica(name, store, config.min_free_disk_bytes, lambda: role.get_disk_id())
+    replica = Replica(
+        name,
+        store,
+        config.min_free_disk_bytes,
+        lambda: role.get_disk_id(),
+        is_cache=config.node.role == "worker",
+    )
     replicator = Replicator(replica, client, heartbeats.list_live_nodes)
     etcd = EtcdClient(http_client, list_etcd_urls)
     follower = LogFollower(
@@ -232,7 +238,7 @@ def _create_rounds(
         follower,
         replication.archive,
         UploadCache(replication.reader),
-        functools.partial(owners.select_held_shards, name),
+        functools.partial(owners.rank_shards, name),
         clock.get_seconds_until_close,
     )
     scheduler = Scheduler(name, follower, inputs, owners, live_pool, metrics)

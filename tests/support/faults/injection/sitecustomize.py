@@ -19,6 +19,8 @@ _control_path = Path(os.environ["FAULT_CONTROL_PATH"])
 _event_directory = Path(os.environ["FAULT_EVENT_DIRECTORY"])
 _faults = json.loads(_control_path.read_text())
 _synced_sizes = {}
+# A slow disk serves one read at a time.
+_disk_lock = threading.Lock()
 
 
 def trigger_fault(name):
@@ -56,10 +58,14 @@ def _wrap_sync(sync):
     return sync_with_faults
 
 
-def _read_at_offset(*arguments, read_at_offset=os.pread):
-    while trigger_fault("read_stall"):
+def _read_at_offset(descriptor, *arguments, read_at_offset=os.pread):
+    is_segment = os.readlink(f"/proc/self/fd/{descriptor}").endswith(".uploads")
+    while trigger_fault("read_stall") or (is_segment and trigger_fault("upload_read_stall")):
         time.sleep(_POLL_INTERVAL_SECONDS)
-    return read_at_offset(*arguments)
+    if is_segment and (delay_seconds := trigger_fault("upload_read_delay_seconds")):
+        with _disk_lock:
+            time.sleep(delay_seconds)
+    return read_at_offset(descriptor, *arguments)
 
 
 def _get_disk_usage(path, get_real_usage=shutil.disk_usage):

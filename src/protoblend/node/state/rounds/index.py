@@ -4,6 +4,7 @@ Every node indexes every receipt. Work on whole arrays hardly holds the GIL, and
 """
 
 import hashlib
+import itertools
 from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
@@ -43,6 +44,10 @@ class ReceiptIndex(NamedTuple):
         rows = np.searchsorted(self.site_ids, names)
         return rows[rows < np.searchsorted(self.site_ids, names, side="right")]
 
+    def sort_by_payload(self, rows: Rows) -> Rows:
+        """A batch of consecutive results reads few segments, and adjacent records."""
+        return rows.take(np.lexsort((self.positions[rows], self.payload_rounds[rows])))
+
     def list_site_ids(self, rows: Rows) -> list[str]:
         return list(map(bytes.decode, self.site_ids[rows].tolist()))
 
@@ -51,6 +56,9 @@ class ReceiptIndex(NamedTuple):
         rows = self.find_rows(uploads)
         self.uploads[rows] = np.fromiter(uploads.values(), object)
         self.is_prefetched[rows] = True
+
+    def list_prefetched_uploads(self) -> list[Upload]:
+        return list(itertools.compress(self.uploads, self.is_prefetched.tobytes()))
 
     def list_keys(self, rows: Rows) -> list[UploadKey]:
         rounds, digests = self.payload_rounds[rows].tolist(), self.digests[rows].tolist()

@@ -21,6 +21,7 @@ from protoblend.aggregation import (
     select_references,
     verify_version_once,
 )
+from protoblend.aggregation.references import REFERENCE_COUNT_PARAMETER
 from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.node.state.rounds.index import (
     ReceiptIndex,
@@ -29,7 +30,7 @@ from protoblend.node.state.rounds.index import (
     convert_columns,
     merge_indexes,
 )
-from protoblend.node.state.rounds.shards import ALL_SHARDS, ShardMask
+from protoblend.node.state.rounds.shards import OWNER_RANK, STANDBY_RANK, ShardRanks
 from protoblend.node.state.rounds.upload_cache import UploadCache
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.rounds import Manifest, RoundRecord
@@ -37,7 +38,7 @@ from protoblend.protocol.uploads import Upload
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.reader import LostRecordsError
-from protoblend.runtime.tasks import spawn_task
+from protoblend.runtime.tasks import release_gradually, spawn_task
 
 _RECEIPTS_PER_STEP = 16384
 _UPLOADS_PER_STEP = 1024
@@ -96,13 +97,13 @@ class RoundInputs:
         follower: LogFollower,
         archive: ReceiptArchive,
         cache: UploadCache,
-        get_held_shards: Callable[[], ShardMask],
+        rank_shards: Callable[[], ShardRanks],
         get_seconds_until_close: Callable[[], float],
     ) -> None:
         self._follower = follower
         self._archive = archive
         self._cache = cache
-        self._get_held_shards = get_held_shards
+        self._rank_shards = rank_shards
         self._get_seconds_until_close = get_seconds_until_close
         # The open round, and the newest closed one until it is loaded.
         self._partial_indexes: dict[int, _PartialIndex] = {}
@@ -122,14 +123,14 @@ class RoundInputs:
     async def prefetch_uploads(self) -> None:
         """Load the open round's uploads that this node will probably need at its close."""
         state, start_time = self._follower.state, time.monotonic()
-        source, shards = state.open_round, self._get_held_shards()
+        source, shard_ranks = state.open_round, self._rank_shards()
         if self._prefetched_round != state.round:
             self._prefetched_round = state.round
             self._cache.start_generation()
-        reference_count = source.record.parameters.get("reference_count", math.inf)
+        reference_count = source.record.parameters.get(REFERENCE_COUNT_PARAMETER, math.inf)
         if len(state.sites) <= min(reference_count, _MAX_SITE_COUNT_HELD_WHOLE):
-            shards = ALL_SHARDS
-        version = state.round, source.upload_count, shards.tobytes()
+            shard_ranks = np.minimum(shard_ranks, STANDBY_RANK)
+        version = state.round, source.upload_count, shard_ranks.tobytes()
         if version == self._prefetched_version:
             return
         closed = state.closed_rounds.get(state.round - 1)
@@ -143,9 +144,12 @@ class RoundInputs:
         index = partial.receipts
 
         def select_rows() -> Rows:
-            scale = _REFERENCE_MARGIN * progress
-            is_needed = predict_references(source.record, index.sketches, scale)
-            return np.flatnonzero((is_needed | shards[index.shards]) & ~index.is_prefetched)
+            """Return references and own shards before standby shards."""
+            scale, ranks = _REFERENCE_MARGIN * progress, shard_ranks[index.shards]
+            ranks[predict_references(source.record, index.sketches, scale)] = OWNER_RANK
+            is_needed = (ranks <= STANDBY_RANK) & ~index.is_prefetched
+            rows = index.sort_by_payload(np.flatnonzero(is_needed))
+            return rows.take(np.argsort(ranks[rows], kind="stable"))
 
         all_rows = await asyncio.to_thread(select_rows)
         self._selection_seconds = time.monotonic() - start_time
@@ -170,6 +174,9 @@ class RoundInputs:
         index = (await self._index_receipts(source)).receipts
         self._partial_indexes.pop(round_number, None)
         if round_number == self._follower.state.newest_closed_round:
+            if self._newest_index is not None and self._newest_index[1] is not index:
+                # The previous index may be the last holder of a whole round's uploads.
+                spawn_task(release_gradually(self._newest_index[1].list_prefetched_uploads()))
             self._newest_index = source.record, index
         return source.record, index
 
@@ -211,16 +218,21 @@ class RoundInputs:
             batch = prefetched_rows[start : start + _PREFETCHED_UPLOADS_PER_STEP]
             yield dict(zip(index.list_site_ids(batch), index.uploads[batch].tolist(), strict=True))
             await asyncio.sleep(0)
-        # A batch then reads few segments, and adjacent records.
-        rows = rows[np.lexsort((index.positions[rows], index.payload_rounds[rows]))]
+        rows = index.sort_by_payload(rows)
+        if len(rows) > _UPLOADS_PER_STEP:
+            rows = await self._cache.sort_by_offset(index, rows)
         loads = collections.deque[asyncio.Task[dict[str, Upload]]]()
-        for start in range(0, len(rows), _UPLOADS_PER_STEP):
-            keys = index.list_keys(rows[start : start + _UPLOADS_PER_STEP])
-            loads.append(spawn_task(self._cache.load_uploads(keys, retain=retain)))
-            if len(loads) == _CONCURRENT_STEP_COUNT:
+        try:
+            for start in range(0, len(rows), _UPLOADS_PER_STEP):
+                keys = index.list_keys(rows[start : start + _UPLOADS_PER_STEP])
+                loads.append(spawn_task(self._cache.load_uploads(keys, retain=retain)))
+                if len(loads) == _CONCURRENT_STEP_COUNT:
+                    yield await loads.popleft()
+            while loads:
                 yield await loads.popleft()
-        while loads:
-            yield await loads.popleft()
+        finally:
+            for load in loads:
+                load.cancel()
 
     async def _index_receipts(self, source: RoundReceipts | Manifest) -> _PartialIndex:
         """Index the receipts that exist at the time of the call."""

@@ -28,6 +28,9 @@ _MIN_RETRY_SECONDS = 0.2
 _MAX_RETRY_SECONDS = 2.0
 _LOST_RETRY_SECONDS = 30.0
 _IDLE_TIMEOUT_SECONDS = 60.0
+# While shards load slowly, idle threads get the loaded part at this interval. Smaller parts have
+# emptier tiles, which cost more CPU time.
+_PARTIAL_PLAN_INTERVAL_SECONDS = 10.0
 
 
 class BlendWaiter(Protocol):
@@ -211,11 +214,16 @@ class RoundJob:
             self._planned_shards = NO_SHARDS.copy()
         rows = np.flatnonzero((shards & ~self._planned_shards)[loaded.receipts.shards])
         uploads: dict[str, Upload] = {}
+        plan_time = start_time + _PARTIAL_PLAN_INTERVAL_SECONDS
         async for batch in self._inputs.iterate_uploads(loaded.receipts, rows, retain=True):
             # A node that starts before the others owns all shards for a moment.
             if (shards & ~self._assigned_shards).any() or self._is_retired:
                 return
             uploads.update(item for item in batch.items() if not queue.is_planned(item[0]))
+            if time.monotonic() > plan_time and not queue.has_tiles:
+                queue.add_tiles(await loaded.plan_tiles(uploads), is_requested=False)
+                self._work_signal.notify()
+                uploads, plan_time = {}, time.monotonic() + _PARTIAL_PLAN_INTERVAL_SECONDS
         queue.add_tiles(await loaded.plan_tiles(uploads), is_requested=False)
         self._planned_shards = shards
         self.plan_seconds += time.monotonic() - start_time

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from protoblend.membership.heartbeats import FailureDetector, Heartbeat
-from protoblend.node.state.rounds.shards import ShardMask, get_shard_map
+from protoblend.node.state.rounds.shards import ShardRanks, get_shard_map
 
 
 class Owners:
@@ -13,6 +13,8 @@ class Owners:
         self, heartbeats: FailureDetector, create_heartbeat: Callable[[], Heartbeat]
     ) -> None:
         self.serving_nodes: dict[str, Heartbeat] = {}
+        # Also those that do not serve, as while they start.
+        self.live_nodes: dict[str, Heartbeat] = {}
         self._heartbeats = heartbeats
         self._create_heartbeat = create_heartbeat
         self._shard_map = get_shard_map(frozenset())
@@ -21,6 +23,7 @@ class Owners:
 
     def refresh(self) -> None:
         nodes = [self._create_heartbeat(), *self._heartbeats.get_live_heartbeats().values()]
+        self.live_nodes = {node.address.name: node for node in nodes}
         self.serving_nodes = {
             node.address.name: node for node in nodes if node.ready or node.is_serving
         }
@@ -39,9 +42,8 @@ class Owners:
             header = self._headers[names] = ", ".join(urls)
         return header
 
-    def select_held_shards(self, node_name: str) -> ShardMask:
-        """Return the shards of which the node is the owner or the standby."""
-        return self._shard_map.select_shards(node_name, with_standby=True)
+    def rank_shards(self, node_name: str) -> ShardRanks:
+        return self._shard_map.rank_shards(node_name)
 
     def is_first_aggregator(self, node_name: str) -> bool:
         """Whether no serving aggregator sorts before `node_name`."""

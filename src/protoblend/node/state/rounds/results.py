@@ -75,7 +75,7 @@ class RoundResults:
     ) -> AsyncIterator[dict[str, Upload]]:
         """Yield effective uploads in batches. Those of this node's shards need no I/O."""
         if len(rows) > _ROWS_PER_READ:
-            rows = await asyncio.to_thread(_sort_by_payload, index, rows)
+            rows = await asyncio.to_thread(index.sort_by_payload, rows)
         for start in range(0, len(rows), _ROWS_PER_READ):
             read_rows = rows[start : start + _ROWS_PER_READ]
             async for uploads in self._inputs.iterate_uploads(index, read_rows):
@@ -136,7 +136,3 @@ class RoundResults:
 
 def _create_columns() -> ReceiptColumns:
     return ReceiptColumns([], [], array.array("Q"), [])
-
-
-def _sort_by_payload(index: ReceiptIndex, rows: Rows) -> Rows:
-    return rows.take(np.lexsort((index.positions[rows], index.payload_rounds[rows])))

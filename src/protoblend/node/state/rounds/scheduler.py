@@ -46,6 +46,8 @@ class Scheduler:
         self._start_time = 0.0
         self._takeover_time = 0.0
         self._assigned_nodes: frozenset[str] | None = None
+        # Whether the live job started before this process had computed a round, or prefetched one.
+        self._is_job_cold = False
 
     def get_live_job(self) -> RoundJob | None:
         return self._job
@@ -60,6 +62,16 @@ class Scheduler:
     def get_kernel_failure(self) -> str | None:
         return self._job.get_kernel_failure() if self._job else None
 
+    def is_recovering(self) -> bool:
+        """Whether this node's first job is unfinished, or others that started with it may be."""
+        job = self.start_newest_job()
+        if job is None or not self._is_job_cold:
+            return False
+        return self.computed_round != job.round or (
+            time.monotonic() < self._takeover_time
+            and any(node.computed_round < job.round for node in self._owners.live_nodes.values())
+        )
+
     def start_newest_job(self) -> RoundJob | None:
         """Make the newest closed round the live one, unless it is already. Return its job."""
         newest_round = self._follower.state.newest_closed_round
@@ -69,6 +81,7 @@ class Scheduler:
                 self._retired_jobs.append(self._job)
             self._job = RoundJob(newest_round, self._inputs, self._pool, self._metrics)
             self._start_time, self._assigned_nodes = time.monotonic(), None
+            self._is_job_cold = self.computed_round == 0 and newest_round > 1
             self._assign_shards(self._job)
         return self._job
 
@@ -96,11 +109,17 @@ class Scheduler:
 
     def _assign_shards(self, job: RoundJob) -> None:
         is_taking_over = self.computed_round == job.round and time.monotonic() > self._takeover_time
-        nodes = frozenset(
-            name
-            for name, node in self._owners.serving_nodes.items()
-            if name == self._node_name or node.computed_round >= job.round or not is_taking_over
-        )
+        if self._is_job_cold:
+            # After a restart of the cluster, a node is late because it still replays or loads.
+            # Loading its shards here too would slow both. A site that asks is still served.
+            owners = self._owners
+            nodes = frozenset(owners.serving_nodes if is_taking_over else owners.live_nodes)
+        else:
+            nodes = frozenset(
+                name
+                for name, node in self._owners.serving_nodes.items()
+                if name == self._node_name or node.computed_round >= job.round or not is_taking_over
+            )
         if nodes != self._assigned_nodes:
             self._assigned_nodes = nodes
             job.assign_shards(get_shard_map(nodes).select_shards(self._node_name))

@@ -14,12 +14,14 @@ from numpy.typing import NDArray
 _SHARD_COUNT = 4096
 # The owner and the standby.
 _OWNER_COUNT = 2
+OWNER_RANK, STANDBY_RANK = range(_OWNER_COUNT)
 
 Shards = NDArray[np.uint16]
 # Whether each shard is selected.
 ShardMask = NDArray[np.bool_]
 NO_SHARDS: ShardMask = np.zeros(_SHARD_COUNT, bool)
-ALL_SHARDS: ShardMask = ~NO_SHARDS
+# One node's rank for each shard. It is above `STANDBY_RANK` for a shard of other nodes.
+ShardRanks = NDArray[np.int8]
 
 
 def compute_shard(site_id: str) -> int:
@@ -43,9 +45,14 @@ class ShardMap:
         """Return the owner and then the standby, as far as there are nodes."""
         return self._owners[compute_shard(site_id)]
 
-    def select_shards(self, node_name: str, *, with_standby: bool = False) -> ShardMask:
-        names = self._owner_names[: _OWNER_COUNT if with_standby else 1]
-        return np.asarray((names == node_name).any(axis=0))
+    def rank_shards(self, node_name: str) -> ShardRanks:
+        ranks = np.full(_SHARD_COUNT, _OWNER_COUNT, np.int8)
+        for rank, names in enumerate(self._owner_names):
+            ranks[names == node_name] = rank
+        return ranks
+
+    def select_shards(self, node_name: str) -> ShardMask:
+        return np.asarray(self.rank_shards(node_name) == OWNER_RANK)
 
 
 get_shard_map = functools.lru_cache(maxsize=16)(ShardMap)

@@ -6,7 +6,7 @@ An entry outlives its round, so an unchanged upload is read and decoded only onc
 import asyncio
 from collections.abc import Sequence
 
-from protoblend.node.state.rounds.index import UploadKey
+from protoblend.node.state.rounds.index import ReceiptIndex, Rows, UploadKey
 from protoblend.protocol.uploads import Upload, decode_canonical
 from protoblend.replication.reader import LostRecordsError, RecordReader
 from protoblend.runtime.tasks import release_gradually, spawn_task
@@ -27,6 +27,11 @@ class UploadCache:
         expired, self._previous, self._current = self._previous, self._current, {}
         spawn_task(release_gradually(list(expired.values())))
 
+    async def sort_by_offset(self, index: ReceiptIndex, rows: Rows) -> Rows:
+        """The order of a round's receipts says nothing about where its unchanged uploads are."""
+        order = await self._reader.find_read_order(index.payload_rounds[rows], index.digests[rows])
+        return rows.take(order)
+
     async def load_uploads(self, keys: Sequence[UploadKey], *, retain: bool) -> dict[str, Upload]:
         """Return the uploads by site, except those that are lost. Raises `UnavailableError`."""
         uploads, missing = {}, []
@@ -36,7 +41,7 @@ class UploadCache:
                 uploads[key.site_id] = entry[1]
             else:
                 missing.append(key)
-        payloads = await self._read_payloads(missing)
+        payloads = await self._read_payloads(missing, retain)
         for site_id, _, digest in missing:
             if digest in payloads:
                 uploads[site_id] = decode_canonical(payloads[digest])
@@ -48,10 +53,10 @@ class UploadCache:
         await asyncio.sleep(0)
         return uploads
 
-    async def _read_payloads(self, keys: list[UploadKey]) -> dict[bytes, bytes]:
+    async def _read_payloads(self, keys: list[UploadKey], retain: bool) -> dict[bytes, bytes]:
         while keys:
             try:
-                return await self._reader.read_uploads([key[1:] for key in keys])
+                return await self._reader.read_uploads([key[1:] for key in keys], retain=retain)
             except LostRecordsError as error:
                 keys = [key for key in keys if key.digest not in error.digests]
         return {}

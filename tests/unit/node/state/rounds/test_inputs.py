@@ -14,7 +14,7 @@ from protoblend.node.state.rounds.index import convert_columns, merge_indexes
 from protoblend.node.state.rounds.inputs import LostUploadError, RoundInputs
 from protoblend.node.state.rounds.loaded import LoadedRound
 from protoblend.node.state.rounds.pool import ComputePool
-from protoblend.node.state.rounds.shards import compute_shard, get_shard_map
+from protoblend.node.state.rounds.shards import STANDBY_RANK, compute_shard, get_shard_map
 from protoblend.node.state.rounds.upload_cache import UploadCache
 from protoblend.protocol.rounds import ReceiptColumns, compute_input_digest
 from protoblend.protocol.sketches import compute_sketch
@@ -35,18 +35,21 @@ class Node:
     def __init__(self, cluster, node_names):
         node = cluster.nodes["c"]
         self.reader, self.read_digests, self.lost_digests = node.reader, [], set()
-        self.shards = get_shard_map(frozenset(node_names)).select_shards("c", with_standby=True)
+        self.ranks = get_shard_map(frozenset(node_names)).rank_shards("c")
         self.cache = UploadCache(self)
         self.inputs = RoundInputs(
-            node.follower, node.archive, self.cache, lambda: self.shards, lambda: 0.0
+            node.follower, node.archive, self.cache, lambda: self.ranks, lambda: 0.0
         )
 
-    async def read_uploads(self, keys):
+    async def read_uploads(self, keys, retain):
         digests = [digest for _, digest in keys]
         if lost_digests := self.lost_digests.intersection(digests):
             raise LostRecordsError(SegmentKey("uploads", 1), lost_digests)
         self.read_digests += digests
-        return await self.reader.read_uploads(keys)
+        return await self.reader.read_uploads(keys, retain=retain)
+
+    def get_rank(self, site_id):
+        return self.ranks[compute_shard(site_id)]
 
     async def load_round(self):
         (is_verified := asyncio.Event()).set()
@@ -94,7 +97,7 @@ async def test_blends_do_not_depend_on_the_shards(cluster, node_names):
 
 async def test_a_node_prefetches_only_the_references_and_its_shards(cluster):
     node = Node(cluster, "abcdefghijkl")
-    held_site_ids = [site_id for site_id in SITE_IDS if node.shards[compute_shard(site_id)]]
+    held_site_ids = [site_id for site_id in SITE_IDS if node.get_rank(site_id) <= STANDBY_RANK]
     await node.inputs.prefetch_uploads()
     assert len(node.cache) <= len(held_site_ids) + 3 * REFERENCE_COUNT < len(SITE_IDS) / 2
     await cluster.close_round()
@@ -140,3 +143,15 @@ def test_an_index_has_the_input_digest_of_the_last_receipt_of_each_site(batches)
     ]
     expected = {site_id: digest for batch in batches for site_id, digest in batch.items()}
     assert merge_indexes(parts).compute_input_digest() == compute_input_digest(expected.items())
+
+
+async def test_references_and_own_shards_are_prefetched_before_standby_shards(cluster, monkeypatch):
+    monkeypatch.setattr(inputs_module, "_MAX_UPLOADS_PER_PREFETCH", 70)
+    node = Node(cluster, "abc")
+    await node.inputs.prefetch_uploads()
+    assert len(node.cache) == 70
+    await cluster.close_round()
+    node.read_digests.clear()
+    own_site_ids = [site_id for site_id in SITE_IDS if node.get_rank(site_id) < STANDBY_RANK]
+    await (await node.load_round()).compute_blends(own_site_ids)
+    assert node.read_digests == []

@@ -9,6 +9,7 @@ import pytest
 from protoblend.commit_log.snapshots import decode_state, encode_state
 from protoblend.node.state.metrics import Metrics
 from protoblend.node.state.rounds import inputs, scheduler
+from protoblend.node.state.rounds import job as job_module
 from protoblend.node.state.rounds.pool import ComputePool
 from protoblend.node.state.rounds.shards import get_shard_map
 from protoblend.node.state.rounds.upload_cache import UploadCache
@@ -34,15 +35,18 @@ class ComputeNode:
         self.tiles, self.errors = [], []
         node = cluster.nodes["c"]
         cache = UploadCache(node.reader)
-        shards = get_shard_map(frozenset("abc")).select_shards("c", with_standby=True)
+        ranks = get_shard_map(frozenset("abc")).rank_shards("c")
         self.inputs = inputs.RoundInputs(
-            node.follower, node.archive, cache, lambda: shards, lambda: 0.0
+            node.follower, node.archive, cache, lambda: ranks, lambda: 0.0
         )
         self.nodes = {name: SimpleNamespace(computed_round=0) for name in "abc"}
         self.is_verified = asyncio.Event()
         self.is_verified.set()
         self.pool = ComputePool(1, 0, self.is_verified)
-        owners = SimpleNamespace(serving_nodes=self.nodes, refresh=lambda: None)
+        self.live_nodes = self.nodes.copy()
+        owners = SimpleNamespace(
+            serving_nodes=self.nodes, live_nodes=self.live_nodes, refresh=lambda: None
+        )
         self.scheduler = scheduler.Scheduler(
             "c", node.follower, self.inputs, owners, self.pool, Metrics()
         )
@@ -219,3 +223,40 @@ async def test_no_round_is_loaded_during_a_replay_of_the_log(node, monkeypatch):
     monkeypatch.setattr(type(node.cluster.nodes["c"].follower), "failure", replay, raising=False)
     await node.scheduler.schedule_shards()
     assert node.scheduler.get_live_job() is None
+
+
+async def test_a_restarted_node_leaves_their_shards_to_nodes_that_start_or_load(node):
+    await node.cluster.close_round()
+    del node.nodes["a"]
+    job = await node.close_round()
+    assert node.scheduler.is_recovering()
+    await node.schedule_until(lambda: node.scheduler.computed_round == 2)
+    assert sorted(job.blends) == sorted(list_owned_sites("c"))
+    assert node.scheduler.is_recovering()
+    node.clock.seconds += 2
+    await node.scheduler.schedule_shards()
+    await node.schedule_until(lambda: job.is_idle)
+    assert sorted(job.blends) == sorted(list_owned_sites("c", "bc"))
+    assert not node.scheduler.is_recovering()
+
+
+async def test_blends_are_computed_while_the_other_uploads_load_slowly(node, monkeypatch):
+    monkeypatch.setattr(job_module, "_PARTIAL_PLAN_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(inputs, "_UPLOADS_PER_STEP", 2)
+    gate, is_loading = Gate(node.pool, "run"), asyncio.Event()
+    iterate_uploads = node.inputs.iterate_uploads
+
+    async def iterate_slowly(*arguments, **options):
+        async for batch in iterate_uploads(*arguments, **options):
+            yield batch
+            await is_loading.wait()
+
+    job = await node.close_round()
+    await gate.wait_until_reached()
+    node.inputs.iterate_uploads = iterate_slowly
+    gate.open()
+    await node.schedule_until(lambda: job.blends)
+    assert (len(job.blends), node.scheduler.computed_round) == (2, 0)
+    is_loading.set()
+    await node.schedule_until(lambda: node.scheduler.computed_round == 1)
+    assert sorted(site for tile in node.tiles for site in tile) == sorted(list_owned_sites("c"))

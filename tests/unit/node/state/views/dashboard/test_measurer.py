@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from protoblend.node.state.rounds.shards import ALL_SHARDS
+from protoblend.node.state.rounds.shards import NO_SHARDS
 from protoblend.node.state.views.dashboard import measurer
 from protoblend.node.state.views.dashboard.site_lists import SiteLists, merge_measures
 from protoblend.protocol.uploads import create_upload
@@ -24,7 +24,7 @@ async def test_each_request_measures_a_bounded_number_of_sites_and_changed_ones_
     uploads = {f"site-{n:02}": create_upload("a", [0, 1], [5, 5], np.eye(2)) for n in range(25)}
     cluster = MemoryCluster()
     cluster.enroll_sites([*uploads, "silent"])
-    node = cluster.start_node(ALL_SHARDS)
+    node = cluster.start_node(~NO_SHARDS)
     node.results.get_computed_blends = lambda _: dict.fromkeys(
         uploads, SimpleNamespace(classes=(5,))
     )

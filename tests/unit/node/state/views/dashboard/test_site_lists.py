@@ -1,7 +1,7 @@
 """The lists of a view, which may be older than the replicated state."""
 
 from protoblend.commit_log.commands import ChangeSites
-from protoblend.node.state.rounds.shards import ALL_SHARDS
+from protoblend.node.state.rounds.shards import NO_SHARDS
 from protoblend.node.state.views.dashboard.site_lists import SiteLists, merge_measures
 from tests.support.site_tables import MemoryCluster
 
@@ -9,7 +9,7 @@ from tests.support.site_tables import MemoryCluster
 async def test_exclusion_is_listed_before_the_next_view_is_built():
     cluster = MemoryCluster()
     cluster.enroll_sites(["a", "b"])
-    node, number = cluster.start_node(ALL_SHARDS), cluster.run_round({})
+    node, number = cluster.start_node(~NO_SHARDS), cluster.run_round({})
     table, index = await node.tables.load_table(number), await node.results.load_index(number)
     lists = SiteLists(table, merge_measures(table, index, []))
     for action, expected in ("exclude", ["b"]), ("include", []):
