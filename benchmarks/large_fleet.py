@@ -1,15 +1,14 @@
 """Times each step of a large fleet's life, and the longest stall of a node during that step.
 
-    python benchmarks/large_fleet.py --sites 200000 [--nodes 3]
+    python benchmarks/large_fleet.py --sites 200000 [--nodes 3] [--uploads fleet]
 
-Uploads are small, so the steps show what grows with the number of sites. A stall is the slowest
-answer to /readyz, which the event loop that also sends heartbeats gives.
+Every upload is new. Typical ones take 18 kB of each node's disk for a site. A stall is the slowest
+answer to a heartbeat, which the state process gives. /readyz would also wait for a front end.
 """
 
 import argparse
 import asyncio
 import contextlib
-import http.client
 import multiprocessing
 import shutil
 import ssl
@@ -19,36 +18,35 @@ import tempfile
 import time
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import uvloop
+from stored_round import UploadGenerator, format_site_id
 from upload_driver import ConnectionPool
 
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.provisioning.launcher import LocalCluster
+from protoblend.commit_log.http_client import HttpClient
+from protoblend.config.node import load_node_bundle
+from protoblend.config.tls import NodeTls
+from protoblend.membership.heartbeats import Heartbeat
+from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import RoundSettings
+from protoblend.protocol.uploads import encode_upload
+from protoblend.replication.node_client import NodeClient
 
 CONCURRENT_REQUEST_COUNT = 400
-DIMENSION = 8
-CLASSES = [0, 1, 2, 3]
 
 
-def probe_nodes(cluster, max_stall):
-    context = ssl.create_default_context(cafile=cluster.ca_path)
-    connections = [
-        http.client.HTTPSConnection(n.host, n.port, context=context) for n in cluster.nodes
-    ]
+async def probe_nodes(cluster, max_stall):
+    bundle = load_node_bundle(cluster.get_bundle_directory("node1"))
+    client = NodeClient(HttpClient(NodeTls(bundle).node_client), bundle.config.cluster_id)
     while True:
-        for connection in connections:
+        for node in cluster.nodes:
             start_time = time.monotonic()
-            try:
-                connection.request("GET", "/readyz")
-                connection.getresponse().read()
-            except (OSError, http.client.HTTPException):
-                connection.close()
-                continue
-            max_stall.value = max(max_stall.value, time.monotonic() - start_time)
-        time.sleep(0.01)
+            with contextlib.suppress(UnavailableError):
+                await client.call(node, "heartbeat", node, Heartbeat, timeout_seconds=600)
+                max_stall.value = max(max_stall.value, time.monotonic() - start_time)
+        await asyncio.sleep(0.01)
 
 
 async def send_requests(cluster, requests):
@@ -81,14 +79,10 @@ def build_request(method, site_id, token, path, body=b""):
     return head.encode() + body
 
 
-def build_uploads(tokens, round_number):
-    generator = np.random.default_rng(round_number)
-    cohorts = generator.normal(size=(20, len(CLASSES), DIMENSION))
+def build_uploads(generator, tokens, round_number):
     site_ids = list(tokens)
-    for index in generator.permutation(len(site_ids)).tolist():
-        rows = cohorts[index % len(cohorts)] + generator.normal(0, 0.1, cohorts.shape[1:])
-        fields = {"space": "large", "classes": CLASSES, "sample_counts": [30] * len(CLASSES)}
-        body = msgspec.msgpack.encode(fields | {"prototypes": rows.astype("<f4").tobytes()})
+    for index in np.random.default_rng(round_number).permutation(len(site_ids)).tolist():
+        body = encode_upload(generator.create_upload(index))
         site_id = site_ids[index]
         yield build_request(
             "PUT", site_id, tokens[site_id], f"rounds/{round_number}/uploads/1", body
@@ -100,7 +94,7 @@ def read_memory_mib(local):
     return next(int(line.split()[1]) >> 10 for line in lines if line.startswith("VmRSS"))
 
 
-async def measure_steps(local, site_count, max_stall):
+async def measure_steps(local, site_count, generator, max_stall):
     cluster = local.cluster
 
     @contextlib.contextmanager
@@ -122,11 +116,11 @@ async def measure_steps(local, site_count, max_stall):
 
     async with AdminClient(cluster, retry_seconds=120) as admin:
         with record_step("enroll"):
-            tokens = await admin.change_sites(f"site-{index:07d}" for index in range(site_count))
+            tokens = await admin.change_sites(map(format_site_id, range(site_count)))
         sample = list(tokens.items())[:: max(site_count // 2000, 1)]
         for round_number in (1, 2):
             with record_step(f"upload to round {round_number}"):
-                await send_requests(cluster, build_uploads(tokens, round_number))
+                await send_requests(cluster, build_uploads(generator, tokens, round_number))
             with record_step(f"close, {len(sample)} blends"):
                 await admin.close_round()
                 await send_requests(
@@ -154,7 +148,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("--sites", type=int, default=200_000)
     parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--uploads", choices=["typical", "fleet"], default="typical")
     arguments = parser.parse_args()
+    generator = UploadGenerator(arguments.uploads)
     settings = RoundSettings(round_interval_seconds=86_400)
     options = {"compute_thread_count": 2, "front_end_count": 1}
     with (
@@ -163,9 +159,9 @@ def main():
     ):
         max_stall = multiprocessing.Value("d", 0.0)
         multiprocessing.Process(
-            target=probe_nodes, args=(local.cluster, max_stall), daemon=True
+            target=lambda: uvloop.run(probe_nodes(local.cluster, max_stall)), daemon=True
         ).start()
-        uvloop.run(measure_steps(local, arguments.sites, max_stall))
+        uvloop.run(measure_steps(local, arguments.sites, generator, max_stall))
 
 
 if __name__ == "__main__":
