@@ -1,7 +1,5 @@
 """Admin routes that read the state and the stored records, for backups and exports."""
 
-import asyncio
-
 import msgspec
 from aiohttp import web
 
@@ -31,7 +29,7 @@ class BackupRoutes:
         query=("site_keys",),
         media_types=MSGPACK_ONLY,
     )
-    async def get_snapshot(self, request: web.Request) -> web.Response:
+    async def get_snapshot(self, request: web.Request) -> web.StreamResponse:
         """With its own copy of the site keys, an admin can derive every site's token."""
         site_keys, name = request.query.get("site_keys", "all"), request[context.OPERATOR].name
         if site_keys not in ("all", "admin"):
@@ -46,8 +44,7 @@ class BackupRoutes:
             state = self._follower.state
         chunks = iterate_state_chunks(state if site_keys == "all" else _omit_site_keys(state))
         parts = [chunk async for batch in iterate_batches(chunks, 1) for chunk in batch]
-        body = await asyncio.to_thread(b"".join, parts)
-        return web.Response(body=body, content_type=MSGPACK_MEDIA_TYPE)
+        return await context.send_parts(request, parts, MSGPACK_MEDIA_TYPE)
 
     @Operation(
         "POST /v1/admin/records",
