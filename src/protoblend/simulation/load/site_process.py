@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from typing import TypeVar
 
+import aiofastnet
 import numpy as np
 import uvloop
 from threadpoolctl import threadpool_limits
@@ -92,6 +93,8 @@ class _SiteProcess:
         self._lags_seconds = [0.0]
 
     async def run(self) -> ProcessSummary:
+        # uvloop's TLS transport is slower, and logs tracebacks for some aborted connections.
+        aiofastnet.patch_loop()
         await self._prepare_round(is_scheduled=not self._context.options.early_close_round_count)
         await _run_concurrently(
             self._sites, lambda site: site.client.connect(), _CONCURRENT_CONNECT_COUNT
