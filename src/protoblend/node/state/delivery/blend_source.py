@@ -22,6 +22,8 @@ from protoblend.runtime.threads import run_disk_call
 from protoblend.storage.blend_cache import BlendCache
 
 _OWNER_HEDGE_DELAY_SECONDS = 0.1
+# Below the timeout of the `BlendFetcher` that waits.
+_LATE_OWNER_TIMEOUT_SECONDS = 0.25
 _CACHE_TIMEOUT_SECONDS = 10.0
 # After an outage, most sites may still need the previous round. It stays in memory while they ask.
 _RETIRED_IDLE_SECONDS = 1.0
@@ -55,8 +57,8 @@ class BlendSource:
         job = self._scheduler.start_newest_job()
         if job is None or job.round != round_number:
             return asyncio.create_task(self._find_blend(BlendKey(round_number, site_id)))
-        if site_id not in job.blends and (holders := self._list_holders(job.round, site_id)):
-            return asyncio.create_task(self._fetch_blend(BlendKey(job.round, site_id), holders[0]))
+        if site_id not in job.blends and self._find_other_owner(site_id):
+            return asyncio.create_task(self._fetch_blend(job, site_id))
         return job.request_blend(site_id)
 
     def try_add_waiter(self, round_number: int, site_id: str, waiter: BlendWaiter) -> bool:
@@ -67,8 +69,17 @@ class BlendSource:
         job.add_waiter(site_id, waiter)
         return True
 
-    async def _fetch_blend(self, key: BlendKey, owner: NodeAddress) -> Blend:
-        return await self._fetcher.request_blend(key, owner) or await self._compute_blend(key)
+    async def _fetch_blend(self, job: RoundJob, site_id: str) -> Blend:
+        """Nodes finish their own sites at about the same time, and a transfer is then cheapest."""
+        if not self._list_holders(job.round, site_id):
+            await job.wait_for_assigned_sites()
+        key, owner = BlendKey(job.round, site_id), self._find_other_owner(site_id)
+        blend = await self._fetcher.request_blend(key, owner) if owner else None
+        return blend or await self._compute_blend(key)
+
+    def _find_other_owner(self, site_id: str) -> NodeAddress | None:
+        addresses = (node.address for node in self._owners.get_owners(site_id)[:1])
+        return next((address for address in addresses if address.name != self._node_name), None)
 
     def _list_holders(self, round_number: int, site_id: str) -> list[NodeAddress]:
         """Return the other nodes that should hold the blend. A standby has old rounds only."""
@@ -93,6 +104,15 @@ class BlendSource:
         if job is not None and job.round == key.round:
             return await job.request_blend(key.site_id)
         return await self._recomputer.get_blend(key.round, key.site_id)
+
+    async def read_blends(self, keys: list[BlendKey]) -> list[Blend | None]:
+        """Answer another node, which may have finished its own sites slightly earlier."""
+        job = self._scheduler.get_live_job()
+        if job and any(key.round == job.round and key.site_id not in job.blends for key in keys):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_LATE_OWNER_TIMEOUT_SECONDS):
+                    await job.wait_for_assigned_sites()
+        return [await self.get_stored_blend(key) for key in keys]
 
     async def get_stored_blend(self, key: BlendKey) -> Blend | None:
         """Return the blend if this node need not compute it."""

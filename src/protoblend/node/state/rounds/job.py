@@ -67,6 +67,7 @@ class RoundJob:
         self._work_signal, self._plan_signal = Signal(), Signal()
         self._is_planning_finished = False
         self._is_attempted = asyncio.Event()
+        self._is_first_pass_over = asyncio.Event()
         self._is_retired = False
         self.task = spawn_task(self._run_job())
 
@@ -116,6 +117,10 @@ class RoundJob:
         await self._is_attempted.wait()
         return self.loaded
 
+    async def wait_for_assigned_sites(self) -> None:
+        """Return once the job has been idle, has had a failure, or is retired."""
+        await self._is_first_pass_over.wait()
+
     def assign_shards(self, shards: ShardMask) -> None:
         """Replace the shards whose sites are computed even if nobody waits for them."""
         self._assigned_shards = shards
@@ -124,6 +129,7 @@ class RoundJob:
     def retire(self) -> None:
         """Finish the sites that are waiting, then release the round's data."""
         self._is_retired = True
+        self._is_first_pass_over.set()
         # A pool whose kernel failed its check never runs, and the job would hold its data for ever.
         if self.loaded is None and not any(map(self._is_awaited, self._waiters)):
             self.task.cancel()
@@ -170,6 +176,7 @@ class RoundJob:
                 if detail != last_detail:
                     logger.exception("%s, and will be retried", detail)
             last_detail = detail
+            self._is_first_pass_over.set()
             for site_id in list(site_ids):
                 for waiter in self._take_waiters(site_id):
                     waiter.set_exception(ProblemError(code, detail))
@@ -253,6 +260,8 @@ class RoundJob:
             elif self._is_planning_finished:
                 return
             else:
+                if self.is_idle:
+                    self._is_first_pass_over.set()
                 await self._work_signal.wait(_IDLE_TIMEOUT_SECONDS)
 
     async def _compute_tile(self, tile: BlendTile) -> None:

@@ -36,9 +36,6 @@ def create_node_routes(
     is_worker = config.node.role == "worker"
     store_records = replica.buffer_records if is_worker else replica.store_records
 
-    async def read_blends(keys: list[BlendKey]) -> list[Blend | None]:
-        return [await blends.get_stored_blend(key) for key in keys]
-
     def create_route(
         method: str, request_type: object, answer: Callable[[Any], Awaitable[object]]
     ) -> web.RouteDef:
@@ -56,7 +53,7 @@ def create_node_routes(
         create_route("store-records", StoreRequest, store_records),
         create_route("read-records", ReadRequest, replica.serve_records),
         create_route("read-segment", RangeRequest, functools.partial(read_segment_range, replica)),
-        create_route("read-blends", list[BlendKey], read_blends),
+        create_route("read-blends", list[BlendKey], blends.read_blends),
         create_route("cache-blends", list[Blend], blends.cache_blends),
         create_route("read-activity", None, activity.read_activity),
         create_route("measure-blends", int, fleet.measurer.measure_sites),

@@ -21,6 +21,10 @@ def create_blend(round_number, site_id, origin):
 class Job:
     def __init__(self, round_number):
         self.round, self.blends = round_number, {}
+        self.is_finished = asyncio.Event()
+
+    async def wait_for_assigned_sites(self):
+        await self.is_finished.wait()
 
     def request_blend(self, site_id):
         future = asyncio.get_running_loop().create_future()
@@ -72,11 +76,24 @@ def node(tmp_path):
     return Node(tmp_path)
 
 
-async def test_an_owner_is_asked_only_once_it_has_computed_the_round(node):
+async def test_an_owner_is_asked_once_it_or_this_node_has_computed_its_sites(node):
     node.owner_blends = {(1, site): create_blend(1, site, "owner") for site in "ab"}
     assert (await node.source.request_blend(1, "a")).space == "owner"
     node.owner.computed_round = 0
-    assert (await node.source.request_blend(1, "b")).space == "job"
+    requests = [node.source.request_blend(1, site_id) for site_id in "bc"]
+    assert not (await asyncio.wait(requests, timeout=0.05))[0]
+    node.job.is_finished.set()
+    assert [(await request).space for request in requests] == ["owner", "job"]
+
+
+@pytest.mark.parametrize("timeout_seconds", [0, 60])
+async def test_an_owner_waits_briefly_for_its_own_job(node, monkeypatch, timeout_seconds):
+    monkeypatch.setattr(blend_source, "_LATE_OWNER_TIMEOUT_SECONDS", timeout_seconds)
+    call = asyncio.create_task(node.source.read_blends([blend_source.BlendKey(1, "a")]))
+    await asyncio.wait([call], timeout=0.05 if timeout_seconds else 60)
+    blend = await node.job.request_blend("a")
+    node.job.is_finished.set()
+    assert await call == [blend if timeout_seconds else None]
 
 
 async def test_a_close_during_a_failed_fetch_does_not_change_the_round(node):

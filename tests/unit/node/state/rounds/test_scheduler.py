@@ -260,3 +260,17 @@ async def test_blends_are_computed_while_the_other_uploads_load_slowly(node, mon
     is_loading.set()
     await node.schedule_until(lambda: node.scheduler.computed_round == 1)
     assert sorted(site for tile in node.tiles for site in tile) == sorted(list_owned_sites("c"))
+
+
+async def test_the_wait_for_assigned_sites_ends_with_their_blends(node):
+    job = await node.close_round()
+    await job.wait_for_assigned_sites()
+    assert sorted(job.blends) == sorted(list_owned_sites("c"))
+
+
+async def test_the_wait_for_assigned_sites_ends_at_a_failure(node):
+    node.errors += [MemoryError()] * 100
+    job = await node.close_round()
+    await job.wait_for_assigned_sites()
+    assert not job.blends
+    node.errors.clear()
