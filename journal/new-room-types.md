@@ -54,3 +54,6 @@ again to exclude them, with the whole-day model. MAE of sites without labels tha
 | `multipath` | 1.89 | 1.84 |
 
 The recordings decide, so they stay.
+
+Whole days on Wi-CaL with 0 and 30 labels, with right and with misspelled tags, have the same figures
+for every site before and after all of these changes.
