@@ -16,13 +16,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.site.model.alignment import (
-    CurveError,
-    Sample,
-    align_curve,
-    estimate_curve_error,
-    find_anchors,
-)
+from protoblend.site.model.alignment import Sample, align_curve, estimate_curve_error
 from protoblend.site.model.arrays import Floats, Rows, compute_softmax
 from protoblend.site.model.curve import (
     Discriminant,
@@ -44,6 +38,8 @@ _NOISELESS_INVERSE_TEMPERATURE = 20.0
 # The larger differences of consecutive rows may span two counts.
 _DIFFERENCE_SHARE = 0.8
 _REFINEMENT_STEP_COUNT = 4
+# Across the curve, the refinement corrects an offset freely, and this share of the other error.
+_OFFSET_VARIANCE, _TURN_SHARE = 5.0, 0.25
 # In standard deviations. The squared residuals from a degenerate curve must fit in float32.
 _MAX_EXPECTED_VALUE = 1e3
 
@@ -65,20 +61,22 @@ def fit_without_rows(site: ScaledSite, parameters: Parameters) -> Adaptation:
     curve, has_noise = site.estimate_curve(metric), site.scatter.row_count > 0
     factor = parameters.inverse_temperature if has_noise else _NOISELESS_INVERSE_TEMPERATURE
     # The drift and the change rate are unknown, so both get a moderate value.
-    deviations = _compute_count_deviations(
-        curve, metric, 0.0, 0.0, 0.5 + curve.label_deficit, parameters
-    )
+    deviations = _compute_count_deviations(curve, metric, 0, 0.5 + curve.label_deficit, parameters)
     discriminant = build_discriminant(curve.means, metric, factor)
     return Adaptation(discriminant, curve.prior, deviations, 0.7 * parameters.max_change_rate)
 
 
 def adapt_to_rows(site: ScaledSite, rows: Floats, parameters: Parameters) -> Adaptation:
     """`rows` are whole runs, in time order."""
-    gain = site.measure_gain_change(rows)
-    metric = site.estimate_metric(_add_differences(site.occupied_scatter, rows, parameters), gain)
+    metric = site.estimate_metric(_add_differences(site.occupied_scatter, rows, parameters))
     curve = site.estimate_curve(metric)
     empty_room, is_empty = find_empty_room(rows, curve, metric, site.occupied_scatter, parameters)
-    sample = Sample(rows, is_empty, estimate_vacancy_log_odds(rows, curve, metric, parameters))
+    block_means = site.scale_block_means(rows)
+    if not (has_blocks := len(block_means) > 0):
+        mean = ~is_empty @ rows / max((~is_empty).sum(), 1)
+        block_means = np.tile(mean, (len(split_runs(rows)), 1))
+    vacancy_log_odds = estimate_vacancy_log_odds(rows, curve, metric, parameters)
+    sample = Sample(rows, is_empty, block_means, has_blocks, vacancy_log_odds)
     residuals = _compute_residuals(rows, *_fit_curve(curve, metric, sample, parameters))
     # A metric is the largest array of a fit, so only one exists at a time.
     del metric
@@ -87,7 +85,7 @@ def adapt_to_rows(site: ScaledSite, rows: Floats, parameters: Parameters) -> Ada
     del residuals
 
     def fit_site(site: ScaledSite) -> Adaptation:
-        metric = site.estimate_metric(scatter, gain)
+        metric = site.estimate_metric(scatter)
         return _fit_curve(site.estimate_curve(metric), metric, sample, parameters)[0]
 
     weights = site.compute_local_weights()
@@ -100,47 +98,21 @@ def _fit_curve(
 ) -> tuple[Adaptation, Floats]:
     """Return the adaptation in `metric`, and the `[row, class]` posteriors."""
     error = estimate_curve_error(curve, metric, sample.rows.mean(axis=0), parameters)
-    anchors = find_anchors(sample, curve.means, metric, parameters)
-    aligned, variances = align_curve(
-        curve, error, metric, anchors, sample.vacancy_log_odds, parameters
-    )
-    # Anchors are coarse, so a curve that still fits the rows outweighs them.
-    means = aligned = _limit_change(curve, aligned, error.drift_share, metric, sample)
+    alignment = align_curve(curve, error, metric, sample, parameters)
+    means = alignment.means
     for _ in range(_REFINEMENT_STEP_COUNT):
         discriminant = build_discriminant(means, metric, parameters.inverse_temperature)
         posteriors, change_rate = _assign_rows(discriminant, curve.prior, sample, parameters)
-        along, across = _regress_rows(
-            aligned, curve, error, posteriors, sample.rows, change_rate, parameters
-        )
-        means = move_means(aligned, along, across, metric)
-    # Steady rows leave the occupied classes where the labels put them.
-    means = _limit_change(
-        curve,
-        means,
-        max(anchors.signal_share / parameters.full_signal_share, curve.label_deficit),
-        metric,
-        sample,
+        weights = parameters.refinement_weight * alignment.mobility * change_rate * posteriors
+        # Across the curve, rows correct mainly an offset. Only frequent changes locate a class.
+        across = 5 + error.across / 4 + 2.5 * change_rate**2 * curve.uncertainty
+        kernels = np.array([error.total, across])
+        means = _regress_rows(alignment.means, kernels, metric, weights, sample.rows)
+    deviations = _compute_count_deviations(
+        curve, metric, alignment.variances, error.drift_share, parameters
     )
     discriminant = build_discriminant(means, metric, parameters.inverse_temperature)
-    ambiguity = max(1 - 4 * abs(anchors.autocorrelation), float(sample.vacancy_log_odds > 0))
-    if curve.label_deficit == 1 and not sample.is_empty.any():
-        # Neither a label nor the empty room fixes the position, so only the rows' span does.
-        ambiguity = max(ambiguity, 1 - anchors.signal_share**2)
-    deviations = _compute_count_deviations(
-        curve, metric, variances, ambiguity, error.drift_share, parameters
-    )
     return Adaptation(discriminant, curve.prior, deviations, change_rate), posteriors
-
-
-def _limit_change(
-    curve: LabelledCurve, means: Floats, share: float, metric: Metric, sample: Sample
-) -> Floats:
-    """Go only `share` of the way from the labelled curve to `means`."""
-    across = min(share, 1) * (means - curve.means)
-    along = across.copy()
-    if sample.is_empty.any():
-        along[0] = means[0] - curve.means[0]
-    return move_means(curve.means, along, across, metric)
 
 
 def _assign_rows(
@@ -151,54 +123,36 @@ def _assign_rows(
     logits[sample.is_empty, 0] += 2 * parameters.quiet_evidence
     # With `prior` itself, steady rows would be drawn toward its mean.
     frequencies = compute_softmax(logits + np.log(prior)).mean(axis=0)
-    change_rate = estimate_change_rate(
-        compute_softmax(parameters.history_weight * logits), frequencies
-    )
+    change_rate = estimate_change_rate(compute_softmax(parameters.row_weight * logits), frequencies)
     return smooth_runs(compute_softmax(logits), frequencies, change_rate), change_rate
 
 
 def _regress_rows(
-    means: Floats,
-    curve: LabelledCurve,
-    error: CurveError,
-    posteriors: Floats,
-    rows: Floats,
-    change_rate: float,
-    parameters: Parameters,
-) -> list[Floats]:
-    """Return the changes of `means` for `move_means`. Each change of count is one observation.
+    means: Floats, kernels: Floats, metric: Metric, weights: Floats, rows: Floats
+) -> Floats:
+    """Move `means` toward the `rows` that the `[row, class]` `weights` assign to them.
 
-    change = inverse(kernel @ diag(sizes) + identity) @ kernel @ (sums - sizes * means)
+    `kernels` are the covariances of the means' error along the curve and across it:
+
+        change = inverse(kernel @ diag(sizes) + identity) @ kernel @ (sums - sizes * means)
     """
-    sizes, share = change_rate * posteriors.sum(axis=0), parameters.refinement_share
-    residuals = change_rate * posteriors.T @ rows - sizes[:, None] * means
-    return [
-        np.linalg.solve(kernel * sizes + np.eye(len(sizes)), kernel) @ residuals
-        for kernel in (share * error.total, 1 + (change_rate / 2) ** 2 * curve.uncertainty)
-    ]
+    sizes = weights.sum(axis=0)
+    residuals = weights.T @ rows - sizes[:, None] * means
+    along, across = np.linalg.solve(kernels * sizes + np.eye(len(sizes)), kernels) @ residuals
+    return move_means(means, along, across, metric)
 
 
 def _compute_count_deviations(
     curve: LabelledCurve,
     metric: Metric,
     variances: Floats | float,
-    ambiguity: float,
     drift_share: float,
     parameters: Parameters,
 ) -> Floats:
-    """Add to the alignment's `variances` what the rows cannot show.
-
-    `ambiguity` is 1 if they show no occupied room, or have no order that tells noise from counts.
-    """
-    class_count, deficit = len(curve.prior), curve.label_deficit
+    """Add to `variances` a shift along the curve, which matters most where its steps are small."""
     slope = np.sqrt(np.square(metric.whiten_noise(compute_slope(curve.means))).mean()) + 1e-9
-    steps = slope * np.gradient(compute_class_positions(class_count))
-    variances = variances + np.square(drift_share * parameters.drift_deviation / steps)
-    return np.asarray(
-        np.sqrt(
-            (1 + deficit / 2) * variances + ambiguity * drift_share * (deficit * class_count) ** 2
-        )
-    )
+    steps = slope * np.gradient(compute_class_positions(len(curve.prior)))
+    return np.asarray(np.sqrt(variances + drift_share * (parameters.drift_deviation / steps) ** 2))
 
 
 def _compute_residuals(rows: Floats, adaptation: Adaptation, posteriors: Floats) -> Rows:

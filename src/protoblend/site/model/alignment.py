@@ -24,25 +24,10 @@ from protoblend.site.model.curve import (
 )
 from protoblend.site.model.noise import Metric
 from protoblend.site.model.parameters import Parameters
+from protoblend.site.model.unlabelled import RUN_LENGTH
 
-_MIN_ANCHOR_ROW_COUNT = 4
-_SLOW_LAG = 6
 # Relative to the largest variance. A huge offset would otherwise make a covariance singular.
 _JITTER = 1e-9
-_ANCHOR_TRUST = 0.7
-_CHI_SQUARED_LOWER_QUARTILE = 0.1015
-
-
-class Anchors(NamedTuple):
-    """Mean rows: low and high, then empty. Either part may be absent."""
-
-    means: Floats
-    # Of each mean, in one whitened dimension.
-    variances: Floats
-    # From 0 to 1: how clearly the occupied rows vary by more than their noise.
-    signal_share: float
-    # Of their positions. At 0, shuffled counts cannot be told from the noise of a steady one.
-    autocorrelation: float
 
 
 class Sample(NamedTuple):
@@ -50,6 +35,9 @@ class Sample(NamedTuple):
 
     rows: Floats
     is_empty: Booleans
+    # For each run, the mean of its block; unless `has_blocks`, that of all occupied rows.
+    block_means: Floats
+    has_blocks: bool
     # The log odds that all rows show an empty room.
     vacancy_log_odds: float
 
@@ -60,8 +48,16 @@ class CurveError(NamedTuple):
     # `[class, class]` covariances: all of the error, and the part that may turn the curve.
     total: Floats
     across: Floats
-    # From 0 to 1: the drift, relative to `Parameters.max_drift`.
+    # From 0 to 1. It is 1/2 at an offset of `Parameters.half_drift`.
     drift_share: float
+
+
+class Alignment(NamedTuple):
+    means: Floats
+    # From 0 to 1: how far the rows may move occupied classes. Steady ones move no labelled curve.
+    mobility: float
+    # What the rows cannot show of each class's position, in squared counts.
+    variances: Floats
 
 
 def estimate_curve_error(
@@ -74,10 +70,8 @@ def estimate_curve_error(
     rises = metric.whiten_noise(curve.means - curve.means[0])
     axes, residual = compute_axes(rises), metric.whiten_noise(mean_row - curve.means[:-1].mean(0))
     offset = np.square(residual - np.linalg.lstsq(axes.T, residual, rcond=1e-6)[0] @ axes).mean()
-    drift_share = float(offset / (offset + parameters.max_drift))
-    deformation = (
-        parameters.deformation_ratio * parameters.max_drift * build_smooth_kernel(len(rises))
-    )
+    drift_share = float(offset / (offset + parameters.half_drift))
+    deformation = parameters.deformation_variance * build_smooth_kernel(len(rises))
     strength = (
         parameters.strength_variance * curve.label_deficit**2 * rises @ rises.T / len(residual)
     )
@@ -89,83 +83,73 @@ def estimate_curve_error(
     ends[0, 0] += curve.uncertainty[0, 0] - min(curve.uncertainty.diagonal()[:2])
     total += _JITTER * total.max() * np.eye(len(total))
     # Labels show the curve's direction better than anchors do, whose differences include drift.
-    return CurveError(total, 1 + ends + curve.label_deficit**2 * total, drift_share)
+    turn = parameters.turn_weight * curve.label_deficit**2 * total
+    return CurveError(total, 1 + ends + turn, drift_share)
 
 
 def align_curve(
-    curve: LabelledCurve,
-    error: CurveError,
-    metric: Metric,
-    anchors: Anchors,
-    vacancy_log_odds: float,
-    parameters: Parameters,
-) -> tuple[Floats, Floats]:
-    """Return the means that pass the anchors, and the variance that remains, in counts."""
-    variance = parameters.anchor_ratio * parameters.max_drift * error.drift_share
-    variance += _JITTER * error.total.max()
-    classes = _list_hypotheses(len(curve.means), len(anchors.means))
-    covariances = error.total[classes[:, :, None], classes[:, None, :]]
-    covariances += np.diag(anchors.variances + variance)
-    logits = _compute_log_priors(classes, curve.prior, vacancy_log_odds, parameters)
+    curve: LabelledCurve, error: CurveError, metric: Metric, sample: Sample, parameters: Parameters
+) -> Alignment:
+    """Move the curve toward the anchors, by Gaussian process regression."""
+    anchors, variances, signal_share = _find_anchors(sample, curve.means, metric, parameters)
+    variances += parameters.anchor_variance * error.drift_share + _JITTER * error.total.max()
+    classes, noise = _list_hypotheses(len(curve.means), len(anchors)), np.diag(variances)
+    covariances = error.total[classes[:, :, None], classes[:, None, :]] + noise
+    logits = _compute_log_priors(classes, curve.prior, sample.vacancy_log_odds, parameters)
     logits += _compute_log_likelihoods(classes, covariances, anchors, curve, metric, parameters)
     posteriors = np.tensordot(compute_softmax(logits), np.eye(len(curve.means))[classes], 1)
-
-    # Without labels the anchors are all that the site knows, so the curve passes near them.
-    noise = np.diag(anchors.variances + (1 - _ANCHOR_TRUST * curve.label_deficit) * variance)
     along, across = (
         np.linalg.solve(posteriors @ kernel @ posteriors.T + noise, posteriors @ kernel).T
-        @ (anchors.means - posteriors @ curve.means)
+        @ (anchors - posteriors @ curve.means)
         for kernel in (error.total, error.across)
     )
+    mobility = min(max(np.sqrt(2 * signal_share), curve.label_deficit), 1)
+    # The occupied anchors' counts are guesses, so a curve that still fits the rows outweighs them.
+    share = mobility * max(error.drift_share, posteriors[:, 0].min() * curve.label_deficit)
+    along[int(sample.is_empty.any()) :] *= share
+
     counts = np.arange(len(curve.means))
-    centers, errors = posteriors[:2] @ counts, (posteriors @ error.total.diagonal())[:2]
-    variances = (
-        np.abs(posteriors[:2] @ counts**2 - centers**2) * errors / (errors + noise.diagonal()[:2])
-    )
-    return move_means(curve.means, along, across, metric), np.interp(counts, centers, variances)
-
-
-def find_anchors(sample: Sample, means: Floats, metric: Metric, parameters: Parameters) -> Anchors:
-    rows, is_empty, _ = sample
-    occupied, axis = np.flatnonzero(~is_empty), compute_count_axis(means, metric)
-    weights, spreads, signal_share, autocorrelation = [], [], 0.0, 0.0
-    if len(occupied) >= 2 * _MIN_ANCHOR_ROW_COUNT:
-        positions = (rows @ axis)[occupied]
-        squared_slope = np.square(compute_slope(means) @ metric.whitening).sum() + 1e-30
-        noise = metric.compute_noise_variances(axis[None], 1 / squared_slope)[0]
-        signal_share, autocorrelation = _estimate_signal_share(positions, noise, parameters)
-        order = np.argsort(positions)
-        size = max(int(parameters.anchor_share * len(order)), _MIN_ANCHOR_ROW_COUNT)
-        for members in (order[:size], order[-size:]):
-            weights.append((1 - signal_share) * ~is_empty / len(order))
-            weights[-1][occupied[members]] += signal_share / size
-            # The mean of several counts is no point of the curve.
-            spreads.append(2 * positions[members].var() * squared_slope / rows.shape[1])
-    if is_empty.any():
-        weights.append(is_empty / is_empty.sum())
-        spreads.append(0.0)
-    return Anchors(
-        np.array(weights) @ rows,
-        np.square(weights).sum(axis=1) + spreads,
-        signal_share,
-        autocorrelation,
+    centers = posteriors[:2] @ counts
+    spreads = np.interp(counts, centers, np.abs(posteriors[:2] @ counts**2 - centers**2))
+    # Without labels, a weak signal of many people looks like a strong signal of a few.
+    unspanned = curve.label_deficit * (counts[-1] - signal_share**2 * np.ptp(centers))
+    return Alignment(
+        move_means(curve.means, along, share * across, metric),
+        mobility,
+        error.drift_share * spreads
+        + curve.label_deficit * (parameters.unspanned_share * unspanned) ** 2,
     )
 
 
-def _estimate_signal_share(
-    positions: Floats, noise: float, parameters: Parameters
-) -> tuple[float, float]:
-    """Return the share of the deviation of `positions` that is no noise, and their correlation.
+def _find_anchors(
+    sample: Sample, means: Floats, metric: Metric, parameters: Parameters
+) -> tuple[Floats, Floats, float]:
+    """Return the anchors that exist (low and high, then empty) and their variances.
 
-    Noise has extremes too. Small steps measure it even if the count often changes.
+    Also return the share of the occupied rows' variance along the curve that is no noise.
     """
-    squares, variance = np.square(np.diff(positions)) / 2, positions.var() + 1e-30
-    autocorrelation = 1 - squares.mean() / variance
-    fast_noise = np.quantile(squares, 0.25) / _CHI_SQUARED_LOWER_QUARTILE
-    slow_noise = np.square(positions[_SLOW_LAG:] - positions[:-_SLOW_LAG]).mean()
-    slow_noise = min(2 * slow_noise, parameters.slow_noise_ratio * autocorrelation * fast_noise)
-    noise = max(2 * noise, slow_noise)
-    return float(np.sqrt(max(1 - noise / variance, 0))), autocorrelation
+    axis, slope = compute_count_axis(means, metric), compute_slope(means) @ metric.whitening
+    groups, signal_share = [], 0.0
+    if len(occupied := np.flatnonzero(~sample.is_empty)):
+        blocks, positions = occupied // RUN_LENGTH, (sample.rows @ axis)[occupied]
+        residuals = positions - (sample.block_means @ axis)[blocks]
+        noise = metric.compute_noise_variances(axis[None], 1 / (slope @ slope + 1e-30))[0]
+        # The metric has only the noise within runs, which is about half of all.
+        signal_share = max(1 - 2 * noise / (positions.var() + 1e-30), 0)
+        if sample.has_blocks:
+            noise = max(noise, (parameters.max_slow_noise * np.ptp(means[1:-1] @ axis)) ** 2)
+        # Noise has extremes too, so a row stands for itself only if counts vary within blocks.
+        weight = np.sqrt(max(1 - noise / (np.square(residuals).mean() + 1e-30), 0))
+        order = np.argsort(positions - (1 - weight) * residuals)
+        size = int(np.ceil(parameters.anchor_share * len(order)))
+        groups = [
+            weight * sample.rows[occupied[part]] + (1 - weight) * sample.block_means[blocks[part]]
+            for part in (order[:size], order[-size:])
+        ]
+    groups += [sample.rows[sample.is_empty]] if sample.is_empty.any() else []
+    # The mean of several counts is no point of the curve.
+    variances = 2 * np.square(slope).mean() * np.array([np.var(group @ axis) for group in groups])
+    return np.array([group.mean(axis=0) for group in groups]), variances, signal_share
 
 
 def _list_hypotheses(class_count: int, anchor_count: int) -> Integers:
@@ -180,22 +164,21 @@ def _compute_log_priors(
     classes: Integers, prior: Floats, vacancy_log_odds: float, parameters: Parameters
 ) -> Floats:
     """A rare count is an extreme as often as a frequent one, so only `prior[-1]` matters."""
-    low, high, known_count = classes[:, 0], classes.max(axis=1), len(prior) - 1
-    log_odds = np.append(np.zeros(known_count), np.log(prior[-1] * known_count))
-    ranks = np.minimum(np.arange(len(prior)), known_count - 1) / known_count
-    logits = log_odds[low] + log_odds[high] + vacancy_log_odds * (high == 0)
-    return np.asarray(logits + parameters.span_log_odds * (ranks[high] - ranks[low] / 2))
+    high, known_count = classes.max(axis=1), len(prior) - 1
+    logits = np.log(prior[-1] * known_count) * (classes == known_count).sum(axis=1)
+    logits += parameters.span_log_odds * np.minimum(high + 1, known_count) / known_count
+    return np.asarray(logits + vacancy_log_odds * (high == 0))
 
 
 def _compute_log_likelihoods(
     classes: Integers,
     covariances: Floats,
-    anchors: Anchors,
+    anchors: Floats,
     curve: LabelledCurve,
     metric: Metric,
     parameters: Parameters,
 ) -> Floats:
-    points, means = (metric.whiten_noise(part.means - curve.means[0]) for part in (anchors, curve))
+    points, means = (metric.whiten_noise(part - curve.means[0]) for part in (anchors, curve.means))
     dimension = means.shape[1]
     # The anchors' differences, in all dimensions. Any common offset cancels.
     contrasts = np.diff(np.eye(len(points)), axis=0)
@@ -208,7 +191,5 @@ def _compute_log_likelihoods(
     # Their positions in the plane of the curve.
     axes = np.linalg.qr(np.column_stack([compute_slope(means), compute_axes(means)[-2]]))[0]
     shifts = points @ axes - (means @ axes)[classes]
-    weights = parameters.labelled_position_weight, parameters.unlabelled_position_weight
-    weight = np.interp(curve.label_deficit, (0, 1), weights)
-    misfits += weight * (shifts * np.linalg.solve(covariances, shifts)).sum(axis=(1, 2))
-    return np.asarray(-misfits / 2)
+    squares = (shifts * np.linalg.solve(covariances, shifts)).sum(axis=(1, 2))
+    return np.asarray(-(misfits + parameters.position_weight * squares) / 2)

@@ -21,8 +21,8 @@ _MAX_FEATURE_RATIO = 25.0
 _MIN_DIMENSION = 8
 
 
-def find_last_change(rows: Floats, curve: Floats, noise_scales: Floats) -> int:
-    """Return the index of the first row after the last change, such as of gain; 0 without one."""
+def count_changed_runs(rows: Floats, curve: Floats, noise_scales: Floats) -> int:
+    """Return the number of runs after the last change, such as of gain; 0 without one."""
     if rows.shape[1] < _MIN_DIMENSION or len(rows) < 2 * _MIN_RUN_COUNT * RUN_LENGTH:
         return 0
     run_means, deviations = _summarize_runs(rows, noise_scales)
@@ -31,7 +31,7 @@ def find_last_change(rows: Floats, curve: Floats, noise_scales: Floats) -> int:
     for start in range(len(points) - _MIN_RUN_COUNT, _MIN_RUN_COUNT - 1, -1):
         is_change = distances[start:, :start].min() > _CHANGE_RATIO
         if is_change and not _is_steady(rows[start * RUN_LENGTH :], noise_scales):
-            return start * RUN_LENGTH
+            return len(points) - start
     return 0
 
 

@@ -35,7 +35,7 @@ STATUSES = OK, UNCALIBRATED, OUT_OF_RANGE, MOVED, STUCK = (
 )
 _STATUS_DTYPE = np.array(STATUSES).dtype
 # A row is scored without the adaptation if that reduces its residual to this share.
-_STALE_RESIDUAL_RATIO = 0.7
+_STALE_RESIDUAL_RATIO = 0.5
 # While half of this many last rows are out of range, so is every row near the highest count.
 _RANGE_ROW_COUNT = 64
 # The temporary arrays of a batch fit in the CPU's cache.
@@ -91,9 +91,8 @@ class CountClassifier:
         likelihoods, is_beyond_labels = self._compute_likelihoods(rows, is_sequence=True)
         belief = belief if len(belief) >= _RANGE_ROW_COUNT else np.zeros(_RANGE_ROW_COUNT)
         flags, belief = belief[:_RANGE_ROW_COUNT], belief[_RANGE_ROW_COUNT:]
-        prior, weight = self.adaptation.prior, self.parameters.history_weight
         posteriors, belief = filter_likelihoods(
-            likelihoods[1:], belief, prior, self._transitions, weight
+            likelihoods[1:], belief, self.adaptation.prior, self._transitions, self.parameters
         )
         values = summarize_posteriors(posteriors, self._error_kernel)
         is_beyond = values[0] > self._max_known_count

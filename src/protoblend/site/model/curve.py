@@ -7,10 +7,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.site.model.arrays import Floats
+from protoblend.site.model.arrays import Floats, Integers, normalize_rows
 from protoblend.site.model.noise import Metric
 
 _CURVE_RANK = 3
+# In counts.
+_PRIOR_BANDWIDTH = 2.0
+# A count above all labels is half as likely once the labels form this many runs.
+_RANGE_RUN_COUNT = 20
 # Loading makes the metric overstate the noise along the curve. This power of the excess is undone.
 _EXCESS_EXPONENT = 0.4
 
@@ -43,6 +47,21 @@ class Discriminant(NamedTuple):
 def compute_class_positions(class_count: int) -> Floats:
     """Return 0 for the empty room and 1 for 20 people. Each further person adds less."""
     return np.asarray(np.log1p(np.arange(class_count) / 5) / np.log(5))
+
+
+def estimate_class_prior(labels: Integers, class_count: int) -> Floats:
+    """Return the smoothed histogram of `labels`, with one more of each class.
+
+    A run of equal labels counts once, so a staged recording says little about frequencies.
+    """
+    runs = np.minimum(labels[np.diff(labels, prepend=-1) != 0], class_count - 1)
+    classes = np.arange(class_count)
+    kernel = np.exp(-np.square((classes[:, None] - classes) / _PRIOR_BANDWIDTH) / 2)
+    # The empty room is no neighbour of any count.
+    kernel[0, 1:] = kernel[1:, 0] = 0
+    is_above = classes > runs.max(initial=0)
+    counts = normalize_rows(kernel[runs] * ~is_above).sum(axis=0)
+    return normalize_rows(counts + 1 / (1 + is_above * (len(runs) / _RANGE_RUN_COUNT) ** 2))
 
 
 def build_extrapolation(class_count: int) -> Floats:

@@ -53,14 +53,22 @@ def find_empty_room(
 ) -> tuple[EmptyRoom | None, Booleans]:
     """Return the empty room, and which `rows` show it.
 
-    `occupied` is the noise of the samples with a count above 0.
+    `occupied` is the noise of the samples with a count above 0. A window's motion is its position
+    in steps of the first person, and its activity is the mean log variance of its features.
     """
-    positions = compute_class_positions(len(curve.means))
+    positions, runs = compute_class_positions(len(curve.means)), split_runs(rows)
     direction = compute_motion_axis(curve.means, metric)
     direction /= max((curve.means[1] - curve.means[0]) @ direction, positions[1])
-    motions = split_runs(rows) @ direction @ _WINDOWS.T
-    activities, variances = _measure_activities(rows)
-    is_quiet = activities < np.sort(activities, None)[_WINDOW_LENGTH] + parameters.quiet_range
+    motions = runs @ direction @ _WINDOWS.T
+    variances = _WINDOWS @ np.square(runs) - (_WINDOWS @ runs) ** 2
+    floors = _MIN_VARIANCE_SHARE * variances.mean(axis=(0, 1)) + 1e-9
+    variances += floors
+    activities, labelled_activity = np.log(variances).mean(axis=2), -np.inf
+    if occupied.row_count >= _WINDOW_LENGTH:
+        labelled_activity = np.log(np.diag(occupied.matrix) / occupied.row_count + floors).mean()
+    quietest = np.sort(activities, None)[_WINDOW_LENGTH]
+    quietest = max(quietest, labelled_activity - 2 * parameters.wide_quiet_gap)
+    is_quiet = activities < quietest + parameters.quiet_range
     # One person can be nearly as quiet as none.
     is_quiet &= motions <= np.quantile(motions[is_quiet], 0.1) + parameters.max_empty_motion
     is_empty = (is_quiet @ _WINDOWS).ravel() > 0
@@ -69,20 +77,17 @@ def find_empty_room(
     is_beyond = (rows @ direction)[~is_empty] > motion
     if len(is_beyond) >= RUN_LENGTH and is_beyond.mean() > 0.75:
         gap = np.median(activities[~is_quiet]) - level
-    if is_empty.mean() > 0.5 and occupied.row_count >= _WINDOW_LENGTH:
-        ratio = np.mean(np.diag(occupied.matrix) / variances) / occupied.row_count
-        labelled_gap = np.log(ratio + 1e-30) - level
-        # The curve's first mean may be extrapolated, so it cannot reject a wide gap.
-        is_still = motion - curve.means[0] @ direction < 2 * parameters.max_empty_motion
-        if is_still or labelled_gap >= 2 * parameters.min_quiet_gap:
-            gap = max(gap, labelled_gap)
     rise = is_empty @ rows / is_empty.sum() - curve.means[0]
-    is_low = rise @ compute_count_axis(curve.means, metric) < 0.45 * positions[-2]
+    is_still = rise @ direction < parameters.max_empty_motion
+    if is_empty.mean() > 0.5:
+        is_vacant = is_still and estimate_vacancy_log_odds(rows, curve, metric, parameters) > 0
+        gap = np.inf if is_vacant else max(gap, labelled_activity - level)
+    is_low = is_still or rise @ compute_count_axis(curve.means, metric) < 0.45 * positions[-2]
     # People also pause, but briefly.
     is_lasting = is_quiet.all(axis=1).sum() >= 2
-    if gap < parameters.min_quiet_gap * (1 if is_low and is_lasting else 2):
+    if gap < (parameters.min_quiet_gap if is_low and is_lasting else parameters.wide_quiet_gap):
         return None, np.zeros(len(rows), bool)
-    scales = np.sqrt(2 * len(variances) * np.exp(level) * variances)
+    scales = np.sqrt(2 * len(floors) * variances[is_quiet].mean(axis=0))
     return EmptyRoom(rows[is_empty] / scales, scales, direction, float(motion)), is_empty
 
 
@@ -93,18 +98,3 @@ def estimate_vacancy_log_odds(
     step = np.median(np.abs(np.diff(rows @ compute_motion_axis(curve.means, metric)))) + 1e-30
     stillness = np.tanh(np.log(parameters.vacant_step / step))
     return float(_MAX_VACANCY_LOG_ODDS * stillness) if curve.label_deficit == 1 else 0.0
-
-
-def _measure_activities(rows: Floats) -> tuple[Floats, Floats]:
-    """Return the `[run, window]` activities, and each feature's quiet variance.
-
-    activity = log mean(variance in the window / quiet variance)
-    """
-    runs = split_runs(rows)
-    variances = _WINDOWS @ np.square(runs)
-    variances -= (_WINDOWS @ runs) ** 2
-    variances = np.maximum(variances, 1e-12, out=variances).reshape(-1, rows.shape[1])
-    typical = variances.mean(axis=0)
-    quietest = np.argsort(variances @ (1 / typical))[: len(_WINDOWS)]
-    quiet = variances[quietest].mean(axis=0) + _MIN_VARIANCE_SHARE * typical
-    return np.log(variances @ (1 / quiet) / len(quiet)).reshape(len(runs), -1), quiet

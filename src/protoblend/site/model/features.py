@@ -54,13 +54,13 @@ class FeatureScaler(NamedTuple):
         """Like `scale_means`, but a value far outside its feature's range becomes the center."""
         return replace_outliers(self.scale_means(rows))
 
-    def compute_gain_direction(self) -> Floats:
-        """Return how a row moves with the log of the gain, which multiplies or, in dB, adds."""
-        if self.is_logarithmic:
-            return np.tanh(self.centers) / self.scales
-        return (
-            self.centers if is_magnitude_data(self.centers) else np.median(self.scales)
-        ) / self.scales
+    def compute_gain_directions(self) -> Floats:
+        """Return how a row may move with the log of the gain, which multiplies or, in dB, adds."""
+        levels = np.tanh(self.centers) if self.is_logarithmic else self.centers
+        if is_magnitude_data(levels):
+            return np.array([levels / self.scales])
+        # Signed features are probably decibels, but need not be.
+        return np.array([np.median(self.scales) / self.scales, levels / self.scales])
 
     def scale_differences(self, differences: Floats, origin: Floats) -> Floats:
         """Scale small `differences` from the row `origin`."""
@@ -125,8 +125,8 @@ def fit_scaler(
     return scaler._replace(centers=means[-1], scales=np.maximum(scales, _MIN_SCALE))
 
 
-def remove_glitches(rows: Rows) -> Rows:
-    """Return `rows` without those that are far from the others in most features."""
+def replace_glitches(rows: Rows) -> Rows:
+    """Replace each of `rows` that is far from the others in most features by the one before it."""
     if len(rows) < _MIN_SEQUENCE_LENGTH:
         return rows
     medians = compute_quantiles(rows, 0.5)
@@ -136,7 +136,8 @@ def remove_glitches(rows: Rows) -> Rows:
     typical = np.maximum(compute_quantiles(distances, 0.5), _MIN_RELATIVE_NOISE * np.abs(medians))
     is_far = (distances > _GLITCH_RATIO * typical) & (typical > 0)
     is_glitch = np.count_nonzero(is_far, axis=1) > rows.shape[1] / 2
-    return rows[~is_glitch] if is_glitch.any() else rows
+    indices = np.maximum.accumulate(np.where(is_glitch, is_glitch.argmin(), np.arange(len(rows))))
+    return rows[indices] if is_glitch.any() else rows
 
 
 def _varies_widely(rows: Rows) -> bool:

@@ -41,14 +41,19 @@ def smooth_runs(likelihoods: Floats, frequencies: Floats, change_rate: float) ->
 
 
 def filter_likelihoods(
-    likelihoods: Floats, belief: Floats, prior: Floats, transitions: Floats | None, weight: float
+    likelihoods: Floats,
+    belief: Floats,
+    prior: Floats,
+    transitions: Floats | None,
+    parameters: Parameters,
 ) -> tuple[Floats, Floats]:
     """Return the `[row, class]` posteriors, and the `belief` with which the next call continues.
 
         prediction = belief @ transitions
-        posterior ~ (odds * prediction + prior) * likelihood
+        filtered ~ prediction * likelihood ** row_weight
+        posterior ~ odds * (prediction @ likelihood) * filtered + prior * likelihood
         odds *= decay * (prediction @ likelihood) / (prior @ likelihood)
-        belief ~ prediction * likelihood ** weight
+        belief ~ prediction * likelihood ** history_weight
 
     The odds are the last item of `belief`. One of another size starts a new sequence.
     """
@@ -57,11 +62,15 @@ def filter_likelihoods(
     belief, odds = (belief[:-1], float(belief[-1])) if len(belief) == len(prior) + 1 else (prior, 1)
     ratios = np.ascontiguousarray(likelihoods / (likelihoods @ prior)[:, None])
     predictions, row_odds = np.empty_like(ratios), []
-    for prediction, ratio, evidence in zip(predictions, ratios, ratios**weight, strict=True):
+    for prediction, ratio, evidence in zip(
+        predictions, ratios, ratios**parameters.history_weight, strict=True
+    ):
         belief = belief.dot(transitions, prediction) * evidence / prediction.dot(evidence)
         row_odds.append(odds)
         odds = min(max(odds * _ODDS_DECAY * float(prediction.dot(ratio)), 1 / _MAX_ODDS), _MAX_ODDS)
-    posteriors = (np.array(row_odds)[:, None] * predictions + prior) * ratios
+    weights = np.einsum("i,ij,ij->i", row_odds, predictions, ratios)[:, None]
+    posteriors = weights * normalize_rows(predictions * ratios**parameters.row_weight)
+    posteriors += prior * ratios
     return normalize_rows(posteriors), np.concatenate([belief, [odds]])
 
 

@@ -12,15 +12,14 @@ from protoblend.site.model.arrays import (
     Rows,
     compute_squared_distances,
 )
-from protoblend.site.model.changes import MOVE_ROW_COUNT, find_last_change
+from protoblend.site.model.changes import MOVE_ROW_COUNT, count_changed_runs
 from protoblend.site.model.classifier import CountClassifier
 from protoblend.site.model.curve import Discriminant
-from protoblend.site.model.features import remove_glitches
+from protoblend.site.model.features import replace_glitches
 from protoblend.site.model.history import BlendHistory
 from protoblend.site.model.labelled import ScaledSite, SiteData
 from protoblend.site.model.unlabelled import RUN_LENGTH
 
-_MIN_UNLABELLED_ROW_COUNT = 2 * RUN_LENGTH
 # Errors are measured on this share of the samples, if they are at least this many.
 _HELD_OUT_SHARE = 0.3
 _MIN_HELD_OUT_COUNT = 8
@@ -43,22 +42,21 @@ def fit_classifier(data: SiteData, unadapted: CountClassifier | None = None) -> 
 
     `unadapted` is the result for the same `data` without unlabelled rows.
     """
-    unlabelled, parameters = remove_glitches(data.unlabelled), data.parameters
-    unlabelled = unlabelled[len(unlabelled) % RUN_LENGTH :]
-    if len(unlabelled) < _MIN_UNLABELLED_ROW_COUNT:
+    if len(data.unlabelled) <= RUN_LENGTH:
         if unadapted is not None:
             return unadapted
-        unlabelled = unlabelled[:0]
-    site = ScaledSite(data._replace(unlabelled=unlabelled))
-    rows = site.scaler.scale_rows(unlabelled)
+        data = data.select_last_runs(0)
+    data, parameters = data._replace(unlabelled=replace_glitches(data.unlabelled)), data.parameters
+    site = ScaledSite(data)
+    rows = site.scaler.scale_rows(data.unlabelled)
     if site.class_count == 1 or not site.scaler.is_used.any():
         count = int(np.median(data.labels)) if len(data.labels) else 0
         adaptation = _create_constant_adaptation(min(count, data.max_count), rows.shape[1])
     elif not len(rows):
         adaptation = fit_without_rows(site, parameters)
-    elif start := find_last_change(rows, site.stack_centered_means(), site.noise_scales):
+    elif run_count := count_changed_runs(rows, site.stack_centered_means(), site.noise_scales):
         del site, rows
-        return fit_classifier(data._replace(unlabelled=unlabelled[start:]), unadapted)
+        return fit_classifier(data.select_last_runs(run_count), unadapted)
     else:
         adaptation = adapt_to_rows(site, rows, parameters)
     if unadapted and len(unadapted.adaptation.prior) != len(adaptation.prior):
@@ -76,10 +74,11 @@ def has_enough_labels(labels: Integers) -> bool:
 
 def detect_move(data: SiteData) -> bool:
     """Return whether the latest unlabelled rows are not from the room of the samples."""
-    rows, occupied_count = data.unlabelled[-MOVE_ROW_COUNT:], (data.labels > 0).sum()
-    if occupied_count < _MIN_OCCUPIED_SAMPLE_COUNT or len(rows) < MOVE_ROW_COUNT:
+    data = data.select_last_runs(MOVE_ROW_COUNT // RUN_LENGTH)
+    occupied_count = (data.labels > 0).sum()
+    if occupied_count < _MIN_OCCUPIED_SAMPLE_COUNT or len(data.unlabelled) < MOVE_ROW_COUNT:
         return False
-    data = data._replace(samples=data.samples.subsample(), unlabelled=rows)
+    data = data._replace(samples=data.samples.subsample())
     return ScaledSite(data).detect_move()
 
 

@@ -18,16 +18,16 @@ from protoblend.site.model.curve import (
     LabelledCurve,
     build_extrapolation,
     compute_axes,
+    estimate_class_prior,
     remove_directions,
 )
 from protoblend.site.model.features import find_sparse_columns, fit_scaler
 from protoblend.site.model.history import BlendHistory
 from protoblend.site.model.noise import Metric, Scatter, estimate_metric
 from protoblend.site.model.parameters import Parameters
-from protoblend.site.model.prior import estimate_class_prior
 from protoblend.site.model.sample_statistics import SampleSet
 from protoblend.site.model.screening import is_copy, screen_blend
-from protoblend.site.model.unlabelled import split_runs
+from protoblend.site.model.unlabelled import RUN_LENGTH, split_runs
 
 # In standard deviations of the site's rows.
 _MAX_DEVIATION = 10.0
@@ -48,6 +48,8 @@ class SiteData(NamedTuple):
 
     samples: SampleSet
     unlabelled: Rows
+    # One for each run of `unlabelled`, or none.
+    block_means: Rows
     history: BlendHistory | None
     max_count: int
     parameters: Parameters
@@ -55,6 +57,11 @@ class SiteData(NamedTuple):
     @property
     def labels(self) -> Integers:
         return self.samples.labels
+
+    def select_last_runs(self, run_count: int) -> "SiteData":
+        start = max(len(self.unlabelled) // RUN_LENGTH - run_count, 0)
+        rows = self.unlabelled[start * RUN_LENGTH :]
+        return self._replace(unlabelled=rows, block_means=self.block_means[start:])
 
 
 class ScaledSite:
@@ -77,37 +84,52 @@ class ScaledSite:
                 self._candidates.append((blend, scaled.select(is_usable)))
         occupied_count = int((data.labels > 0).sum())
         self._label_deficit = 1 / (1 + occupied_count / data.parameters.half_deficit_sample_count)
+        repeat_count = np.count_nonzero(np.diff(data.labels) == 0)
+        self._label_persistence = repeat_count / max(len(data.labels) - 1, 1)
 
     @cached_property
     def class_count(self) -> int:
         labels = np.append(self._data.labels, self._blend.labels if self._blend else [])
         return min(int(labels.max(initial=0)), self._data.max_count) + 1
 
-    def estimate_metric(self, scatter: Scatter, gain_change: float = 0.0) -> Metric:
+    def estimate_metric(self, scatter: Scatter) -> Metric:
         """Return the metric of the noise in `scatter`, and of the known errors of the means."""
         history, parameters = self._data.history, self._data.parameters
-        gain = (
-            np.hypot(parameters.gain_deviation, gain_change) * self.scaler.compute_gain_direction()
-        )
-        gain /= max(np.abs(gain).max() / _MAX_DEVIATION, 1)
-        errors = [self._estimate_session_effects(), gain]
+        errors = [self._estimate_session_effects(), self._gain_errors]
         if history and self._blend:
             origin = history.latest.means.mean(axis=0)
             deviations = self.scaler.scale_differences(history.fleet_deviations, origin)
-            weight = np.sqrt(parameters.fleet_weight * self._label_deficit)
+            # Labels from many separate runs show the site's own curve, unlike a few recordings.
+            share = np.clip(2 * self._label_persistence**2, self._label_deficit, 1)
+            weight = np.sqrt(parameters.fleet_weight * self._label_deficit * share)
             errors.append(weight * np.clip(deviations, -_MAX_DEVIATION, _MAX_DEVIATION))
         return estimate_metric(scatter, np.vstack(errors), self._min_variances, parameters)
 
-    def measure_gain_change(self, rows: Floats) -> float:
-        """Return the largest log gain of a run of `rows`, relative to the labels or the blend."""
+    @cached_property
+    def _gain_errors(self) -> Floats:
+        """The effects of the usual change of gain, and of the largest that a run shows."""
+        gains, scales = self.scaler.compute_gain_directions(), self.noise_scales
         origin = (self._own if len(self._own.labels) else self._blend or self._own).means.mean(0)
-        offsets = (split_runs(rows).mean(axis=1) - origin) / self.noise_scales
-        gain = self.scaler.compute_gain_direction() / self.noise_scales
-        across = remove_directions(
-            gain, compute_axes(self.stack_centered_means() / self.noise_scales)
-        )
+        gain = gains[0] / scales
+        across = remove_directions(gain, compute_axes(self.stack_centered_means() / scales))
         # The second term shrinks a gain that looks like a change of the count.
-        return float(np.abs(offsets @ across).max() / (across @ across + gain @ gain / 10 + 1e-30))
+        across /= across @ across + gain @ gain / 10 + 1e-30
+        change = np.abs((self._run_means - origin) / scales @ across).max(initial=0)
+        errors: Floats = np.vstack(
+            [self._data.parameters.gain_deviation * gains, change * gains[0]]
+        )
+        errors /= np.maximum(np.abs(errors).max(axis=1, keepdims=True) / _MAX_DEVIATION, 1)
+        return errors
+
+    @cached_property
+    def _run_means(self) -> Floats:
+        return self.scaler.scale_rows(split_runs(self._data.unlabelled).mean(1, np.float64))
+
+    def scale_block_means(self, rows: Floats) -> Floats:
+        """The scaler is not linear, so each mean is scaled relative to its run in `rows`."""
+        runs = slice(len(self._data.block_means))
+        shifts = self.scaler.scale_rows(self._data.block_means) - self._run_means[runs]
+        return np.asarray(split_runs(rows)[runs].mean(axis=1) + shifts)
 
     def compute_local_weights(self) -> Floats:
         """Return the weight of the curve without the blend, for rows of each class."""
@@ -138,9 +160,7 @@ class ScaledSite:
         extension, rest = build_extrapolation(len(means)), self._data.parameters.out_of_range_prior
         # Without labels, rows beyond the curve are more likely a stronger signal.
         rest *= max(1 - self._label_deficit, 0.01) ** 2
-        # The peers' frequencies stand in for the site's own only while it has few labels.
-        blend = blend and blend._replace(counts=blend.counts**self._label_deficit)
-        prior = (1 - rest) * estimate_class_prior(self._data.labels, blend, len(means))
+        prior = (1 - rest) * estimate_class_prior(self._data.labels, len(means))
         return LabelledCurve(
             extension @ means,
             extension @ covariance @ extension.T,
@@ -189,8 +209,7 @@ class ScaledSite:
         weight = self._data.parameters.session_weight / (
             1 + (variance / _MAX_SESSION_VARIANCE) ** 3
         )
-        persistence = np.mean(np.diff(self._data.labels) == 0)
-        return np.asarray(np.sqrt(weight) * persistence**2 * residuals)
+        return np.asarray(np.sqrt(weight) * self._label_persistence**2 * residuals)
 
     @cached_property
     def _blend(self) -> ClassMeans | None:

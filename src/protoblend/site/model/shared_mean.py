@@ -8,7 +8,7 @@ import numpy as np
 from protoblend.protocol.limits import MIN_UNLABELLED_COUNT
 from protoblend.site.encoder import FeatureEncoder
 from protoblend.site.model.arrays import Floats, compute_quantiles
-from protoblend.site.model.unlabelled import UnlabelledRows, remove_repeated_rows
+from protoblend.site.model.unlabelled import UnlabelledRows
 
 DAY_SECONDS = 86400.0
 # A row is left out if its squared distance to the median exceeds this multiple of most rows'.
@@ -50,7 +50,7 @@ def update_shared_mean(
     median = compute_quantiles(rows, 0.5)
     distances = np.array([np.square(row - median).sum() for row in rows])
     rows = rows[distances <= _GLITCH_RATIO * np.quantile(distances, 0.9)]
-    if len(remove_repeated_rows(rows)) < MIN_UNLABELLED_COUNT:
+    if len({row.tobytes() for row in rows}) < MIN_UNLABELLED_COUNT:
         return mean
     # Means may share rows with each other and with prototypes. With secret weights that differ
     # in every mean, no difference of uploads cancels those rows and leaves a single one.

@@ -82,6 +82,7 @@ def export_arrays(state: ModelState) -> Arrays:
         | _export_mean(state.shared_mean)
         | {"samples": state.window.samples, "digests": state.window.log.to_array()}
         | {"retired": state.window.retired_digests, "rows": np.concatenate(state.unlabelled[:2])}
+        | {"means": state.unlabelled.means}
     )
 
 
@@ -143,8 +144,9 @@ class StateRecords(Mapping[str, bytes]):
         samples, retired = state.window.samples, state.window.retired_digests
         versions = state.window.digests ^ samples["status"] << 32 ^ samples["label"] << 40
         self._add_table("samples", samples, versions)
-        for rows in (state.unlabelled.sample, state.unlabelled.pending):
-            self._add_table("unlabelled/rows", rows, rows["features"].view("<u4").sum(1, np.int64))
+        for name, rows in zip(("rows", "rows", "means"), state.unlabelled[:3], strict=True):
+            checksums = rows["features"].view("<u4").sum(1, np.int64)
+            self._add_table(f"unlabelled/{name}", rows, checksums)
         for chunk in state.window.log.chunks:
             self._values[f"digests/{chunk.start:012x}-{chunk.checksum:x}"] = chunk
         self._values[f"retired/{retired.view(np.uint64).sum():x}"] = retired
@@ -172,7 +174,7 @@ class StateRecords(Mapping[str, bytes]):
 
 def import_records(records: Mapping[str, bytes], encoder: FeatureEncoder | None) -> ModelState:
     """Invert `StateRecords`. Raises `ValueError` if records are corrupt or missing."""
-    tables = {name: bytearray() for name in ("samples", "digests", "retired", "rows")}
+    tables = {name: bytearray() for name in ("samples", "digests", "retired", "rows", "means")}
     arrays: Arrays = {}
     try:
         for key in sorted(records):
@@ -237,6 +239,7 @@ def _import_window(arrays: Arrays, feature_count: int) -> SampleWindow:
 def _export_stream(state: ModelState) -> Arrays:
     values = {
         "row_count": len(state.unlabelled.sample) + len(state.unlabelled.pending),
+        "mean_count": len(state.unlabelled.means),
         "belief": state.belief,
         "total_row_count": state.unlabelled.total_row_count,
         "last_row": state.unlabelled.last_row,
@@ -251,8 +254,14 @@ def _import_stream(arrays: Arrays, feature_count: int) -> UnlabelledRows:
     rows = arrays["rows"].view(create_row_dtype(feature_count))
     if len(rows) != arrays["row_count"].item():
         raise ValueError("unlabelled rows are missing")
+    if "mean_count" not in arrays:
+        # Version 2 has no block means, so its rows start a new stream.
+        return UnlabelledRows.create_empty(feature_count).add_rows(rows["features"])
+    means = arrays["means"].view(rows.dtype)
+    if len(means) != arrays["mean_count"].item():
+        raise ValueError("means of unlabelled rows are missing")
     row_counts = int(arrays["total_row_count"]), int(arrays["repeat_count"])
-    stream = UnlabelledRows(rows, rows, row_counts[0], arrays["last_row"], row_counts[1])
+    stream = UnlabelledRows(rows, rows, means, row_counts[0], arrays["last_row"], row_counts[1])
     is_pending = rows["index"] >= stream.refresh_index
     return stream._replace(sample=rows[~is_pending], pending=rows[is_pending])
 

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.site.model.arrays import Integers, find_finite_rows
+from protoblend.site.model.arrays import Integers, Rows, find_finite_rows
 from protoblend.site.model.classifier import CountClassifier
 from protoblend.site.model.coordinates import convert_rows, is_invertible
 from protoblend.site.model.fitting import Validation, detect_move, fit_classifier, validate_model
@@ -12,7 +12,7 @@ from protoblend.site.model.labelled import SiteData
 from protoblend.site.model.sample_statistics import SampleSet
 from protoblend.site.model.samples import WINDOW_SIZE
 from protoblend.site.model.state import ModelState
-from protoblend.site.model.unlabelled import remove_repeated_rows
+from protoblend.site.model.unlabelled import split_runs
 
 # A stream of samples causes this many fits while their number doubles.
 _FITS_PER_DOUBLING = 16
@@ -62,7 +62,7 @@ def fit_state(state: ModelState, previous: Fit | None = None) -> Fit:
         previous = None
     indices = previous.valid_indices if previous else state.window.find_valid_indices()
     data = collect_data(state, indices)
-    labelled = data._replace(unlabelled=data.unlabelled[:0])
+    labelled = data.select_last_runs(0)
     validation = previous.validation if previous else validate_model(labelled)
     history = data.history if state.mode == "sharing" and not validation.is_harmful else None
     if history is None and not len(data.labels):
@@ -82,16 +82,25 @@ def collect_data(state: ModelState, valid_indices: Integers | None = None) -> Si
         samples, indices = samples[indices], np.arange(len(indices))
     rows = convert_rows(samples["features"], state.encoder)
     indices = indices[find_finite_rows(rows)[indices]]
-    # A replayed row would look like a room in which nothing moves.
-    unlabelled = convert_rows(
-        remove_repeated_rows(state.unlabelled.sample["features"]), state.encoder
-    )
-    if not (is_finite := find_finite_rows(unlabelled)).all():
-        unlabelled = unlabelled[is_finite]
     return SiteData(
         SampleSet(rows, indices, samples["label"][indices]),
-        unlabelled,
+        *_convert_blocks(state),
         state.history,
         state.max_count,
         state.parameters,
     )
+
+
+def _convert_blocks(state: ModelState) -> tuple[Rows, Rows]:
+    """Return the unlabelled rows and the block means in the classifier's coordinates."""
+    features, means = state.unlabelled.sample["features"], state.unlabelled.block_means
+    if is_invertible(encoder := state.encoder):
+        return features, means
+    runs = split_runs(encoder.encode(features))
+    is_finite = np.isfinite(runs).all(axis=(1, 2))
+    if len(means):
+        # The encoder need not be linear, so each mean is encoded relative to its run.
+        shifts = encoder.encode(means) - encoder.encode(split_runs(features).mean(axis=1))
+        is_finite &= find_finite_rows(shifts)
+        means = runs[is_finite].mean(axis=1) + shifts[is_finite]
+    return runs[is_finite].reshape(-1, runs.shape[2]), means.reshape(-1, runs.shape[2])

@@ -1,32 +1,41 @@
 """A sample of the rows that a site has counted, and the detection of a faulty sensor.
 
-The sample keeps the runs of rows that differ most from each other. A night or any other steady
-period therefore takes few of its slots, and does not evict the day before it. The state depends
-only on the sequence of rows, not on how calls split it.
+The stream is cut into blocks. A block is represented by the run of consecutive rows in its middle,
+which shows the noise, and by its mean, which has almost none. The sample keeps the blocks that
+differ most, so a night or any other steady period does not evict the day before it. The state
+depends only on the sequence of rows, not on how calls split it.
 """
 
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.site.model.arrays import Booleans, Integers, compute_squared_distances
+from protoblend.site.model.arrays import (
+    Booleans,
+    Integers,
+    Rows,
+    compute_squared_distances,
+    normalize_rows,
+)
 
-# The sample consists of runs of consecutive rows, which show the noise and how long a count lasts.
 RUN_LENGTH = 16
 MAX_ROW_COUNT = 32 * RUN_LENGTH
-# A run leaves the sample at this age, in rows: four and a half days at 1,200 rows an hour.
+# A block leaves the sample at this age, in rows: four and a half days at 1,200 rows an hour.
 MAX_SPAN = 1 << 17
 # The sample is refreshed eight times while the stream doubles, within these bounds in rows.
 _MIN_REFRESH_INTERVAL, _MAX_REFRESH_INTERVAL = 32, 1024
-# Each refresh adds up to this many evenly spaced runs.
-NEW_RUN_COUNT = 4
+# Each refresh adds up to this many blocks.
+_NEW_BLOCK_COUNT = 4
+_MIN_BLOCK_LENGTH = 8 * RUN_LENGTH
+# A mean leaves out the rows that are this many times as far from the median as the typical one.
+_OUTLIER_RATIO = 2.5
 # A sensor is stuck from this repetition of one row on.
 _STUCK_REPEAT_COUNT = 3
 # With fewer features, a healthy sensor may repeat a row.
 _MIN_CHECKED_FEATURE_COUNT = 4
 
-_Float = TypeVar("_Float", np.float32, np.float64)
+_Rows = TypeVar("_Rows", bound=Rows)
 
 
 def create_row_dtype(feature_count: int) -> np.dtype[np.void]:
@@ -39,6 +48,8 @@ class UnlabelledRows(NamedTuple):
 
     sample: NDArray[np.void]
     pending: NDArray[np.void]
+    # The mean of each block of `sample`, then that of each run since the last refresh.
+    means: NDArray[np.void]
     total_row_count: int
     # The stream's last row, accepted or not, and how often it has been repeated.
     last_row: NDArray[np.float32]
@@ -47,13 +58,19 @@ class UnlabelledRows(NamedTuple):
     @classmethod
     def create_empty(cls, feature_count: int) -> "UnlabelledRows":
         rows = np.empty(0, create_row_dtype(feature_count))
-        return cls(rows, rows, 0, np.zeros(feature_count, np.float32), 0)
+        return cls(rows, rows, rows, 0, np.zeros(feature_count, np.float32), 0)
 
     @property
     def refresh_index(self) -> int:
         """The length of the stream at the last refresh."""
         row_count = self.total_row_count
         return row_count - row_count % _compute_refresh_interval(row_count)
+
+    @property
+    def block_means(self) -> NDArray[np.float32]:
+        """One for each run of the sample; none while blocks are too short to remove the noise."""
+        is_long = _compute_block_length(self.total_row_count) >= _MIN_BLOCK_LENGTH
+        return self.means["features"][: is_long * len(self.sample) // RUN_LENGTH]
 
     @property
     def is_stuck(self) -> bool:
@@ -89,19 +106,26 @@ class UnlabelledRows(NamedTuple):
 
     def _add_batch(self, features: NDArray[np.float32], batch: Integers) -> "UnlabelledRows":
         """Add `features[batch]`, which end at the next refresh or before it."""
-        indices = self.total_row_count + np.arange(len(batch))
-        stride = _compute_refresh_interval(self.total_row_count) // NEW_RUN_COUNT
-        is_sampled = indices % stride >= stride - RUN_LENGTH
-        state = self._replace(total_row_count=self.total_row_count + len(batch))
-        if is_sampled.any():
-            new = np.empty(is_sampled.sum(), self.pending.dtype)
-            new["index"], new["features"] = indices[is_sampled], features[batch[is_sampled]]
-            state = state._replace(pending=np.concatenate([self.pending, new]))
-        if state.refresh_index < state.total_row_count:
+        block_length = _compute_block_length(self.total_row_count)
+        row_count = self.total_row_count + len(batch)
+        rows = np.empty(len(self.pending) + len(batch), self.pending.dtype)
+        rows[: len(self.pending)], new = self.pending, rows[len(self.pending) :]
+        new["index"], new["features"] = np.arange(self.total_row_count, row_count), features[batch]
+        state = self._replace(pending=rows, total_row_count=row_count)
+        if not (run_count := row_count // RUN_LENGTH - self.total_row_count // RUN_LENGTH):
             return state
-        rows = np.concatenate([state.sample, state.pending])
-        sample = rows[_select_rows(rows, state.total_row_count)]
-        return state._replace(sample=sample, pending=np.empty(0, rows.dtype))
+        stop = len(rows) - row_count % RUN_LENGTH
+        means = _average_groups(rows[stop - run_count * RUN_LENGTH : stop], RUN_LENGTH)
+        means = np.concatenate([self.means, means])
+        is_kept = (rows["index"] - block_length // 2) % block_length < RUN_LENGTH
+        is_kept[stop:] = True
+        if state.refresh_index < row_count:
+            return state._replace(pending=rows[is_kept], means=means)
+        blocks, runs = np.split(means, [len(self.sample) // RUN_LENGTH])
+        blocks = np.concatenate([blocks, _average_groups(runs, block_length // RUN_LENGTH)])
+        kept = _select_blocks(blocks, row_count)
+        sample = np.concatenate([self.sample, rows[is_kept]]).reshape(-1, RUN_LENGTH)[kept]
+        return state._replace(sample=sample.ravel(), pending=rows[:0].copy(), means=blocks[kept])
 
     def _count_repeats(self, features: NDArray[np.float32]) -> Integers:
         """Return, for each row, the number of equal rows directly before it."""
@@ -111,17 +135,9 @@ class UnlabelledRows(NamedTuple):
         return np.asarray(positions - np.maximum.accumulate(starts))
 
 
-def split_runs(rows: NDArray[_Float]) -> NDArray[_Float]:
-    """Return a `[run, row, column]` view of `rows`, without an incomplete first run."""
-    return rows[len(rows) % RUN_LENGTH :].reshape(
-        len(rows) // RUN_LENGTH, RUN_LENGTH, rows.shape[1]
-    )
-
-
-def remove_repeated_rows(rows: NDArray[_Float]) -> NDArray[_Float]:
-    """Return the first occurrence of each of `rows`."""
-    first_indices = {row.tobytes(): index for index, row in reversed([*enumerate(rows)])}
-    return rows if len(first_indices) == len(rows) else rows[sorted(first_indices.values())]
+def split_runs(rows: _Rows) -> _Rows:
+    """Return a `[run, row, column]` view of `rows`."""
+    return cast(_Rows, rows.reshape(len(rows) // RUN_LENGTH, RUN_LENGTH, rows.shape[1]))
 
 
 def _compute_refresh_interval(row_count: int) -> int:
@@ -129,28 +145,33 @@ def _compute_refresh_interval(row_count: int) -> int:
     return min(max(interval, _MIN_REFRESH_INTERVAL), _MAX_REFRESH_INTERVAL)
 
 
-def _select_rows(rows: NDArray[np.void], total_row_count: int) -> Integers:
-    """Index the `rows` that stay in the sample.
+def _compute_block_length(row_count: int) -> int:
+    return max(_compute_refresh_interval(row_count) // _NEW_BLOCK_COUNT, RUN_LENGTH)
 
-    While there are too many, the run with the lowest value leaves:
 
-        value = squared distance to the nearest later run / sqrt(number of later runs)
+def _average_groups(rows: NDArray[np.void], length: int) -> NDArray[np.void]:
+    """Return the mean of every `length` rows, without glitches or a minority of another count."""
+    means = rows[::length].copy()
+    groups = rows["features"].reshape(len(means), length, -1).astype(np.float64)
+    distances = np.abs(groups - np.sort(groups, axis=1)[:, [length // 2]]).sum(axis=2)
+    limits = _OUTLIER_RATIO * np.sort(distances)[:, [length // 2]]
+    means["features"] = (normalize_rows(distances <= limits)[..., None] * groups).sum(axis=1)
+    return means
+
+
+def _select_blocks(blocks: NDArray[np.void], total_row_count: int) -> Integers:
+    """Index the `blocks` that stay. While there are too many, that of the lowest value leaves:
+
+    value = length * squared distance to the nearest later block / sqrt(number of later blocks)
     """
-    _, starts, lengths = np.unique(
-        rows["index"] // RUN_LENGTH, return_index=True, return_counts=True
-    )
-    starts = starts[(lengths == RUN_LENGTH) & (rows["index"][starts] >= total_row_count - MAX_SPAN)]
-    runs = starts[:, None] + np.arange(RUN_LENGTH)
-    if runs.size <= MAX_ROW_COUNT:
-        return np.asarray(runs.ravel())
-    medians = np.sort(rows["features"][runs], axis=1)[:, RUN_LENGTH // 2].astype(np.float64)
-    medians -= medians.mean(axis=0)
-    medians /= np.abs(medians).mean(axis=0) + 1e-300
-    distances = compute_squared_distances(medians, medians)
-    distances[np.tril_indices(len(runs))] = np.inf
-    kept = np.arange(len(runs))
+    kept = np.flatnonzero(blocks["index"] >= total_row_count - MAX_SPAN)
+    means = blocks["features"] - blocks["features"].mean(axis=0, dtype=np.float64)
+    means /= np.abs(means).mean(axis=0) + 1e-300
+    distances = compute_squared_distances(means, means)
+    distances *= [[_compute_block_length(index)] for index in blocks["index"].tolist()]
+    distances[np.tril_indices(len(blocks))] = np.inf
     while len(kept) * RUN_LENGTH > MAX_ROW_COUNT:
-        later_counts = np.arange(len(kept) - 1, NEW_RUN_COUNT - 1, -1)
-        values = distances[kept[:-NEW_RUN_COUNT]][:, kept].min(axis=1) / np.sqrt(later_counts)
+        later_counts = np.arange(len(kept) - 1, _NEW_BLOCK_COUNT - 1, -1)
+        values = distances[kept[:-_NEW_BLOCK_COUNT]][:, kept].min(axis=1) / np.sqrt(later_counts)
         kept = np.delete(kept, values.argmin())
-    return np.asarray(runs[kept].ravel())
+    return kept

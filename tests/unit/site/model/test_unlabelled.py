@@ -7,7 +7,7 @@ from protoblend.protocol.uploads import MODE_TAG
 from protoblend.site.encoder import create_encoder
 from protoblend.site.model import SiteModel
 from protoblend.site.model.shared_mean import DAY_SECONDS
-from protoblend.site.model.unlabelled import MAX_ROW_COUNT, MAX_SPAN, UnlabelledRows
+from protoblend.site.model.unlabelled import MAX_ROW_COUNT, MAX_SPAN, RUN_LENGTH, UnlabelledRows
 from tests.support.toy_site import FEATURE_COUNT, ToySite
 
 
@@ -15,7 +15,10 @@ def collect_sample(stream, batch_size):
     unlabelled = UnlabelledRows.create_empty(1)
     for start in range(0, len(stream), batch_size):
         unlabelled = unlabelled.add_rows(stream[start : start + batch_size, None])
-        assert len(unlabelled.sample) + len(unlabelled.pending) <= MAX_ROW_COUNT + 64
+        assert len(unlabelled.sample) <= MAX_ROW_COUNT
+        # Four sampled runs, and the incomplete one whose mean is still to be taken.
+        assert len(unlabelled.pending) < 5 * RUN_LENGTH
+        assert len(unlabelled.means) < 96
     return unlabelled.sample["features"][:, 0]
 
 
@@ -35,6 +38,17 @@ def test_steady_rows_evict_few_others_until_those_expire():
     for night_length, min_share, max_share in (100_000, 0.5, 0.9), (MAX_SPAN + 1024, 0, 0):
         stream = np.append(day, rng.normal(0, 0.05, night_length)).astype(np.float32)
         assert min_share <= np.mean(collect_sample(stream, 5000) > 0.5) <= max_share
+
+
+def test_block_means_have_little_noise_and_ignore_glitches_and_batch_size():
+    stream = np.random.default_rng(0).normal(5, 1, (20_000, 8)).astype(np.float32)
+    stream[::10] *= 1e6
+    whole, parts = UnlabelledRows.create_empty(8).add_rows(stream), UnlabelledRows.create_empty(8)
+    for batch in np.array_split(stream, 541):
+        parts = parts.add_rows(batch)
+    assert whole.means.tobytes() == parts.means.tobytes()
+    assert whole.block_means.shape == (32, 8)
+    assert np.sqrt(np.square(whole.block_means - 5).mean()) < 0.15
 
 
 def test_stuck_and_dead_rows_are_reported_for_any_batch_size():

@@ -151,15 +151,16 @@ def test_filter_helps_ordered_rows_and_does_not_harm_shuffled_ones(rooms):
     assert np.mean(gains[1::2]) > -0.02
 
 
-def test_counts_depend_on_no_split_save_upload_or_restart(tmp_path):
-    room, counts = Room("motion", 0), np.repeat([0, 4, 5, 0, 9, 2], 100)
+@pytest.mark.parametrize("run_length", [100, 1000])
+def test_counts_depend_on_no_split_save_upload_or_restart(tmp_path, run_length):
+    room, counts = Room("motion", 0), np.repeat([0, 4, 5, 0, 9, 2], run_length)
     model, rows = room.train_model(), room.draw_rows(counts)
     expected, parts = copy.copy(model).count_rows(rows), []
     for batch in np.array_split(rows, 13):
         parts.append(model.count_rows(batch))
         model.build_upload()
         model.save(tmp_path / "model")
-        model = SiteModel.load(tmp_path / "model")
+        model = SiteModel.from_records(SiteModel.load(tmp_path / "model").export_records())
     assert np.array_equal(np.hstack(parts), expected)
 
 
