@@ -145,3 +145,23 @@ async def test_deltas_on_a_stalled_disk_do_not_stop_that_nodes_blends(create_clu
     api.close_round()
     assert {api.get_blend(site_id, url=url).message["round"] for site_id in uploads} == {2}
     end_faults(cluster)
+
+
+@pytest.mark.parametrize("fault", create_matrix(DISK_FAULTS))
+async def test_a_worker_with_a_failing_disk_still_computes(create_cluster, fault):
+    cluster = await create_cluster(worker_count=1)
+    async with run_delta_load(cluster) as load:
+        await load.wait_for_full_round()
+        # Only after a restart does a worker read its disk.
+        await cluster.stop_nodes("worker1")
+        faults = {"upload_read_stall": True} if fault == "stalled-reads" else {}
+        cluster.injectors["worker1"].set_faults(**faults)
+        cluster.start_nodes("worker1")
+        await cluster.wait_until_ready()
+        await inject_faults(cluster, ["worker1"], **DISK_FAULTS[fault])
+        round_number = await load.get_open_round()
+        await load.wait_for_full_round()
+        site_ids = set((await cluster.admin.get_manifest(round_number)).site_ids)
+        digests = await cluster.admin.get_blend_digests(round_number, site_ids, "worker1")
+        assert digests.keys() == site_ids != set()
+        end_faults(cluster)

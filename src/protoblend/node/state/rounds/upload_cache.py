@@ -1,6 +1,7 @@
 """Keeps one decoded upload for each site whose upload this node expects to need.
 
-An entry outlives its round, so an unchanged upload is read and decoded only once.
+An entry outlives its round, so an unchanged upload is read and decoded only once. One that
+is stored again in a newer segment is read again, which moves it on a worker's disk too.
 """
 
 import asyncio
@@ -15,9 +16,9 @@ from protoblend.runtime.tasks import release_gradually, spawn_task
 class UploadCache:
     def __init__(self, reader: RecordReader) -> None:
         self._reader = reader
-        # The digest and the upload by site, in two generations. A site is in at most one.
-        self._current: dict[str, tuple[bytes, Upload]] = {}
-        self._previous: dict[str, tuple[bytes, Upload]] = {}
+        # The payload round, digest and upload by site. A site is in at most one generation.
+        self._current: dict[str, tuple[int, bytes, Upload]] = {}
+        self._previous: dict[str, tuple[int, bytes, Upload]] = {}
 
     def __len__(self) -> int:
         return len(self._current) + len(self._previous)
@@ -37,8 +38,8 @@ class UploadCache:
         uploads, missing = {}, []
         for key in keys:
             entry = self._current.get(key.site_id) or self._previous.get(key.site_id)
-            if entry is not None and entry[0] == key.digest:
-                uploads[key.site_id] = entry[1]
+            if entry is not None and entry[0] == key.payload_round and entry[1] == key.digest:
+                uploads[key.site_id] = entry[2]
             else:
                 missing.append(key)
         payloads = await self._read_payloads(missing, retain)
@@ -46,10 +47,10 @@ class UploadCache:
             if digest in payloads:
                 uploads[site_id] = decode_canonical(payloads[digest])
         if retain:
-            for site_id, _, digest in keys:
+            for site_id, payload_round, digest in keys:
                 if site_id in uploads:
                     self._previous.pop(site_id, None)
-                    self._current[site_id] = digest, uploads[site_id]
+                    self._current[site_id] = payload_round, digest, uploads[site_id]
         await asyncio.sleep(0)
         return uploads
 

@@ -10,7 +10,7 @@ from protoblend.aggregation import PreparedRound
 from protoblend.commit_log.commands import CommitReceipts, NewReceipt
 from protoblend.commit_log.registry import Registry
 from protoblend.node.state.rounds import inputs as inputs_module
-from protoblend.node.state.rounds.index import convert_columns, merge_indexes
+from protoblend.node.state.rounds.index import UploadKey, convert_columns, merge_indexes
 from protoblend.node.state.rounds.inputs import LostUploadError, RoundInputs
 from protoblend.node.state.rounds.loaded import LoadedRound
 from protoblend.node.state.rounds.pool import ComputePool
@@ -23,6 +23,7 @@ from protoblend.replication.reader import LostRecordsError
 from protoblend.replication.replica import StoreRequest
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
 from protoblend.storage.segments import SegmentKey
+from tests.support.cluster import wait_until
 from tests.support.scripted import ScriptedCluster
 
 SITE_IDS = [f"site-{index}" for index in range(120)]
@@ -155,3 +156,14 @@ async def test_references_and_own_shards_are_prefetched_before_standby_shards(cl
     own_site_ids = [site_id for site_id in SITE_IDS if node.get_rank(site_id) < STANDBY_RANK]
     await (await node.load_round()).compute_blends(own_site_ids)
     assert node.read_digests == []
+
+
+async def test_a_worker_stores_an_upload_again_when_it_moves_to_a_newer_segment(cluster):
+    worker = await cluster.start_node("worker")
+    cache = UploadCache(worker.reader)
+    _, digest = worker.follower.state.open_round.get_payload_key("site-1")
+    store, new_key = cluster.nodes["a"].store, SegmentKey("uploads", 2)
+    store.append(new_key, store.read(SegmentKey("uploads", 1), [digest]))
+    for payload_round in (1, 2):
+        await cache.load_uploads([UploadKey("site-1", payload_round, digest)], retain=True)
+    await wait_until(lambda: worker.store.list_digests(new_key) == {digest}, interval_seconds=0.01)
