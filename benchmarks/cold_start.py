@@ -41,7 +41,7 @@ def create_files(directory, arguments):
     options = {"compute_thread_count": 2, "front_end_count": 1}
     cluster_directory = directory / "cluster"
     with LocalCluster.create(cluster_directory, 3, arguments.workers, settings, options) as local:
-        uvloop.run(store_round(local, arguments.sites, arguments.uploads))
+        uvloop.run(store_round(local, arguments.sites, arguments.uploads, arguments.logged))
     ignore = shutil.ignore_patterns("*.uploads", "logs", "*.tmp")
     shutil.copytree(cluster_directory, directory / "copy", ignore=ignore)
 
@@ -138,6 +138,9 @@ def main():
     parser.add_argument("--sites", type=int, default=250_000)
     parser.add_argument("--workers", type=int, default=9)
     parser.add_argument("--uploads", choices=CHANGED_FRACTIONS, default="fleet")
+    parser.add_argument(
+        "--logged", type=float, default=1, help="the fraction of the round after the checkpoint"
+    )
     parser.add_argument("--empty-workers", action="store_true", help="delete their uploads first")
     parser.add_argument("--timeout", type=float, default=600, help="seconds")
     parser.add_argument("--directory", type=Path, help="keep the files here, and reuse them")

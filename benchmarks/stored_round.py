@@ -1,7 +1,7 @@
 """Gives a local cluster the files that a large fleet leaves when all nodes fail just after a close.
 
-No site connects. The checkpoint holds the sites and their uploads of round 1, and etcd holds every
-receipt of round 2 and its close, in entries of the size that the fleet's upload rate would give.
+No site connects. The checkpoint holds the sites and their uploads of round 1, and etcd holds the
+receipts of round 2 and its close, in entries of the size that the fleet's upload rate would give.
 """
 
 import asyncio
@@ -113,32 +113,40 @@ def apply_first_round(state, stores, writer, site_indexes):
     state.apply(commands.SealRound(round=1, epoch=epoch, manifest_digest=digest))
 
 
-async def commit_second_round(state, logs, new_receipts, site_indexes):
-    starts, head_index = iter(range(0, len(site_indexes), RECEIPTS_PER_ENTRY)), 0
+def create_second_round(state, writer, site_indexes, changed_indexes):
+    """Write the changed uploads, and return the commands with every site's receipt."""
+    new_receipts, size = writer.write_uploads(2, changed_indexes), RECEIPTS_PER_ENTRY
+    batches = (site_indexes[start : start + size] for start in range(0, len(site_indexes), size))
+    return [
+        commands.CommitReceipts(
+            round=2,
+            epoch=state.membership.epoch,
+            new=[new_receipts[index] for index in batch if index in new_receipts],
+            unchanged=[
+                commands.UnchangedReceipt(format_site_id(index), 1, 1, 1, 1)
+                for index in batch
+                if index not in new_receipts
+            ],
+        )
+        for batch in batches
+    ]
+
+
+async def append_commands(logs, logged_commands, head_index):
+    """Append through all of `logs` at once, and return the new head."""
+    entries = map(commands.encode_command, logged_commands)
 
     async def append_entries(log):
         nonlocal head_index
-        for start in starts:
-            batch = site_indexes[start : start + RECEIPTS_PER_ENTRY]
-            command = commands.CommitReceipts(
-                round=2,
-                epoch=state.membership.epoch,
-                new=[new_receipts[index] for index in batch if index in new_receipts],
-                unchanged=[
-                    commands.UnchangedReceipt(format_site_id(index), 1, 1, 1, 1)
-                    for index in batch
-                    if index not in new_receipts
-                ],
-            )
-            page = await log.append(commands.encode_command(command), head_index)
+        for entry in entries:
+            page = await log.append(entry, head_index)
             head_index = max(head_index, page.head_index)
 
-    head_index = max(state.checkpoint_digests)
     await asyncio.gather(*map(append_entries, logs))
-    await logs[0].append(commands.encode_command(create_close(state)), head_index)
+    return head_index
 
 
-async def store_round(local, site_count, upload_size):
+async def store_round(local, site_count, upload_size, logged_fraction):
     """The cluster must be new and ready. Afterwards, all of its nodes are killed."""
     bundles = [load_node_bundle(local.directory / name) for name in local.node_names]
     config = bundles[0].config
@@ -164,13 +172,18 @@ async def store_round(local, site_count, upload_size):
 
         writer, generator = UploadWriter(stores, upload_size), random.Random(0)
         apply_first_round(state, stores, writer, generator.sample(range(site_count), site_count))
+        site_indexes = generator.sample(range(site_count), site_count)
+        changed = [i for i in site_indexes if generator.random() < CHANGED_FRACTIONS[upload_size]]
+        commits = create_second_round(state, writer, site_indexes, changed)
+        checkpointed_count = round((1 - logged_fraction) * len(commits))
+        for command in commits[:checkpointed_count]:
+            state.apply(command)
+
         index = follower.applied_index
         digest = store_payload(stores, SegmentKey("checkpoint", index), encode_state(state))
         state.checkpoint_digests[index] = digest
         await logs[0].set_checkpoint(Checkpoint(index, digest))
-
-        site_indexes = generator.sample(range(site_count), site_count)
-        changed = [i for i in site_indexes if generator.random() < CHANGED_FRACTIONS[upload_size]]
-        await commit_second_round(state, logs, writer.write_uploads(2, changed), site_indexes)
+        index = await append_commands(logs, commits[checkpointed_count:], index)
+        await append_commands(logs, [create_close(state)], index)
     for name in local.node_names:
         local.kill_node(name)
