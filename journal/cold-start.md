@@ -1,0 +1,142 @@
+# Restarting a large cluster
+
+## Problem
+
+[A million sites on twelve machines](million-sites-on-twelve-nodes.md) did not recover from a full
+restart. The log took 53 to 94 s to replay, and no worker had its shards after 210 s.
+
+**Every figure here is from one machine, and no site connects in the large runs.** Whether a million
+sites now recover on separate machines is not known. Their handshakes alone take 60 s.
+
+`benchmarks/cold_start.py --sites 1000000` writes the files of such a cluster: 3.6 GB of `fleet` uploads
+on each of three aggregators, and a whole round in etcd as 111,000 entries of twelve writers. It drops
+the segments from the page cache, starts twelve nodes, and at the end compares a sample of their blends.
+The nodes shared 16 hardware threads and one disk.
+
+## Each change
+
+One run each, in order. Times count from the start of the processes, to the last node.
+
+| Seconds | Ready | Loading and planning: aggregator, worker | All blends | CPU of all nodes |
+|---|---|---|---|---|
+| Before | 41 | 27, 48 | 100 | 970 |
+| Wide pages read ahead; fewer hedges; tiles planned every 2 s | 25 | 31, 58 | 88 | 942 |
+| Scattered reads in one call; tiles planned every 10 s | 27 | 24, 42 | 77 | 807 |
+| Reads in file order; workers write their uploads | 25 | 22, 35 | 69 | 748 |
+| Workers start with those uploads | 27 | 17, 12 | 55 | 685 |
+| Before, again | 49 | 36, 64 | 128 | 1,215 |
+| Final, with empty workers | 23 | 21, 32 | 65 | 707 |
+| **Final** | 22 | 15, 10 | 48 | 596 |
+
+The final rows also have the window of reads, a shorter path for unchanged receipts, and the new HTTP
+client. The last one uses 78% of the 16 threads' time, so this machine has little more to show.
+
+| Roofline of one node | Limit | Measured |
+|---|---|---|
+| Start 3 s, checkpoint 3 s, and a million receipts at 7.4 us | 13 s | 22 s |
+| Index, and 133,000 uploads at about 30 us of the GIL | About 6 s | 10 to 15 s, with planning |
+| Uploads that an aggregator sends | None | None, from at least 1.8 GB |
+| Bytes that a worker reads; an aggregator | 0.6 GB | 0.65 GB; 5.3 GB, of which 3.7 from the disk |
+
+## The log
+
+I expected the state machine to dominate, but each etcd member used 65 s of CPU time. A range of history
+reads all 48 keys, and was filtered to 4 entries. Windows of half the key count now come first, and
+narrow ones fetch what was overwritten within them. That leaves about 20 s. A page also follows the size
+of its entries, and shrinks after a failure: 200 enrollments of 400 kB could time out in every attempt.
+
+| A million sites, CPU seconds in one process | Before | After |
+|---|---|---|
+| Apply a round of unchanged receipts | 8.2 | 7.4 |
+| Apply the close, in one step | 0.3 to 0.5 | Under 0.01 |
+| Load a checkpoint with a whole open round | 4.3 to 4.9 | 3.0 to 3.3 |
+
+Inlining gained little, and 0.9 s of the 7.4 is the close's work, which is now spread over the next
+round. The collector was already off. A second, vectorized state machine for replays was not built,
+because two implementations could diverge. A receipt in a checkpoint costs under 1 us, so a large fleet
+now writes one after 25,000 entries instead of 100,000. With the pause of 150 s, a million sites then
+replay about a third of a round at the close, for about one more checkpoint in a round. `--logged 0.3`
+builds that case. **It was not run at this size.**
+
+## Reading the uploads
+
+My guess was that merging neighboring records read each segment many times. The opposite was true.
+Rows were ordered by their receipts, which say nothing about where an unchanged upload lies, so each
+record was one random `pread` and one release of the GIL.
+
+| Microseconds for each random 9 kB record, four threads | `pread` | `io_submit` |
+|---|---|---|
+| Cached, idle process | 33 | 38 |
+| Cached, beside a busy thread | 66 | 55 |
+| From the disk, idle process | 60 | 42 |
+| From the disk, beside a busy thread | 230 | 62 |
+
+I had expected the second row to be as bad as the last. A short call probably takes the GIL back before
+the waiter wakes. `preadv2` with the GIL held was rejected, because a stalled disk could stop the event
+loop, and `mmap`, because a fault can read megabytes around each record.
+
+Even so, an aggregator served 400,000 records besides its own 133,000, and held the GIL for 80% of the
+time. That grows with every worker. So a worker now writes what it retains into ordinary segments, and
+verifies it on reading like any record. It costs 0.6 GB here, more with standby shards, and at most half
+of the available space. A worker's disk now holds prototypes, and needs an aggregator's protection.
+
+An aggregator still reads nearly its whole segment for a twelfth of the records. A worker with an empty
+disk still causes random reads, which a disk with few IOPS would serve slowly.
+
+## Reads that sustained the overload
+
+- A read was hedged after a fixed delay, so a slow cluster got each three times. It is now hedged only to
+  a source that is three times as fast, or if its source is silent.
+- A node that was ready early loaded the shards of those that still replayed, and later took over those of
+  nodes that still loaded. Its first job now leaves them alone. Sites that ask are served as before.
+- The prefetch of the open round, with standby shards, competed with that job. It now waits for it, until
+  the last quarter of the round, and takes references and own shards first.
+- No blend was computed until all own uploads had arrived. Planning the loaded part every 2 s cost a
+  worker 20% more CPU time, probably in emptier tiles. It is now every 10 s.
+
+My first window limited only the reads of a round's inputs. The new fault test, with slow aggregators and
+four emptied workers, then completed no round at all: reads of retired jobs and of timed-out deltas stayed
+in the aggregators' queues. Now each source has a window, and a read that nobody awaits is never sent.
+
+| Delay of each read, one at a time | Seconds from ready to a full round: before | After |
+|---|---|---|
+| 0.1 s, which the test uses | 66 | 14 |
+| 0.2 s | None in 70 | 50 |
+| 0.4 s, which I first gave the test | Not run | None in 70 |
+
+At 0.4 s the three disks make 37 reads in a round of 5 s. I estimate that the seven nodes need more for
+the changing reference set alone, because the injected disk has no page cache.
+
+## Steps of the state process
+
+`benchmarks/large_fleet.py` now sends typical uploads. One node with 200,000 sites, on overloaded cores,
+answered `/readyz` after up to 3.2 s, while a timer in its state process was never over 0.44 s late. So
+that check also measures the front end, and the benchmark now times heartbeats. Whether this explains the
+3.2 s on separate machines is not known.
+
+| Long step | CPU seconds | Now |
+|---|---|---|
+| Dropping the previous round's index freed all its uploads | 0.29 | In batches |
+| The close updated each site's latest round, at a million sites | 0.3 to 0.5 | In batches |
+| Encoding a manifest, and sending a snapshot | Not timed | In chunks |
+| A full garbage collection | 0.20 | Unchanged |
+| Queueing the tiles of 200,000 own sites | 0.13 | Unchanged |
+
+Three nodes with 200,000 sites and 2,000 waiting polls then stalled for at most 0.10 s through enrollment,
+two rounds of uploads and two closes. That was one run, stopped before the seal. Decoding a manifest and
+loading a checkpoint still have steps that grow with the fleet, and `/readyz` took up to 0.6 s during the
+start with a million sites.
+
+## A lost reference upload
+
+It still costs its round. A record is lost only when every copy is gone, which is beyond what P1 promises.
+
+| Option | Verdict |
+|---|---|
+| Blend without it | A node that still has it in memory gives other bytes (P2), from a partial round (P3) |
+| Commit its exclusion to the log first | Blends with it may have been served already, under the same version |
+| Commit that every reference was read, before any blend | Delays every close, and a later loss is the same problem |
+| **Ask the workers too** | Each has the whole reference set on disk. Aggregators repair themselves from it |
+
+An acknowledged upload is not derived data that a node may do without. So in that case P4 yields to P2 and
+P3 for one round, and sites keep their last blend.
