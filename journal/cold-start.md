@@ -80,6 +80,12 @@ time. That grows with every worker. So a worker now writes what it retains into 
 verifies it on reading like any record. It costs 0.6 GB here, more with standby shards, and at most half
 of the available space. A worker's disk now holds prototypes, and needs an aggregator's protection.
 
+With 600 sites and one worker on four shared cores (`benchmarks/round_latency.py`, three alternating
+runs), the worker used 6.3 s of CPU time against 6.1 to 6.6 before. The later rounds' p99 was 0.20 to
+0.23 s against 0.17 to 0.25. The first measured round was overloaded in both versions, probably by the
+sites' handshakes: 2.5 to 3.1 s against 2.0 to 3.0. That difference was not traced, and the cache's cost
+with a large fleet was not measured.
+
 An aggregator still reads nearly its whole segment for a twelfth of the records. A worker with an empty
 disk still causes random reads, which a disk with few IOPS would serve slowly.
 
