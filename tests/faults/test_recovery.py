@@ -37,7 +37,7 @@ async def test_fleet_reconnects_after_every_node_restarts(
 ):
     cluster, site_count = await create_cluster(node_options=NODE_OPTIONS), 450
     options = {"plain_fraction": float(client == "plain"), "round_interval_seconds": 5}
-    async with run_load(cluster, site_count=site_count, **options) as load:
+    async with run_load(cluster, site_count=site_count, plain_backs_off=True, **options) as load:
         await load.wait_for_first_close()
         with load.declare_outage():
             async with PROCESS_FAULTS["kill"](cluster, *cluster.names):

@@ -20,6 +20,7 @@ _DEFAULT_OPTIONS = {
     # These sites use another node for each request, send no `after`, and race duplicates and
     # conflicting uploads on two nodes at once.
     "plain_fraction": 0.5,
+    "plain_backs_off": False,
     "round_interval_seconds": ROUND_INTERVAL_SECONDS,
     # An upper bound. The run ends one round after the scenario.
     "round_count": 1000,

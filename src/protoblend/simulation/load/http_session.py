@@ -36,7 +36,10 @@ class DeltaBase(NamedTuple):
 
 
 class RoundRobinSession:
-    """Keeps connections alive and uses the nodes in rotation, from a random one on."""
+    """Keeps connections alive and uses the nodes in rotation, from a random one on.
+
+    Without `backs_off`, it ignores every sign of overload, and retries within a second.
+    """
 
     def __init__(
         self,
@@ -45,7 +48,9 @@ class RoundRobinSession:
         observer: Observer,
         media_type: str = MSGPACK_MEDIA_TYPE,
         initial_timeout_seconds: float = 10.0,
+        backs_off: bool = True,
     ) -> None:
+        self._backs_off = backs_off
         self.media_type = media_type
         self._urls = random.sample(urls, len(urls))
         self._ssl_context = ssl_context
@@ -77,8 +82,10 @@ class RoundRobinSession:
                 base = None
             if attempt.error == "timeout":
                 timeout_seconds = min(2 * timeout_seconds, _MAX_TIMEOUT_SECONDS)
-            url = attempt.node_url if RETRY_HERE_HEADER in attempt.headers else None
-            if url or (attempt.error and attempt.duration_seconds >= MAX_HANDSHAKE_DELAY_SECONDS):
+            retries_here = self._backs_off and RETRY_HERE_HEADER in attempt.headers
+            url = attempt.node_url if retries_here else None
+            is_slow = attempt.duration_seconds >= MAX_HANDSHAKE_DELAY_SECONDS
+            if retries_here or (self._backs_off and attempt.error and is_slow):
                 retry_after_seconds = int(attempt.headers.get("Retry-After", 0))
                 limit_seconds = max(
                     (time.monotonic() - start_time) / 3, _MIN_OVERLOAD_DELAY_SECONDS

@@ -46,6 +46,8 @@ class SimulationOptions:
     json_fraction: float = 0.5
     # A plain client's timeout for the first attempt of a request. It doubles after each timeout.
     plain_timeout_seconds: float = 3.0
+    # Whether plain clients back off under overload, as docs/api.md requires.
+    plain_backs_off: bool = True
     seed: int = 0
     # The site indices that this driver runs, if several drivers share the fleet.
     site_range: range | None = None

@@ -258,6 +258,7 @@ class _SiteProcess:
             self._recorder.observe_attempt,
             media_type,
             self._assignment.options.plain_timeout_seconds,
+            self._assignment.options.plain_backs_off,
         )
 
 
