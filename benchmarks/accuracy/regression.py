@@ -1,6 +1,7 @@
 """Compare `peer` on `latent` and `multipath` with the figures in reference.json.
 
 Those are the figures of release 0.1.0, whose sites saw all test rows before they counted any.
+By default, this benchmark counts the same way.
 `--write` replaces them with those of the installed code.
 """
 
@@ -68,7 +69,7 @@ def measure_case(
 
 
 def compare_cases(
-    cases: Sequence[tuple[str, str, str]], process_count: int, in_order: bool = True
+    cases: Sequence[tuple[str, str, str]], process_count: int, in_order: bool = False
 ) -> Iterator[Result]:
     references = json.loads(REFERENCE_PATH.read_text())
     for case in cases:
@@ -91,18 +92,18 @@ def main() -> None:
     parser.add_argument("--generators", nargs="+", choices=GENERATOR_NAMES, default=GENERATOR_NAMES)
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=[*SCENARIOS])
     parser.add_argument("--orders", nargs="+", choices=ORDERS, default=ORDERS)
-    parser.add_argument("--all-at-once", action="store_true", help="as in `protoblend evaluate`")
+    parser.add_argument("--in-order", action="store_true", help="as the agent counts")
     parser.add_argument("--write", action="store_true")
     parser.add_argument("--processes", type=int, default=get_cpu_count())
     options = parser.parse_args()
     cases = [*itertools.product(options.generators, options.scenarios, options.orders)]
     if not options.write:
-        for result in compare_cases(cases, options.processes, not options.all_at_once):
+        for result in compare_cases(cases, options.processes, options.in_order):
             print(result.format_line(), flush=True)
         return
     references = json.loads(REFERENCE_PATH.read_text())
     for case in cases:
-        references[" ".join(case)] = measure_case(*case, options.processes, not options.all_at_once)
+        references[" ".join(case)] = measure_case(*case, options.processes, options.in_order)
         lines = [f"{json.dumps(key)}: {json.dumps(references[key])}" for key in sorted(references)]
         REFERENCE_PATH.write_text("{\n" + ",\n".join(lines) + "\n}\n")
 

@@ -113,6 +113,9 @@ def align_curve(
     spreads = np.interp(counts, centers, np.abs(posteriors[:2] @ counts**2 - centers**2))
     # Without labels, a weak signal of many people looks like a strong signal of a few.
     unspanned = curve.label_deficit * (counts[-1] - signal_share**2 * np.ptp(centers))
+    if len(anchors) == 3:
+        # The empty room fixes one end of the curve.
+        unspanned /= 2
     return Alignment(
         move_means(curve.means, along, share * across, metric),
         mobility,
