@@ -25,6 +25,8 @@ from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.uploads import PayloadReference, get_upload_segment
 
 _MAX_BATCH_UPLOAD_COUNT = 256
+# This many uploads cost far more than their batch, so pacing would only delay them.
+_MAX_PACED_UPLOAD_COUNT = 48
 _MAX_BATCHES_IN_FLIGHT = 8
 # With this many batches in flight, the next one waits longer, and grows meanwhile. It does not
 # wait for their end, which takes several round trips on a slow link.
@@ -70,7 +72,8 @@ class UploadBatcher:
 
     def add_upload(self, upload: PendingUpload) -> None:
         self._queue.append(upload)
-        if self._timer is None or len(self._queue) == _MAX_BATCH_UPLOAD_COUNT:
+        is_at_limit = len(self._queue) in (_MAX_PACED_UPLOAD_COUNT, _MAX_BATCH_UPLOAD_COUNT)
+        if self._timer is None or is_at_limit:
             # Uploads that arrive in this iteration of the loop join the batch.
             self._schedule_batches(0)
 
@@ -107,7 +110,9 @@ class UploadBatcher:
             spacing_seconds = max(spacing_seconds, _MIN_SPACING_SECONDS)
         if self._in_flight_count >= _BUSY_BATCH_COUNT:
             spacing_seconds = max(spacing_seconds, _BUSY_SPACING_SECONDS)
-        return self._start_time + max(spacing_seconds, self._follower.batch_interval_seconds)
+        if len(self._queue) < _MAX_PACED_UPLOAD_COUNT:
+            spacing_seconds = max(spacing_seconds, self._follower.batch_interval_seconds)
+        return self._start_time + spacing_seconds
 
     def _take_batch(self) -> list[PendingUpload]:
         """Take uploads of one round whose clients still wait."""

@@ -175,3 +175,15 @@ async def test_a_revocation_is_committed_before_the_batch(script, feature_level)
     script.state.apply(ChangeSites(action="revoke", site_ids=["a"]))
     await script.finish_append()
     assert script.results == {b"a": UploadOutcome.TOKEN_REVOKED, b"b": UploadOutcome.CREATED}
+
+
+async def test_pacing_delays_only_a_small_batch(script):
+    script.batch_interval_seconds = 3600
+    script.add_upload(b"first")
+    await script.finish_write()
+    await script.finish_append()
+    for index in range(batcher._MAX_PACED_UPLOAD_COUNT):
+        assert script.writes.empty()
+        script.add_upload(b"site-%d" % index)
+        await run_ready_tasks()
+    assert len(await script.finish_write()) == batcher._MAX_PACED_UPLOAD_COUNT
