@@ -1,6 +1,7 @@
 """Issues site and operator tokens, and imports the tokens of feature level 1 into the registry."""
 
 import asyncio
+import functools
 import itertools
 import secrets
 import time
@@ -41,13 +42,17 @@ class Issuer:
     ) -> dict[str, str]:
         """Enroll or rotate sites, and return the current token of each that has one."""
         site_ids = list(dict.fromkeys(change.site_ids))
+        # A new token is needed for its verifier, and again for the response.
+        create_token = functools.cache(tokens.create_site_token)
 
         def prepare_command(state: ClusterState) -> commands.Command:
             if change.action == "rotate" and (refusal := state.refuse_unknown_sites(site_ids)):
                 raise ProblemError(ErrorCode.CHANGE_REFUSED, refusal.reason)
             keys = self._get_site_keys(caller)
             records = [
-                _create_token_record(keys[-1], site_id, state.get_next_generation(site_id))
+                _create_token_record(
+                    keys[-1], site_id, state.get_next_generation(site_id), create_token
+                )
                 for site_id in site_ids
                 if change.action == "rotate" or not state.has_token(site_id)
             ]
@@ -69,9 +74,7 @@ class Issuer:
             if state.is_token_known_to(site_id, caller.name)
         }
         return {
-            site_id: tokens.create_site_token(
-                keys[site.key_index], site_id, site.token_generation
-            ).decode()
+            site_id: create_token(keys[site.key_index], site_id, site.token_generation).decode()
             for site_id, site in sites.items()
         }
 
@@ -217,8 +220,13 @@ def _create_site_key() -> bytes:
     return secrets.token_bytes(_SITE_KEY_SIZE_BYTES)
 
 
-def _create_token_record(key: bytes, site_id: str, generation: int) -> TokenRecord:
-    token = tokens.create_site_token(key, site_id, generation)
+def _create_token_record(
+    key: bytes,
+    site_id: str,
+    generation: int,
+    create_token: Callable[[bytes, str, int], bytes] = tokens.create_site_token,
+) -> TokenRecord:
+    token = create_token(key, site_id, generation)
     return TokenRecord(site_id, generation, tokens.compute_verifier(token))
 
 
