@@ -1,5 +1,7 @@
 # The commit log's CPU time, start time and stalls
 
+[receipt-latency.md](receipt-latency.md) supersedes the pacing described here.
+
 ## Problem
 
 With 4,000 sites and 10 s rounds, etcd had 38% of a node's CPU time, and an idle node used 12% of a

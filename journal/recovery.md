@@ -119,3 +119,41 @@ setting matters much at this size.
 Watches first lasted 20 to 22 s. With a million sites and a paused aggregator, they all expired while
 the nodes still computed, and 90,000 calls stalled each state process for seconds. They now last 24 to
 40 s, and a front end releases 1,024 a second unless the watched node has failed.
+
+## The same sites for each core, on one machine
+
+These runs are on a shared Intel Xeon machine without a tunnel, with `benchmarks/recovery.py --outage 5`.
+A connection with three requests costs a front end 5.25 ms there, and about 87% of a saturated front end's
+time is in handshakes. That puts the limit at about 210 handshakes a second for each core.
+
+At four times the fleet, the last sites waited behind others' standby connections, which began 30 s after
+the failure. A site now opens no optional connection for 60 s after a shed handshake. Pacing under a CPU
+shortage ([receipt-latency.md](receipt-latency.md)) ran together with that change. The front end's share
+of its core rose from 0.85 to 0.92.
+
+| Seconds from the restart to the last blend | Before | After |
+|---|---|---|
+| 12,000 sites on 3 x 1 core, like 48,000 on 3 x 4 | 63, 63 | 36, 38 |
+| Of these, sites that missed the next round | 151, 37 | 0, 0 |
+| 6,000 sites with full uploads on 3 x 2 cores | 12.8, 17.7, 14.6 | 10.4, 12.6, 11.9 |
+
+The first pair of the larger fleet had even traffic, and its histories were not checked.
+
+**The 70% are still missed.** The limit is 19 s, so the last site is served at 50% to 53% of it. While
+they only make handshakes, the nodes reach 80% to 85%. The rest is 2 s of start, about 6 s in which the one
+core loads and computes the round, and 5 s of the last backoffs. Shorter backoffs would add shed attempts,
+which already saturated the 13 driver cores, and were not tried.
+
+These are single runs, and their histories were not checked:
+
+| Case | Result |
+|---|---|
+| A node paused at the close: 25,000 SDK sites with typical uploads, 3 x 2 cores | p99 4.9 s, last 5.1 s |
+| The same with plain clients | p99 17 s, last 20 s |
+| 8,000 sites with `mixed` uploads in bursts on 3 x 1 core, all down for 15 s | Last blend 32 s after the restart |
+
+The first two do not show the targets at 100,000 sites, where each state process has four times the
+sites and still one GIL. The third has only one of the audit's faults.
+
+A site without a standby now connects to one after 2 to 2.9 s of silence, instead of 2 to 7.5 s. That was
+not timed. Within 30 s of another failure, or 60 s of a shed handshake, it still waits 5 to 40 s.

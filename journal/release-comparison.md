@@ -1,5 +1,7 @@
 # 0.3.0 against 0.2.0 on one machine
 
+[receipt-latency.md](receipt-latency.md) has the causes of the regressions below, and later figures.
+
 ## The problem
 
 Three late changes had not been timed together on a whole cluster: front ends encode blends and share
