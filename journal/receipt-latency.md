@@ -81,7 +81,8 @@ against 170 to 247. Front ends there used a fifth more CPU time than in 0.2.0.
   half a round at most: 704 MiB became 546, against 570 for 0.2.0. With long rounds and 1,500 full uploads a
   second it still fills, and a node then holds about 150 MiB more than in 0.2.0.
 - Enrolling 200,000 sites took 9.9 and 10.3 s, against 8.9 s. A profile showed no single new cost, but
-  29% of the nodes' samples were in deriving each token twice. It is now derived once.
+  29% of the nodes' samples were in deriving each token twice. It is now derived once, and
+  one further pair took 9.1 s against 9.9 s. The difference is within this machine's noise.
 
 ## What gained nothing
 

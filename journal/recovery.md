@@ -133,13 +133,13 @@ of its core rose from 0.85 to 0.92.
 
 | Seconds from the restart to the last blend | Before | After |
 |---|---|---|
-| 12,000 sites on 3 x 1 core, like 48,000 on 3 x 4 | 63, 63 | 36, 38 |
-| Of these, sites that missed the next round | 151, 37 | 0, 0 |
+| 12,000 sites on 3 x 1 core, like 48,000 on 3 x 4 | 63, 63, 67 | 36, 38, 32 |
+| Of these, sites that missed the next round | 151, 37, 448 | 0, 0, 0 |
 | 6,000 sites with full uploads on 3 x 2 cores | 12.8, 17.7, 14.6 | 10.4, 12.6, 11.9 |
 
 The first pair of the larger fleet had even traffic, and its histories were not checked.
 
-**The 70% are still missed.** The limit is 19 s, so the last site is served at 50% to 53% of it. While
+**The 70% are still missed.** The limit is 19 s, so the last site is served at 50% to 60% of it. While
 they only make handshakes, the nodes reach 80% to 85%. The rest is 2 s of start, about 6 s in which the one
 core loads and computes the round, and 5 s of the last backoffs. Shorter backoffs would add shed attempts,
 which already saturated the 13 driver cores, and were not tried.
