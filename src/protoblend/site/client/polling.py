@@ -114,6 +114,9 @@ class BlendPoll:
                 MIN_HEDGE_DELAY_SECONDS,
                 _clamp(self._usual_seconds, MIN_HEDGE_DELAY_SECONDS, MAX_WATCH_DELAY_SECONDS),
             )
+            if not self._find_standby(polled_urls):
+                # `_connect_standby` has its own random delay, and starts keepalive before it.
+                delay_seconds = MIN_HEDGE_DELAY_SECONDS
             await asyncio.sleep(max(0, self._get_seconds_until_close()) + delay_seconds)
             await self._watch_polled_node(polled_urls, start_time)
 
