@@ -75,6 +75,13 @@ I had expected the second row to be as bad as the last. A short call probably ta
 the waiter wakes. `preadv2` with the GIL held was rejected, because a stalled disk could stop the event
 loop, and `mmap`, because a fault can read megabytes around each record.
 
+**`io_submit` was removed in review** (commit ac74e58 has it). In three alternating runs on three cores,
+`pread` against `io_submit` took 24 to 30 against 25 to 35 us for the first row, 22 to 29 against 40 to 43,
+41 to 56 against 126 to 237, and 129 to 244 against 66 to 99. So it won only the last, and its gain in a
+restart was never measured by itself: 88 to 77 s included the longer planning interval, and two runs of
+the old code differed by 28 s. It also needed ctypes, system call numbers and a fallback, and it bypassed
+the fault tests' stalled reads, which replace `os.pread`. The first table's later rows still include it.
+
 Even so, an aggregator served 400,000 records besides its own 133,000, and held the GIL for 80% of the
 time. That grows with every worker. So a worker now writes what it retains into ordinary segments, and
 verifies it on reading like any record. It costs 0.6 GB here, more with standby shards, and at most half

@@ -9,8 +9,6 @@ import os
 import struct
 from collections.abc import Callable, Iterator, Mapping
 
-from protoblend.storage.scattered_reads import read_ranges
-
 _MAGIC = b"\xf7PBSEG1\n"
 _HEADER = struct.Struct("<8sI32s")
 _SEARCH_SIZE_BYTES = 1 << 16
@@ -68,12 +66,9 @@ def read_records(
     descriptor: int, locations: list[Location]
 ) -> Iterator[tuple[Location, bytes | None, bytes]]:
     """Yield each location with its record's digest and payload. A damaged one has no digest."""
-    groups = _group_locations(locations)
-    starts = [group[0][0] - _HEADER.size for group in groups]
-    ranges = [
-        (start, max(map(sum, group)) - start) for start, group in zip(starts, groups, strict=True)
-    ]
-    for group, start, block in zip(groups, starts, read_ranges(descriptor, ranges), strict=True):
+    for group in _group_locations(locations):
+        start = group[0][0] - _HEADER.size
+        block = os.pread(descriptor, max(map(sum, group)) - start, start)
         for offset, size_bytes in group:
             payload = block[offset - start : offset - start + size_bytes]
             digest = hash_holding_gil(payload)
