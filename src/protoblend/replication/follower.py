@@ -272,17 +272,20 @@ class LogFollower:
         else:
             page = await self._apply_page(self.log.read)
         if self.applied_index < page.head_index:
-            await self._catch_up()
+            await self._catch_up(page.head_index)
         if self.state.membership.epoch == epoch:
             self._release_barriers(barrier_count)
 
-    async def _catch_up(self) -> None:
-        """Read each page while the one before it is applied."""
+    async def _catch_up(self, head_index: int) -> None:
+        """Read each page while the one before it is applied.
+
+        A page comes from one member, which may lag, so its own head can be below `head_index`.
+        """
         self._is_catching_up = True
         read = spawn_task(_time_call(self.log.read, self.applied_index))
         while True:
             page, start_time = await read
-            if (after_index := max(page.last_index, self.applied_index)) >= page.head_index:
+            if (after_index := max(page.last_index, self.applied_index)) >= head_index:
                 return await self._apply_page_entries(page, start_time)
             read = spawn_task(_time_call(self.log.read, after_index))
             await self._apply_page_entries(page, start_time)

@@ -146,3 +146,17 @@ async def test_a_request_waits_for_the_next_append_only_while_batches_are_paced(
     await follower.submit(CommitReceipts(round=1, epoch=0, new=[], unchanged=[]))
     await barrier
     assert follower.log.reads.empty()
+
+
+async def test_a_lagging_member_does_not_end_a_catch_up_below_the_linearizable_head():
+    close = encode_command(CloseRound(round=1, closed_at=0, is_scheduled=False))
+    log = AsyncMock()
+    log.read_linearizable.return_value = LogPage({}, 1, 3)
+    log.read.side_effect = [LogPage({}, 2, 2), LogPage({3: close}, 3, 3)]
+    follower = LogFollower(log, None, lambda: 0, AsyncMock())
+    follower.current_state = create_initial_state(RoundSettings(), Membership(voters={}), 0, None)
+    follower.failure = None
+    barrier = asyncio.create_task(follower.synchronize())
+    await asyncio.sleep(0)
+    await follower.read_to_head()
+    assert (await barrier).round == 2
