@@ -45,6 +45,10 @@ reads all 48 keys, and was filtered to 4 entries. Windows of half the key count 
 narrow ones fetch what was overwritten within them. That leaves about 20 s. A page also follows the size
 of its entries, and shrinks after a failure: 200 enrollments of 400 kB could time out in every attempt.
 
+The first read-ahead stopped at the head that the latest page reported. That page comes from one member,
+which may lag, so waiting requests could be answered from a stale state. The review found it, and the
+target is the linearizable read's head again.
+
 | A million sites, CPU seconds in one process | Before | After |
 |---|---|---|
 | Apply a round of unchanged receipts | 8.2 | 7.4 |
@@ -113,12 +117,24 @@ in the aggregators' queues. Now each source has a window, and a read that nobody
 
 | Delay of each read, one at a time | Seconds from ready to a full round: before | After |
 |---|---|---|
-| 0.1 s, which the test uses | 66 | 14 |
+| 0.1 s, to which I lowered the test | 66 | 14 |
 | 0.2 s | None in 70 | 50 |
 | 0.4 s, which I first gave the test | Not run | None in 70 |
 
 At 0.4 s the three disks make 37 reads in a round of 5 s. I estimate that the seven nodes need more for
 the changing reference set alone, because the injected disk has no page cache.
+
+**The review found that estimate wrong, and the test is back at 0.4 s.** A read costs the same up to 4 MB,
+and a segment of 120 sites has under 1 MB. The first round needs four segments: 1.6 s if each aggregator
+reads them once, and 28 reads or 3.7 s if each node does. Later uploads arrive in memory, and even without
+any cache seven nodes need three segments each, 21 of the 37 reads. So a correct system passes.
+
+A trace showed the same ranges being read again and again, for other nodes and for retries. Now a read
+that takes over 0.25 s puts its uploads into the payload cache, a queued request looks there again, and
+for a minute the cache keeps 20 s of uploads in short rounds too. Its limit of 256 MB is unchanged. With
+emptied workers the test failed before, and then had all 120 sites in a round 15 s after the nodes were
+ready, with 113 reads in all (one run each). The three parts were not measured separately, and neither was
+their effect on a large fleet, where slow reads can evict new uploads.
 
 ## Steps of the state process
 

@@ -65,7 +65,7 @@ async def test_workers_load_from_slow_aggregators_after_every_node_restarts(
             async with PROCESS_FAULTS["kill"](cluster, *cluster.local.node_names):
                 for name in cluster.local.node_names:
                     if name in cluster.names:
-                        cluster.injectors[name].set_faults(upload_read_delay_seconds=0.1)
+                        cluster.injectors[name].set_faults(upload_read_delay_seconds=0.4)
                     elif worker_disks == "emptied":
                         shutil.rmtree(cluster.get_data_directory(name))
         await cluster.wait_until_ready()

@@ -25,6 +25,7 @@ _MAX_QUEUED_WRITE_COUNT = 256
 _WRITER_THREAD_COUNT = 4
 _SERVED_READ_COUNT = 4
 _STALL_SECONDS = 1.0
+_SLOW_READ_SECONDS = 0.25
 _INDEX_SAVE_INTERVAL_SECONDS = 0.5
 
 
@@ -114,22 +115,35 @@ class Replica:
         return StoreResponse(disk_id if disk_id == self._get_disk_id() else None, absent)
 
     async def read_records(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
+        loop = asyncio.get_running_loop()
+
         def read() -> dict[bytes, bytes]:
             # In the thread, because a stalled read outlives a caller that has timed out.
-            self._read_start_times[token := object()] = time.monotonic()
+            self._read_start_times[token := object()] = start_time = time.monotonic()
             try:
-                return self.store.read(key, digests)
+                records = self.store.read(key, digests)
             finally:
                 del self._read_start_times[token]
+            if key.kind == "uploads" and time.monotonic() - start_time > _SLOW_READ_SECONDS:
+                loop.call_soon_threadsafe(self.uploads.cache_slow_read, records)
+            return records
 
         return await self.run_read(read)
 
     async def serve_records(self, request: ReadRequest) -> list[bytes]:
         """Answer another node. More reading threads would only take the GIL from the event loop."""
-        records = self.uploads.get_cached_payloads(request.digests) if request.uses_cache else {}
-        if missing := [digest for digest in request.digests if digest not in records]:
+        records: dict[bytes, bytes] = {}
+
+        def find_missing() -> list[bytes]:
+            if request.uses_cache:
+                records.update(self.uploads.get_cached_payloads(request.digests))
+            return [digest for digest in request.digests if digest not in records]
+
+        if find_missing():
             async with self._read_slots:
-                records |= await self.read_records(request.key, missing)
+                # An earlier read in the queue may have cached them.
+                if missing := find_missing():
+                    records |= await self.read_records(request.key, missing)
         return list(records.values())
 
     async def find_checkpoint(self, after_index: int) -> tuple[int, bytes] | None:

@@ -28,6 +28,8 @@ _GENERATION_SIZE_BYTES = 128 << 20
 _MAX_GENERATION_SECONDS = 10.0
 # Nodes prefetch at least this often in a round, and read each upload once.
 _MIN_GENERATIONS_PER_ROUND = 4
+# For this long after a slow read, generations last `_MAX_GENERATION_SECONDS` in short rounds too.
+_SLOW_DISK_SECONDS = 60.0
 # An index is compared with its file again after this time, and in each new round.
 _INDEX_CHECK_INTERVAL_SECONDS = 1.0
 # Writing a payload again is faster than waiting for the scan of a large segment.
@@ -63,7 +65,7 @@ class _IndexCheck(NamedTuple):
 
 
 class UploadStore:
-    """Caches recent writes, and confirms references. For use on the event loop only."""
+    """Caches recent writes and slow reads, and confirms references. For the event loop only."""
 
     def __init__(self, segments: SegmentStore) -> None:
         self._segments = segments
@@ -72,6 +74,7 @@ class UploadStore:
         self._new_size_bytes = 0
         self._generation_time = time.monotonic()
         self._generation_seconds = _MAX_GENERATION_SECONDS
+        self._slow_disk_deadline = 0.0
         self._checks: dict[int, _IndexCheck] = {}
 
     def cache_payloads(self, records: Records) -> None:
@@ -79,6 +82,11 @@ class UploadStore:
         self._start_generation_if_due()
         self._new_payloads.update(records)
         self._new_size_bytes += sum(map(len, records.values()))
+
+    def cache_slow_read(self, records: Records) -> None:
+        """Other nodes and retries need the same uploads, which would keep a slow disk saturated."""
+        self._slow_disk_deadline = time.monotonic() + _SLOW_DISK_SECONDS
+        self.cache_payloads(records)
 
     def get_cached_payloads(self, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         return {
@@ -152,6 +160,8 @@ class UploadStore:
 
     def _start_generation_if_due(self) -> None:
         now, is_full = time.monotonic(), self._new_size_bytes > _GENERATION_SIZE_BYTES
-        if is_full or now - self._generation_time >= self._generation_seconds:
+        is_disk_slow = now < self._slow_disk_deadline
+        seconds = _MAX_GENERATION_SECONDS if is_disk_slow else self._generation_seconds
+        if is_full or now - self._generation_time >= seconds:
             self._old_payloads, self._new_payloads = self._new_payloads, {}
             self._new_size_bytes, self._generation_time = 0, now

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from protoblend.protocol.uploads import compute_digest
-from protoblend.replication import replicator, source_load
+from protoblend.replication import replica, replicator, source_load
 from protoblend.replication.retention import delete_expired_segments
 from protoblend.replication.source_load import SourceLoad
 from protoblend.storage.segments import SegmentKey
@@ -151,3 +151,27 @@ async def test_uploads_are_ordered_by_segment_and_offset_and_absent_ones_come_la
     rounds = np.array([2, 1, 1, 1, 1, 1])
     order = await node.reader.find_read_order(rounds, np.array(digests, "V32"))
     assert order.tolist() == [4, 2, 3, 1, 5, 0]
+
+
+@pytest.mark.parametrize(
+    ("read_seconds", "uses_cache", "expected_count"), [(1, True, 1), (1, False, 5), (0, True, 5)]
+)
+async def test_queued_requests_share_a_slow_read(
+    cluster, monkeypatch, read_seconds, uses_cache, expected_count
+):
+    digests = list(await cluster.commit_uploads(["s"]))
+    monkeypatch.setattr(replica, "time", clock := Clock())
+    monkeypatch.setattr(replica, "_SERVED_READ_COUNT", 1)
+    node = await cluster.start_node("a")
+    read_records, read_keys = node.store.read, []
+
+    def read_slowly(key, digests):
+        read_keys.append(key)
+        clock.seconds += read_seconds
+        return read_records(key, digests)
+
+    node.store.read = read_slowly
+    request = replica.ReadRequest(KEY, digests, uses_cache)
+    responses = await asyncio.gather(*(node.replica.serve_records(request) for _ in range(5)))
+    assert [list(map(compute_digest, payloads)) for payloads in responses] == [digests] * 5
+    assert len(read_keys) == expected_count
