@@ -9,8 +9,9 @@ not in this repository.
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [crowded-rooms](crowded-rooms.md) | Crowded and empty rooms without labels, and the cost of a count | |
-| [whole-day-model](whole-day-model.md) | Adapting through whole days, statuses and the filter | In part, by [crowded-rooms](crowded-rooms.md) |
+| [block-means](block-means.md) | Telling slow noise from a span of counts, and each parameter's effect | |
+| [crowded-rooms](crowded-rooms.md) | Crowded and empty rooms without labels, and the cost of a count | In part, by [block-means](block-means.md) |
+| [whole-day-model](whole-day-model.md) | Adapting through whole days, statuses and the filter | In part, by [crowded-rooms](crowded-rooms.md) and [block-means](block-means.md) |
 | [recorded-csi](recorded-csi.md) | The estimator for recorded signals | In part, by [whole-day-model](whole-day-model.md) |
 | [site-model](site-model.md) | The first estimator | By [recorded-csi](recorded-csi.md) |
 | [adaptation](adaptation.md) | The first adaptation to unlabelled rows | By [recorded-csi](recorded-csi.md) and [whole-day-model](whole-day-model.md) |
@@ -26,6 +27,7 @@ not in this repository.
 | [unlabelled-peers](unlabelled-peers.md) | Peers of sites without labels | In part, by [room-types](room-types.md) |
 | [room-types](room-types.md) | Sharing only where it helps | In part, by [new-room-types](new-room-types.md) |
 | [new-room-types](new-room-types.md) | No blend for a room type without labels | |
+| [sharing-harm](sharing-harm.md) | Why two generators trail release 0.1.0 | |
 | [reference-set](reference-set.md) | A bounded set of peers for any fleet size | |
 | [cell-search](cell-search.md) | Peer search in linear time | In part, by [reference-set](reference-set.md) |
 | [single-peer-blends](single-peer-blends.md) | Blends that would reveal one site | |
@@ -60,7 +62,8 @@ not in this repository.
 | [million-sites](million-sites.md) | A plan on paper | By [large-rounds](large-rounds.md) and [reference-set](reference-set.md) |
 | [node-speed](node-speed.md) | Acknowledgements, delivery and memory | In part, by [front-ends](front-ends.md) |
 | [front-ends](front-ends.md) | Front ends and one state process | In part, by [recovery](recovery.md) and [site-connections](site-connections.md) |
-| [million-sites-on-twelve-nodes](million-sites-on-twelve-nodes.md) | The runs with 100,000 to a million sites, and the restart that failed | |
+| [million-sites-on-twelve-nodes](million-sites-on-twelve-nodes.md) | The runs with 100,000 to a million sites, and the restart that failed | In part, by [cold-start](cold-start.md) |
+| [cold-start](cold-start.md) | Restarting a large cluster: replay, reads and the workers' cache | |
 | [ten-million-sites](ten-million-sites.md) | A plan on paper | |
 | [close-gil-time](close-gil-time.md) | The GIL time of a large close | |
 | [site-connections](site-connections.md) | A front end's TLS and HTTP | |

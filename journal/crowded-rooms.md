@@ -1,6 +1,7 @@
 # Crowded rooms without labels, unlabelled empty rooms, and the cost of a count
 
-This continues [whole-day-model](whole-day-model.md).
+This continues [whole-day-model](whole-day-model.md). [block-means](block-means.md) supersedes its priors
+and its interval.
 
 ## Problems
 

@@ -1,6 +1,7 @@
 # A site model for whole days
 
-In part superseded by [crowded-rooms](crowded-rooms.md), which changes the priors and the empty room.
+In part superseded by [crowded-rooms](crowded-rooms.md), which changes the priors and the empty room,
+and by [block-means](block-means.md), which changes the sample, the anchors and the parameters.
 
 ## Problem
 

@@ -1,0 +1,64 @@
+# Block means: telling slow noise from a span of counts
+
+This continues [whole-day-model](whole-day-model.md) and [crowded-rooms](crowded-rooms.md).
+
+## Problem
+
+Whole Wi-CaL days scored 1.91 / 1.15 / 0.97 with 0 / 30 / 100 labels, and adapting cost a labelled
+crowded room 0.23. Nobody had looked at unlabelled *generated* days: they scored 2.39, and a crowded
+`motion` bus 10.7, although its blend was almost exactly right.
+
+Plotting each site's runs along its count axis showed why. The sample keeps the runs that differ most,
+and in a steady room those are the extremes of slow noise. The alignment took them for a span of counts.
+
+## Method
+
+The real code ran on cached checkpoints of 2,500 sites: whole days of Wi-CaL and of three generators,
+days with 60 rows an hour or a new count every 8 rows, gain changes, the recorded splits, and eight
+scenarios of each generator. A search perturbed four parameters at a time on single sites. Its result
+was rounded, partly undone, and adjusted until the unit tests passed.
+
+**Left out:** the last two searches never scored the small room. It is still no clean hold-out. The
+earlier constants and a first search had seen it, several tables showed it, and the empty room's rules
+were repaired after failures there. WiCount is the clean one (below).
+
+## Each change by itself
+
+Rows come from different stages of the model, so compare within a row. "Recorded" and "generated" are
+occupied rows of whole days without labels.
+
+| Change | Case | Without | With |
+|---|---|---|---|
+| Removed repeats and glitches no longer shift the runs' boundaries | `crowded`, 30 / 100 labels | 1.72 / 1.38 | 1.53 / 1.23 |
+| Anchors from the centers of 256-row blocks | Generated | 2.29 | 1.68 |
+| Trimmed means as those centers, not medians | Recorded | 1.85 | 1.76 |
+| A stream under 4,096 rows uses its rows instead | `deployment` | 1.44 | 1.35 |
+| So does one whose rows vary widely within blocks | A new count every 8 rows | 1.59 | 1.56 |
+| A filtered row counts as about half an observation | Medium room, 30 / 100 labels | 1.27 / 1.20 | 1.24 / 1.17 |
+| Still rows at the curve's low end, or far quieter than the labels, are empty | `vacant`, without / with labels | 0.67 / 0.39 | 0.00 / 0.14 |
+| A row falls back to the unadapted curve at half the residual, not 0.7 | Generated days, 30 labels | 0.67 | 0.59 |
+| A gain may multiply signed features too | `multipath`, `gain_change` | 1.35 | 0.95 |
+| A smoothed histogram replaces the fitted class prior of 70 lines | All groups | | Within 0.02 |
+
+A window's activity is now the mean of its features' log variances. With the old measure, the loudest
+tenth of an empty day reached the median of one person on two links; with the new one, on one.
+
+## Failures and wrong guesses
+
+- **A level does not transfer between Wi-CaL's links.** Ridge regression on six links' class means,
+  given the seventh's true class means and its capacity, scored 2.1 to 2.6, and 1.9 at best when
+  anchored at the empty room. So blends get no fleet-wide discriminant.
+- **A full room and a hotel room still trade one for one.** Shrinking the blend by a third took `full`
+  from 2.36 to 1.89, but `hotel` from 1.54 to 2.37 and generated days from 1.40 to 2.01. Odds of 20 for a
+  full room gave 2.09 and 2.30. The unadapted counter wins three schedules only because it reads
+  nearly everything as full, and an empty room as three people. Neither change was kept.
+- **Block medians gained nothing on the recordings at first.** Early, short blocks are noisy, so they
+  never left the sample, and a median of each feature is no row that the room can produce.
+- **Only block means** were simpler, but cost `motion` with a new count every 8 rows 20%, together with a
+  lower temperature for all rows. That temperature also let the filter harm shuffled rows by 15%.
+- **Three deletions were undone.** The measured change of gain, the limit for steady rows, and the
+  term that locates unlabelled classes moved no benchmark group by more than 0.05. Each broke a unit test.
+- **`links` with at most three labels** stays behind 0.2.0. Forcing short streams to span the curve
+  took the case with only empty labels from 1.73 to 1.63, and that without labels from 1.42 to 1.49.
+- No gain: the posterior's median in place of its mean, a Student-t likelihood, a class prior from the
+  anchors' range, more loading without labels, a smoothed blend, the blend's session effects.
