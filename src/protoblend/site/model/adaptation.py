@@ -70,7 +70,7 @@ def adapt_to_rows(site: ScaledSite, rows: Floats, parameters: Parameters) -> Ada
     """`rows` are whole runs, in time order."""
     metric = site.estimate_metric(_add_differences(site.occupied_scatter, rows, parameters))
     curve = site.estimate_curve(metric)
-    empty_room, is_empty = find_empty_room(rows, curve, metric, site.occupied_scatter, parameters)
+    empty_room, is_empty = find_empty_room(rows, curve, metric, site, parameters)
     block_means = site.scale_block_means(rows)
     if not (has_blocks := len(block_means) > 0):
         mean = ~is_empty @ rows / max((~is_empty).sum(), 1)
@@ -104,9 +104,9 @@ def _fit_curve(
         discriminant = build_discriminant(means, metric, parameters.inverse_temperature)
         posteriors, change_rate = _assign_rows(discriminant, curve.prior, sample, parameters)
         weights = parameters.refinement_weight * alignment.mobility * change_rate * posteriors
-        # Across the curve, rows correct mainly an offset. Only frequent changes locate a class.
-        across = 5 + error.across / 4 + 2.5 * change_rate**2 * curve.uncertainty
-        kernels = np.array([error.total, across])
+        # Only frequent changes of the count locate a class that was never labelled.
+        across = error.across + 10 * change_rate**2 * curve.uncertainty
+        kernels = np.array([error.total, _OFFSET_VARIANCE + _TURN_SHARE * across])
         means = _regress_rows(alignment.means, kernels, metric, weights, sample.rows)
     deviations = _compute_count_deviations(
         curve, metric, alignment.variances, error.drift_share, parameters

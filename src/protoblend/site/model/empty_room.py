@@ -11,7 +11,9 @@ from protoblend.site.model.curve import (
     compute_count_axis,
     compute_motion_axis,
 )
-from protoblend.site.model.noise import Metric, Scatter
+from protoblend.site.model.features import find_sparse_columns
+from protoblend.site.model.labelled import ScaledSite
+from protoblend.site.model.noise import Metric
 from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.unlabelled import RUN_LENGTH, split_runs
 
@@ -49,12 +51,12 @@ class EmptyRoom(NamedTuple):
 
 
 def find_empty_room(
-    rows: Floats, curve: LabelledCurve, metric: Metric, occupied: Scatter, parameters: Parameters
+    rows: Floats, curve: LabelledCurve, metric: Metric, site: ScaledSite, parameters: Parameters
 ) -> tuple[EmptyRoom | None, Booleans]:
     """Return the empty room, and which `rows` show it.
 
-    `occupied` is the noise of the samples with a count above 0. A window's motion is its position
-    in steps of the first person, and its activity is the mean log variance of its features.
+    A window's motion is its position in steps of the first person, and its activity is the mean log
+    variance of its features.
     """
     positions, runs = compute_class_positions(len(curve.means)), split_runs(rows)
     direction = compute_motion_axis(curve.means, metric)
@@ -63,9 +65,15 @@ def find_empty_room(
     variances = _WINDOWS @ np.square(runs) - (_WINDOWS @ runs) ** 2
     floors = _MIN_VARIANCE_SHARE * variances.mean(axis=(0, 1)) + 1e-9
     variances += floors
-    activities, labelled_activity = np.log(variances).mean(axis=2), -np.inf
+    # A sparse feature, as after a ReLU, is constant below its threshold even while people move.
+    weights = ~find_sparse_columns(rows) / rows.shape[1]
+    activities, labelled_activity = np.log(variances) @ weights, -np.inf
+    occupied, empty_activity = site.occupied_scatter, np.inf
+    if (empty_count := site.scatter.row_count - occupied.row_count) >= _WINDOW_LENGTH:
+        squares = np.abs(np.diag(site.scatter.matrix) - np.diag(occupied.matrix))
+        empty_activity = np.log(squares / empty_count + floors) @ weights
     if occupied.row_count >= _WINDOW_LENGTH:
-        labelled_activity = np.log(np.diag(occupied.matrix) / occupied.row_count + floors).mean()
+        labelled_activity = np.log(np.diag(occupied.matrix) / occupied.row_count + floors) @ weights
     quietest = np.sort(activities, None)[_WINDOW_LENGTH]
     quietest = max(quietest, labelled_activity - 2 * parameters.wide_quiet_gap)
     is_quiet = activities < quietest + parameters.quiet_range
@@ -79,13 +87,16 @@ def find_empty_room(
         gap = np.median(activities[~is_quiet]) - level
     rise = is_empty @ rows / is_empty.sum() - curve.means[0]
     is_still = rise @ direction < parameters.max_empty_motion
-    if is_empty.mean() > 0.5:
+    # A few people are quieter than a labelled crowd too, but louder than the labelled empty room.
+    is_loud = level > empty_activity + parameters.wide_quiet_gap
+    is_occupied = is_loud and 2 * rise @ direction > (curve.means[1] - curve.means[0]) @ direction
+    if is_empty.mean() > 0.5 and not is_occupied:
         is_vacant = is_still and estimate_vacancy_log_odds(rows, curve, metric, parameters) > 0
         gap = np.inf if is_vacant else max(gap, labelled_activity - level)
     is_low = is_still or rise @ compute_count_axis(curve.means, metric) < 0.45 * positions[-2]
-    # People also pause, but briefly.
-    is_lasting = is_quiet.all(axis=1).sum() >= 2
-    if gap < (parameters.min_quiet_gap if is_low and is_lasting else parameters.wide_quiet_gap):
+    # Without labels, a high position is only half an objection. People also pause, but briefly.
+    support = max(is_low, curve.label_deficit / 2) * (is_quiet.all(axis=1).sum() >= 2)
+    if gap < np.interp(support, (0, 1), (parameters.wide_quiet_gap, parameters.min_quiet_gap)):
         return None, np.zeros(len(rows), bool)
     scales = np.sqrt(2 * len(floors) * variances[is_quiet].mean(axis=0))
     return EmptyRoom(rows[is_empty] / scales, scales, direction, float(motion)), is_empty

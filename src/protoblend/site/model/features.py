@@ -125,19 +125,15 @@ def fit_scaler(
     return scaler._replace(centers=means[-1], scales=np.maximum(scales, _MIN_SCALE))
 
 
-def replace_glitches(rows: Rows) -> Rows:
-    """Replace each of `rows` that is far from the others in most features by the one before it."""
-    if len(rows) < _MIN_SEQUENCE_LENGTH:
-        return rows
+def find_glitches(rows: Rows) -> Booleans:
+    """Mark the `rows` that are far from the others in most features."""
     medians = compute_quantiles(rows, 0.5)
     distances = rows - medians
     np.abs(distances, out=distances)
     # The lower bound keeps occupied rows when most rows show an empty room with little noise.
     typical = np.maximum(compute_quantiles(distances, 0.5), _MIN_RELATIVE_NOISE * np.abs(medians))
     is_far = (distances > _GLITCH_RATIO * typical) & (typical > 0)
-    is_glitch = np.count_nonzero(is_far, axis=1) > rows.shape[1] / 2
-    indices = np.maximum.accumulate(np.where(is_glitch, is_glitch.argmin(), np.arange(len(rows))))
-    return rows[indices] if is_glitch.any() else rows
+    return np.asarray(np.count_nonzero(is_far, axis=1) > rows.shape[1] / 2)
 
 
 def _varies_widely(rows: Rows) -> bool:

@@ -15,11 +15,13 @@ from protoblend.site.model.arrays import (
 from protoblend.site.model.changes import MOVE_ROW_COUNT, count_changed_runs
 from protoblend.site.model.classifier import CountClassifier
 from protoblend.site.model.curve import Discriminant
-from protoblend.site.model.features import replace_glitches
+from protoblend.site.model.features import find_glitches
 from protoblend.site.model.history import BlendHistory
 from protoblend.site.model.labelled import ScaledSite, SiteData
-from protoblend.site.model.unlabelled import RUN_LENGTH
+from protoblend.site.model.unlabelled import RUN_LENGTH, split_runs
 
+# Rows with more of their values at the minimum, as after a ReLU, understate the noise.
+_MAX_SPARSE_SHARE = 0.65
 # Errors are measured on this share of the samples, if they are at least this many.
 _HELD_OUT_SHARE = 0.3
 _MIN_HELD_OUT_COUNT = 8
@@ -42,11 +44,12 @@ def fit_classifier(data: SiteData, unadapted: CountClassifier | None = None) -> 
 
     `unadapted` is the result for the same `data` without unlabelled rows.
     """
-    if len(data.unlabelled) <= RUN_LENGTH:
+    data, parameters = _remove_faulty_rows(data), data.parameters
+    is_calibrated = has_enough_labels(data.labels)
+    if len(data.unlabelled) <= RUN_LENGTH or (is_calibrated and _is_sparse(data.unlabelled)):
         if unadapted is not None:
             return unadapted
         data = data.select_last_runs(0)
-    data, parameters = data._replace(unlabelled=replace_glitches(data.unlabelled)), data.parameters
     site = ScaledSite(data)
     rows = site.scaler.scale_rows(data.unlabelled)
     if site.class_count == 1 or not site.scaler.is_used.any():
@@ -61,7 +64,6 @@ def fit_classifier(data: SiteData, unadapted: CountClassifier | None = None) -> 
         adaptation = adapt_to_rows(site, rows, parameters)
     if unadapted and len(unadapted.adaptation.prior) != len(adaptation.prior):
         unadapted = None
-    is_calibrated = has_enough_labels(data.labels)
     return CountClassifier(
         site.scaler, adaptation, parameters, data.max_count, is_calibrated, unadapted
     )
@@ -126,6 +128,30 @@ def validate_model(data: SiteData) -> Validation:
     run_gains = np.bincount(runs[is_held_out], local_errors - shared_errors)
     is_harmful = run_gains.sum() < -_FALLBACK_Z_SCORE * np.linalg.norm(run_gains)
     return Validation(float(local_errors.mean()), float(shared_errors.mean()), bool(is_harmful))
+
+
+def _is_sparse(rows: Rows) -> bool:
+    return bool((rows == rows.min(axis=0)).mean() > _MAX_SPARSE_SHARE)
+
+
+def _remove_faulty_rows(data: SiteData) -> SiteData:
+    """Remove glitches, and the repeats of a short loop, which look like a room without movement.
+
+    A run is filled up with its own first rows, or dropped if less than half of it remains.
+    """
+    if not len(rows := data.unlabelled):
+        return data
+    is_glitch, blocks, selections = find_glitches(rows).tolist(), [], []
+    for block, run in enumerate(split_runs(rows)):
+        items = enumerate(run, block * RUN_LENGTH)
+        indices = [*{row.tobytes(): index for index, row in items if not is_glitch[index]}.values()]
+        if 2 * len(indices) >= RUN_LENGTH:
+            blocks.append(block)
+            selections += (2 * indices)[:RUN_LENGTH]
+    if len(set(selections)) == len(rows):
+        return data
+    means = data.block_means[blocks] if len(data.block_means) else data.block_means
+    return data._replace(unlabelled=rows[selections], block_means=means)
 
 
 def _create_constant_adaptation(count: int, dimension: int) -> Adaptation:

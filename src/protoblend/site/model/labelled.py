@@ -114,7 +114,12 @@ class ScaledSite:
         across = remove_directions(gain, compute_axes(self.stack_centered_means() / scales))
         # The second term shrinks a gain that looks like a change of the count.
         across /= across @ across + gain @ gain / 10 + 1e-30
-        change = np.abs((self._run_means - origin) / scales @ across).max(initial=0)
+        offsets = (self._run_means - origin) / scales
+        # A gain moves all features, so neither sparse ones nor a few faulty ones may show one.
+        if len(samples := self._data.samples.subsample().get_rows()) >= RUN_LENGTH:
+            offsets *= ~find_sparse_columns(samples)[self.scaler.is_used]
+        limits = 3 * np.median(np.abs(offsets), axis=1, keepdims=True)
+        change = np.abs(np.clip(offsets, -limits, limits) @ across).max(initial=0)
         errors: Floats = np.vstack(
             [self._data.parameters.gain_deviation * gains, change * gains[0]]
         )

@@ -29,7 +29,7 @@ class Parameters(NamedTuple):
     min_quiet_gap: float = 1.35
     wide_quiet_gap: float = 2.3
     # Empty rows are within this share of the first person's step from each other.
-    max_empty_motion: float = 0.8
+    max_empty_motion: float = 0.65
     # The greatest log likelihood ratio of an empty room that a row's quietness gives.
     quiet_evidence: float = 4.0
 

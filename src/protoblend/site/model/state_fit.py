@@ -100,7 +100,8 @@ def _convert_blocks(state: ModelState) -> tuple[Rows, Rows]:
     is_finite = np.isfinite(runs).all(axis=(1, 2))
     if len(means):
         # The encoder need not be linear, so each mean is encoded relative to its run.
-        shifts = encoder.encode(means) - encoder.encode(split_runs(features).mean(axis=1))
+        run_means = split_runs(features).mean(1, np.float64).astype(np.float32)
+        shifts = encoder.encode(means) - encoder.encode(run_means)
         is_finite &= find_finite_rows(shifts)
         means = runs[is_finite].mean(axis=1) + shifts[is_finite]
     return runs[is_finite].reshape(-1, runs.shape[2]), means.reshape(-1, runs.shape[2])
