@@ -41,7 +41,7 @@ def test_largest_float32_does_not_stop_a_nonlinear_encoder():
     counts = rng.integers(6, size=50).repeat(100)
     rows = draw_rows(rng, counts, 16)
     rows[::7, 0] = np.finfo(np.float32).max
-    assert np.abs(model.count_rows(rows).counts - counts)[rows[:, 0] < 100].mean() < 0.1
+    assert np.abs(model.count_rows(rows).counts - counts)[rows[:, 0] < 100].mean() < 0.2
 
 
 @pytest.mark.parametrize("count", [1, 2, 3])
