@@ -69,7 +69,8 @@ not in this repository.
 | [site-connections](site-connections.md) | A front end's TLS and HTTP | |
 | [hedging](hedging.md) | When a site asks a second node | In part, by [recovery](recovery.md) |
 | [recovery](recovery.md) | A whole fleet that reconnects | |
-| [release-comparison](release-comparison.md) | 0.3.0 against 0.2.0 on one machine | |
+| [release-comparison](release-comparison.md) | 0.3.0 against 0.2.0 on one machine | In part, by [receipt-latency](receipt-latency.md) |
+| [receipt-latency](receipt-latency.md) | The storm, pacing, and a small HTTP client | |
 | [flower-comparison](flower-comparison.md) | A round against Flower | |
 
 ## Devices

@@ -58,7 +58,9 @@ class Load:
         await self._simulation.wait_for_round(0, 0.0)
 
     async def wait_for_full_round(self):
-        """Wait until every site holds the blend of a round that opens after this call.
+        """Wait until every site has completed a round that opens after this call.
+
+        A site whose upload missed that round's close completes it without a new blend.
 
         This is the availability promise, so it fails 60 s after that round's scheduled close.
         """
