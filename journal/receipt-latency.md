@@ -91,3 +91,9 @@ against 170 to 247. Front ends there used a fifth more CPU time than in 0.2.0.
 | Prefetching every 0.2 s instead of every second | Receipt p99 42 ms against 43. Not kept |
 | Counting the loaded kernel in the collector's baseline | It adds only 5% to the heap's blocks, so it starts no full collection. Not kept |
 | Fetching a plain client's blend from its owner after the node's own sites | Close to blend p99 0.37 to 0.39 s against 0.36 to 0.41. Kept, because a node computes half as many blends: 2.1 s instead of 4.3 s with 25,000 sites |
+
+## Upload throughput afterwards
+
+Three later runs of `benchmarks/ingest.py` on `8fc1c84` stored 6,214, 7,381 and 8,460 new uploads a second,
+against 8,526 to 8,728 before these changes. The overload and unchanged rates held. The two commits did
+not alternate on one machine, so neither noise nor the new pacing is ruled out.
