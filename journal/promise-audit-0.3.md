@@ -141,3 +141,42 @@ With these changes, ten cases passed at their first run, on four cores of a mach
 of about 30: two of retention, the two injected defects, three pauses, an isolated leader, slow links
 and the plain storm with a paused node. So did the eight cases of the two set-ups with `FAULT_SHARDED=1`.
 The whole matrix did not run.
+
+## A repeat on `1ba8240`, without a verdict
+
+**This run does not show that P1 to P4 hold.** It finished, but its histories were lost with the machines
+before the result of `protoblend check-history` had been read. So there are no times from a restart to the
+last blend, and no shares of sites in the next round. Overload did not run. The figures in
+docs/guarantees.md are still those of the runs above, and the audit of the final code remains to be done.
+
+The list gains three promises, which were only matched with their tests:
+
+| Promise | Test |
+|---|---|
+| A worker's cache gives the same blends, and repairs aggregators that lack an upload | `faults/test_recovery.py` |
+| A worker with a failing disk still computes | `faults/test_failing_disks.py` |
+| `sites rotate --shown-to` replaces the tokens that an operator saw | `cluster/test_credentials.py` |
+
+Three aggregators of 4 cores and a worker of 2, on separate virtual machines, served 6 agents and 12,000
+sites with `--uploads fleet`, a tenth of them plain clients. `reference_count` was 2,000, and
+`all_pairs_limit` and `candidate_count` were 512. Computed separately, such a round has 3,024 reference
+sites and uses cells. There were eleven rounds of 55 s:
+
+| Close | Fault | Sites in that round, of 12,006, from the nodes' logs |
+|---|---|---|
+| 1 | A state process is paused for 20 s | 11,985 |
+| 2 | A node's front ends are killed. Later the worker loses power for 10 s | 12,006 |
+| 3 | A node is cut off for 30 s | 11,961 |
+| 4 | A node loses power, and returns with an empty disk after 15 s | 12,005 |
+| 5 | The worker loses power for 20 s, and 510 bits of its segments are flipped | 12,006 |
+| 6, 8, 10 | Every node loses power for 15 s | 11,872 at close 6; the others were not read |
+
+- Both drivers finished, and their sites received 131,979 blends. All four nodes were ready at the end.
+- After the first full restart, every node had computed its blends within 6 s. That excludes delivery.
+- `AgentFleet`'s own checks of counts, tokens and space definitions found no violation in 153,000 rows,
+  23 kills and 34 revocations. The site model changed after this commit.
+- **Unexplained:** one driver got about 7,000 receipts in each of the last two rounds, after 8,300 to
+  8,800 in each before. The other stayed at 8,677. A site that misses a close skips the rest of that
+  round's uploads, so this may show a slow recovery or a slow driver.
+
+Next time, check and copy the histories in the step that ends the run.
