@@ -333,9 +333,8 @@ class LogFollower:
             index, state = checkpoint.log_index, await self._read_checkpoint(checkpoint)
         except UnavailableError:
             # The recorded one may be damaged, or older than a compaction that freed a full log.
-            if (
-                found := await self._replicator.replica.find_checkpoint(self.applied_index)
-            ) is None:
+            after_index = -1 if self.current_state is None else self.applied_index
+            if (found := await self._replicator.replica.find_checkpoint(after_index)) is None:
                 raise
             index, state = found[0], await asyncio.to_thread(decode_state, found[1])
         if self.current_state is None or index > self.applied_index:
