@@ -60,7 +60,7 @@ async def test_the_history_opens_from_the_log_and_from_a_backup(tmp_path):
         local.wait_until_ready()
         assert read_totals(directory) == expected
         await wait_until(
-            lambda: api.call_admin("GET", "/v1/admin/versions")["current"]["feature_level"] == 3
+            lambda: api.call_admin("GET", "/v1/admin/versions")["current"]["feature_level"] >= 3
         )
         await run_round(api)
         report = read_totals(directory)

@@ -24,8 +24,10 @@ from protoblend.protocol.reports import LabellingVisit
 from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, NEWEST_ALGORITHM_VERSION, DeltaBase
 from protoblend.protocol.spaces import SpaceDefinition
 
+# The feature level that release 0.3.1 introduced.
+FEATURE_LEVEL_0_3_1 = 4
 # The newest feature level that this release supports.
-FEATURE_LEVEL = 3
+FEATURE_LEVEL = FEATURE_LEVEL_0_3_1
 NEWEST_VERSIONS = Versions(FEATURE_LEVEL, NEWEST_ALGORITHM_VERSION)
 # A `ChangeSettings` pins or unpins the algorithm version by the prefix of its `request_id`.
 PIN_REQUEST_PREFIX = b"pin-algorithm:"

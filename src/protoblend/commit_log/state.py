@@ -7,7 +7,7 @@ conflicts, limits, closes, retention and membership.
 import itertools
 import math
 from collections.abc import Iterable
-from typing import Literal
+from typing import Annotated
 
 import msgspec
 
@@ -58,7 +58,9 @@ class ClosedRound(msgspec.Struct, kw_only=True):
 class ClusterState(Registry, kw_only=True):
     # Stored as the format version, so that a node refuses the checkpoint of a level that it lacks.
     # A field of a later level keeps its default until then, because older nodes drop it.
-    feature_level: Literal[1, 2, 3] = msgspec.field(default=1, name="format_version")
+    feature_level: Annotated[int, msgspec.Meta(ge=1, le=commands.FEATURE_LEVEL)] = msgspec.field(
+        default=1, name="format_version"
+    )
     settings: RoundSettings
     membership: Membership
     open_round: RoundReceipts
@@ -172,8 +174,8 @@ class ClusterState(Registry, kw_only=True):
             self.has_algorithm_pin = next((pin for pin in pins if pin is not None), False)
         if self.feature_level < 3 <= versions.feature_level:
             self._upgrade_registry()
-        if versions.feature_level > self.feature_level:
-            self.feature_level = 2 if versions.feature_level == 2 else 3
+        level = min(versions.feature_level, commands.FEATURE_LEVEL)
+        self.feature_level = max(self.feature_level, level)
         if (
             versions.algorithm_version > self.settings.algorithm_version
             and not self.has_algorithm_pin
