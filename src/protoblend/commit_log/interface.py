@@ -5,6 +5,8 @@ Indexes rise, with gaps. Every method raises `UnavailableError` when it cannot r
 
 from typing import NamedTuple, Protocol
 
+from protoblend.errors import ExpectedError
+
 
 class LogPage(NamedTuple):
     """The entries up to `last_index`, by ascending index. More follow up to `head_index`."""
@@ -21,7 +23,7 @@ class Checkpoint(NamedTuple):
     digest: bytes
 
 
-class CompactedError(Exception):
+class CompactedError(ExpectedError):
     """The requested entries are deleted. The reader must load the checkpoint."""
 
 

@@ -35,12 +35,15 @@ class ReceiptArchive:
     async def get_manifest(self, round_number: int) -> Manifest:
         """`round_number` must be below the open round. Raises `ProblemError`."""
         state = self._follower.state
-        if (closed_round := state.closed_rounds.get(round_number)) is None:
-            raise ProblemError(
-                ErrorCode.RECEIPT_EXPIRED,
-                f"the receipts of round {round_number} are no longer retained",
-                open_round=state.round,
-            )
+        if round_number not in state.closed_rounds:
+            raise self._create_expired_error(round_number)
+        return await self.get_stored_manifest(round_number)
+
+    async def get_stored_manifest(self, round_number: int) -> Manifest:
+        """Like `get_manifest`, but also for an expired round to whose payloads others refer."""
+        state = self._follower.state
+        if (closed_round := state.get_stored_round(round_number)) is None:
+            raise self._create_expired_error(round_number)
         task = self._remove_manifest(round_number)
         if task is None or (task.done() and task.exception()):
             if (digest := closed_round.manifest_digest) is None:
@@ -59,6 +62,13 @@ class ReceiptArchive:
         """Read a manifest without caching it."""
         payload = await self._reader.read_payload(SegmentKey("manifest", round_number), digest)
         return msgspec.msgpack.decode(payload, type=Manifest)
+
+    def _create_expired_error(self, round_number: int) -> ProblemError:
+        return ProblemError(
+            ErrorCode.RECEIPT_EXPIRED,
+            f"the receipts of round {round_number} are no longer retained",
+            open_round=self._follower.state.round,
+        )
 
     def _remove_manifest(self, round_number: int) -> asyncio.Task[Manifest] | None:
         task, size_bytes = self._manifests.pop(round_number, (None, 0))

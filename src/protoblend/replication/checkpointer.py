@@ -7,11 +7,13 @@ from protoblend.commit_log.commands import RecordCheckpoint, SealRound
 from protoblend.commit_log.interface import Checkpoint
 from protoblend.commit_log.snapshots import iterate_manifest_chunks, iterate_state_chunks
 from protoblend.commit_log.state import ClusterState
+from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import ROUNDS_PER_DELTA_BASE, DeltaBase
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.payload_writer import write_compressed_payload
 from protoblend.replication.replicator import Replicator
+from protoblend.replication.retention import list_retained_segments
 from protoblend.storage.segments import SegmentKey
 
 # Sealing waits for blend delivery.
@@ -59,9 +61,21 @@ class Checkpointer:
             + min(len(receipts.site_ids) * _SEAL_DELAY_SECONDS_PER_SITE, _MAX_SEAL_DELAY_SECONDS)
             for number, receipts in state.unsealed_rounds.items()
         }
+        # One round that cannot be sealed must not hold up the others, or the compaction.
+        failures: list[Exception] = []
         for round_number, seal_time in self._seal_times.items():
             if seal_time <= time.monotonic() or round_number != state.newest_closed_round:
-                await self._seal_round(round_number)
+                try:
+                    await self._seal_round(round_number)
+                except UnavailableError:
+                    raise
+                except Exception as error:
+                    failures.append(error)
+        await self._write_checkpoint_if_due()
+        if failures:
+            raise failures[0]
+
+    async def _write_checkpoint_if_due(self) -> None:
         state = self._follower.state
         entry_count = self._follower.applied_index - max(state.checkpoint_digests)
         summary = _summarize_state(state)
@@ -69,12 +83,18 @@ class Checkpointer:
         max_count = max(_MAX_ENTRIES_BETWEEN_CHECKPOINTS, fleet_count)
         # A seal is followed by a checkpoint anyway, which is then smaller.
         is_log_long = entry_count > max_count and not state.unsealed_rounds
-        is_due = summary != self._checkpointed_summary or is_log_long
+        is_due = summary != self._checkpointed_summary or is_log_long or self._lacks_checkpoint()
         self._observe_checkpoint(state)
         if is_due and time.monotonic() >= self._next_checkpoint_time:
             await self.write_checkpoint()
             self._observe_checkpoint(self._follower.state)
             self._checkpointed_summary = summary
+
+    def _lacks_checkpoint(self) -> bool:
+        """Whether no reachable node supplies a retained checkpoint, which a start may need."""
+        incomplete_keys = self._replicator.replica.incomplete_keys
+        keys = {key for key in incomplete_keys if key.kind in ("checkpoint", "checkpoint-copy")}
+        return bool(keys) and not keys.isdisjoint(list_retained_segments(self._follower.state))
 
     def _observe_checkpoint(self, state: ClusterState) -> None:
         """Start the pause if `state` has a new checkpoint, whichever node wrote it."""
@@ -88,7 +108,7 @@ class Checkpointer:
     async def _seal_round(self, round_number: int) -> None:
         if round_number not in self._follower.state.unsealed_rounds:
             return
-        chunks = iterate_manifest_chunks(await self._archive.get_manifest(round_number))
+        chunks = iterate_manifest_chunks(await self._archive.get_stored_manifest(round_number))
         state = self._follower.state
         epoch = state.membership.epoch
         key = SegmentKey("manifest", round_number)

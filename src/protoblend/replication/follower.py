@@ -34,7 +34,7 @@ from protoblend.commit_log.snapshots import decode_state
 from protoblend.commit_log.state import ClusterState, Outcome
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.replicator import Replicator
-from protoblend.runtime.tasks import Signal, spawn_task
+from protoblend.runtime.tasks import Signal, log_failure, spawn_task
 from protoblend.storage.segments import SegmentKey
 
 logger = logging.getLogger(__name__)
@@ -98,6 +98,8 @@ class LogFollower:
         # newest call that reached the head.
         self._append_time = self._read_time = self._head_time = -math.inf
         self._is_catching_up = False
+        # Set once an entry has raised. It may be partly applied, so the state is not used again.
+        self._apply_failure: str | None = None
         self._apply_lock = asyncio.Lock()
         self._outcomes: dict[bytes, list[Outcome]] = {}
 
@@ -187,15 +189,20 @@ class LogFollower:
             overlap = asyncio.create_task(self._overlap_reads(spacing_seconds))
             try:
                 await self.read_to_head()
+                self._require_consistent_state()
                 if self.failure is not None:
                     logger.info("following the commit log from index %d", self.applied_index)
                 self.failure = None
             except UnavailableError as error:
                 if self.failure is None:
                     logger.warning("lost the commit log: %s", error.detail)
-                self.failure = error.detail
-                self._release_barriers(math.inf)
-                self.round_signal.notify()
+                self._set_failure(error.detail)
+            except Exception as error:
+                if (
+                    failure := f"this node cannot follow the commit log: {error!r}"
+                ) != self.failure:
+                    log_failure("this node cannot follow the commit log", error)
+                self._set_failure(failure)
             finally:
                 overlap.cancel()
                 self._is_catching_up = False
@@ -206,6 +213,15 @@ class LogFollower:
                 continue
             while (delay_seconds := self._get_next_read_time() - time.monotonic()) > 0:
                 await self._read_signal.wait(max(delay_seconds, _TIMER_RESOLUTION_SECONDS))
+
+    def _set_failure(self, failure: str) -> None:
+        self.failure = failure
+        self._release_barriers(math.inf)
+        self.round_signal.notify()
+
+    def _require_consistent_state(self) -> None:
+        if self._apply_failure is not None:
+            raise UnavailableError(self._apply_failure)
 
     def _get_next_read_time(self) -> float:
         if not self._barriers:
@@ -258,6 +274,7 @@ class LogFollower:
     async def read_to_head(self) -> None:
         """Raises `UnavailableError`."""
         while True:
+            self._require_consistent_state()
             if self.current_state is not None:
                 with contextlib.suppress(CompactedError):
                     return await self._apply_pages()
@@ -311,9 +328,16 @@ class LogFollower:
             self._head_time = max(self._head_time, start_time)
 
     def _apply_entry(self, index: int, entry: bytes) -> None:
+        self._require_consistent_state()
         previous_round = self.state.round
         command = decode_command(entry)
-        outcome = self.state.apply(command)
+        try:
+            outcome = self.state.apply(command)
+        except Exception as error:
+            self._apply_failure = f"log entry {index} failed with {error!r}; restart this node"
+            log_failure(self._apply_failure, error)
+            self._set_failure(self._apply_failure)
+            raise UnavailableError(self._apply_failure) from None
         self.applied_index = index
         if command.request_id in self._outcomes:
             self._outcomes[command.request_id].append(outcome)
@@ -336,7 +360,9 @@ class LogFollower:
             after_index = -1 if self.current_state is None else self.applied_index
             if (found := await self._replicator.replica.find_checkpoint(after_index)) is None:
                 raise
-            index, state = found[0], await asyncio.to_thread(decode_state, found[1])
+            index, state = found.log_index, await asyncio.to_thread(decode_state, found.payload)
+            # No log entry records the initial checkpoint. Its replay lists any other recorded one.
+            state.checkpoint_digests = state.checkpoint_digests or {index: found.digest}
         if self.current_state is None or index > self.applied_index:
             self.current_state, self.applied_index = state, index
             self._notify_round_change()

@@ -59,6 +59,7 @@ class Repairer:
         self._reader = reader
         self._archive = archive
         self._copier = copier
+        self._replica = replicator.replica
         self._store = replicator.replica.store
         # The version at which each segment was verified, and when to verify it again.
         self._verified: dict[SegmentKey, tuple[FileVersion | None, float]] = {}
@@ -81,6 +82,7 @@ class Repairer:
             versions = await run_disk_call(lambda: list(map(self._store.get_version, keys)))
             self._verified = {key: self._verified[key] for key in keys if key in self._verified}
             self.lost_segments.intersection_update(keys)
+            self._replica.incomplete_keys.intersection_update(keys)
             pairs = zip(keys, versions, strict=True)
             await self._repair_segments([pair[0] for pair in pairs if self._needs_repair(*pair)])
 
@@ -193,16 +195,18 @@ class Repairer:
             except MissingRecordsError as error:
                 await self._handle_missing_records(key, error)
                 is_lost, records = True, error.found_records
-            await self._replicator.replica.store_records(StoreRequest(key, records))
+            await self._replica.store_records(StoreRequest(key, records))
             self.repaired_record_count += len(records)
         if not is_lost:
             self.lost_segments.discard(key)
+            self._replica.incomplete_keys.discard(key)
 
     async def _handle_missing_records(self, key: SegmentKey, error: MissingRecordsError) -> None:
         """Raise `error`, unless the records have expired or no aggregator can supply them."""
         state = await self._follower.synchronize()
         if key not in list_retained_segments(state) and key.number != state.round:
             return
+        self._replica.incomplete_keys.add(key)
         if not await self._reader.is_lost(error):
             raise error
         if key not in self.lost_segments:

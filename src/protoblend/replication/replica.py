@@ -10,10 +10,10 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
-from protoblend.runtime.tasks import spawn_task
+from protoblend.runtime.tasks import log_failure, spawn_task
 from protoblend.runtime.threads import run_disk_call
 from protoblend.storage.index import get_prefix
-from protoblend.storage.parts import find_newest_checkpoint
+from protoblend.storage.parts import StoredCheckpoint, find_fallback_checkpoint
 from protoblend.storage.records import Records
 from protoblend.storage.segments import SegmentKey, SegmentStore
 from protoblend.storage.uploads import PayloadReference, UploadStore
@@ -52,7 +52,7 @@ class ReadRequest(msgspec.Struct):
 
 class _Write(NamedTuple):
     request: StoreRequest
-    error: asyncio.Future[OSError | None]
+    error: asyncio.Future[Exception | None]
 
 
 class Replica:
@@ -78,6 +78,8 @@ class Replica:
         self._min_free_bytes = min_free_bytes
         # Why the last write failed, or None if it succeeded.
         self.failure: str | None = None
+        # Set by the repairer: the segments that lack a record which no reachable node supplies.
+        self.incomplete_keys: set[SegmentKey] = set()
         # A segment has a queue for as long as a task drains it.
         self._queues: dict[SegmentKey, list[_Write]] = {}
         self._queued_bytes = 0
@@ -109,7 +111,7 @@ class Replica:
         write = self._queue_write(request) if request.records else None
         absent = await self.uploads.find_absent(request.references, request.key.number)
         if write and (error := await write.error):
-            is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+            is_full = isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
             code = ErrorCode.DISK_FULL if is_full else ErrorCode.UNAVAILABLE
             raise ProblemError(code, self._describe_error(error))
         return StoreResponse(disk_id if disk_id == self._get_disk_id() else None, absent)
@@ -146,12 +148,12 @@ class Replica:
                     records |= await self.read_records(request.key, missing)
         return list(records.values())
 
-    async def find_checkpoint(self, after_index: int) -> tuple[int, bytes] | None:
+    async def find_checkpoint(self, after_index: int) -> StoredCheckpoint | None:
         """Return the newest intact checkpoint above `after_index`, if this disk is trusted."""
         if self._get_disk_id() is None:
             return None
-        found = await self.run_read(lambda: find_newest_checkpoint(self.store))
-        return found if found and found[0] > after_index else None
+        found = await self.run_read(lambda: find_fallback_checkpoint(self.store))
+        return found if found and found.log_index > after_index else None
 
     async def run_read(self, read: Callable[[], _Result]) -> _Result:
         """Call `read` in a thread. Raises `UnavailableError` if the disk fails."""
@@ -189,13 +191,15 @@ class Replica:
         finally:
             del self._queues[key]
 
-    async def _write_records(self, key: SegmentKey, groups: list[Records]) -> OSError | None:
+    async def _write_records(self, key: SegmentKey, groups: list[Records]) -> Exception | None:
         records = {digest: payload for group in groups for digest, payload in group.items()}
         self._write_start_times[key] = time.monotonic()
         try:
             loop = asyncio.get_running_loop()
             await loop.run_in_executor(self._executor, self._append_records, key, records)
-        except OSError as error:
+        except Exception as error:
+            if not isinstance(error, OSError):
+                log_failure(f"a write to {key.kind} {key.number} failed", error)
             self.failure = self._describe_error(error)
             return error
         finally:
@@ -221,5 +225,6 @@ class Replica:
             raise OSError(errno.ENOSPC, f"fewer than {self._min_free_bytes} bytes are free")
         self.store.append(key, records)
 
-    def _describe_error(self, error: OSError) -> str:
-        return f"node {self.node_name} cannot write to its disk: {error.strerror}"
+    def _describe_error(self, error: Exception) -> str:
+        cause = error.strerror if isinstance(error, OSError) else repr(error)
+        return f"node {self.node_name} cannot write to its disk: {cause}"

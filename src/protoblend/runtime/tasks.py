@@ -1,6 +1,7 @@
 """Small asyncio building blocks that the node's background loops share."""
 
 import asyncio
+import functools
 import itertools
 import logging
 import math
@@ -84,10 +85,21 @@ async def run_periodically(
                 delay_seconds = min(delay_seconds, _TICK_SECONDS)
         except Exception as error:
             if str(error) != last_failure:
-                is_bug = not isinstance(error, _EXPECTED_ERRORS)
-                logger.warning("%s will be retried: %s", step.__qualname__, error, exc_info=is_bug)
+                log_failure(f"{_get_step_name(step)} will be retried", error)
             last_failure = str(error)
         await sleep_coarsely(delay_seconds)
+
+
+def log_failure(summary: str, error: Exception) -> None:
+    """Log `error`, with its traceback only if it indicates a bug."""
+    is_bug = not isinstance(error, _EXPECTED_ERRORS)
+    logger.warning("%s: %s", summary, error, exc_info=error if is_bug else None)
+
+
+def _get_step_name(step: object) -> str:
+    """A `functools.partial` or another callable object has no `__qualname__`."""
+    function = step.func if isinstance(step, functools.partial) else step
+    return getattr(function, "__qualname__", type(function).__qualname__)
 
 
 async def sleep_coarsely(seconds: float) -> None:

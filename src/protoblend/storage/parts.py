@@ -5,6 +5,7 @@ payload is cut into parts, and the log refers to an index record that lists thei
 """
 
 from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
 
 from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, DeltaBase
 from protoblend.protocol.uploads import compute_digest
@@ -24,6 +25,13 @@ COPY_KINDS: dict[SegmentKind, SegmentKind] = {
 
 # Returns those of the digests that the segment holds, as `SegmentStore.read` does.
 ReadRecords = Callable[[SegmentKey, list[bytes]], Records]
+
+
+class StoredCheckpoint(NamedTuple):
+    log_index: int
+    # The digest of the root record.
+    digest: bytes
+    payload: bytes
 
 
 class PayloadSplitter:
@@ -103,9 +111,26 @@ def _read_parts(read: ReadRecords, key: SegmentKey, digest: bytes) -> bytes | No
 
 def find_newest_checkpoint(store: SegmentStore) -> tuple[int, bytes] | None:
     """Return the log index and payload of the newest intact checkpoint in `store`. Blocking."""
+    found = next(_iterate_checkpoints(store), None)
+    return None if found is None else (found.log_index, found.payload)
+
+
+def find_fallback_checkpoint(store: SegmentStore) -> StoredCheckpoint | None:
+    """Return the newest intact checkpoint that is sure to be a state of the log. Blocking.
+
+    Nodes that found a cluster concurrently store different states at index 0, and only the digest
+    in the log selects one of them.
+    """
+    checkpoints = _iterate_checkpoints(store)
+    found = next(checkpoints, None)
+    is_ambiguous = found and found.log_index == 0 and next(checkpoints, None)
+    return None if is_ambiguous else found
+
+
+def _iterate_checkpoints(store: SegmentStore) -> Iterator[StoredCheckpoint]:
+    """Yield the intact checkpoints, newest first."""
     for index in reversed(store.list_numbers("checkpoint")):
         key = SegmentKey("checkpoint", index)
         for digest in store.list_digests(key):
             if (payload := read_stored_payload(store.read, key, digest)) is not None:
-                return index, payload
-    return None
+                yield StoredCheckpoint(index, digest, payload)

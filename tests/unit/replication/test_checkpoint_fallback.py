@@ -1,22 +1,62 @@
 """A starting node whose newest checkpoint is unavailable."""
 
-from unittest.mock import AsyncMock, Mock
+import msgspec
+import pytest
 
+from protoblend.commit_log.snapshots import encode_state
 from protoblend.protocol.errors import UnavailableError
-from protoblend.replication import follower as follower_module
-from protoblend.replication import replica as replica_module
-from protoblend.storage.segments import SegmentStore
+from protoblend.replication import checkpointer, payload_writer
+from protoblend.replication.retention import delete_expired_segments
+from protoblend.storage.parts import split_payload
+from protoblend.storage.segments import SegmentKey
+from tests.support.scripted import ScriptedCluster
 
 
-async def test_a_starting_node_falls_back_to_the_initial_checkpoint(tmp_path, monkeypatch):
-    state = Mock()
-    monkeypatch.setattr(replica_module, "find_newest_checkpoint", lambda store: (0, b"initial"))
-    monkeypatch.setattr(follower_module, "decode_state", {b"initial": state}.get)
-    replicator = Mock(
-        replica=replica_module.Replica("a", SegmentStore(tmp_path), 0, lambda: "a"),
-        read_payload=AsyncMock(side_effect=UnavailableError("checkpoint 29 is damaged")),
-    )
-    log = Mock(get_checkpoint=AsyncMock(return_value=Mock(log_index=29)))
-    follower = follower_module.LogFollower(log, replicator, lambda: 0, AsyncMock())
-    await follower._load_checkpoint()
-    assert (follower.current_state, follower.applied_index) == (state, 0)
+@pytest.fixture(autouse=True)
+def remove_checkpoint_pause(monkeypatch):
+    monkeypatch.setattr(checkpointer, "_CHECKPOINT_PAUSE_SECONDS_PER_ROW", 0)
+
+
+async def write_lost_checkpoint(cluster):
+    await cluster.commit_uploads(["s1"], "".join(cluster.nodes))
+    await cluster.maintain_disks()
+    for node in cluster.nodes.values():
+        node.get_path("checkpoint", cluster.log.checkpoint.log_index).write_text("x")
+
+
+@pytest.mark.parametrize("is_delta", [False, True])
+async def test_the_initial_checkpoint_is_kept_after_a_fallback(tmp_path, monkeypatch, is_delta):
+    if is_delta:
+        monkeypatch.setattr(payload_writer, "_MIN_WHOLE_SIZE_BYTES", 0)
+        monkeypatch.setattr(payload_writer, "_MAX_DELTA_FRACTION", 10)
+    async with ScriptedCluster(tmp_path, "a") as cluster:
+        await write_lost_checkpoint(cluster)
+        expected = cluster.nodes["a"].follower.state
+        assert bool(expected.checkpoint_bases) == is_delta
+        for _ in range(2):
+            node = await cluster.start_node("a")
+            await delete_expired_segments(node.store, node.follower.state, is_worker=False)
+            assert node.follower.state == expected
+
+
+async def test_a_node_does_not_choose_among_several_initial_checkpoints(tmp_path):
+    async with ScriptedCluster(tmp_path, "a") as cluster:
+        node = cluster.nodes["a"]
+        other_state = msgspec.structs.replace(node.follower.state, first_valid_round=9)
+        node.store.append(SegmentKey("checkpoint", 0), split_payload(encode_state(other_state)))
+        await write_lost_checkpoint(cluster)
+        with pytest.raises(UnavailableError, match="checkpoint"):
+            await cluster.start_node("a")
+
+
+async def test_the_aggregators_replace_a_lost_checkpoint_for_a_node_without_a_disk(cluster):
+    await write_lost_checkpoint(cluster)
+    lost_index = cluster.log.checkpoint.log_index
+    for _ in range(4):
+        await cluster.maintain_disks()
+    state = cluster.nodes["a"].follower.state
+    assert min(state.checkpoint_digests) > lost_index
+    assert (await cluster.start_node("worker1")).follower.state.open_round == state.open_round
+    checkpoint = cluster.log.checkpoint
+    await cluster.nodes["a"].checkpointer.maintain_log()
+    assert cluster.log.checkpoint == checkpoint

@@ -148,3 +148,18 @@ async def test_a_node_that_takes_over_waits_after_the_other_nodes_checkpoint(clu
     clock.seconds += 1
     await second.checkpointer.maintain_log()
     assert cluster.log.oldest_index == checkpoint.log_index > 0
+
+
+async def test_a_round_that_cannot_be_sealed_holds_up_no_other_work(cluster, monkeypatch):
+    def iterate_chunks(manifest, iterate_chunks=checkpointer.iterate_manifest_chunks):
+        if manifest.record.round == 1:
+            raise KeyError("injected")
+        return iterate_chunks(manifest)
+
+    monkeypatch.setattr(checkpointer, "iterate_manifest_chunks", iterate_chunks)
+    await create_unsealed_round(cluster)
+    await cluster.close_round()
+    with pytest.raises(KeyError, match="injected"):
+        await cluster.nodes["a"].checkpointer.maintain_log()
+    assert cluster.nodes["a"].follower.state.unsealed_rounds.keys() - {3} == {1}
+    assert cluster.log.checkpoint.log_index > 0

@@ -1,7 +1,7 @@
 """The read barrier, against a log whose reads the test completes one by one."""
 
 import asyncio
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -14,6 +14,7 @@ from protoblend.commit_log.commands import (
 )
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.interface import LogPage
+from protoblend.commit_log.state import ClusterState
 from protoblend.commit_log.voters import Membership
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import UnavailableError
@@ -160,3 +161,25 @@ async def test_a_lagging_member_does_not_end_a_catch_up_below_the_linearizable_h
     await asyncio.sleep(0)
     await follower.read_to_head()
     assert (await barrier).round == 2
+
+
+async def test_an_unexpected_error_of_a_read_is_reported_and_the_loop_continues(follower):
+    barrier = asyncio.create_task(follower.synchronize())
+    (await follower.log.reads.get()).set_exception(KeyError("injected"))
+    with pytest.raises(UnavailableError, match="injected"):
+        await asyncio.wait_for(barrier, 30)
+    (await follower.log.reads.get()).set_result(LogPage({}, 0, 0))
+    await follower.log.reads.get()
+    assert follower.failure is None
+
+
+async def test_a_state_with_a_partly_applied_entry_is_not_used_again(follower, monkeypatch):
+    read = await follower.log.reads.get()
+    with monkeypatch.context() as patch:
+        patch.setattr(ClusterState, "start_round", Mock(side_effect=KeyError("injected")))
+        with pytest.raises(UnavailableError, match="log entry 1 failed with KeyError"):
+            await follower.submit(CloseRound(round=1, closed_at=0, is_scheduled=False))
+    read.set_result(LogPage({}, 0, 0))
+    await follower.round_signal.wait(30)
+    with pytest.raises(UnavailableError, match="restart this node"):
+        await follower.synchronize()

@@ -2,11 +2,13 @@
 
 import asyncio
 import errno
+from unittest.mock import patch
 
 import pytest
 
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.uploads import compute_digest
+from protoblend.replication.replica import StoreRequest
 from protoblend.storage.segments import SegmentKey
 from tests.support.cluster import wait_until
 from tests.support.scripted import Gate
@@ -82,3 +84,14 @@ async def test_a_replaced_disk_counts_only_toward_the_new_membership(cluster):
         await write_records(cluster, changing)
     cluster.nodes["c"].is_reachable = True
     await write_records(cluster, changing)
+
+
+async def test_an_unexpected_error_of_a_write_fails_only_that_write(cluster):
+    node, request = cluster.nodes["a"], StoreRequest(KEY, RECORDS)
+    with (
+        patch.object(node.store, "append", side_effect=KeyError("injected")),
+        pytest.raises(ProblemError, match="injected"),
+    ):
+        await asyncio.wait_for(node.replica.store_records(request), 10)
+    await node.replica.store_records(request)
+    assert (list_holders(cluster), node.replica.failure) == (["a"], None)

@@ -65,4 +65,7 @@ class BlendFetcher:
                         request.blend.set_result(blend)
                 del queue[: len(blends)]
         finally:
-            del self._queues[address]
+            # The queue is empty, unless an unexpected error has ended the loop.
+            for request in self._queues.pop(address):
+                if not request.blend.done():
+                    request.blend.set_result(None)

@@ -47,8 +47,10 @@ class DeltaBases:
     async def _read_batch(self) -> None:
         reads, self._reads = self._reads, []
         payloads: dict[bytes, bytes] = {}
-        with contextlib.suppress(ProblemError, TimeoutError):
-            async with asyncio.timeout(_READ_TIMEOUT_SECONDS):
-                payloads = await self._reader.read_uploads(key for key, _, _ in reads)
-        for (_, digest), call, step in reads:
-            call.run_step(step, payloads.get(digest))
+        try:
+            with contextlib.suppress(ProblemError, TimeoutError):
+                async with asyncio.timeout(_READ_TIMEOUT_SECONDS):
+                    payloads = await self._reader.read_uploads(key for key, _, _ in reads)
+        finally:
+            for (_, digest), call, step in reads:
+                call.run_step(step, payloads.get(digest))

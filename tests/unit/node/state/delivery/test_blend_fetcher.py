@@ -1,4 +1,5 @@
 import asyncio
+from unittest.mock import AsyncMock, Mock
 
 from protoblend.node.state.delivery.blend_fetcher import BlendFetcher, BlendKey
 from protoblend.protocol.admin import NodeAddress
@@ -42,3 +43,9 @@ async def test_one_timeout_releases_every_queued_request():
     assert client.call_count == 1
     client.is_unresponsive = False
     assert await fetch_blends(fetcher, keys[:1]) == keys[:1]
+
+
+async def test_an_unexpected_error_releases_every_queued_request():
+    fetcher = BlendFetcher(Mock(call=AsyncMock(side_effect=KeyError("injected"))))
+    results = await asyncio.wait_for(fetch_blends(fetcher, [BlendKey(7, "0")] * 600), 10)
+    assert {type(result) for result in results} == {UnavailableError}

@@ -194,3 +194,20 @@ async def test_only_a_duplicate_that_no_commit_has_found_needs_a_read_of_the_log
     assert (replies[1], follower.synchronize.await_count) == (duplicate, 0)
     reply = await cluster.ingest.put_upload("s", OTHER)
     assert (reply, follower.synchronize.await_count) == (duplicate, 1)
+
+
+async def test_an_unexpected_error_in_the_read_of_a_base_is_answered(cluster):
+    cluster.nodes["a"].reader.read_uploads = AsyncMock(side_effect=KeyError("injected"))
+    reply = await asyncio.wait_for(cluster.ingest.put_delta("s", (1, 1), OTHER.digest), 10)
+    assert reply.code is ErrorCode.BASE_UPLOAD_MISSING
+
+
+async def test_a_round_whose_receipts_expire_before_its_seal_is_still_sealed(cluster):
+    for _ in range(3):
+        assert await run_round(cluster) == 1
+    await cluster.close_round()
+    node = cluster.nodes["a"]
+    assert node.follower.state.referenced_rounds.keys() & node.follower.state.unsealed_rounds
+    await node.checkpointer.maintain_log()
+    assert node.follower.state.unsealed_rounds.keys() <= {5}
+    assert cluster.log.checkpoint.log_index > 0
