@@ -5,15 +5,14 @@ appended, so a reader that works through them in steps needs no copy.
 """
 
 import array
-import collections
 import enum
 import itertools
 import sys
-from collections.abc import Iterator, KeysView
+from collections.abc import Iterator, KeysView, Set
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from protoblend.commit_log.commands import Digest, Sequence, UploadReference
 from protoblend.protocol.limits import MAX_SPACES_PER_ROUND, MAX_UPLOADS_PER_SITE_AND_ROUND
@@ -55,6 +54,19 @@ def classify_resend(committed_digest: bytes, digest: bytes) -> UploadOutcome:
     return UploadOutcome.DUPLICATE if committed_digest == digest else UploadOutcome.CONFLICT
 
 
+class LimitRules(NamedTuple):
+    """What counts toward the limits of a round. It depends on the feature level."""
+
+    # Whether a receipt counts if its site already had one with a higher sequence.
+    counts_reordered_uploads: bool = True
+    # The spaces of these sites leave room for those of other sites.
+    excluded_sites: Set[str] = frozenset()
+    withdrawn_sites: tuple[str, ...] = ()
+
+
+_DEFAULT_RULES = LimitRules()
+
+
 class RoundReceipts:
     """Has the read methods of `Manifest`. Immutable once its round has closed."""
 
@@ -66,8 +78,8 @@ class RoundReceipts:
         self._space_keys: list[str] = []
         self._sketches = array.array("Q")
         self._payload_ages = bytearray()
-        # The number of its site's receipts in an effective row, and zero in any other.
-        self._receipt_counts = bytearray()
+        # The other fields are derived from the columns, and only by `_index_rows`.
+        self._effective_flags = bytearray()
         # A site's rows form a list that begins with its highest sequence, the effective upload.
         self._effective_rows: dict[str, int] = {}
         self._next_rows = array.array("i")
@@ -91,11 +103,7 @@ class RoundReceipts:
 
     def get_site_receipts(self, site_id: str) -> dict[int, bytes]:
         """Return the site's upload digests by sequence."""
-        receipts, row = {}, self._effective_rows.get(site_id, _NO_ROW)
-        while row != _NO_ROW:
-            receipts[self._sequences[row]] = self._get_digest(row)
-            row = self._next_rows[row]
-        return receipts
+        return {self._sequences[row]: self._get_digest(row) for row in self._list_rows(site_id)}
 
     def get_highest_sequence(self, site_id: str) -> int:
         return self._sequences[self._effective_rows[site_id]]
@@ -112,7 +120,7 @@ class RoundReceipts:
     def get_effective_columns(self, start: int = 0, stop: int | None = None) -> ReceiptColumns:
         """Return the rows from `start` to `stop` that have their site's highest sequence now."""
         rows = range(self.upload_count)[start:stop]
-        rows_used = list(itertools.compress(rows, self._receipt_counts[start:stop]))
+        rows_used = list(itertools.compress(rows, self._effective_flags[start:stop]))
         return select_columns(
             self.record.round,
             rows_used,
@@ -133,7 +141,12 @@ class RoundReceipts:
             )
 
     def classify_upload(
-        self, site_id: str, sequence: int, digest: bytes, space_key: str
+        self,
+        site_id: str,
+        sequence: int,
+        digest: bytes,
+        space_key: str,
+        rules: LimitRules = _DEFAULT_RULES,
     ) -> UploadOutcome:
         """Return the outcome of a commit of this upload, and change nothing."""
         if (row := self._effective_rows.get(site_id)) is not None:
@@ -141,23 +154,35 @@ class RoundReceipts:
                 key := self.get_payload_key(site_id, sequence)
             ):
                 return classify_resend(key[1], digest)
-            if self._receipt_counts[row] >= MAX_UPLOADS_PER_SITE_AND_ROUND:
+            if self._count_receipts(site_id, rules) >= MAX_UPLOADS_PER_SITE_AND_ROUND:
                 return UploadOutcome.TOO_MANY_UPLOADS
         spaces = self._site_counts_by_space
-        if space_key not in spaces and len(spaces) >= MAX_SPACES_PER_ROUND:
+        if (
+            space_key not in spaces
+            and len(spaces) >= MAX_SPACES_PER_ROUND
+            and self._count_spaces(site_id, rules) >= MAX_SPACES_PER_ROUND
+        ):
             return UploadOutcome.TOO_MANY_SPACES
         return UploadOutcome.CREATED
 
     def add_upload(
-        self, upload: UploadReference, sketch: int = 0, payload_age: int = 0
+        self,
+        upload: UploadReference,
+        sketch: int = 0,
+        payload_age: int = 0,
+        rules: LimitRules = _DEFAULT_RULES,
     ) -> UploadOutcome:
-        first_row = self._effective_rows.get(upload.site_id, _NO_ROW)
         # Nothing refuses a site's first upload in a known space.
-        if first_row != _NO_ROW or upload.space_key not in self._site_counts_by_space:
-            outcome = self.classify_upload(*msgspec.structs.astuple(upload))
+        if (
+            upload.site_id in self._effective_rows
+            or upload.space_key not in self._site_counts_by_space
+        ):
+            outcome = self.classify_upload(
+                upload.site_id, upload.sequence, upload.digest, upload.space_key, rules
+            )
             if outcome is not CREATED:
                 return outcome
-        self._append_row(upload, sketch, payload_age, first_row)
+        self._append_row(upload, sketch, payload_age)
         return CREATED
 
     def copy_columns(self) -> "StoredReceipts":
@@ -175,11 +200,15 @@ class RoundReceipts:
     def from_stored(cls, stored: "StoredReceipts") -> "RoundReceipts":
         """No limit applies to stored receipts. Raises `ValueError`."""
         receipts = cls(stored.record)
-        receipts._load_columns(stored)
+        receipts._site_ids = stored.site_ids.copy()
+        receipts._sequences = decode_column(stored.sequences)
+        receipts._digests = bytearray(stored.row_digests)
+        receipts._space_keys = stored.row_space_keys.copy()
+        receipts._sketches = decode_column(stored.sketches)
+        receipts._payload_ages = bytearray(stored.payload_ages)
+        receipts._index_rows()
         for upload in stored.iterate_legacy_uploads():
-            receipts._append_row(
-                upload, 0, 0, receipts._effective_rows.get(upload.site_id, _NO_ROW)
-            )
+            receipts._append_row(upload, 0, 0)
         return receipts
 
     def build_manifest(self) -> Manifest:
@@ -202,73 +231,63 @@ class RoundReceipts:
     def _get_digest(self, row: int) -> bytes:
         return bytes(self._digests[row * DIGEST_SIZE_BYTES : (row + 1) * DIGEST_SIZE_BYTES])
 
-    def _load_columns(self, stored: "StoredReceipts") -> None:
-        """Fill an empty table, several times faster than `_append_row` would."""
-        self._sequences = decode_column(stored.sequences)
-        self._digests = bytearray(stored.row_digests)
-        self._sketches = decode_column(stored.sketches)
-        self._payload_ages = bytearray(stored.payload_ages)
-        site_ids, first_rows = stored.site_ids, np.empty(len(stored.site_ids), np.intp)
-        for step in _split_rows(len(site_ids)):
-            rows = itertools.count(step.start)
-            first_rows[step] = found = [*map(self._effective_rows.setdefault, site_ids[step], rows)]
-            self._site_ids += map(site_ids.__getitem__, found)
-            self._space_keys += map(sys.intern, stored.row_space_keys[step])
-        next_rows, counts = _link_rows(first_rows, np.array(self._sequences))
-        self._next_rows.frombytes(next_rows.tobytes())
-        self._receipt_counts = bytearray(counts)
-        later_rows, site_counts = np.flatnonzero(counts > 1), collections.Counter[str]()
-        for step in _split_rows(len(site_ids)):
-            self._effective_rows.update((site_ids[row], row) for row in later_rows[step].tolist())
-            space_keys = itertools.compress(self._space_keys[step], self._receipt_counts[step])
-            site_counts.update(space_keys)
-        self._site_counts_by_space = dict(site_counts)
+    def _list_rows(self, site_id: str) -> list[int]:
+        rows, row = [], self._effective_rows.get(site_id, _NO_ROW)
+        while row != _NO_ROW:
+            rows.append(row)
+            row = self._next_rows[row]
+        return rows
 
-    def _append_row(
-        self, upload: UploadReference, sketch: int, payload_age: int, first_row: int
-    ) -> None:
-        """`first_row` is the site's effective row so far."""
-        row, space_key = len(self._site_ids), sys.intern(upload.space_key)
-        self._site_ids.append(upload.site_id if first_row == _NO_ROW else self._site_ids[first_row])
+    def _count_receipts(self, site_id: str, rules: LimitRules) -> int:
+        rows = self._list_rows(site_id)
+        if rules.counts_reordered_uploads:
+            return len(rows)
+        return len(set(itertools.accumulate((self._sequences[row] for row in sorted(rows)), max)))
+
+    def _count_spaces(self, site_id: str, rules: LimitRules) -> int:
+        """Return how many spaces count against a new one. For an excluded site, all do."""
+        excluded_ids = {*(self.site_ids & rules.excluded_sites), *rules.withdrawn_sites}
+        site_counts = self._site_counts_by_space.copy()
+        if site_id not in excluded_ids and site_id not in rules.excluded_sites:
+            for other_id in self.site_ids & excluded_ids:
+                site_counts[self._space_keys[self._effective_rows[other_id]]] -= 1
+        return sum(count > 0 for count in site_counts.values())
+
+    def _append_row(self, upload: UploadReference, sketch: int, payload_age: int) -> None:
+        self._site_ids.append(upload.site_id)
         self._sequences.append(upload.sequence)
         self._digests += upload.digest
-        self._space_keys.append(space_key)
+        self._space_keys.append(upload.space_key)
         self._sketches.append(sketch)
         self._payload_ages.append(payload_age)
-        is_effective = first_row == _NO_ROW or upload.sequence >= self._sequences[first_row]
-        receipt_count = 1 if first_row == _NO_ROW else min(self._receipt_counts[first_row] + 1, 255)
-        self._receipt_counts.append(receipt_count if is_effective else 0)
-        if not is_effective:
-            self._next_rows.append(self._next_rows[first_row])
-            self._next_rows[first_row] = row
-            return
-        self._next_rows.append(first_row)
-        self._effective_rows[upload.site_id] = row
+        self._index_rows()
+
+    def _index_rows(self) -> None:
+        """Update the derived fields for new rows, whether a commit or a checkpoint brought them."""
         counts = self._site_counts_by_space
-        counts[space_key] = counts.get(space_key, 0) + 1
-        if first_row != _NO_ROW:
-            self._receipt_counts[first_row] = 0
-            counts[previous_key := self._space_keys[first_row]] -= 1
-            if not counts[previous_key]:
-                del counts[previous_key]
+        for row in range(len(self._next_rows), len(self._site_ids)):
+            site_id = self._site_ids[row]
+            self._space_keys[row] = space_key = sys.intern(self._space_keys[row])
+            first_row = self._effective_rows.get(site_id, _NO_ROW)
+            if first_row != _NO_ROW:
+                self._site_ids[row] = self._site_ids[first_row]
+                if self._sequences[row] < self._sequences[first_row]:
+                    self._effective_flags.append(False)
+                    self._next_rows.append(self._next_rows[first_row])
+                    self._next_rows[first_row] = row
+                    continue
+                self._effective_flags[first_row] = False
+                counts[previous_key := self._space_keys[first_row]] -= 1
+                if not counts[previous_key]:
+                    del counts[previous_key]
+            self._effective_flags.append(True)
+            self._next_rows.append(first_row)
+            self._effective_rows[site_id] = row
+            counts[space_key] = counts.get(space_key, 0) + 1
 
 
 def _split_rows(row_count: int) -> list[slice]:
     return [slice(start, start + _ROWS_PER_STEP) for start in range(0, row_count, _ROWS_PER_STEP)]
-
-
-def _link_rows(
-    first_rows: NDArray[np.intp], sequences: NDArray[np.uint64]
-) -> tuple[NDArray[np.intc], NDArray[np.uint8]]:
-    """Return `_next_rows` and `_receipt_counts`, given the first row of each row's site."""
-    order = np.lexsort((sequences, first_rows))
-    is_same_site = np.diff(first_rows[order]) == 0
-    lower_rows, higher_rows = order[:-1][is_same_site], order[1:][is_same_site]
-    next_rows = np.full(len(order), _NO_ROW, np.intc)
-    next_rows[higher_rows] = lower_rows
-    counts = np.minimum(np.bincount(first_rows), 255).astype(np.uint8)[first_rows]
-    counts[lower_rows] = 0
-    return next_rows, counts
 
 
 class StoredReceipts(msgspec.Struct):

@@ -15,7 +15,7 @@ from protoblend.commit_log import commands
 from protoblend.commit_log.latest_rounds import LatestRounds
 from protoblend.commit_log.latest_uploads import LatestUpload, LatestUploads
 from protoblend.commit_log.outcomes import OutcomeHistory
-from protoblend.commit_log.receipts import CREATED, RoundReceipts, UploadOutcome
+from protoblend.commit_log.receipts import CREATED, LimitRules, RoundReceipts, UploadOutcome
 from protoblend.commit_log.registry import CONCURRENT_CHANGE, Refusal, Registry
 from protoblend.commit_log.spaces import SpaceDefinitions
 from protoblend.commit_log.voters import Membership
@@ -133,6 +133,22 @@ class ClusterState(Registry, kw_only=True):
             return self.open_round
         return self.unsealed_rounds.get(round_number)
 
+    def classify_upload(
+        self, site_id: str, sequence: int, digest: bytes, space_key: str
+    ) -> UploadOutcome:
+        """Return the outcome of this upload in the open round. Submit it only if it is `CREATED`.
+
+        Reordered uploads count at every level, because nodes of 0.3.0 disagree about them.
+        """
+        rules = self._get_limit_rules()._replace(counts_reordered_uploads=True)
+        return self.open_round.classify_upload(site_id, sequence, digest, space_key, rules)
+
+    def _get_limit_rules(self) -> LimitRules:
+        if self.feature_level < commands.FEATURE_LEVEL_0_3_1:
+            # The more lenient of the two counts of 0.3.0, so that every acknowledged upload stays.
+            return LimitRules(counts_reordered_uploads=False)
+        return LimitRules(True, self.excluded_sites, self.open_round.record.excluded_sites)
+
     def apply(self, command: commands.Command) -> Outcome:
         self.latest_rounds.merge_step()
         match command:
@@ -220,8 +236,9 @@ class ClusterState(Registry, kw_only=True):
         if command.round != self.round:
             return [UploadOutcome.ROUND_CLOSED] * len(command.uploads)
         generations = command.token_generations[: len(command.uploads)]
+        rules = self._get_limit_rules()
         return [
-            self.open_round.add_upload(upload)
+            self.open_round.add_upload(upload, rules=rules)
             if generation is None or self.is_token_current(upload.site_id, generation)
             else UploadOutcome.TOKEN_REVOKED
             for upload, generation in itertools.zip_longest(command.uploads, generations)
@@ -230,23 +247,28 @@ class ClusterState(Registry, kw_only=True):
     def _commit_receipts(self, command: commands.CommitReceipts) -> list[UploadOutcome]:
         if command.round != self.round:
             return [UploadOutcome.ROUND_CLOSED] * (len(command.new) + len(command.unchanged))
-        outcomes = [self._commit_new(command.round, receipt) for receipt in command.new]
-        return outcomes + self._commit_unchanged(command.unchanged)
+        rules = self._get_limit_rules()
+        outcomes = [self._commit_new(command.round, receipt, rules) for receipt in command.new]
+        return outcomes + self._commit_unchanged(command.unchanged, rules)
 
-    def _commit_new(self, round_number: int, receipt: commands.NewReceipt) -> UploadOutcome:
+    def _commit_new(
+        self, round_number: int, receipt: commands.NewReceipt, rules: LimitRules
+    ) -> UploadOutcome:
         site_id, sequence = receipt.site_id, receipt.sequence
         if not self.is_token_current(site_id, receipt.token_generation):
             return UploadOutcome.TOKEN_REVOKED
         site_id = self.latest_uploads.intern_site_id(site_id)
         upload = commands.UploadReference(site_id, sequence, receipt.digest, receipt.space_key)
-        if (outcome := self.open_round.add_upload(upload, receipt.sketch)) is CREATED:
+        if (outcome := self.open_round.add_upload(upload, receipt.sketch, 0, rules)) is CREATED:
             key = round_number, sequence
             self.latest_uploads.set_upload(
                 LatestUpload(site_id, upload.digest, upload.space_key, receipt.sketch, *key, *key)
             )
         return outcome
 
-    def _commit_unchanged(self, receipts: list[commands.UnchangedReceipt]) -> list[UploadOutcome]:
+    def _commit_unchanged(
+        self, receipts: list[commands.UnchangedReceipt], rules: LimitRules
+    ) -> list[UploadOutcome]:
         """Most of a replay's time is spent here."""
         round_number, referable_rounds = self.round, self._get_referable_rounds()
         latest, outcomes = self.latest_uploads, []
@@ -259,7 +281,7 @@ class ClusterState(Registry, kw_only=True):
                 outcome = UploadOutcome.PAYLOAD_REQUIRED
             else:
                 upload, sketch = latest.create_reference(row, receipt.sequence)
-                outcome = self.open_round.add_upload(upload, sketch, receipt.payload_age)
+                outcome = self.open_round.add_upload(upload, sketch, receipt.payload_age, rules)
                 if outcome is CREATED:
                     latest.set_receipt(row, round_number, receipt.sequence)
             outcomes.append(outcome)

@@ -98,7 +98,9 @@ class Ingest:
             self._follower.require_quorum()
             probe_known_round()
 
-    def put_upload(self, call: SiteCall, query: messages.PutUpload) -> None:
+    def put_upload(
+        self, call: SiteCall, query: messages.PutUpload, *, has_read_log: bool = False
+    ) -> None:
         """`query.round` must not be above the open round."""
         state, content = self._follower.state, query.content
         if query.round != state.round:
@@ -106,7 +108,7 @@ class Ingest:
             return
         if content.unchanged_delta_hash is not None:
             self._bases.record_unchanged(call.site_id, content.unchanged_delta_hash, content.digest)
-        outcome = state.open_round.classify_upload(
+        outcome = state.classify_upload(
             call.site_id, query.sequence, content.digest, content.space_key
         )
         if outcome is UploadOutcome.CREATED:
@@ -116,10 +118,10 @@ class Ingest:
                 self._queue_unchanged(call, query, latest, store_again)
             else:
                 self._queue_new(call, query, None)
-        elif outcome in (UploadOutcome.DUPLICATE, UploadOutcome.CONFLICT):
+        elif has_read_log or outcome in (UploadOutcome.DUPLICATE, UploadOutcome.CONFLICT):
             self._answer_upload(call, query, outcome)
         else:
-            self._read_log(call, lambda: self._answer_upload(call, query, outcome))
+            self._read_log(call, lambda: self.put_upload(call, query, has_read_log=True))
 
     def put_delta(self, call: SiteCall, query: messages.PutDelta) -> None:
         """Commit a delta that changes nothing without its base, or else ask for its content."""
@@ -135,9 +137,7 @@ class Ingest:
             and self._bases.is_unchanged(query, latest)
             and _is_reusable(state, latest)
             and UploadOutcome.CREATED
-            is state.open_round.classify_upload(
-                call.site_id, query.sequence, latest.digest, latest.space_key
-            )
+            is state.classify_upload(call.site_id, query.sequence, latest.digest, latest.space_key)
         ):
             content = messages.UploadContent(latest.digest, latest.space_key, b"")
             upload = messages.PutUpload(query.round, query.sequence, content)
@@ -284,8 +284,7 @@ class Ingest:
         elif outcome in (UploadOutcome.DUPLICATE, UploadOutcome.CONFLICT):
             # The commit was a read of the log too.
             _require_current_token(call, self._follower.state)
-            acknowledge = functools.partial(self._acknowledge_upload, call, query, is_new=False)
-            self._read_receipts(call, query.round, acknowledge)
+            self._acknowledge_resend(call, query)
         else:
             self._answer_upload(call, query, outcome)
 
@@ -298,9 +297,7 @@ class Ingest:
             if outcome is UploadOutcome.CREATED and query.sequence in receipts:
                 self._acknowledge_upload(call, query, receipts, is_new=True)
             elif query.sequence in receipts:
-                self._read_log(
-                    call, lambda: self._acknowledge_upload(call, query, receipts, is_new=False)
-                )
+                self._read_log(call, lambda: self._acknowledge_resend(call, query))
             elif query.round < self._follower.state.round:
                 raise self._create_round_closed_error(query.round, receipts)
             else:
@@ -311,6 +308,11 @@ class Ingest:
                 )
 
         self._read_receipts(call, query.round, send_answer)
+
+    def _acknowledge_resend(self, call: SiteCall, query: messages.PutUpload) -> None:
+        """Call this after a read of the log, which may have brought a higher sequence."""
+        acknowledge = functools.partial(self._acknowledge_upload, call, query, is_new=False)
+        self._read_receipts(call, query.round, acknowledge)
 
     def _acknowledge_upload(
         self, call: SiteCall, query: messages.PutUpload, receipts: _Receipts, *, is_new: bool
