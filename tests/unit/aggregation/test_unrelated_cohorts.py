@@ -1,0 +1,84 @@
+"""Similar sites learn from each other, whichever other sites share their space."""
+
+import pytest
+
+from protoblend.aggregation import aggregate
+from tests.support.linear_sites import BUS_TAGS, HOTEL_TAGS, create_cohort, create_linear_upload
+from tests.support.promises import BrokenPromiseError, check_promise
+from tests.unit.aggregation.fleets import generate_fleet, prepare_round
+
+
+def check_bus_blends(buses, other_uploads):
+    """The buses get the same classes with and without `other_uploads`."""
+    expected, actual = (
+        [blend.classes for blend in prepare_round(uploads).compute_blends(list(buses))]
+        for uploads in (buses, buses | other_uploads)
+    )
+    assert all(expected)
+    with check_promise():
+        assert actual == expected
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="quiet_majority_empties_other_blends: the majority's spread sets every site's "
+    "distance limit",
+)
+def test_uniform_majority_leaves_another_cohort_its_peers():
+    buses = create_cohort("bus", range(0, 40, 2), range(8), BUS_TAGS, noise=0.1)
+    buses |= create_cohort("bus", range(1, 40, 2), range(4), BUS_TAGS, noise=0.1)
+    check_bus_blends(buses, create_cohort("hotel", range(60), range(4), HOTEL_TAGS, noise=0.02))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="identical_uploads_empty_other_blends: copies of one upload make the fleet scale 0",
+)
+def test_identical_uploads_leave_another_cohort_its_peers():
+    upload = create_linear_upload("hotel", 0, range(4), HOTEL_TAGS)
+    hotels = {f"hotel-{index}": upload for index in range(20)}
+    check_bus_blends(create_cohort("bus", range(20), range(4), BUS_TAGS), hotels)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="small_cohort_loses_peers_in_large_fleet: from 512 sites, rounding exceeds a distant "
+    "cohort's distance limit",
+)
+def test_small_distant_cohort_keeps_its_peers_in_a_large_space():
+    options = {"noise": 0.1, "dimension": 64}
+    tags = BUS_TAGS | {"hardware": "ap2"}
+    buses = create_cohort("bus", range(20), range(4), tags, offset=-60, **options)
+    check_bus_blends(buses, create_cohort("hotel", range(492), range(4), HOTEL_TAGS, **options))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="unlabelled_dimension_hides_peers: a tags-only site joins the dimension of uploads "
+    "without classes",
+)
+def test_unlabelled_uploads_of_another_dimension_leave_a_tags_only_site_its_peers():
+    buses = create_cohort("bus", range(3), range(4), BUS_TAGS, has_mean=False)
+    buses |= create_cohort("bus", [9], [], BUS_TAGS, has_mean=False)
+    shop_tags = {"room_type": "shop", "hardware": "ap2"}
+    check_bus_blends(buses, create_cohort("shop", range(3), [], shop_tags, dimension=8))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="cells_miss_small_cohorts: the search by cells misses peers among many small "
+    "unrelated cohorts",
+)
+def test_search_by_cells_fills_the_classes_of_many_small_cohorts():
+    prototypes, sample_counts = generate_fleet(4000, 32, cohort_count=400)
+    exact, searched = (
+        aggregate(prototypes, sample_counts, parameters=parameters, thread_count=1).support > 0
+        for parameters in ({}, {"all_pairs_limit": 0, "candidate_count": 128})
+    )
+    with check_promise():
+        assert searched[exact].mean() > 0.995

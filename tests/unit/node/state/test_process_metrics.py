@@ -1,0 +1,33 @@
+"""The `process_*` metrics of a node whose front end exits."""
+
+import subprocess
+import sys
+
+import pytest
+
+from protoblend.node.state.process_metrics import NodeProcessCollector
+from tests.support.promises import BrokenPromiseError, check_promise
+
+FRONT_END = "import time\nwhile time.process_time() < 0.5: pass\nprint(flush=True)\ninput()"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="cpu_counter_decreases: the CPU time of a front end that has exited leaves the sum",
+)
+def test_cpu_counter_does_not_decrease_when_a_front_end_exits():
+    def read_cpu_seconds():
+        families = {family.name: family for family in collector.collect()}
+        return families["process_cpu_seconds"].samples[0].value
+
+    with subprocess.Popen(
+        [sys.executable, "-c", FRONT_END], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as process:
+        collector = NodeProcessCollector(lambda: [process.pid] if process.poll() is None else [])
+        assert process.stdout.readline()
+        before_seconds = read_cpu_seconds()
+        process.communicate(b"\n")
+    after_seconds = read_cpu_seconds()
+    with check_promise():
+        assert after_seconds >= before_seconds

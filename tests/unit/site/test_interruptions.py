@@ -1,0 +1,197 @@
+"""A site keeps taking part, and keeps its rows, through errors, new encoders and power losses."""
+
+import asyncio
+import shutil
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from protoblend import Site, SiteClient, create_encoder
+from protoblend.protocol.errors import ProblemError
+from tests.support.agent_rows import FEATURE_COUNT, draw_features, format_rows
+from tests.support.cluster import run_cli, wait_until
+from tests.support.mock_cluster import SITE_ID, TOKEN
+from tests.support.onnx_models import build_model
+from tests.support.promises import BrokenPromiseError, check_promise
+
+START_TIME = 1_800_000_000
+LABELS = np.repeat([0, 3, 6], 10)
+TIMES = START_TIME + 60 * np.arange(len(LABELS))
+ENCODER = create_encoder(FEATURE_COUNT)
+# The kernel discards a signal to PID 1 unless it has a handler.
+AGENT_AS_PID_1 = """
+import runpy, signal
+set_handler = signal.signal
+signal.signal = lambda number, handler: set_handler(
+    number, signal.SIG_IGN if handler == signal.SIG_DFL else handler
+)
+runpy.run_module("protoblend.cli", run_name="__main__")
+"""
+# The default of `docker stop`.
+STOP_TIMEOUT_SECONDS = 10
+
+
+@pytest.fixture
+def logarithm_encoder(tmp_path):
+    (tmp_path / "encoder.onnx").write_bytes(build_model())
+    return tmp_path / "encoder.onnx"
+
+
+def create_amplitudes(has_zero):
+    features = 1 + draw_features(LABELS, 0)
+    features[3, 2] *= not has_zero
+    return features
+
+
+def label_rows(site):
+    site.add_labels(TIMES[::10], LABELS[::10], TIMES[::10] + 600)
+
+
+async def count_published_samples(cluster, site):
+    await asyncio.to_thread(site.send_upload)
+    return sum(cluster.uploads[max(cluster.uploads)].sample_counts)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="token_error_ends_rounds: run_rounds reads the token outside its try block",
+)
+async def test_error_in_the_token_function_does_not_end_the_rounds(cluster, tmp_path):
+    errors = []
+
+    def fetch_token():
+        if errors:
+            raise errors.pop()
+        return TOKEN
+
+    options = {"ca": cluster.ca_path, "encoder": ENCODER, "state_directory": tmp_path}
+    with Site(SITE_ID, fetch_token, cluster.urls, **options) as site:
+        errors.append(subprocess.CalledProcessError(1, "secret-store"))
+        site.start()
+        await wait_until(lambda: cluster.uploads or site._background_rounds.done())
+    assert not errors
+    with check_promise():
+        assert cluster.uploads
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="new_encoder_stops_uploads: a saved sample whose new embedding is not finite enters a "
+    "prototype",
+)
+async def test_sample_that_a_new_encoder_cannot_encode_does_not_stop_uploads(
+    cluster, create_site, logarithm_encoder
+):
+    with create_site(encoder=ENCODER) as site:
+        site.add_samples(create_amplitudes(has_zero=True), LABELS)
+        assert await count_published_samples(cluster, site) == 27
+    site = create_site(encoder=logarithm_encoder)
+    with check_promise(ProblemError):
+        assert await count_published_samples(cluster, site) >= 24
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="new_encoder_refuses_labels: one recorded row whose new embedding is not finite "
+    "refuses its whole batch",
+)
+async def test_row_that_a_new_encoder_cannot_encode_does_not_refuse_other_labels(
+    cluster, create_site, logarithm_encoder
+):
+    with create_site(encoder=ENCODER) as site:
+        site.add_unlabelled_rows(create_amplitudes(has_zero=True), TIMES)
+    site = create_site(encoder=logarithm_encoder)
+    with check_promise(ValueError):
+        label_rows(site)
+    assert await count_published_samples(cluster, site) == 27
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="power_loss_drops_recent_rows: recorded rows are written only every 10 minutes",
+)
+async def test_rows_from_before_a_power_loss_take_labels(cluster, create_site, tmp_path):
+    with create_site(encoder=ENCODER, state_directory=tmp_path / "closed") as site:
+        site.add_unlabelled_rows(create_amplitudes(has_zero=False), TIMES)
+        shutil.copytree(tmp_path / "closed", tmp_path / "interrupted")
+    sample_counts = {}
+    for name in ("closed", "interrupted"):
+        site = create_site(encoder=ENCODER, state_directory=tmp_path / name)
+        label_rows(site)
+        sample_counts[name] = await count_published_samples(cluster, site)
+    assert sample_counts["closed"] == 27
+    with check_promise():
+        assert sample_counts["interrupted"] == 27
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="blocking_client_sends_deltas: SiteClient lacks the documented parameter",
+)
+async def test_blocking_client_takes_sends_deltas(cluster):
+    options = {"ca": cluster.ca_path, "state_path": None}
+    SiteClient(SITE_ID, TOKEN, cluster.urls, **options).close()
+    with check_promise(TypeError):
+        SiteClient(SITE_ID, TOKEN, cluster.urls, sends_deltas=True, **options).close()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="reset_needs_onnxruntime: site reset loads the saved ONNX encoder",
+)
+async def test_reset_of_an_onnx_state_needs_no_onnxruntime(
+    create_site, logarithm_encoder, tmp_path
+):
+    create_site(encoder=logarithm_encoder, state_directory=tmp_path / "state").close()
+    run_cli("site", "reset", "--state", tmp_path / "state")
+    (tmp_path / "onnxruntime.py").write_text("raise ModuleNotFoundError(name='onnxruntime')")
+    with check_promise():
+        run_cli("site", "reset", "--state", tmp_path / "state", cwd=tmp_path)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="agent_ignores_sigterm_as_pid_1: the agent relies on the default action of SIGTERM to "
+    "exit",
+)
+async def test_agent_exits_on_sigterm_as_pid_1(cluster, tmp_path):
+    (tmp_path / "token").write_text(TOKEN)
+    arguments = ["site", "run", "--state", tmp_path / "state", "--site-id", SITE_ID]
+    arguments += [
+        "--url",
+        cluster.urls[0],
+        "--ca",
+        cluster.ca_path,
+        "--token-file",
+        tmp_path / "token",
+    ]
+    agent = await asyncio.create_subprocess_exec(
+        sys.executable,
+        "-c",
+        AGENT_AS_PID_1,
+        *arguments,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    )
+    try:
+        agent.stdin.write(
+            format_rows(create_amplitudes(has_zero=False), [*LABELS[:-1], None]).encode()
+        )
+        assert await agent.stdout.readline()
+        assert await agent.stdout.readline()
+        agent.terminate()
+        with check_promise(TimeoutError):
+            await asyncio.wait_for(agent.wait(), STOP_TIMEOUT_SECONDS)
+    finally:
+        if agent.returncode is None:
+            agent.kill()
+        await agent.communicate()
