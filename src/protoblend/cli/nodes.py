@@ -28,14 +28,16 @@ def add_node(
     ] = None,
 ) -> None:
     """Write a new node's bundle. In a local cluster, also start it and wait until it has joined."""
+    from protoblend.admin.client.status import collect_status
     from protoblend.admin.provisioning import nodes
     from protoblend.config.cluster import load_cluster
 
     loaded_cluster = load_cluster(cluster)
-    if loaded_cluster.config.is_local:
-        call_cluster(cluster, nodes.require_quorum_without)
+    # The status also marks the existing bundles, whose lists of aggregators become stale.
+    is_local = loaded_cluster.config.is_local
+    call_cluster(cluster, nodes.require_quorum_without if is_local else collect_status)
     node = nodes.add_node(loaded_cluster, "worker" if worker else "aggregator", host, public_url)
-    if loaded_cluster.config.is_local:
+    if is_local:
         print_notice(f"Waiting for {node.name} to join...")
         call_cluster(cluster, lambda client: nodes.start_local_node(client, node.name))
         print_line(f"{node.name} has joined at {node.url}.")
@@ -44,6 +46,8 @@ def add_node(
             f"Copy {loaded_cluster.get_bundle_directory(node.name)} to {node.host} and start it "
             "with `protoblend node run`. It joins by itself."
         )
+        if not worker and len(loaded_cluster.nodes) > len(loaded_cluster.aggregators):
+            print_line("Copy each worker's updated node.toml to it before its next start.")
     _print_fault_tolerance(cluster)
 
 

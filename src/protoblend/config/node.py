@@ -18,6 +18,10 @@ NODE_CONFIG_FILE = "node.toml"
 PID_FILE = "node.pid"
 # In the data directory of each initial aggregator of a restored cluster: the encoded state.
 RESTORE_FILE = "restore.snapshot"
+# In the bundle, once the cluster has run. It holds the `cluster_id`.
+STARTED_FILE = "started"
+# In the data directory. It lets a node with a read-only bundle found its cluster, once.
+NEW_CLUSTER_FILE = "new-cluster"
 # In the bundle. It identifies the admin until the node has read the operators from the commit log.
 ADMIN_VERIFIER_FILE = "admin.verifier"
 
@@ -69,9 +73,11 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     # Random, and the same on every node. A restored cluster has a new one.
     cluster_id: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9-]{1,64}$")]
     node: NodeAddress
-    # The aggregators that the cluster started with or, for a node added later, the aggregators
-    # at that time. A node that is not in this list never bootstraps: it joins.
+    # The founders of a cluster that has never run. After that, only where to ask: it may be stale.
+    # A node that is not in this list never bootstraps: it joins.
     aggregators: Annotated[list[NodeAddress], msgspec.Meta(min_length=1, max_length=7)]
+    # In a restored cluster, the SHA-256 of the `RESTORE_FILE` that is its first state.
+    snapshot_digest: str | None = None
     commit_log: Literal["etcd", "sqlite"] = "etcd"
     listen_host: str = "127.0.0.1"
     # A path, or a program name to look up on PATH.

@@ -7,7 +7,8 @@ import time
 import msgspec
 
 from protoblend.commit_log.voters import Membership
-from protoblend.membership.disk.guard import DiskReport
+from protoblend.membership.disk.founding import Founding
+from protoblend.membership.disk.guard import DiskReport, find_fork_observer
 from protoblend.membership.disk.identity import Disk, DiskRecord, DiskStatus, Progress
 from protoblend.membership.etcd.versions import MinorVersion
 from protoblend.membership.heartbeats import FailureDetector
@@ -19,7 +20,14 @@ logger = logging.getLogger(__name__)
 class DiskStateRecorder:
     """The only writer of `Disk` and its status. Nothing is advertised before it is fsynced."""
 
-    def __init__(self, disk: Disk, name: str, heartbeats: FailureDetector, follower: LogFollower):
+    def __init__(
+        self,
+        disk: Disk,
+        founding: Founding,
+        name: str,
+        heartbeats: FailureDetector,
+        follower: LogFollower,
+    ) -> None:
         self.disk = disk
         # None until the disk is read, and after it is found changed.
         self.status: DiskStatus | None = None
@@ -31,6 +39,10 @@ class DiskStateRecorder:
         # Set by the supervisor. The cluster's version is saved with the next progress.
         self.etcd_program_version: MinorVersion = ()
         self.etcd_cluster_version: MinorVersion = ()
+        self._founding = founding
+        self._has_started = self._has_snapshot = False
+        self._founding_obstacle: str | None = None
+        self._fork_observer: str | None = None
         self._name = name
         self._heartbeats = heartbeats
         self._follower = follower
@@ -44,6 +56,22 @@ class DiskStateRecorder:
             record.progress_by_node,
             record.etcd_cluster_version,
             self.etcd_program_version,
+            record.voters,
+            record.membership_epoch,
+            self._has_started,
+            self._has_snapshot,
+            self._founding_obstacle,
+        )
+
+    def find_fork(self) -> str | None:
+        """Return why this disk must stay apart from the other nodes, until the process ends."""
+        if self._fork_observer is None and (own := self.get_report()):
+            reports = self._heartbeats.get_disk_reports(since_time=0.0)
+            self._fork_observer = find_fork_observer(self._name, own, reports)
+        return self._fork_observer and (
+            f"{self.disk.directory} and the disk of {self._fork_observer} come from two foundings "
+            "of this cluster; stop the nodes of the wrong one, move their data directories away, "
+            "and restart every node that shows this message"
         )
 
     def get_disk_id(self) -> str | None:
@@ -58,9 +86,16 @@ class DiskStateRecorder:
     async def load_disk(self) -> None:
         async with self._lock:
             self.distrust_disk()
-            self.status, reason = await asyncio.to_thread(self.disk.load)
+            self.status, reason = await asyncio.to_thread(self._read_disk)
             self.loaded_time = time.monotonic()
             logger.info("disk status is %s: %s", self.status, reason)
+
+    def _read_disk(self) -> tuple[DiskStatus, str]:
+        status, reason = self.disk.load()
+        self._has_started = self._founding.has_started()
+        self._has_snapshot = self._founding.has_snapshot()
+        self._founding_obstacle = self._founding.find_obstacle() if status == "new" else None
+        return status, reason
 
     async def invalidate_disk(self, progress: Progress | None = None) -> None:
         """Record that the disk must rejoin, and with `progress` that it has been admitted."""
@@ -90,7 +125,7 @@ class DiskStateRecorder:
 
     async def save_progress(self) -> None:
         async with self._lock:
-            if self.status is None:
+            if self.status is None or self.find_fork():
                 return
             if not await asyncio.to_thread(self._verify_disk):
                 logger.error("the data directory was deleted or replaced while in use")
@@ -130,8 +165,12 @@ class DiskStateRecorder:
                     own = msgspec.structs.replace(own, disk_epoch=voter.disk_epoch)
             elif name not in known or _is_superseded(known[name], admitted):
                 known[name] = admitted
+        record = msgspec.structs.replace(record, progress=own, progress_by_node=known)
+        # A node that replays the log passes through earlier memberships.
+        if membership.epoch < record.membership_epoch:
+            return record
         voters = [voter.address for voter in membership.voters.values()]
-        return msgspec.structs.replace(record, progress=own, progress_by_node=known, voters=voters)
+        return msgspec.structs.replace(record, voters=voters, membership_epoch=membership.epoch)
 
 
 def _is_superseded(known: Progress, admitted: Progress) -> bool:

@@ -116,6 +116,11 @@ class FailureDetector:
             if heartbeat.disk is not None and self.nodes[name].request_time > since_time
         }
 
+    def list_last_disk_reports(self) -> list[DiskReport]:
+        """Return the last report of each aggregator, also if it has since fallen silent."""
+        heartbeats = (node.heartbeat for node in self.nodes.values())
+        return [heartbeat.disk for heartbeat in heartbeats if heartbeat and heartbeat.disk]
+
     def get_cluster_time(self, *, is_upper_bound: bool = False) -> float:
         """Return the latest Unix time that a majority of aggregators' clocks have passed.
 

@@ -1,7 +1,7 @@
 """What differs between a worker, an embedded node and an aggregator with an etcd member."""
 
 import abc
-import contextlib
+import asyncio
 import time
 from collections.abc import Coroutine
 from typing import Any, NoReturn
@@ -14,13 +14,14 @@ from protoblend.commit_log.snapshots import iterate_state_chunks
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.admission import Admission
+from protoblend.membership.disk.founding import Founding
 from protoblend.membership.disk.guard import DiskReport
 from protoblend.membership.disk.history import (
     has_history,
     has_segments_after,
     read_restore_snapshot,
 )
-from protoblend.membership.disk.identity import Disk
+from protoblend.membership.disk.identity import Disk, DiskRecord
 from protoblend.membership.disk.probe import PROBE_INTERVAL_SECONDS, DiskProbe
 from protoblend.membership.disk_recorder import DiskStateRecorder
 from protoblend.membership.etcd.members import EtcdMembers
@@ -37,25 +38,31 @@ from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.repair import Repairer
 from protoblend.replication.replicator import Replicator
-from protoblend.runtime.files import write_file
 from protoblend.runtime.tasks import run_periodically
 from protoblend.storage.segments import SegmentKey
 
 Loop = Coroutine[Any, Any, NoReturn]
 
 _EMBEDDED_DISK_ID = "embedded"
-# In the bundle of an embedded node, outside its data directory. It holds the `cluster_id`.
-_STARTED_FILE = "started"
 _PROGRESS_INTERVAL_SECONDS = 1.0
 _SUPERVISION_INTERVAL_SECONDS = 0.2
 _RECONCILE_INTERVAL_SECONDS = 0.5
+_START_RECORD_INTERVAL_SECONDS = 0.1
 _ALARM_INTERVAL_SECONDS = 1.0
 _VERSION_INTERVAL_SECONDS = 5.0
 
 
 class Role(abc.ABC):
-    def __init__(self, bundle: NodeBundle, follower: LogFollower, replicator: Replicator) -> None:
+    def __init__(
+        self,
+        bundle: NodeBundle,
+        follower: LogFollower,
+        replicator: Replicator,
+        heartbeats: FailureDetector,
+    ) -> None:
         self._bundle = bundle
+        self._heartbeats = heartbeats
+        self._founding = Founding(bundle)
         self._follower = follower
         self._replicator = replicator
 
@@ -86,19 +93,35 @@ class Role(abc.ABC):
         return False
 
     def list_aggregators(self) -> list[NodeAddress]:
-        state = self._follower.current_state
-        if state is None:
-            return self._list_known_aggregators()
-        return [voter.address for voter in state.membership.voters.values()]
+        """Return the voters of the newest membership that this node has read, saved or heard of.
 
-    def _list_known_aggregators(self) -> list[NodeAddress]:
-        return self._bundle.config.aggregators
+        A checkpoint, a disk and `node.toml` can each list voters of which no majority remains.
+        """
+        sources: list[DiskRecord | DiskReport] = [*self._list_disk_records()]
+        sources += self._heartbeats.list_last_disk_reports()
+        memberships = [(item.membership_epoch, item.voters) for item in sources if item.voters]
+        if (state := self._follower.current_state) is not None:
+            voters = [voter.address for voter in state.membership.voters.values()]
+            memberships.insert(0, (state.membership.epoch, voters))
+        if not memberships:
+            return self._bundle.config.aggregators
+        return max(memberships, key=lambda membership: membership[0])[1]
+
+    def list_etcd_nodes(self) -> list[NodeAddress]:
+        """This node comes first. Live nodes cover a changed membership."""
+        live_nodes = self._heartbeats.list_live_nodes()
+        return [self._bundle.config.node, *live_nodes, *self.list_aggregators()]
+
+    def _list_disk_records(self) -> list[DiskRecord]:
+        return []
 
     async def _initialize_cluster(self, disk_ids: dict[str, str], now: float) -> None:
         """Store the first state as checkpoint 0, unless there is one. The first writer wins."""
         config, log = self._bundle.config, self._follower.log
         if self._follower.current_state is not None or await log.get_checkpoint() is not None:
             return
+        if obstacle := await asyncio.to_thread(self._founding.find_obstacle):
+            raise ConfigError(obstacle)
         membership = Membership(
             voters={node.name: Voter(node, disk_ids[node.name]) for node in config.aggregators}
         )
@@ -113,9 +136,14 @@ class WorkerRole(Role):
     """A non-voting node, which needs no disk guard."""
 
     def __init__(
-        self, bundle: NodeBundle, follower: LogFollower, replicator: Replicator, etcd: EtcdClient
+        self,
+        bundle: NodeBundle,
+        follower: LogFollower,
+        replicator: Replicator,
+        heartbeats: FailureDetector,
+        etcd: EtcdClient,
     ) -> None:
-        super().__init__(bundle, follower, replicator)
+        super().__init__(bundle, follower, replicator, heartbeats)
         self._members = EtcdMembers(etcd, bundle.config.node)
         self._alarm: str | None = None
 
@@ -132,8 +160,14 @@ class WorkerRole(Role):
 class EmbeddedRole(Role):
     """The only aggregator, with the commit log in SQLite."""
 
-    def __init__(self, bundle: NodeBundle, follower: LogFollower, replicator: Replicator) -> None:
-        super().__init__(bundle, follower, replicator)
+    def __init__(
+        self,
+        bundle: NodeBundle,
+        follower: LogFollower,
+        replicator: Replicator,
+        heartbeats: FailureDetector,
+    ) -> None:
+        super().__init__(bundle, follower, replicator, heartbeats)
         self._probe = DiskProbe(bundle.data_directory, bundle.config.min_free_disk_bytes)
 
     async def start(self) -> list[Loop]:
@@ -144,11 +178,7 @@ class EmbeddedRole(Role):
         await self._initialize_cluster(
             {self._bundle.config.node.name: _EMBEDDED_DISK_ID}, time.time()
         )
-        # The bundle may be read-only.
-        with contextlib.suppress(OSError):
-            write_file(
-                self._bundle.directory / _STARTED_FILE, self._bundle.config.cluster_id.encode()
-            )
+        self._founding.record_start()
         return [run_periodically(self._probe.probe_disk, PROBE_INTERVAL_SECONDS)]
 
     def get_commit_failure(self) -> str | None:
@@ -165,13 +195,6 @@ class EmbeddedRole(Role):
         directory, follower = self._bundle.data_directory, self._follower
         if await follower.log.get_checkpoint() is None:
             is_behind = has_history(directory)
-            marker = self._bundle.directory / _STARTED_FILE
-            has_run = marker.exists() and marker.read_text() == self._bundle.config.cluster_id
-            if has_run and not is_behind:
-                raise ConfigError(
-                    f"this node has run before, but {directory} holds no commit log; mount its "
-                    f"disk, run `protoblend restore`, or delete {marker} to count from round 1"
-                )
         else:
             await follower.read_to_head()
             is_behind = has_segments_after(directory, follower.applied_index, follower.state.round)
@@ -193,18 +216,18 @@ class AggregatorRole(Role):
         checkpointer: Checkpointer,
         etcd: EtcdClient,
     ) -> None:
-        super().__init__(bundle, follower, replicator)
+        super().__init__(bundle, follower, replicator, heartbeats)
         address = bundle.config.node
         disk = Disk(bundle.data_directory, bundle.config.cluster_id)
         members = EtcdMembers(etcd, address)
         self._name = address.name
-        self._heartbeats = heartbeats
-        self._recorder = DiskStateRecorder(disk, address.name, heartbeats, follower)
+        self._is_start_recorded = False
+        self._recorder = DiskStateRecorder(disk, self._founding, address.name, heartbeats, follower)
         self._admission = Admission(address, follower, heartbeats, repairer, members)
         log = follower.log
         assert isinstance(log, EtcdLog)
         self._supervisor = Supervisor(
-            bundle, self._recorder, heartbeats, log, members, self._admission
+            bundle, self._recorder, heartbeats, log, members, self._admission, self.list_aggregators
         )
         self._monitor = MemberMonitor(members, log, checkpointer)
         self._probe = DiskProbe(bundle.data_directory, bundle.config.min_free_disk_bytes)
@@ -216,6 +239,9 @@ class AggregatorRole(Role):
             run_periodically(self._recorder.save_progress, _PROGRESS_INTERVAL_SECONDS),
             run_periodically(self._supervisor.supervise_member, _SUPERVISION_INTERVAL_SECONDS),
             run_periodically(self._reconcile_membership, _RECONCILE_INTERVAL_SECONDS),
+            run_periodically(
+                self._record_start, _START_RECORD_INTERVAL_SECONDS, self._is_start_unrecorded
+            ),
             run_periodically(self._monitor.watch_member, 0),
             run_periodically(
                 self._supervisor.record_cluster_version,
@@ -236,8 +262,9 @@ class AggregatorRole(Role):
 
     def get_waiting_reason(self) -> str | None:
         state = self._follower.current_state
-        if self._supervisor.waiting_reason is not None or state is None:
-            return self._supervisor.waiting_reason
+        reason = self._recorder.find_fork() or self._supervisor.waiting_reason
+        if reason is not None or state is None:
+            return reason
         voter = state.membership.voters.get(self._name)
         if voter is None or voter.disk_id != self.get_disk_id():
             return "this node is not a voter yet, or no longer"
@@ -249,8 +276,20 @@ class AggregatorRole(Role):
     def is_etcd_leader(self) -> bool:
         return self._recorder.is_disk_trusted and self._monitor.is_leader
 
-    def _list_known_aggregators(self) -> list[NodeAddress]:
-        return self._supervisor.list_known_aggregators()
+    def list_etcd_nodes(self) -> list[NodeAddress]:
+        """Another founding's log must not be applied to this node's state."""
+        nodes = super().list_etcd_nodes()
+        return nodes[:1] if self._recorder.find_fork() else nodes
+
+    def _list_disk_records(self) -> list[DiskRecord]:
+        return [self._recorder.disk.record]
+
+    def _is_start_unrecorded(self) -> bool:
+        return not self._is_start_recorded and self._follower.current_state is not None
+
+    async def _record_start(self) -> None:
+        await asyncio.to_thread(self._founding.record_start)
+        self._is_start_recorded = True
 
     async def _reconcile_membership(self) -> None:
         if not self._recorder.is_disk_trusted:

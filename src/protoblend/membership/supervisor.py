@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.config.node import ConfigError, NodeBundle
@@ -43,6 +43,7 @@ class Supervisor:
         log: EtcdLog,
         members: EtcdMembers,
         admission: Admission,
+        list_aggregators: Callable[[], list[NodeAddress]],
     ) -> None:
         # What the node waits for, or None while its member runs on a trusted disk.
         self.waiting_reason: str | None = "reading the disk"
@@ -52,11 +53,9 @@ class Supervisor:
         self._log = log
         self._members = members
         self._admission = admission
+        self._list_aggregators = list_aggregators
         self._crash_count = 0
         self._admission_time = time.monotonic() - _ADMISSION_INTERVAL_SECONDS
-
-    def list_known_aggregators(self) -> list[NodeAddress]:
-        return self._recorder.disk.record.voters or self._bundle.config.aggregators
 
     async def supervise_member(self) -> None:
         """Make one attempt to start the member, and return when it has stopped."""
@@ -100,7 +99,7 @@ class Supervisor:
     async def _wait_for_reports(self) -> None:
         """Let every reachable aggregator answer, not only the quickest majority."""
         loaded_time = self._recorder.loaded_time
-        names = {address.name for address in self.list_known_aggregators()}
+        names = {address.name for address in self._list_aggregators()}
         names.discard(self._bundle.config.node.name)
         while time.monotonic() < loaded_time + 2 * HEARTBEAT_INTERVAL_SECONDS:
             if names <= self._heartbeats.get_disk_reports(loaded_time).keys():
@@ -128,8 +127,10 @@ class Supervisor:
         own = self._recorder.get_report()
         if own is None:
             return Decision(Action.WAIT, "reading the disk")
+        if fork := self._recorder.find_fork():
+            return Decision(Action.WAIT, fork)
         name = self._bundle.config.node.name
-        names = {address.name for address in self.list_known_aggregators()}
+        names = {address.name for address in self._list_aggregators()}
         if own.status == "intact":
             # The node may have stopped before its admission finished.
             names.add(name)
@@ -179,6 +180,8 @@ class Supervisor:
         try:
             while (exit_status := process.get_exit_status()) is None:
                 if recorder.status is None or watchdog.done() or process.is_outdated():
+                    break
+                if recorder.find_fork():
                     break
                 if learner_id is not None and learner_id == await self._get_member_id():
                     learner_id = None

@@ -10,6 +10,7 @@ import pytest
 
 from protoblend.config.node import load_node_bundle
 from protoblend.membership import supervisor
+from protoblend.membership.disk.founding import Founding
 from protoblend.membership.disk.guard import DiskReport
 from protoblend.membership.disk.identity import Disk, Progress
 from protoblend.membership.disk_recorder import DiskStateRecorder
@@ -39,7 +40,9 @@ class Aggregator:
         report = DiskReport("intact", Progress("other"), {}, etcd_program_version=(3, 5))
         self.reports = {"node2": report, "node3": report}
         heartbeats = AsyncMock(get_disk_reports=lambda since_time: self.reports)
-        self.recorder = DiskStateRecorder(self.disk, "node1", heartbeats, Mock(current_state=None))
+        self.recorder = DiskStateRecorder(
+            self.disk, Founding(bundle), "node1", heartbeats, Mock(current_state=None)
+        )
         self.members = AsyncMock()
         self.members.get_cluster_version.return_value = (3, 5)
         self.members.replace_own_member.return_value = (7, {})
@@ -48,7 +51,13 @@ class Aggregator:
         self.admission.begin_admission.return_value = 1
         self.log = AsyncMock()
         self.supervisor = supervisor.Supervisor(
-            bundle, self.recorder, heartbeats, self.log, self.members, self.admission
+            bundle,
+            self.recorder,
+            heartbeats,
+            self.log,
+            self.members,
+            self.admission,
+            lambda: bundle.config.aggregators,
         )
         monkeypatch.setattr(supervisor, "EtcdProcess", self._start_process)
         monkeypatch.setattr(

@@ -28,7 +28,6 @@ from protoblend.config.cluster import (
     load_cluster,
 )
 from protoblend.config.generations import create_generation
-from protoblend.config.node import RESTORE_FILE
 from protoblend.protocol.rounds import Manifest
 from protoblend.runtime.files import PUBLIC_MODE, SECRET_MODE, sync_path, write_file
 from protoblend.storage.parts import read_stored_payload
@@ -94,8 +93,7 @@ def create_restored_cluster(
                 store.append(key, records)
         last_expired_round, incomplete_rounds = _check_rounds(state, stores[0])
         snapshot = encode_state(state)
-        for path in data_directories:
-            write_file(path / RESTORE_FILE, snapshot)
+        bundles.write_restore_snapshot(cluster, snapshot)
         save_registry(staging_directory, snapshot)
         staging_directory.rename(directory)
     sync_path(directory.parent)

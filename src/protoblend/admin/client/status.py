@@ -1,6 +1,7 @@
 """The state of every node, also of those that do not answer."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable, Sequence
 
@@ -9,8 +10,11 @@ import msgspec
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
 from protoblend.admin.processes import find_node_pid
+from protoblend.config.cluster import Cluster
+from protoblend.config.node import STARTED_FILE
 from protoblend.protocol.admin import NodeAddress, NodeStatus, NodeSummary
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.runtime.files import PUBLIC_MODE, write_file
 
 _TOKEN_ERROR_CODES = (ErrorCode.UNAUTHORIZED, ErrorCode.FORBIDDEN)
 
@@ -67,6 +71,8 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
             nodes=[],
         ),
     )
+    if best_view.round is not None:
+        _mark_bundles_started(client.cluster)
     reported = {summary.name: summary for summary in best_view.nodes}
     summaries = [
         _summarize_node(client, node, answer, reported.pop(node.name, None))
@@ -90,6 +96,16 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
         silent_workers=[node.name for node in silent if node.role == "worker"],
         nodes=summaries,
     )
+
+
+def _mark_bundles_started(cluster: Cluster) -> None:
+    """Keep a bundle that is copied to a new machine from founding the cluster a second time."""
+    for node in cluster.aggregators:
+        path = cluster.get_bundle_directory(node.name) / STARTED_FILE
+        # An operator's copy of the directory may be read-only, or lack the bundles.
+        with contextlib.suppress(OSError):
+            if not path.exists():
+                write_file(path, cluster.config.cluster_id.encode(), PUBLIC_MODE)
 
 
 async def _request_status(client: AdminClient, node: NodeAddress) -> NodeStatus | ProblemError:
@@ -132,8 +148,11 @@ def _summarize_node(
     answer: NodeStatus | ProblemError,
     reported: NodeSummary | None,
 ) -> NodeSummary:
+    # A node that is cut off cannot learn of its removal.
+    is_voter = reported is not None and reported.is_voter
     if isinstance(answer, NodeStatus):
-        return next(summary for summary in answer.nodes if summary.name == node.name)
+        summary = next(summary for summary in answer.nodes if summary.name == node.name)
+        return msgspec.structs.replace(summary, is_voter=is_voter)
     pid = find_node_pid(client.cluster.get_bundle_directory(node.name))
     if pid is not None:
         detail = f"Running, but starting, paused or overloaded: {answer}."
@@ -148,7 +167,7 @@ def _summarize_node(
         pid=pid,
         ready=False,
         detail=detail,
-        is_voter=reported is not None and reported.is_voter,
+        is_voter=is_voter,
     )
 
 

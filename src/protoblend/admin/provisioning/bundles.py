@@ -1,5 +1,6 @@
 """Creates a cluster directory and its node bundles."""
 
+import hashlib
 import itertools
 import secrets
 import shutil
@@ -33,6 +34,7 @@ from protoblend.config.generations import Generations, create_generation
 from protoblend.config.node import (
     ADMIN_VERIFIER_FILE,
     NODE_CONFIG_FILE,
+    RESTORE_FILE,
     NodeBundle,
     NodeConfig,
     load_node_bundle,
@@ -48,7 +50,10 @@ _LEVEL_1_SECRET_FILES = (DEFAULT_FILES.token_secret, DEFAULT_FILES.admin_token)
 _IDENTITY_FILES = (DEFAULT_FILES.ca_certificate, CA_KEY_FILE, DEFAULT_FILES.admin_token)
 # The certificate generation of new bundles. Without the file, nodes require none.
 _GENERATION_FILE = "certificates.generation"
-_NODE_SPECIFIC_FIELDS = {"cluster_id", "node", "aggregators", "commit_log", "listen_host", "files"}
+_NODE_SPECIFIC_FIELDS = {
+    *("cluster_id", "node", "aggregators", "snapshot_digest"),
+    *("commit_log", "listen_host", "files"),
+}
 
 
 def create_cluster(
@@ -169,6 +174,16 @@ def write_bundle(
         write_file(directory / certificate_name, pair.certificate.encode(), PUBLIC_MODE)
     _write_admin_verifier(cluster_directory, directory)
     write_toml(directory / NODE_CONFIG_FILE, config)
+
+
+def write_restore_snapshot(cluster: Cluster, snapshot: bytes) -> None:
+    """Make the encoded state `snapshot` the only one that the aggregators can start from."""
+    digest = hashlib.sha256(snapshot).hexdigest()
+    for bundle in list_bundles(cluster):
+        if bundle.config.node.role == "aggregator":
+            write_file(bundle.directory / DEFAULT_FILES.data_directory / RESTORE_FILE, snapshot)
+            config = msgspec.structs.replace(bundle.config, snapshot_digest=digest)
+            write_toml(bundle.directory / NODE_CONFIG_FILE, config)
 
 
 def write_generation(cluster_directory: Path, generation: str) -> None:

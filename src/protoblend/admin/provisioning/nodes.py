@@ -31,6 +31,7 @@ from protoblend.protocol.errors import ErrorCode, ProblemError
 
 # A change of aggregators first copies every retained upload.
 CHANGE_TIMEOUT_SECONDS = 3600.0
+_REPLACED_PREFIX = "replaced-"
 
 
 def add_node(
@@ -56,11 +57,27 @@ def add_node(
     if public_url is not None:
         node = set_public_url(node, public_url)
     options = read_node_options(cluster)
+    _discard_unlisted_bundle(cluster, node)
     write_bundle(
         cluster.directory, cluster.config, create_node_config(cluster.config, node, options)
     )
-    update_cluster(cluster, nodes=[*cluster.nodes, node])
+    cluster = update_cluster(cluster, nodes=[*cluster.nodes, node])
+    if role == "aggregator":
+        _update_worker_configs(cluster)
     return node
+
+
+def _discard_unlisted_bundle(cluster: Cluster, node: NodeAddress) -> None:
+    """Delete what an interrupted `add_node` wrote. No node has run from it."""
+    directory = cluster.get_bundle_directory(node.name)
+    if not directory.exists():
+        return
+    if any(path.is_dir() for path in directory.iterdir()):
+        raise AdminError(
+            f"{directory} may hold a node's data, but {node.name} is not in cluster.toml; move "
+            "that directory away"
+        )
+    shutil.rmtree(directory)
 
 
 def change_public_url(cluster: Cluster, names: Sequence[str], url: str) -> list[Path]:
@@ -173,11 +190,14 @@ async def replace_node(client: AdminClient, name: str) -> None:
     LocalCluster(cluster.directory).stop([name])
     data_directory = load_node_bundle(cluster.get_bundle_directory(name)).data_directory
     # The old data may hold one of only two copies of an upload until the node has caught up.
-    old_directory = Path(tempfile.mkdtemp(prefix="replaced-", dir=data_directory.parent))
+    old_directory = Path(tempfile.mkdtemp(prefix=_REPLACED_PREFIX, dir=data_directory.parent))
     if data_directory.exists():
         data_directory.rename(old_directory / data_directory.name)
     await start_local_node(client, name)
-    shutil.rmtree(old_directory)
+    # Also those of interrupted runs. Other nodes' data directories may have the same parent.
+    for path in data_directory.parent.glob(f"{_REPLACED_PREFIX}*"):
+        if {child.name for child in path.iterdir()} <= {data_directory.name}:
+            shutil.rmtree(path)
 
 
 def _is_voter(status: ClusterStatus, name: str) -> bool:

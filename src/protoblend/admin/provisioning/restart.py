@@ -20,6 +20,7 @@ _HEALTH_TIMEOUT_SECONDS = 10.0
 _SETTLE_SECONDS = 5.0
 # An upload that is retried so near to the close may miss its round.
 _CLOSE_MARGIN_SECONDS = 10.0
+_OPENING_SECONDS = 3.0
 _POLL_INTERVAL_SECONDS = 0.25
 
 
@@ -43,9 +44,7 @@ async def restart_nodes(
     # With the leader last, the whole restart costs one election.
     for node in sorted(cluster.nodes, key=lambda node: node.name in leader_names):
         await _wait_until_healthy(client, _SETTLE_SECONDS, _HEALTH_TIMEOUT_SECONDS)
-        seconds_until_close = (await client.get_current_round()).seconds_until_close
-        if seconds_until_close < _CLOSE_MARGIN_SECONDS:
-            await _wait_until_healthy(client, seconds_until_close + 1, _HEALTH_TIMEOUT_SECONDS)
+        await _wait_for_early_round(client)
         report(f"Restarting {node.name}...")
         if command is None:
             local = LocalCluster(cluster.directory)
@@ -55,6 +54,20 @@ async def restart_nodes(
         else:
             await _run_command(client, command, node)
         await _wait_until_healthy(client, 0, READY_TIMEOUT_SECONDS)
+
+
+async def _wait_for_early_round(client: AdminClient) -> None:
+    """Return while the close is far, or a round that is too short for that has just opened."""
+    interval_seconds = (await client.get_settings()).round_interval_seconds
+    margin_seconds = min(_CLOSE_MARGIN_SECONDS, interval_seconds - _OPENING_SECONDS)
+    deadline = time.monotonic() + READY_TIMEOUT_SECONDS
+    while (seconds := (await client.get_current_round()).seconds_until_close) < margin_seconds:
+        if time.monotonic() > deadline:
+            raise AdminError(
+                f"timed out after {READY_TIMEOUT_SECONDS:g} s waiting until the open round has "
+                f"{margin_seconds:g} s left; no further node restarts"
+            )
+        await _wait_until_healthy(client, seconds + 1, _HEALTH_TIMEOUT_SECONDS)
 
 
 async def _wait_until_healthy(

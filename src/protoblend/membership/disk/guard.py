@@ -12,6 +12,7 @@ import msgspec
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.membership.disk.identity import DiskStatus, Progress
 from protoblend.membership.etcd.versions import MinorVersion
+from protoblend.protocol.admin import NodeAddress
 
 
 class DiskReport(msgspec.Struct, frozen=True):
@@ -23,6 +24,18 @@ class DiskReport(msgspec.Struct, frozen=True):
     # A node below feature level 3 omits these fields.
     etcd_cluster_version: MinorVersion = ()
     etcd_program_version: MinorVersion = ()
+    # A node before 0.3.1 omits these. The newest membership that the node has saved:
+    voters: list[NodeAddress] = []
+    membership_epoch: int = 0
+    # See `Founding`. Only a new disk has an obstacle.
+    has_started: bool = False
+    has_snapshot: bool = False
+    founding_obstacle: str | None = None
+
+    @property
+    def is_active(self) -> bool:
+        """Whether the disk holds an etcd member of a cluster."""
+        return self.status in ("intact", "copied")
 
 
 class Action(enum.Enum):
@@ -55,6 +68,8 @@ def decide_start(
     majority_size = get_majority_size(len(aggregator_names))
 
     if own.status == "new":
+        if obstacle := _find_founding_obstacle(own, reports):
+            return Decision(Action.REJOIN, obstacle)
         unconfirmed = [
             other
             for other in other_names
@@ -88,12 +103,49 @@ def decide_start(
     return Decision(Action.REJOIN, "the files were copied, restored or had their owner changed")
 
 
+def find_fork_observer(name: str, own: DiskReport, reports: Mapping[str, DiskReport]) -> str | None:
+    """Return an aggregator of another founding of this cluster.
+
+    One history admits one disk of a node in each epoch. Neither side may rejoin the other, because
+    its log would be applied to a state that it did not produce.
+    """
+    for observer, report in reports.items():
+        recorded = report.progress_by_node.get(name)
+        if own.is_active and report.is_active and recorded and _is_rival(own.progress, recorded):
+            # A clone of another node's disk has the same history.
+            known = report.progress, *report.progress_by_node.values()
+            if all(progress.disk_id != own.progress.disk_id for progress in known):
+                return observer
+    return None
+
+
+def _is_rival(first: Progress, second: Progress) -> bool:
+    return first.disk_epoch == second.disk_epoch and first.disk_id != second.disk_id
+
+
+def _find_founding_obstacle(own: DiskReport, reports: Mapping[str, DiskReport]) -> str | None:
+    if own.founding_obstacle:
+        return own.founding_obstacle
+    # An active founder vouches for a disk that it recorded before the cluster first ran.
+    has_witness = any(report.is_active for report in reports.values())
+    for other, report in reports.items():
+        if report.has_snapshot and not own.has_snapshot:
+            return f"the disk is empty, but {other} has the state of a restored cluster"
+        if report.has_started and not has_witness:
+            return f"the disk is empty, but {other} knows that the cluster has run before"
+    return None
+
+
 def _find_newer_record(
     name: str, report: DiskReport, reports: Mapping[str, DiskReport]
 ) -> str | None:
     """Return an aggregator whose record of `name` is ahead of `report`."""
     for observer, observer_report in reports.items():
         recorded = observer_report.progress_by_node.get(name)
-        if recorded is not None and report.progress.is_behind(recorded):
+        if recorded is None or not report.progress.is_behind(recorded):
+            continue
+        # Nodes that start before their disks are mounted record each other's empty directories.
+        is_unconfirmed = not observer_report.is_active and _is_rival(report.progress, recorded)
+        if not (is_unconfirmed and report.is_active):
             return observer
     return None

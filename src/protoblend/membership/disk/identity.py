@@ -66,6 +66,7 @@ class DiskRecord(_ProgressFile, frozen=True):
     )
     # The last known aggregators, which the guard queries before etcd runs.
     voters: list[NodeAddress] = []
+    membership_epoch: int = 0
     etcd_cluster_version: MinorVersion = ()
 
 

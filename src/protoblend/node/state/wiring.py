@@ -159,8 +159,7 @@ def _create_replication(
     role: Role
 
     def list_etcd_urls() -> list[str]:
-        """This node's own member comes first. Live nodes cover a changed membership."""
-        nodes = [config.node, *heartbeats.list_live_nodes(), *role.list_aggregators()]
+        nodes = role.list_etcd_nodes()
         urls = (node.format_url(node.etcd_client_port) for node in nodes if node.etcd_client_port)
         return list(dict.fromkeys(urls))
 
@@ -192,9 +191,9 @@ def _create_replication(
     repairer = Repairer(follower, replicator, reader, archive, copier)
     checkpointer = Checkpointer(follower, replicator, archive, is_first_aggregator)
     if config.node.role == "worker":
-        role = WorkerRole(bundle, follower, replicator, etcd)
+        role = WorkerRole(bundle, follower, replicator, heartbeats, etcd)
     elif config.commit_log == "sqlite":
-        role = EmbeddedRole(bundle, follower, replicator)
+        role = EmbeddedRole(bundle, follower, replicator, heartbeats)
     else:
         role = AggregatorRole(
             bundle, follower, replicator, heartbeats, repairer, checkpointer, etcd

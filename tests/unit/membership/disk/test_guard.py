@@ -1,6 +1,7 @@
+import msgspec
 import pytest
 
-from protoblend.membership.disk.guard import Action, DiskReport, decide_start
+from protoblend.membership.disk.guard import Action, DiskReport, decide_start, find_fork_observer
 from protoblend.membership.disk.identity import Progress
 
 CURRENT = {name: Progress(f"disk-{name}", counter=10) for name in "abc"}
@@ -57,3 +58,39 @@ def test_a_copied_disk_resumes_only_if_all_answer_and_none_is_behind():
     assert decide(own, b=copied, c=create_report("c", "lost")) is Action.REJOIN
     behind = create_report("c", "copied", Progress("disk-c", counter=9))
     assert decide(own, b=copied, c=behind) is Action.REJOIN
+
+
+@pytest.mark.parametrize(
+    ("own_fields", "other_fields"),
+    [
+        ({"founding_obstacle": "the cluster has run before"}, {}),
+        ({}, {"has_started": True}),
+        ({}, {"has_snapshot": True}),
+    ],
+)
+def test_empty_disks_do_not_found_a_cluster_that_has_run_or_was_restored(own_fields, other_fields):
+    own, b, c = (create_report(name, "new") for name in "abc")
+    assert decide(own, b=b, c=c) is Action.BOOTSTRAP
+    own, c = msgspec.structs.replace(own, **own_fields), msgspec.structs.replace(c, **other_fields)
+    assert decide(own, b=b, c=c) is Action.REJOIN
+
+
+def test_a_slow_founder_bootstraps_after_the_others_have_started():
+    b, c = (msgspec.structs.replace(create_report(name), has_started=True) for name in "bc")
+    assert decide(create_report("a", "new"), b=b, c=c) is Action.BOOTSTRAP
+
+
+@pytest.mark.parametrize("status", ["new", "lost"])
+def test_a_node_whose_disk_is_not_mounted_does_not_invalidate_a_mounted_one(status):
+    unmounted = create_report("b", status, Progress("empty-b"), records={"a": Progress("empty-a")})
+    assert decide(create_report("a"), b=unmounted, c=create_report("c")) is Action.START
+    assert find_fork_observer("a", create_report("a"), {"b": unmounted}) is None
+
+
+@pytest.mark.parametrize(
+    ("progress", "expected"),
+    [(Progress("second-founding"), "b"), (CURRENT["a"], None), (CURRENT["c"], None)],
+)
+def test_another_disk_of_the_same_epoch_is_a_fork_unless_it_is_a_clone(progress, expected):
+    own = create_report("a", progress=progress)
+    assert find_fork_observer("a", own, {"b": create_report("b")}) == expected

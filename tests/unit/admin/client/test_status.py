@@ -1,0 +1,48 @@
+from unittest.mock import AsyncMock
+
+import pytest
+
+from protoblend.admin.client.status import collect_status
+from protoblend.admin.provisioning.bundles import create_cluster
+from protoblend.config.node import load_node_bundle
+from protoblend.membership.disk.founding import Founding
+from protoblend.protocol.admin import NodeStatus, NodeSummary
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    return create_cluster(tmp_path, ["a", "b", "c"])
+
+
+def create_view(cluster, name, voter_names, has_quorum=True, round_number=1):
+    nodes = [
+        NodeSummary(
+            name=voter, url="", role="aggregator", pid=1, ready=has_quorum, detail="", is_voter=True
+        )
+        for voter in voter_names
+    ]
+    return NodeStatus(
+        name=name,
+        cluster_id=cluster.config.cluster_id,
+        round=round_number,
+        closes_at=None,
+        has_quorum=has_quorum,
+        has_commit_log=has_quorum,
+        nodes=nodes,
+    )
+
+
+async def test_a_removed_node_that_is_cut_off_is_no_voter(cluster):
+    views = {name: create_view(cluster, name, ["node1", "node2"]) for name in ("node1", "node2")}
+    views["node3"] = create_view(cluster, "node3", ["node1", "node2", "node3"], has_quorum=False)
+    status = await collect_status(AsyncMock(cluster=cluster, get_status=AsyncMock(wraps=views.get)))
+    assert [node.is_voter for node in status.nodes] == [True, True, False]
+
+
+@pytest.mark.parametrize("round_number", [None, 1])
+async def test_bundles_of_a_cluster_that_has_run_cannot_found_it_again(cluster, round_number):
+    names = [node.name for node in cluster.nodes]
+    views = {name: create_view(cluster, name, names, False, round_number) for name in names}
+    await collect_status(AsyncMock(cluster=cluster, get_status=AsyncMock(wraps=views.get)))
+    founding = Founding(load_node_bundle(cluster.directory / "node1"))
+    assert founding.has_started() == (round_number is not None)

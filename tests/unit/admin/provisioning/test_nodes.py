@@ -1,0 +1,61 @@
+"""Commands that change the nodes can be repeated after an interruption."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from protoblend.admin.errors import AdminError
+from protoblend.admin.provisioning import nodes, restart
+from protoblend.admin.provisioning.bundles import create_cluster
+from protoblend.config.cluster import load_cluster
+from protoblend.config.node import load_node_bundle
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    return create_cluster(tmp_path, ["a", "b", "c"], ["d"])
+
+
+def test_an_interrupted_add_is_repeated(cluster, monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):  # noqa: PT012
+        patch.setattr(nodes, "update_cluster", Mock(side_effect=KeyboardInterrupt))
+        nodes.add_node(cluster, "aggregator", "e")
+    node = nodes.add_node(cluster, "aggregator", "f")
+    assert load_cluster(cluster.directory).get_node("node4") == node
+    assert load_node_bundle(cluster.directory / "node4").config.node == node
+    assert node in load_node_bundle(cluster.directory / "worker1").config.aggregators
+
+
+def test_an_add_keeps_the_data_of_an_unlisted_node(cluster):
+    (cluster.directory / "node4/data").mkdir(parents=True)
+    with pytest.raises(AdminError, match="may hold a node's data"):
+        nodes.add_node(cluster, "aggregator", "e")
+    assert (cluster.directory / "node4/data").exists()
+
+
+async def test_a_repeated_replace_deletes_the_data_of_the_interrupted_one(tmp_path, monkeypatch):
+    client = SimpleNamespace(cluster=create_cluster(tmp_path, [None] * 3))
+    (tmp_path / "node1/data").mkdir()
+    (tmp_path / "node1/data/1.uploads").touch()
+    monkeypatch.setattr(nodes, "require_quorum_without", AsyncMock())
+    monkeypatch.setattr(nodes, "start_local_node", AsyncMock(side_effect=[AdminError(""), None]))
+    with pytest.raises(AdminError):
+        await nodes.replace_node(client, "node1")
+    assert list(tmp_path.rglob("1.uploads"))
+    await nodes.replace_node(client, "node1")
+    assert not list(tmp_path.rglob("1.uploads"))
+
+
+async def test_a_restart_reads_the_close_again_after_a_longer_wait(cluster, monkeypatch):
+    # The first wait for a close ends late, because a node was unready meanwhile.
+    remaining_seconds = [15, 7, 9]
+    client = AsyncMock(cluster=cluster)
+    client.get_settings.return_value.round_interval_seconds = 16
+    client.get_current_round.side_effect = lambda: Mock(seconds_until_close=remaining_seconds.pop())
+    monkeypatch.setattr(restart, "collect_status", AsyncMock(return_value=Mock(nodes=[])))
+    monkeypatch.setattr(restart, "_wait_until_healthy", AsyncMock())
+    monkeypatch.setattr(restart, "_run_command", AsyncMock(side_effect=AdminError("restarted")))
+    with pytest.raises(AdminError, match="restarted"):
+        await restart.restart_nodes(client, "restart {name}", print)
+    assert remaining_seconds == []
