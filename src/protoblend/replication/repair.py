@@ -1,20 +1,21 @@
-"""Makes the local disk hold every retained record."""
+"""Makes the local disk hold every retained record, including those of the open round."""
 
 import asyncio
 import contextlib
+import dataclasses
 import errno
 import itertools
 import logging
-import random
+import math
 import time
 from collections.abc import Sequence
 
 from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.protocol.errors import ProblemError, UnavailableError
-from protoblend.protocol.rounds import Manifest
 from protoblend.replication.archive import ReceiptArchive
+from protoblend.replication.expected_records import list_expected_uploads, select_digests
 from protoblend.replication.follower import LogFollower
-from protoblend.replication.reader import LostRecordsError, RecordReader
+from protoblend.replication.reader import RecordReader
 from protoblend.replication.replica import StoreRequest
 from protoblend.replication.replicator import (
     MAX_RECORDS_PER_READ,
@@ -26,20 +27,33 @@ from protoblend.replication.retention import list_retained_segments
 from protoblend.replication.segment_copy import SegmentCopier
 from protoblend.runtime.files import create_directory
 from protoblend.runtime.threads import run_disk_call
-from protoblend.storage.index import FileVersion
+from protoblend.storage.index import FileVersion, SegmentIndex
 from protoblend.storage.parts import list_part_digests
 from protoblend.storage.segments import SegmentKey
 from protoblend.storage.uploads import get_upload_segment
 
 logger = logging.getLogger(__name__)
 
-# Every file is verified again at this interval, which finds damage that leaves no other trace.
-_SCRUB_INTERVAL_SECONDS = 24 * 3600.0
+# Every file is read from the device again at this interval, which finds damage that leaves no
+# other trace. The last hour of the day is for the scans themselves.
+_SCRUB_INTERVAL_SECONDS = 23 * 3600.0
 # Each search for a lost record scans its segment on this node.
 _LOST_RETRY_SECONDS = 60.0
 _UNREADABLE_TIMEOUT_SECONDS = 60.0
 # One fewer than the replica's writer threads, which leaves one for live uploads.
 _CONCURRENT_ROUND_COUNT = 3
+
+
+@dataclasses.dataclass
+class _OpenRoundCheck:
+    key: SegmentKey
+    # The index in which the first `checked_row_count` receipts were looked up. The store replaces
+    # it whenever the file is changed by anything but an append of this process.
+    index: SegmentIndex | None = None
+    checked_row_count: int = 0
+    # The receipts at the previous pass. The writes of later ones may still be on their way here.
+    settled_row_count: int = 0
+    scrub_time: float = math.inf
 
 
 class Repairer:
@@ -63,6 +77,10 @@ class Repairer:
         self._store = replicator.replica.store
         # The version at which each segment was verified, and when to verify it again.
         self._verified: dict[SegmentKey, tuple[FileVersion | None, float]] = {}
+        self._open_check: _OpenRoundCheck | None = None
+        # The membership epoch of the latest backfill, and the segments that it has yet to scan.
+        self._backfill_epoch: int | None = None
+        self._unscanned_keys: set[SegmentKey] = set()
         self._root_digests: dict[SegmentKey, bytes | None] = {}
         # Since when each segment has failed to read.
         self._unreadable_times: dict[SegmentKey, float] = {}
@@ -71,20 +89,45 @@ class Repairer:
         self._scan_lock = asyncio.Lock()
 
     async def repair(self, *, include_open_round: bool = False) -> None:
-        """Repair every retained segment, newest first. Raises `ProblemError` if any is left."""
+        """Repair every retained segment, newest first. Raises `ProblemError` if any is left.
+
+        The newest receipts of the open round wait for the next call, unless `include_open_round`.
+        That is a backfill, after which the disk counts toward a quorum. So it also reads every
+        file from the device, once for each membership change.
+        """
         async with self._lock:
             state = await self._follower.synchronize()
-            await run_disk_call(create_directory, self._store.directory)
+            receipts, open_key = state.open_round, get_upload_segment(state.round)
             self._root_digests = list_retained_segments(state)
-            keys = list(self._root_digests)
-            if include_open_round:
-                keys.insert(0, get_upload_segment(state.round))
-            versions = await run_disk_call(lambda: list(map(self._store.get_version, keys)))
-            self._verified = {key: self._verified[key] for key in keys if key in self._verified}
-            self.lost_segments.intersection_update(keys)
-            self._replica.incomplete_keys.intersection_update(keys)
-            pairs = zip(keys, versions, strict=True)
-            await self._repair_segments([pair[0] for pair in pairs if self._needs_repair(*pair)])
+            keys = [open_key, *self._root_digests]
+            if include_open_round and self._backfill_epoch != state.membership.epoch:
+                self._backfill_epoch, self._unscanned_keys = state.membership.epoch, set(keys)
+            self._forget_other_segments(keys)
+            await run_disk_call(create_directory, self._store.directory)
+            versions = await run_disk_call(
+                lambda: {key: self._store.get_version(key) for key in keys[1:]}
+            )
+            due_keys = [open_key]
+            due_keys += (key for key in versions if self._needs_repair(key, versions[key]))
+            truncated_keys = [
+                key for key, item in self._verified.items() if _is_truncated(item[0], versions[key])
+            ]
+            for key in truncated_keys:
+                del self._verified[key]
+            if truncated_keys or not self._replica.is_inspected:
+                self._replica.unrepaired_keys.update(due_keys)
+                self._replica.is_inspected = True
+            await self._repair_segments(due_keys, receipts, include_open_round)
+
+    def _forget_other_segments(self, keys: list[SegmentKey]) -> None:
+        self._verified = {key: self._verified[key] for key in keys if key in self._verified}
+        for key_set in (
+            self.lost_segments,
+            self._unscanned_keys,
+            self._replica.incomplete_keys,
+            self._replica.unrepaired_keys,
+        ):
+            key_set.intersection_update(keys)
 
     def _needs_repair(self, key: SegmentKey, version: FileVersion | None) -> bool:
         if key not in self._verified or key in self._store.damaged_keys:
@@ -92,9 +135,12 @@ class Repairer:
         return self._verified[key][0] != version or self._is_scrub_due(key)
 
     def _is_scrub_due(self, key: SegmentKey) -> bool:
-        return key in self._verified and self._verified[key][1] <= time.monotonic()
+        is_due = key in self._verified and self._verified[key][1] <= time.monotonic()
+        return is_due or key in self._unscanned_keys
 
-    async def _repair_segments(self, keys: list[SegmentKey]) -> None:
+    async def _repair_segments(
+        self, keys: list[SegmentKey], open_receipts: RoundReceipts, includes_newest: bool
+    ) -> None:
         """Continue past a segment that is unavailable, but not past a failure of the local disk."""
         # One task takes a round's manifest and then its uploads, which need the manifest.
         groups = (list(group) for _, group in itertools.groupby(keys, lambda key: key.number))
@@ -103,11 +149,19 @@ class Repairer:
         async def repair_next_groups() -> None:
             for key in itertools.chain.from_iterable(groups):
                 try:
-                    await self._repair_segment(key)
+                    if key == get_upload_segment(open_receipts.record.round):
+                        await self._repair_open_round(key, open_receipts, includes_newest)
+                    else:
+                        await self._repair_segment(key)
+                except MissingRecordsError as error:
+                    # Another aggregator is unreachable or failing, which its own status shows.
+                    failures.append(error)
                 except ProblemError as error:
                     failures.append(error)
-                    if not isinstance(error, UnavailableError):
-                        return
+                    if isinstance(error, UnavailableError):
+                        continue
+                    return
+                self._replica.unrepaired_keys.discard(key)
 
         async with asyncio.TaskGroup() as task_group:
             for _ in range(_CONCURRENT_ROUND_COUNT):
@@ -115,53 +169,101 @@ class Repairer:
         if failures:
             raise failures[-1]
 
+    async def _repair_open_round(
+        self, key: SegmentKey, receipts: RoundReceipts, includes_newest: bool
+    ) -> None:
+        """Look up each receipt once, and all of them again if the file may have lost a record."""
+        if (check := self._open_check) is None or check.key != key:
+            check = self._open_check = _OpenRoundCheck(key)
+        index = await self._load_index(key)
+        if key in self._store.damaged_keys or check.index not in (None, index):
+            self._replica.unrepaired_keys.add(key)
+        is_forced = self._is_scrub_due(key) or check.scrub_time <= time.monotonic()
+        row_count = receipts.upload_count
+        if is_forced or includes_newest or key in self._replica.unrepaired_keys:
+            check.checked_row_count, check.settled_row_count = 0, row_count
+        rows = range(check.checked_row_count, check.settled_row_count)
+        check.settled_row_count = row_count
+        expected = await select_digests(receipts, rows, key.number)
+        missing = await self._find_missing(key, expected, is_forced=is_forced, is_final=False)
+        check.index = index if rows.start else await self._load_index(key)
+        check.scrub_time = math.inf if is_forced else check.scrub_time
+        # The segment is copied whole only if most of the round's records are missing.
+        is_restored = await self._restore_records(
+            key, missing, row_count if rows.start else len(expected)
+        )
+        if is_restored and not rows.start:
+            self._record_completion(key)
+        if check.index is None:
+            check.index = await self._load_index(key)
+        check.checked_row_count = rows.stop
+        scrub_time = await self._get_scrub_time(key, is_complete=key not in self.lost_segments)
+        check.scrub_time = min(check.scrub_time, scrub_time)
+
     async def _repair_segment(self, key: SegmentKey) -> None:
-        is_final = key.kind != "uploads" or key.number < self._follower.state.round
         if await self._is_complete(key):
-            await self._record_verification(key)
+            await self._record_verification(key, is_complete=True)
             return
-        try:
-            expected = await self._list_expected_digests(key)
-            missing = await self._find_missing(key, expected, is_final=is_final)
-            if key.kind == "uploads":
-                await self._copy_segment(key, missing, len(expected))
-            await self._fetch_records(key, list(missing))
-        except LostRecordsError:
-            # The manifest is lost, so the uploads are unknown. Its own repair reports that.
-            return
-        except MissingRecordsError as error:
-            await self._handle_missing_records(key, error)
-            return
-        if is_final:
-            await run_disk_call(self._store.save_index, key, expected)
-            await self._record_verification(key)
+        is_exhaustive = True
+        if (digest := self._root_digests.get(key)) is None:
+            expected, is_exhaustive = await list_expected_uploads(
+                self._follower, self._archive, key.number
+            )
+        else:
+            try:
+                root = (await self._replicator.read(key, [digest]))[digest]
+            except MissingRecordsError as error:
+                await self._handle_missing_records(key, error)
+                self._unscanned_keys.discard(key)
+                self._verified.pop(key, None)
+                return
+            expected = [digest, *list_part_digests(root)]
+        is_forced = self._is_scrub_due(key)
+        missing = await self._find_missing(key, expected, is_forced=is_forced, is_final=True)
+        # Until the verification is recorded again, each pass retries without another scan.
+        was_verified = self._verified.pop(key, None) is not None
+        if missing and was_verified and key not in self._replica.incomplete_keys:
+            self._replica.unrepaired_keys.add(key)
+        if is_restored := await self._restore_records(key, missing, len(expected)):
+            self._record_completion(key)
+        await run_disk_call(self._store.save_index, key, expected if is_exhaustive else None)
+        await self._record_verification(key, is_complete=is_restored and is_exhaustive)
 
     async def _is_complete(self, key: SegmentKey) -> bool:
         """After a start, the index file spares loading the manifest of each retained round."""
-        if key.kind == "uploads" and key not in self._verified:
+        is_new = key not in self._verified and key not in self._replica.incomplete_keys
+        if key.kind == "uploads" and is_new and key not in self._unscanned_keys:
             with contextlib.suppress(OSError):
                 async with self._scan_lock:
                     return await run_disk_call(self._store.is_complete, key)
         return False
 
-    async def _record_verification(self, key: SegmentKey) -> None:
-        version = await run_disk_call(self._store.get_version, key)
-        self._verified[key] = version, time.monotonic() + self._draw_scrub_delay_seconds(key)
+    def _record_completion(self, key: SegmentKey) -> None:
+        self.lost_segments.discard(key)
+        self._replica.incomplete_keys.discard(key)
 
-    def _draw_scrub_delay_seconds(self, key: SegmentKey) -> float:
-        """The first scrubs after a start are spread over the interval."""
-        if key in self.lost_segments:
-            return _LOST_RETRY_SECONDS
-        return _SCRUB_INTERVAL_SECONDS * (1 if key in self._verified else random.random())
+    async def _record_verification(self, key: SegmentKey, *, is_complete: bool) -> None:
+        version = await self._replica.run_read(lambda: self._store.get_version(key))
+        self._verified[key] = version, await self._get_scrub_time(key, is_complete=is_complete)
+
+    async def _get_scrub_time(self, key: SegmentKey, *, is_complete: bool) -> float:
+        """Return when the next scan is due, on the monotonic clock. No restart postpones it."""
+        if not is_complete:
+            return time.monotonic() + _LOST_RETRY_SECONDS
+        index = await self._load_index(key)
+        age_seconds = 0.0 if index is None else index.get_scan_age_seconds()
+        return time.monotonic() + _SCRUB_INTERVAL_SECONDS - age_seconds
+
+    async def _load_index(self, key: SegmentKey) -> SegmentIndex | None:
+        return await self._replica.run_read(lambda: self._store.load_index(key))
 
     async def _find_missing(
-        self, key: SegmentKey, expected: list[bytes], *, is_final: bool
+        self, key: SegmentKey, expected: list[bytes], *, is_forced: bool, is_final: bool
     ) -> set[bytes]:
         """Delete a file that keeps failing with EIO, once others are known to hold its records."""
         try:
             async with self._scan_lock:
-                if is_final:
-                    await run_disk_call(self._store.verify_segment, key, self._is_scrub_due(key))
+                await run_disk_call(self._store.verify_segment, key, is_forced)
                 missing = await run_disk_call(self._store.find_missing, key, expected)
         except OSError as error:
             failure = UnavailableError(f"cannot read {key.kind} {key.number}: {error.strerror}")
@@ -178,33 +280,35 @@ class Repairer:
             await run_disk_call(self._store.delete_segment, key)
             missing = set(expected)
         self._unreadable_times.pop(key, None)
+        self._unscanned_keys.discard(key)
         return missing
 
-    async def _copy_segment(
+    async def _restore_records(
         self, key: SegmentKey, missing: set[bytes], expected_count: int
-    ) -> None:
-        missing_count = len(missing)
-        await self._copier.copy_segment(key, missing, expected_count)
-        self.repaired_record_count += missing_count - len(missing)
-
-    async def _fetch_records(self, key: SegmentKey, digests: list[bytes]) -> None:
-        is_lost = False
-        for batch in _split_batches(key, digests):
+    ) -> bool:
+        """Store each of `missing` that a node supplies. Return False if any other is lost."""
+        if key.kind == "uploads":
+            missing_count = len(missing)
+            await self._copier.copy_segment(key, missing, expected_count)
+            self.repaired_record_count += missing_count - len(missing)
+        failures = []
+        for batch in _split_batches(key, list(missing)):
             try:
-                records = await self._replicator.fetch(key, batch)
+                records = await self._replicator.fetch_any_copy(key, batch)
             except MissingRecordsError as error:
-                await self._handle_missing_records(key, error)
-                is_lost, records = True, error.found_records
-            await self._replica.store_records(StoreRequest(key, records))
-            self.repaired_record_count += len(records)
-        if not is_lost:
-            self.lost_segments.discard(key)
-            self._replica.incomplete_keys.discard(key)
+                failures.append(error)
+                records = error.found_records
+            if records:
+                await self._replica.store_records(StoreRequest(key, records))
+                self.repaired_record_count += len(records)
+        for failure in failures:
+            await self._handle_missing_records(key, failure)
+        return not failures
 
     async def _handle_missing_records(self, key: SegmentKey, error: MissingRecordsError) -> None:
         """Raise `error`, unless the records have expired or no aggregator can supply them."""
         state = await self._follower.synchronize()
-        if key not in list_retained_segments(state) and key.number != state.round:
+        if key not in list_retained_segments(state) and key != get_upload_segment(state.round):
             return
         self._replica.incomplete_keys.add(key)
         if not await self._reader.is_lost(error):
@@ -213,18 +317,12 @@ class Repairer:
             logger.error("data is lost: %s", error.detail)
             self.lost_segments.add(key)
 
-    async def _list_expected_digests(self, key: SegmentKey) -> list[bytes]:
-        if (digest := self._root_digests.get(key)) is not None:
-            root = (await self._replicator.read(key, [digest]))[digest]
-            return [digest, *list_part_digests(root)]
-        state = self._follower.state
-        receipts: RoundReceipts | Manifest | None = state.get_unsealed_receipts(key.number)
-        if receipts is None:
-            closed_round = state.get_stored_round(key.number)
-            if closed_round is None or closed_round.manifest_digest is None:
-                return []
-            receipts = await self._archive.load_manifest(key.number, closed_round.manifest_digest)
-        return await asyncio.to_thread(receipts.list_stored_digests)
+
+def _is_truncated(verified: FileVersion | None, current: FileVersion | None) -> bool:
+    """Return whether a file was deleted, replaced or shortened, which no write of a node does."""
+    if verified is None or current is None:
+        return verified is not None
+    return current[0] != verified[0] or current[1] < verified[1]
 
 
 def _split_batches(key: SegmentKey, digests: list[bytes]) -> list[Sequence[bytes]]:

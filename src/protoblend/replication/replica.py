@@ -41,6 +41,8 @@ class StoreResponse(msgspec.Struct):
     disk_id: str | None
     # Level 3: the references that this disk does not confirm.
     absent_references: list[PayloadReference] = []
+    # Whether the node has read the other references' payloads. Release 0.3.0 reads only its index.
+    is_verified: bool = False
 
 
 class ReadRequest(msgspec.Struct):
@@ -80,6 +82,10 @@ class Replica:
         self.failure: str | None = None
         # Set by the repairer: the segments that lack a record which no reachable node supplies.
         self.incomplete_keys: set[SegmentKey] = set()
+        # Set by the repairer: whether it has compared the disk with the state since the start, and
+        # the segments that it has yet to verify or refetch after that or after a loss.
+        self.is_inspected = False
+        self.unrepaired_keys: set[SegmentKey] = set()
         # A segment has a queue for as long as a task drains it.
         self._queues: dict[SegmentKey, list[_Write]] = {}
         self._queued_bytes = 0
@@ -95,6 +101,13 @@ class Replica:
         read_time = max(read_time, self.store.progress_time)
         return now - min([read_time, *self._write_start_times.values()]) > _STALL_SECONDS
 
+    def get_repair_reason(self) -> str | None:
+        """Return why this disk cannot be relied on to hold every record, or None if it can."""
+        if self.is_inspected and not self.unrepaired_keys:
+            return None
+        reason = "verifying the segments, and fetching the records that this disk lacks"
+        return f"{reason}; {self.failure}" if self.failure else reason
+
     def is_cache_miss(self, key: SegmentKey, digests: Iterable[bytes]) -> bool:
         """Return whether a read of a cache would wait for an fsync, and then find nothing."""
         index = self.store.get_cached_index(key) if self.is_cache and key in self._queues else None
@@ -109,12 +122,30 @@ class Replica:
         """Return after fsync. Raises `ProblemError`."""
         disk_id = self._get_disk_id()
         write = self._queue_write(request) if request.records else None
-        absent = await self.uploads.find_absent(request.references, request.key.number)
-        if write and (error := await write.error):
+        absent = request.references
+        if absent and not self.is_cache:
+            absent = await self.uploads.find_absent(absent, request.key.number)
+        error = await write.error if write else None
+        # An unchanged upload adds a receipt, which takes space too.
+        if request.references and not write and not self.is_cache:
+            error = await self._find_space_error()
+        if error:
             is_full = isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
             code = ErrorCode.DISK_FULL if is_full else ErrorCode.UNAVAILABLE
             raise ProblemError(code, self._describe_error(error))
-        return StoreResponse(disk_id if disk_id == self._get_disk_id() else None, absent)
+        is_counted = disk_id == self._get_disk_id()
+        return StoreResponse(disk_id if is_counted else None, absent, is_verified=True)
+
+    async def _find_space_error(self) -> OSError | None:
+        try:
+            await run_disk_call(self._require_free_space)
+        except OSError as error:
+            return error
+        return None
+
+    def _require_free_space(self) -> None:
+        if self.store.get_free_bytes() < self._min_free_bytes:
+            raise OSError(errno.ENOSPC, f"fewer than {self._min_free_bytes} bytes are free")
 
     async def read_records(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         loop = asyncio.get_running_loop()
@@ -221,8 +252,8 @@ class Replica:
 
     def _append_records(self, key: SegmentKey, records: Records) -> None:
         # Manifests and checkpoints may use the reserve, so that retention can still free space.
-        if key.kind == "uploads" and self.store.get_free_bytes() < self._min_free_bytes:
-            raise OSError(errno.ENOSPC, f"fewer than {self._min_free_bytes} bytes are free")
+        if key.kind == "uploads":
+            self._require_free_space()
         self.store.append(key, records)
 
     def _describe_error(self, error: Exception) -> str:

@@ -22,8 +22,8 @@ from protoblend.runtime.tasks import spawn_task
 from protoblend.storage.compression import decompress_payload, parse_base
 from protoblend.storage.parts import (
     PayloadSplitter,
+    get_other_copy,
     join_parts,
-    list_base_segments,
     list_part_digests,
 )
 from protoblend.storage.records import hash_holding_gil
@@ -109,7 +109,8 @@ class Replicator:
                     done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
                     for response in _collect_responses(done, failures):
                         disk_ids.add(response.disk_id or "")
-                        for reference in response.absent_references:
+                        absent = response.absent_references
+                        for reference in absent if response.is_verified else request.references:
                             denials[reference].add(response.disk_id or "")
                     unconfirmed = {
                         reference: disk_ids - denying_ids
@@ -164,7 +165,7 @@ class Replicator:
             local_failure = error
         for batch in split_digests([digest for digest in missing if digest not in records]):
             try:
-                fetched = await self.fetch(key, batch, uses_cache=uses_cache)
+                fetched = await self.fetch_any_copy(key, batch, uses_cache=uses_cache)
             except MissingRecordsError as error:
                 raise local_failure or error from None
             # On an aggregator, only the repairer stores fetched uploads.
@@ -184,18 +185,33 @@ class Replicator:
 
     async def read_base(self, kind: SegmentKind, base: DeltaBase) -> bytes:
         """Return either copy of the base of a delta of `kind`, as it is stored."""
-        key, copy_key = list_base_segments(kind, base)
-        try:
-            return await self._read_parts(key, base.digest)
-        except MissingRecordsError as error:
-            with contextlib.suppress(MissingRecordsError):
-                return await self._read_parts(copy_key, base.digest)
-            raise error from None
+        return await self._read_parts(SegmentKey(kind, base.number), base.digest)
 
     async def _read_parts(self, key: SegmentKey, digest: bytes) -> bytes:
         root = (await self.read(key, [digest]))[digest]
         parts = [(await self.read(key, [part]))[part] for part in list_part_digests(root)]
         return await asyncio.to_thread(join_parts, parts) if parts else root
+
+    async def fetch_any_copy(
+        self, key: SegmentKey, digests: Sequence[bytes], *, uses_cache: bool = False
+    ) -> dict[bytes, bytes]:
+        """Like `fetch`, but also search the other file of a delta's base, on every disk."""
+        try:
+            return await self.fetch(key, digests, uses_cache=uses_cache)
+        except MissingRecordsError as error:
+            if (copy_key := get_other_copy(key)) is None:
+                raise
+            failure = error
+        records = failure.found_records
+        records |= await self._read_local_records(copy_key, list(failure.digests))
+        try:
+            if missing := failure.digests - records.keys():
+                records |= await self.fetch(copy_key, list(missing))
+        except MissingRecordsError as error:
+            names = failure.answered_names & error.answered_names
+            records |= error.found_records
+            raise MissingRecordsError(key, error.digests, names, records) from None
+        return records
 
     async def fetch(
         self, key: SegmentKey, digests: Sequence[bytes], *, uses_cache: bool = False

@@ -2,12 +2,14 @@
 
 Records are indexed by the first 64 bits of their digests. Every read verifies the whole digest, so
 an index can make a record absent, but never wrong. An index file (format version 1) is a cache: a
-CRC-32, the header, and the three columns in the machine's byte order.
+CRC-32, the header, and the three columns in the machine's byte order. The file's mtime is
+`SegmentIndex.scan_time`.
 """
 
 import array
 import bisect
 import struct
+import time
 import zlib
 from collections.abc import Iterator
 
@@ -37,6 +39,8 @@ class SegmentIndex:
     def __init__(self, version: FileVersion, locations: Locations) -> None:
         # The version of the segment file that this index describes.
         self.version = version
+        # The Unix time since which every one of these records was written or read from the device.
+        self.scan_time = time.time()
         # How much of the segment the index file describes.
         self.saved_size_bytes = 0
         # False if the file may have been modified since some of these records were verified.
@@ -55,6 +59,10 @@ class SegmentIndex:
     @property
     def unsorted_count(self) -> int:
         return len(self._unsorted)
+
+    def get_scan_age_seconds(self) -> float:
+        """A `scan_time` in the future, after a step of the clock, must not postpone a scan."""
+        return abs(time.time() - self.scan_time)
 
     def add_locations(self, locations: Locations) -> None:
         for digest, location in locations.items():

@@ -87,6 +87,12 @@ def list_base_segments(kind: SegmentKind, base: DeltaBase) -> tuple[SegmentKey, 
     return SegmentKey(kind, base.number), SegmentKey(COPY_KINDS[kind], base.number)
 
 
+def get_other_copy(key: SegmentKey) -> SegmentKey | None:
+    """Return the second segment with the records of `key`, which exists only for a base."""
+    kinds = COPY_KINDS | {copy_kind: kind for kind, copy_kind in COPY_KINDS.items()}
+    return SegmentKey(kinds[key.kind], key.number) if key.kind in kinds else None
+
+
 def read_stored_payload(read: ReadRecords, key: SegmentKey, digest: bytes) -> bytes | None:
     """Return the payload whose root has `digest`, or None if a record is absent. Blocking."""
     if (stored := _read_parts(read, key, digest)) is None:

@@ -11,9 +11,9 @@ import shutil
 import threading
 import time
 import weakref
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, TypeVar
 
 from protoblend.runtime.files import create_directory, sync_path, write_file
 from protoblend.storage.index import FileVersion, SegmentIndex, get_prefix
@@ -24,6 +24,8 @@ from protoblend.storage.records import (
     read_records,
     scan_records,
 )
+
+_Identifier = TypeVar("_Identifier")
 
 # In a node's data directory.
 SEGMENT_DIRECTORY = "segments"
@@ -71,6 +73,15 @@ def _release_page_cache(descriptor: int, file_size_bytes: int) -> None:
         os.posix_fadvise(descriptor, 0, size_bytes, os.POSIX_FADV_DONTNEED)
 
 
+def _evict_page_cache(descriptor: int) -> None:
+    """Make the next reads reach the device.
+
+    A cached page hides damage on the device, and outlives a failed fsync that never stored it. A
+    range would not do, because Linux keeps the large pages that extend beyond it.
+    """
+    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 class SegmentStore:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -108,23 +119,47 @@ class SegmentStore:
 
     def read(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         """Return those of `digests` that are intact."""
-        records = {}
         with contextlib.suppress(FileNotFoundError), self._get_path(key).open("rb", 0) as file:
             with self._get_lock(key):
                 index = self._load_index(key, file.fileno())
-            remaining = {digest: index.iterate_locations(get_prefix(digest)) for digest in digests}
-            # A later pass tries the next copy of each damaged record.
-            while locations := [
-                found for each in remaining.values() if (found := next(each, None))
-            ]:
-                for (offset, _), digest, payload in read_records(file.fileno(), locations):
-                    self._record_progress()
-                    if digest is None:
-                        index.damaged_offsets.add(offset)
-                        self.damaged_keys.add(key)
-                    elif remaining.pop(digest, None):
-                        records[digest] = payload
-        return records
+            prefixes = {digest: get_prefix(digest) for digest in digests}
+            return dict(self._iterate_records(key, file.fileno(), index, prefixes, bytes))
+        return {}
+
+    def confirm_records(
+        self, key: SegmentKey, index: SegmentIndex, prefixes: Iterable[int]
+    ) -> set[int]:
+        """Return those of `prefixes` whose records the device returns intact.
+
+        `index` may be outdated, so that a confirmation does not wait for an append.
+        """
+        with contextlib.suppress(FileNotFoundError), self._get_path(key).open("rb", 0) as file:
+            _evict_page_cache(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+            expected = {prefix: prefix for prefix in prefixes}
+            records = self._iterate_records(key, file.fileno(), index, expected, get_prefix)
+            return {prefix for prefix, _ in records}
+        return set()
+
+    def _iterate_records(
+        self,
+        key: SegmentKey,
+        descriptor: int,
+        index: SegmentIndex,
+        prefixes: Mapping[_Identifier, int],
+        identify: Callable[[bytes], _Identifier],
+    ) -> Iterator[tuple[_Identifier, bytes]]:
+        """Yield each key of `prefixes` that `identify` gives an intact digest, with its payload."""
+        remaining = {name: index.iterate_locations(prefix) for name, prefix in prefixes.items()}
+        # A later pass tries the next copy of each damaged record.
+        while locations := [found for each in remaining.values() if (found := next(each, None))]:
+            for (offset, _), digest, payload in read_records(descriptor, locations):
+                self._record_progress()
+                if digest is None:
+                    index.damaged_offsets.add(offset)
+                    self.damaged_keys.add(key)
+                elif remaining.pop(name := identify(digest), None):
+                    yield name, payload
 
     def read_range(self, key: SegmentKey, offset: int, size_bytes: int) -> bytes:
         """Return up to `size_bytes` unverified bytes of the file, or none if it is absent."""
@@ -164,15 +199,23 @@ class SegmentStore:
 
     def verify_segment(self, key: SegmentKey, is_forced: bool) -> None:
         """Scan the file again if `is_forced` or its index is doubtful. Reads go on meanwhile."""
+        is_damaged = key in self.damaged_keys
         index = self.load_index(key)
-        if index is not None and (is_forced or key in self.damaged_keys or not index.is_verified):
+        if index is not None and (is_forced or is_damaged or not index.is_verified):
             with contextlib.suppress(FileNotFoundError), self._get_path(key).open("rb", 0) as file:
-                version = index.version
+                with self._get_lock(key):
+                    version = index.version
                 scanned = SegmentIndex(version, self._scan_durably(file.fileno(), version[1], 0))
                 with self._get_lock(key):
-                    # After a concurrent append its version is stale, which causes another scan.
-                    self._cache_index(key, scanned)
-        self.damaged_keys.discard(key)
+                    # Otherwise the file has changed in another way, and was scanned for that.
+                    if self._load_index(key, file.fileno()) is index:
+                        size_bytes = index.version[1]
+                        appended = self._scan_durably(file.fileno(), size_bytes, version[1])
+                        scanned.add_locations(appended)
+                        scanned.version = index.version
+                        self._cache_index(key, scanned)
+        if is_damaged:
+            self.damaged_keys.discard(key)
 
     def is_complete(self, key: SegmentKey) -> bool:
         """Return whether the segment was saved as complete, and shows no damage since."""
@@ -202,6 +245,7 @@ class SegmentStore:
         with contextlib.suppress(OSError):
             if not path.exists() or path.read_bytes() != content:
                 write_file(path, content)
+            os.utime(path, (index.scan_time, index.scan_time))
 
     def get_version(self, key: SegmentKey) -> FileVersion | None:
         try:
@@ -260,21 +304,27 @@ class SegmentStore:
         self, key: SegmentKey, descriptor: int, version: FileVersion
     ) -> SegmentIndex | None:
         """Return the saved index, with the records that were appended after it."""
+        path = self._get_index_path(key)
         try:
-            index = SegmentIndex.decode(self._get_index_path(key).read_bytes())
+            if (index := SegmentIndex.decode(path.read_bytes())) is None:
+                return None
+            index.scan_time = path.stat().st_mtime
         except OSError:
             return None
-        if index is not None and index.version[0] == version[0] and index.version[1] < version[1]:
+        if index.version[0] == version[0] and index.version[1] < version[1]:
             index.add_locations(self._scan_durably(descriptor, version[1], index.version[1]))
             index.version, index.is_verified = version, False
         return index
 
     def _scan_durably(self, descriptor: int, file_size_bytes: int, offset: int) -> Locations:
-        if locations := scan_records(descriptor, file_size_bytes, offset, self._record_progress):
-            # A killed process may have left these records in the page cache alone.
-            os.fdatasync(descriptor)
-            sync_path(self.directory)
-        return locations
+        """Return the records from `offset` on that the device holds."""
+        if offset >= file_size_bytes:
+            return {}
+        # A killed process may have left records in the page cache alone.
+        os.fdatasync(descriptor)
+        sync_path(self.directory)
+        _evict_page_cache(descriptor)
+        return scan_records(descriptor, file_size_bytes, offset, self._record_progress)
 
     def _record_progress(self) -> None:
         self.progress_time = time.monotonic()

@@ -6,8 +6,10 @@ unchanged uploads in later rounds refer to that segment. See journal/unchanged-u
 
 import asyncio
 import collections
+import contextlib
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
@@ -34,6 +36,9 @@ _SLOW_DISK_SECONDS = 60.0
 _INDEX_CHECK_INTERVAL_SECONDS = 1.0
 # Writing a payload again is faster than waiting for the scan of a large segment.
 _INDEX_TIMEOUT_SECONDS = 1.0
+# The same holds for a slow device.
+_CONFIRMATION_TIMEOUT_SECONDS = 1.0
+_CONFIRMATION_THREAD_COUNT = 8
 
 
 def get_upload_segment(payload_round: int) -> SegmentKey:
@@ -76,6 +81,8 @@ class UploadStore:
         self._generation_seconds = _MAX_GENERATION_SECONDS
         self._slow_disk_deadline = 0.0
         self._checks: dict[int, _IndexCheck] = {}
+        self._executor = ThreadPoolExecutor(_CONFIRMATION_THREAD_COUNT, "confirmation")
+        self._confirmation_slots = asyncio.Semaphore(_CONFIRMATION_THREAD_COUNT)
 
     def cache_payloads(self, records: Records) -> None:
         """Nodes read an upload soon after its commit, and must not wait for a disk then."""
@@ -105,13 +112,35 @@ class UploadStore:
     async def find_absent(
         self, references: list[PayloadReference], open_round: int
     ) -> list[PayloadReference]:
-        """Return the references whose payloads this disk is not known to hold. Reads no payload."""
-        indexes = await self._get_indexes({key[0] for key in references}, open_round)
-        return [
-            (payload_round, prefix)
-            for payload_round, prefix in references
-            if (index := indexes.get(payload_round)) is None or not index.find_location(prefix)
-        ]
+        """Return the references whose payloads the device does not return intact and in time."""
+        prefixes: dict[int, set[int]] = collections.defaultdict(set)
+        for payload_round, prefix in references:
+            prefixes[payload_round].add(prefix)
+        indexes = await self._get_indexes(set(prefixes), open_round)
+        confirmed: dict[int, set[int]] = {}
+        deadline = time.monotonic() + _CONFIRMATION_TIMEOUT_SECONDS
+
+        def confirm_payloads() -> None:
+            for number, index in indexes.items():
+                if index is not None and time.monotonic() < deadline:
+                    key = get_upload_segment(number)
+                    with contextlib.suppress(OSError):
+                        confirmed[number] = self._segments.confirm_records(
+                            key, index, prefixes[number]
+                        )
+
+        if any(indexes.values()):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_CONFIRMATION_TIMEOUT_SECONDS):
+                    await self._run_confirmation(confirm_payloads)
+        return [key for key in references if key[1] not in confirmed.get(key[0], ())]
+
+    async def _run_confirmation(self, confirm: Callable[[], None]) -> None:
+        """A stalled read keeps its slot, so it blocks no other disk call and fills no queue."""
+        await self._confirmation_slots.acquire()
+        future = asyncio.get_running_loop().run_in_executor(self._executor, confirm)
+        future.add_done_callback(lambda _: self._confirmation_slots.release())
+        await asyncio.shield(future)
 
     async def find_read_order(
         self, payload_rounds: NDArray[np.int64], digests: NDArray[np.void]

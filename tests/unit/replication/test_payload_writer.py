@@ -8,6 +8,7 @@ from protoblend.commit_log.commands import ChangeSettings
 from protoblend.protocol.uploads import create_upload
 from protoblend.replication import checkpointer
 from protoblend.storage.parts import find_newest_checkpoint
+from protoblend.storage.segments import SegmentKey
 from tests.support.scripted_ingest import ScriptedIngest, create_content, enroll_sites
 
 CONTENTS = {
@@ -80,3 +81,14 @@ async def test_a_rejoin_copies_the_bases(cluster):
     for name in "ab":
         cluster.nodes[name].is_reachable = False
     await assert_restart_has_receipts(cluster)
+
+
+@pytest.mark.parametrize("kind", ["manifest", "manifest-copy", "checkpoint", "checkpoint-copy"])
+async def test_one_file_of_a_base_is_read_and_repaired_from_the_other(cluster, kind):
+    node = cluster.nodes["b"]
+    key = SegmentKey(kind, node.store.list_numbers(kind)[0])
+    (digest,) = node.store.list_digests(key)
+    delete_files(cluster, *key)
+    assert await cluster.nodes["c"].reader.read_payload(key, digest)
+    await node.repairer.repair()
+    assert (node.store.list_digests(key), node.repairer.lost_segments) == ({digest}, set())

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import time
 from unittest.mock import AsyncMock
 
 import pytest
@@ -13,6 +14,7 @@ from protoblend.replication.reader import LostRecordsError
 from protoblend.replication.retention import delete_expired_segments
 from protoblend.storage import segments
 from protoblend.storage.segments import SegmentKey
+from tests.support.devices import hide_timestamps
 from tests.support.scripted import Clock, Gate
 
 KEY = SegmentKey("uploads", 1)
@@ -32,6 +34,10 @@ def flip_bit_silently(node):
     content[50] ^= 1
     path.write_bytes(content)
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def delete_uploads(node):
+    node.get_path(*KEY).unlink()
 
 
 async def create_closed_round(cluster, holders="abc"):
@@ -166,3 +172,78 @@ async def test_a_restart_loads_a_manifest_only_if_its_segment_has_changed(cluste
         is_damaged,
         digests,
     )
+
+
+async def test_an_upload_of_the_open_round_that_missed_this_disk_is_fetched(cluster):
+    node, digests = cluster.nodes["c"], set()
+    await node.repairer.repair()
+    for site_id in SITE_IDS:
+        digests |= await cluster.commit_uploads([site_id], "ab")
+        # The first pass leaves time for a write that is still on its way.
+        for _ in range(2):
+            await node.repairer.repair()
+        assert node.store.list_digests(KEY) == digests
+    assert (node.repairer.repaired_record_count, node.replica.get_repair_reason()) == (3, None)
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("damage", [flip_bit_silently, delete_uploads])
+async def test_a_node_that_lost_records_is_not_ready_until_it_has_them(
+    cluster, damage, is_restarted, is_closed
+):
+    digests, node = await cluster.commit_uploads(SITE_IDS), cluster.nodes["c"]
+    if is_closed:
+        await cluster.close_round()
+    await node.repairer.repair()
+    assert node.replica.get_repair_reason() is None
+    damage(node)
+    if is_restarted:
+        node = await cluster.start_node("c")
+        assert node.replica.get_repair_reason() is not None
+    async with Gate(node.replica, "store_records").hold(node.repairer.repair()):
+        assert "fetching the records" in node.replica.get_repair_reason()
+    assert (node.store.list_digests(KEY), node.replica.get_repair_reason()) == (digests, None)
+
+
+async def test_a_node_stays_ready_if_only_an_unreachable_node_has_a_record(cluster):
+    await cluster.commit_uploads(["s1"], "a")
+    available_digests = await cluster.commit_uploads(["s2", "s3"], "b")
+    cluster.nodes["a"].is_reachable = False
+    node = cluster.nodes["c"]
+    with pytest.raises(UnavailableError):
+        await node.repairer.repair()
+    assert node.store.list_digests(KEY) == available_digests
+    assert node.replica.get_repair_reason() is None
+    cluster.nodes["a"].is_reachable = True
+    await node.repairer.repair()
+    assert len(node.store.list_digests(KEY)) == 3
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+async def test_a_backfill_reads_the_records_that_the_disk_is_thought_to_hold(
+    cluster, monkeypatch, is_closed
+):
+    hide_timestamps(monkeypatch)
+    digests, node = await cluster.commit_uploads(SITE_IDS), cluster.nodes["c"]
+    if is_closed:
+        await cluster.close_round()
+    await node.repairer.repair()
+    flip_bit_silently(node)
+    await node.repairer.repair(include_open_round=True)
+    assert node.store.list_digests(KEY) == digests
+
+
+async def test_restarts_do_not_postpone_the_scrub(cluster, monkeypatch):
+    hide_timestamps(monkeypatch)
+    digests, node = await create_closed_round(cluster), cluster.nodes["c"]
+    await node.repairer.repair()
+    flip_bit_silently(node)
+    start_time = time.time()
+    for hours in (6, 12, 18, 24):
+        assert node.store.list_digests(KEY) != digests
+        monkeypatch.setattr(time, "time", lambda hours=hours: start_time + hours * 3600)
+        node = await cluster.start_node("c")
+        for _ in range(2):
+            await node.repairer.repair()
+    assert node.store.list_digests(KEY) == digests

@@ -8,8 +8,11 @@ from hypothesis import strategies as st
 
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.uploads import compute_digest
+from protoblend.storage import segments
 from protoblend.storage.blend_cache import BlendCache
+from protoblend.storage.index import get_prefix
 from protoblend.storage.segments import SegmentKey, SegmentStore
+from tests.support.devices import damage_device, hide_timestamps
 
 KEY = SegmentKey("uploads", 7)
 
@@ -136,3 +139,35 @@ def test_a_torn_record_that_the_next_one_completes_does_not_hide_it(tmp_path):
     path.write_bytes(path.read_bytes()[:-1])
     SegmentStore(tmp_path).append(key, acknowledged)
     assert SegmentStore(tmp_path).read(key, acknowledged) == acknowledged
+
+
+@pytest.mark.parametrize("check", ["restart", "scrub", "confirmation"])
+def test_a_record_that_only_the_page_cache_holds_does_not_count(tmp_path, monkeypatch, check):
+    hide_timestamps(monkeypatch)
+    store, records = SegmentStore(tmp_path), create_records(b"payload")
+    store.append(KEY, records)
+    damage_device(monkeypatch, tmp_path / "7.uploads", -1)
+    assert store.read(KEY, records) == records
+    if check == "restart":
+        store = SegmentStore(tmp_path)
+    elif check == "scrub":
+        store.verify_segment(KEY, True)
+    else:
+        assert not store.confirm_records(KEY, store.load_index(KEY), map(get_prefix, records))
+    assert store.find_missing(KEY, records) == records.keys()
+
+
+def test_an_append_during_a_scrub_is_indexed_without_another_scrub(tmp_path, monkeypatch):
+    store, early, late = SegmentStore(tmp_path), create_records(b"early"), create_records(b"late")
+    store.append(KEY, early)
+    scan_offsets = []
+
+    def scan_records(descriptor, size_bytes, offset, on_progress, scan=segments.scan_records):
+        if not scan_offsets:
+            store.append(KEY, late)
+        scan_offsets.append(offset)
+        return scan(descriptor, size_bytes, offset, on_progress)
+
+    monkeypatch.setattr(segments, "scan_records", scan_records)
+    store.verify_segment(KEY, True)
+    assert (store.read(KEY, early | late), scan_offsets.count(0)) == (early | late, 1)

@@ -30,10 +30,12 @@ async def start_node(node: Node) -> list[Loop]:
         run_periodically(replication.heartbeats.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS),
         run_periodically(rounds.scheduler.schedule_shards, 0),
         run_periodically(rounds.inputs.prefetch_periodically, 0, lambda: _may_prefetch(node)),
+        run_periodically(
+            functools.partial(_delete_expired_segments, node), 5.0, lambda: _may_delete(node)
+        ),
     ]
     steps: list[tuple[Callable[[], Awaitable[object]], float]] = [
         (rounds.blends.cache_absent_site_blends, 0.5),
-        (functools.partial(_delete_expired_segments, node), 5.0),
         (node.access.authenticator.save_operators, 0.1),
         (node.access.issuer.import_secrets, 1.0),
     ]
@@ -54,6 +56,11 @@ def _create_maintenance_loops(node: Node) -> list[Loop]:
         # During a delivery, this work would compete with the blends for the GIL.
         return _is_following(node) and not node.sites.lifecycle.should_defer_maintenance()
 
+    def may_repair() -> bool:
+        # The node is not ready until this repair has ended, so it is not deferred.
+        is_urgent = replication.replicator.replica.get_repair_reason() is not None
+        return _is_following(node) if is_urgent else may_maintain()
+
     replication = node.replication
     recorder = OutcomeRecorder(
         replication.follower,
@@ -64,13 +71,20 @@ def _create_maintenance_loops(node: Node) -> list[Loop]:
     return [
         run_periodically(recorder.record_outcomes, 0.1, may_maintain),
         run_periodically(replication.checkpointer.maintain_log, 1.0, may_maintain),
-        run_periodically(replication.repairer.repair, 2.0, may_maintain),
+        run_periodically(replication.repairer.repair, 2.0, may_repair),
     ]
 
 
 def _is_following(node: Node) -> bool:
     replication = node.replication
     return replication.follower.failure is None and replication.role.get_waiting_reason() is None
+
+
+def _may_delete(node: Node) -> bool:
+    """Once an old disk is admitted, its expired segments must make room for the backfill."""
+    replication = node.replication
+    is_admitted = replication.role.get_disk_id() is not None
+    return _is_following(node) or (is_admitted and replication.follower.failure is None)
 
 
 def _may_prefetch(node: Node) -> bool:

@@ -65,7 +65,11 @@ class Readiness:
 
     def get_unready_reason(self) -> str | None:
         """Return why this node cannot vote, commit or compute, or None if it can."""
-        return self._get_serving_failure() or self._role.get_commit_failure()
+        return (
+            self._get_serving_failure()
+            or self._role.get_commit_failure()
+            or self._get_repair_reason()
+        )
 
     def create_heartbeat(self) -> Heartbeat:
         reason = self.get_unready_reason()
@@ -83,6 +87,11 @@ class Readiness:
             disk=self._role.get_disk_report(),
             versions=NEWEST_VERSIONS,
         )
+
+    def _get_repair_reason(self) -> str | None:
+        """An operator replaces the next disk once every node is ready, and relies on this one."""
+        is_replica = self._address.role == "aggregator" and len(self._role.list_aggregators()) > 1
+        return self._replica.get_repair_reason() if is_replica else None
 
     def _get_serving_failure(self) -> str | None:
         if reason := (

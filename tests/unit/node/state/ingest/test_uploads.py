@@ -14,8 +14,11 @@ from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.rounds import MAX_PAYLOAD_AGE_ROUNDS
 from protoblend.protocol.uploads import create_upload
 from protoblend.replication.reader import LostRecordsError
+from protoblend.replication.replica import StoreResponse
+from protoblend.storage import uploads as upload_store
 from protoblend.storage.uploads import get_upload_segment
 from tests.support.cluster import wait_until
+from tests.support.devices import hide_timestamps
 from tests.support.scripted import Gate, ScriptedCluster
 from tests.support.scripted_ingest import ScriptedIngest, create_content, enroll_sites
 
@@ -68,7 +71,7 @@ async def test_an_unchanged_upload_writes_no_payload_and_keeps_its_sketch(cluste
     assert list(zip(*columns, strict=True)) == [("s", CONTENT.digest, CONTENT.sketch, 1)]
 
 
-async def test_an_unchanged_delta_reads_no_payload(cluster):
+async def test_an_unchanged_delta_is_not_expanded(cluster):
     for node in cluster.nodes.values():
         node.store.read = Mock(side_effect=AssertionError)
     assert await cluster.ingest.put_delta("s", (1, 1), CONTENT.digest) == CREATED
@@ -211,3 +214,55 @@ async def test_a_round_whose_receipts_expire_before_its_seal_is_still_sealed(clu
     await node.checkpointer.maintain_log()
     assert node.follower.state.unsealed_rounds.keys() <= {5}
     assert cluster.log.checkpoint.log_index > 0
+
+
+@pytest.mark.parametrize(("damaged", "expected"), [("a", 1), ("ab", 2), ("abc", 2)])
+async def test_a_reference_needs_payloads_that_were_read_back(
+    cluster, monkeypatch, damaged, expected
+):
+    hide_timestamps(monkeypatch)
+    for node in cluster.nodes.values():
+        node.store.load_index(get_upload_segment(1))
+    damage_payload(cluster, damaged)
+    assert await run_round(cluster) == expected
+
+
+async def test_a_confirmation_of_release_0_3_0_does_not_count(cluster):
+    for name in "bc":
+        cluster.nodes[name].replica.store_records = AsyncMock(return_value=StoreResponse(name))
+    assert await run_round(cluster) == 2
+
+
+async def test_a_payload_that_stalls_on_a_majority_is_stored_again(cluster, monkeypatch):
+    monkeypatch.setattr(upload_store, "_CONFIRMATION_TIMEOUT_SECONDS", 0.05)
+    is_released = threading.Event()
+    for name in "bc":
+        cluster.nodes[name].store.confirm_records = lambda *_: is_released.wait() and set()
+    try:
+        assert await run_round(cluster) == 2
+    finally:
+        is_released.set()
+
+
+async def test_full_disks_refuse_an_unchanged_upload(cluster):
+    for name in "bc":
+        cluster.nodes[name].replica._min_free_bytes = 1 << 60
+    assert (await cluster.ingest.put_upload("s", CONTENT)).code is ErrorCode.DISK_FULL
+
+
+@pytest.mark.parametrize("later_round", ["open", "unsealed", "sealed"])
+async def test_a_rejoin_copies_a_referenced_payload_whose_manifest_is_lost(cluster, later_round):
+    await cluster.close_round()
+    await cluster.maintain_disks()
+    assert await cluster.ingest.put_upload("s", CONTENT) == CREATED
+    if later_round != "open":
+        await cluster.close_round()
+    if later_round == "sealed":
+        await cluster.nodes["a"].checkpointer._seal_round(3)
+    for name in "ab":
+        cluster.nodes[name].get_path("manifest", 1).write_text("x")
+    shutil.rmtree(cluster.nodes["c"].directory)
+    node = await cluster.start_node("c")
+    await node.repairer.repair(include_open_round=True)
+    assert list_holders(cluster, 1) == "abc"
+    assert node.repairer.lost_segments == {("manifest", 1)}
