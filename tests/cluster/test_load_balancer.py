@@ -31,7 +31,7 @@ listen passthrough
     mode tcp
     bind 127.0.0.1:{port}
     option httpchk GET /readyz
-    default-server check check-ssl ca-file {ca_path}
+    default-server check check-ssl ca-file {ca_path} on-marked-down shutdown-sessions
 {servers}
 listen terminating
     mode http

@@ -151,7 +151,7 @@ class WorkerRole(Role):
         return [run_periodically(self._check_alarms, _ALARM_INTERVAL_SECONDS)]
 
     def get_commit_failure(self) -> str | None:
-        return self._alarm
+        return self._alarm or self._heartbeats.get_majority_failure()
 
     async def _check_alarms(self) -> None:
         self._alarm = describe_alarms(await self._members.get_any_status())
@@ -252,7 +252,11 @@ class AggregatorRole(Role):
         ]
 
     def get_commit_failure(self) -> str | None:
-        return self.get_disk_failure() or self._monitor.get_failure()
+        return (
+            self.get_disk_failure()
+            or self._monitor.get_failure()
+            or self._heartbeats.get_majority_failure()
+        )
 
     def get_disk_failure(self) -> str | None:
         return self._probe.get_failure()

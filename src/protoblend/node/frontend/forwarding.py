@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+from collections.abc import Collection
 
 from protoblend.node.frontend.connection import Request
 from protoblend.node.frontend.request_head import encode_head
@@ -12,47 +13,90 @@ from protoblend.runtime.tasks import spawn_task
 
 CLIENT_HOST_HEADER = "X-Forwarded-For"
 
-# These bound the work that any client can put into one iteration of the state process's loop.
-_MAX_ACTIVE_ADMIN_COUNT = 32
-_MAX_ACTIVE_PUBLIC_COUNT = 2
+# For each queue.
 _MAX_REQUEST_COUNT = 256
+_MAX_SITE_REQUEST_COUNT = 4
 _READ_SIZE_BYTES = 1 << 20
 _REPLACED_HEADERS = {b"connection", b"expect", b"upgrade", CLIENT_HOST_HEADER.lower().encode()}
+
+
+class _Queue:
+    """The capacity of one kind of caller, which no other kind can use up."""
+
+    def __init__(self, slot_count: int) -> None:
+        # Bounds the work that clients can put into one iteration of the state process's loop. A
+        # request holds a slot only while it waits for that process, and never for its client.
+        self.slots = asyncio.Semaphore(slot_count)
+        # The requests that await the head of their response, oldest first.
+        self.tasks: dict[Request, asyncio.Task[None]] = {}
 
 
 class Forwarder:
     def __init__(self, state: StateClient, socket_name: str) -> None:
         self._state = state
         self._socket_name = socket_name
-        self._admin_slots = asyncio.Semaphore(_MAX_ACTIVE_ADMIN_COUNT)
-        self._public_slots = asyncio.Semaphore(_MAX_ACTIVE_PUBLIC_COUNT)
-        # The requests that await the head of their response. A slow reader must not hold a slot.
-        self._pending_requests: set[Request] = set()
+        self._admin_queue = _Queue(32)
+        self._probe_queue, self._site_queue, self._other_queue = _Queue(2), _Queue(2), _Queue(2)
 
     def forward_request(self, request: Request) -> None:
         """Raises `ProblemError` if the request cannot be queued."""
         self._state.require_answering()
-        if len(self._pending_requests) >= _MAX_REQUEST_COUNT:
-            raise ProblemError(ErrorCode.OVERLOADED, f"{_MAX_REQUEST_COUNT} requests are queued")
-        self._pending_requests.add(request)
-        task = spawn_task(self._relay_exchange(request))
-        task.add_done_callback(lambda _: self._pending_requests.discard(request))
+        queue = self._choose_queue(request.path)
+        if queue is self._site_queue:
+            token = request.get_header(b"authorization")
+            own = [other for other in queue.tasks if other.get_header(b"authorization") == token]
+            self._enforce_limit(queue, own, _MAX_SITE_REQUEST_COUNT)
+        self._enforce_limit(queue, queue.tasks, _MAX_REQUEST_COUNT)
+        task = queue.tasks[request] = spawn_task(self._relay_exchange(request, queue))
+        task.add_done_callback(lambda _: queue.tasks.pop(request, None))
         request.on_abort = task.cancel
 
-    async def _relay_exchange(self, request: Request) -> None:
-        slots = self._admin_slots if request.path.startswith("/v1/admin/") else self._public_slots
+    def expire_requests(self) -> None:
+        """Call this once in each status interval. An admin's request may be what takes so long."""
+        try:
+            self._state.require_answering()
+        except ProblemError as error:
+            for queue in (self._probe_queue, self._site_queue, self._other_queue):
+                for request in list(queue.tasks):
+                    self._refuse_queued_request(queue, request, error)
+
+    def _choose_queue(self, path: str) -> _Queue:
+        if path.startswith("/v1/admin/"):
+            return self._admin_queue
+        if path.startswith("/v1/sites/"):
+            return self._site_queue
+        return self._probe_queue if path in ("/healthz", "/readyz") else self._other_queue
+
+    def _enforce_limit(self, queue: _Queue, requests: Collection[Request], max_count: int) -> None:
+        """The oldest request whose body has stalled gives way to a new one."""
+        if len(requests) >= max_count:
+            error = ProblemError(ErrorCode.OVERLOADED, f"{max_count} requests are queued")
+            stalled = next((other for other in requests if not other.is_body_complete), None)
+            if stalled is None:
+                raise error
+            self._refuse_queued_request(queue, stalled, error)
+
+    def _refuse_queued_request(self, queue: _Queue, request: Request, error: ProblemError) -> None:
+        queue.tasks.pop(request).cancel()
+        if not request.is_finished:
+            self._state.refuse_request(request, error)
+
+    async def _relay_exchange(self, request: Request, queue: _Queue) -> None:
         with contextlib.ExitStack() as stack:
             try:
-                async with slots:
+                async with contextlib.AsyncExitStack() as slot:
+                    await slot.enter_async_context(queue.slots)
                     reader, writer = await self._open_connection()
                     stack.callback(writer.close)
                     _send_request(request, writer)
+                    if not request.is_body_complete:
+                        await slot.aclose()
                     head = await reader.readuntil(b"\r\n\r\n")
             except (OSError, asyncio.IncompleteReadError):
                 error = UnavailableError("the state process of this node closed the connection")
                 self._state.refuse_request(request, error)
                 return
-            self._pending_requests.discard(request)
+            del queue.tasks[request]
             request.discard_body()
             await _relay_response(request, head, reader)
 

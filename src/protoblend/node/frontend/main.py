@@ -73,6 +73,7 @@ class FrontEndServer:
         while not channel.closed.done():
             await asyncio.wait([channel.closed], timeout=messages.STATUS_INTERVAL_SECONDS)
             self._state.expire_calls()
+            self._forwarder.expire_requests()
             self._site_api.release_held_requests()
             if (now := time.monotonic()) > maintenance_time:
                 maintenance_time = now + _MAINTENANCE_INTERVAL_SECONDS

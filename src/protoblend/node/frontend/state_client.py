@@ -105,6 +105,10 @@ class StateClient:
         should_stay = failure.code is ErrorCode.OVERLOADED or (
             failure.code is ErrorCode.UNAVAILABLE and is_shared
         )
+        # Behind a TCP balancer, only a new connection reaches another node.
+        is_cut_off = self.is_unresponsive or status.is_cut_off
+        if failure.code is ErrorCode.UNAVAILABLE and is_cut_off and not should_stay:
+            request.keeps_alive = False
         send_failure(request, failure, {RETRY_HERE_HEADER: "1"} if should_stay else None)
 
     def send_report(

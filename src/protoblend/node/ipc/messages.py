@@ -182,6 +182,8 @@ class Status(_Message):
     computing_urls: frozenset[str] = frozenset()
     # Rises when the state process has written a new key pair.
     key_version: int = 0
+    # Whether the node serves no sites, or cannot exchange records with a majority.
+    is_cut_off: bool = False
 
 
 FrontEndMessage = Call | Cancellation | FrontEndReport

@@ -179,6 +179,7 @@ class FrontEndPool:
         computing_urls: frozenset[str],
         *,
         is_outage_shared: bool,
+        is_cut_off: bool,
     ) -> None:
         """`record` is that of the open round, if it is known."""
         status = messages.Status(
@@ -190,6 +191,7 @@ class FrontEndPool:
             is_outage_shared,
             computing_urls,
             key_version=self._key_version,
+            is_cut_off=is_cut_off,
         )
         for front_end in self._front_ends:
             front_end.send_status(status)

@@ -4,7 +4,6 @@ import asyncio
 import math
 import time
 
-from protoblend.commit_log.voters import get_majority_size
 from protoblend.membership.heartbeats import FailureDetector
 from protoblend.membership.roles import Role
 from protoblend.node.ipc.messages import STATUS_INTERVAL_SECONDS
@@ -108,11 +107,13 @@ class SiteLifecycle:
     def _send_status(self) -> None:
         state = self._follower.current_state
         record = state.open_round.record if state else None
+        reason = self._get_unavailable_reason()
         self._front_ends.send_statuses(
             record,
-            self._get_unavailable_reason(),
+            reason,
             self._list_computing_urls(),
             is_outage_shared=self._is_outage_shared(),
+            is_cut_off=bool(reason or self._heartbeats.get_majority_failure()),
         )
 
     def _get_unavailable_reason(self) -> str | None:
@@ -124,10 +125,8 @@ class SiteLifecycle:
             self._shared_outage_deadline = now + _NEW_OUTAGE_SECONDS
             return False
         others = self._heartbeats.get_live_heartbeats()
-        names = {address.name for address in self._role.list_aggregators()}
-        silent_names = self._heartbeats.nodes.keys() - others.keys()
         # Without a majority in sight, one may be serving on the other side of a partition.
-        hears_majority = len(names - silent_names) >= get_majority_size(len(names))
+        hears_majority = self._heartbeats.get_majority_failure() is None
         if hears_majority and not any(node.is_serving for node in others.values()):
             self._shared_outage_deadline = now + _SHARED_OUTAGE_MARGIN_SECONDS
         return now < self._shared_outage_deadline

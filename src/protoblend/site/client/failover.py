@@ -24,6 +24,7 @@ from protoblend.site.client.requests import (
     Request,
     get_integer_header,
     is_delta_refused,
+    is_node_unavailable,
 )
 from protoblend.site.client.routing import NodeRanking
 from protoblend.site.client.transport import Attempt, Transport, enable_keepalive, is_request_sent
@@ -41,6 +42,8 @@ MIN_SECOND_HEDGE_DELAY_SECONDS = 8.0
 MAX_PARALLEL_ATTEMPTS = 3
 # For how long a request follows a node's advice to open no other connection.
 MAX_RETRY_HERE_SECONDS = 30.0
+# After this many refusals of one request, its URL may be a balancer's that has better nodes.
+MAX_REFUSALS_PER_CONNECTION = 2
 # A node ends a watch this soon after a failure, which frees the connection for the next request.
 _WATCH_END_TIMEOUT_SECONDS = 3.0
 _HEDGE_DELAY_STEP_COUNT = 10
@@ -71,6 +74,7 @@ class RetryPlan:
         self._failure_count = 0
         # By cap: a long outage must not lengthen the first delay after a refusal.
         self._backoff_counts = Counter[float]()
+        self._refusal_counts = Counter[str]()
 
     def choose_node(self, busy_urls: Collection[str]) -> str | None:
         """Return the best node whose Retry-After has passed, preferring idle and untried ones."""
@@ -81,6 +85,11 @@ class RetryPlan:
     def record_start(self, url: str) -> None:
         self._tried_urls.add(url)
 
+    def should_close_connection(self, url: str) -> bool:
+        """Whether the next attempt at `url` is the last one on its connection."""
+        count = self._refusal_counts[url]
+        return count % (MAX_REFUSALS_PER_CONNECTION + 1) == MAX_REFUSALS_PER_CONNECTION
+
     def record_failure(self, attempt: Attempt, *, is_sent: bool) -> float:
         """Return the delay before the next attempt."""
         now, urls = time.monotonic(), self._ranking.rank_nodes()
@@ -88,6 +97,7 @@ class RetryPlan:
         self._retry_at[attempt.node_url] = now + retry_after_seconds
         self._tried_urls.add(attempt.node_url)
         self._failure_count += 1
+        self._refusal_counts[attempt.node_url] += is_node_unavailable(attempt)
         next_urls = [url for url in urls if url not in self._tried_urls]
         blocked_seconds = max(0, min(self._retry_at.get(url, 0) for url in urls) - now)
         is_timeout = attempt.error == "timeout"
@@ -160,7 +170,8 @@ class Dispatcher:
                     url = plan.choose_node(running.values())
                     if url and len(running) < MAX_PARALLEL_ATTEMPTS:
                         plan.record_start(url)
-                        running[self._start_attempt(request, url)] = url
+                        is_last = plan.should_close_connection(url)
+                        running[self._start_attempt(request, url, is_last=is_last)] = url
                     timer = asyncio.create_task(
                         self._wait_for_hedge(request, plan, dict(running), wait_for_hedge)
                     )
@@ -246,8 +257,12 @@ class Dispatcher:
             delay_seconds = max(MIN_SECOND_HEDGE_DELAY_SECONDS, len(urls) * delay_seconds)
         return delay_seconds + HANDSHAKE_ALLOWANCE_SECONDS * needs_handshake
 
-    def _start_attempt(self, request: Request[Any], url: str) -> asyncio.Task[Attempt]:
-        task = asyncio.create_task(self._run_attempt(request, url))
+    def _start_attempt(
+        self, request: Request[Any], url: str, *, is_last: bool = False
+    ) -> asyncio.Task[Attempt]:
+        """With `is_last`, the connection is closed after the response."""
+        headers = {"Connection": "close"} if is_last else {}
+        task = asyncio.create_task(self._run_attempt(request, url, headers))
         self._attempts[task] = url
         if request.kind == "watch":
             self._watches[url] = task
@@ -261,17 +276,19 @@ class Dispatcher:
         if not task.cancelled():
             task.exception()
 
-    async def _run_attempt(self, request: Request[Any], url: str) -> Attempt:
+    async def _run_attempt(
+        self, request: Request[Any], url: str, headers: dict[str, str]
+    ) -> Attempt:
         method, timeout_seconds = "PUT" if request.body else "GET", request.timeout_seconds
         send_request = functools.partial(self._transport.send_request, url, method, request.path)
         if request.kind != "watch" and url in self._watches:
             await asyncio.wait([self._watches[url]], timeout=_WATCH_END_TIMEOUT_SECONDS)
         attempt = None
         if request.delta and self._accepts_deltas:
-            headers = request.delta.headers
-            attempt = await send_request(request.delta.body, timeout_seconds, headers)
+            delta_headers = {**request.delta.headers, **headers}
+            attempt = await send_request(request.delta.body, timeout_seconds, delta_headers)
         if attempt is None or is_delta_refused(attempt):
-            attempt = await send_request(request.body, timeout_seconds)
+            attempt = await send_request(request.body, timeout_seconds, headers)
         if request.kind in ("round", "watch") and attempt.status == 200:
             self._accepts_deltas = DELTA_UPLOADS_HEADER in attempt.headers
         if attempt.status is None:
@@ -280,6 +297,8 @@ class Dispatcher:
                 self.ranking.record_overload()
         elif attempt.status < 500:
             self.ranking.record_answer(url, attempt.headers.get(OWNERS_HEADER))
+        if attempt.headers.get("Connection") == "close" and attempt.status == 503:
+            self.ranking.record_disconnection(url)
         return attempt
 
     def _accept_answer(

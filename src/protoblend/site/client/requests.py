@@ -10,7 +10,12 @@ import msgspec
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, UPLOAD_DIGEST_HEADER, encode_delta
 from protoblend.protocol.errors import ErrorCode, Problem, decode_problem
-from protoblend.protocol.messages import HIGHEST_SEQUENCE_HEADER, CurrentRound, Receipt
+from protoblend.protocol.messages import (
+    HIGHEST_SEQUENCE_HEADER,
+    RETRY_HERE_HEADER,
+    CurrentRound,
+    Receipt,
+)
 from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import (
     Upload,
@@ -180,6 +185,13 @@ def is_delta_refused(attempt: Attempt) -> bool:
     """Whether the node could not expand a delta, so that the whole body may still succeed."""
     problem = _decode_problem(attempt)
     return problem is not None and problem.status < 500 and problem.code not in _NO_RECEIPT_CODES
+
+
+def is_node_unavailable(attempt: Attempt) -> bool:
+    """Whether the node refused for a reason that another node may not share."""
+    problem = _decode_problem(attempt)
+    is_unavailable = problem is not None and problem.code == ErrorCode.UNAVAILABLE
+    return is_unavailable and RETRY_HERE_HEADER not in attempt.headers
 
 
 def get_integer_header(attempt: Attempt, name: str) -> int:

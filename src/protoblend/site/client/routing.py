@@ -76,6 +76,9 @@ class NodeRanking:
 
     def record_failure(self, url: str) -> None:
         self._failed_at[url] = self._latest_failure_time = time.monotonic()
+        self.record_disconnection(url)
+
+    def record_disconnection(self, url: str) -> None:
         self._answered_at.pop(url, None)
 
     def record_overload(self) -> None:

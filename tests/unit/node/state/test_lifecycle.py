@@ -33,7 +33,7 @@ class Node:
         await self._lifecycle.publish_status()
         return self._status
 
-    def send_statuses(self, record, reason, urls, *, is_outage_shared):
+    def send_statuses(self, record, reason, urls, *, is_outage_shared, is_cut_off):
         self._status = SimpleNamespace(urls=urls, is_outage_shared=is_outage_shared)
 
     def is_saturated(self):
@@ -48,8 +48,8 @@ class Node:
     def get_live_heartbeats(self):
         return {name: self.nodes[name] for name in self.live_names}
 
-    def list_aggregators(self):
-        return [node.address for node in self.serving_nodes.values()]
+    def get_majority_failure(self):
+        return None if self.live_names else "no majority"
 
 
 @pytest.fixture

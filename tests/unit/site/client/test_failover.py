@@ -187,3 +187,16 @@ def test_latency_estimate_ignores_one_outlier_and_follows_a_change():
         estimate.add_sample(sample)
         results.append(estimate.get_seconds())
     assert results == [0.3, 0.3, 0.3, 9.0, 10.0]
+
+
+async def test_a_connection_that_keeps_refusing_is_replaced(cluster, create_client, uploads):
+    """Behind a TCP balancer, the only URL leads to another node on a new connection."""
+    node, refuse = cluster.nodes[0], refuse_with(ErrorCode.UNAVAILABLE, 0)
+    cluster.owners = [node]
+
+    async def refuse_first_connection(request, handler):
+        return await (refuse(request, handler) if len(node.client_ports) == 1 else handler(request))
+
+    node.fault = refuse_first_connection
+    await create_client(urls=node.url).send_upload(uploads[0], timeout_seconds=20)
+    assert len(node.client_ports) == 2
