@@ -3,6 +3,7 @@
 import shutil
 
 from protoblend.config.cluster import load_cluster
+from protoblend.storage.segments import SegmentKey, SegmentStore
 from tests.support.cluster import run_cli, run_cli_json, wait_until
 from tests.support.operations import (
     assert_receipts_exist,
@@ -10,6 +11,7 @@ from tests.support.operations import (
     call_until_answered,
     enroll_sites,
     run_round,
+    send_uploads,
 )
 
 
@@ -81,3 +83,56 @@ async def test_an_embedded_node_refuses_a_missing_or_old_commit_log(start_cluste
     local.wait_until_ready()
     assert_receipts_exist(local.cluster, tokens, receipts)
     assert call_node(local.cluster, tokens["bus-0"], "GET", "/v1/rounds/current")[1]["round"] == 3
+
+
+async def stop_in_second_round(local):
+    """Return the tokens and the receipts of a sealed round and of the open one."""
+    tokens = enroll_sites(local.cluster)
+    receipts = run_round(local.cluster, tokens)
+    for name in ("1.uploads-index", "1.manifest"):
+        await wait_until((local.directory / "node1/data/segments" / name).exists)
+    receipts += send_uploads(local.cluster, tokens)
+    local.stop()
+    return tokens, receipts
+
+
+async def test_an_aggregator_is_ready_only_once_it_has_repaired_every_segment(start_cluster):
+    local = start_cluster(3)
+    directory = local.directory / "node1/data"
+    tokens, receipts = await stop_in_second_round(local)
+    expected = read_segments(directory)
+    for path in directory.glob("segments/*"):
+        flip_bit(path, path.stat().st_size // 2)
+    local.start()
+    local.wait_until_ready()
+    actual = read_segments(directory)
+    assert all(actual[name] >= expected[name] for name in ("1.uploads", "2.uploads", "1.manifest"))
+    assert_receipts_exist(local.cluster, tokens, receipts, "node1")
+
+
+async def test_an_embedded_node_survives_a_damaged_file_or_refuses_it(start_cluster, tmp_path):
+    local = start_cluster(1)
+    directory = local.directory / "node1/data"
+    tokens, receipts = await stop_in_second_round(local)
+    shutil.copytree(directory, tmp_path / "intact")
+    for name in ("log-head", "operators.msgpack", "segments/1.uploads-index"):
+        flip_bit(directory / name, 10)
+        local.start()
+        local.wait_until_ready()
+        assert_receipts_exist(local.cluster, tokens, receipts)
+        local.stop()
+        shutil.rmtree(directory)
+        shutil.copytree(tmp_path / "intact", directory)
+    path = directory / "commit-log.sqlite-wal"
+    flip_bit(path, path.read_bytes().index(bytes.fromhex(receipts[-1]["digest"])))
+    result = run_cli("node", "run", directory.parent, expected_status=1, timeout_seconds=60)
+    assert "is damaged" in result.stderr
+
+
+def read_segments(data_directory):
+    """Return the digests of the intact records by file name."""
+    store = SegmentStore(data_directory / "segments")
+    keys = [
+        SegmentKey(kind, n) for kind in ("uploads", "manifest") for n in store.list_numbers(kind)
+    ]
+    return {f"{key.number}.{key.kind}": store.list_digests(key) for key in keys}

@@ -37,9 +37,9 @@ class ScriptedIngest:
         batcher = UploadBatcher(node.follower, node.replicator, lambda: 0)
         self._ingest = Ingest(node.follower, node.archive, node.reader, batcher, None, Metrics())
 
-    def put_upload(self, site_id, content, sequence=1):
-        """Return the future reply to an upload to the open round."""
-        query = messages.PutUpload(self._follower.state.round, sequence, content)
+    def put_upload(self, site_id, content, sequence=1, round_number=None):
+        """Return the future reply to an upload, by default to the open round."""
+        query = messages.PutUpload(round_number or self._follower.state.round, sequence, content)
         return _send_call(self._ingest.put_upload, site_id, query)
 
     def put_delta(self, site_id, base, upload_digest=None, delta_hash=b""):

@@ -1,39 +1,59 @@
-"""The commit log of a one-node cluster, in SQLite."""
+"""The commit log of a one-node cluster, in SQLite.
+
+SQLite verifies neither its pages nor the length of its write-ahead log. So each row has a checksum,
+and no entry is returned before the head file records its index. See
+journal/bug-damaged-sqlite-log-drops-uploads.md.
+"""
 
 import asyncio
+import contextlib
 import sqlite3
+import zlib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+from protoblend.commit_log.head_file import create_head_file, read_head_index, write_head_index
 from protoblend.commit_log.interface import Checkpoint, CompactedError, LogPage
 from protoblend.config.node import ConfigError
 from protoblend.protocol.errors import UnavailableError
 
 _Result = TypeVar("_Result")
 
-_FORMAT_VERSION = 1
 _PAGE_SIZE = 120
-_SCHEMA = f"""
-PRAGMA journal_mode = WAL;
-PRAGMA synchronous = FULL;
-CREATE TABLE IF NOT EXISTS entries (log_index INTEGER PRIMARY KEY AUTOINCREMENT, entry BLOB);
-CREATE TABLE IF NOT EXISTS checkpoint (id INTEGER PRIMARY KEY, log_index INTEGER, digest BLOB);
-PRAGMA user_version = {_FORMAT_VERSION};
-"""
+_HEAD_FILE = "log-head"
+_REMEDY = "put commit-log.sqlite and its -wal file back, or run `protoblend recover`"
+# The statements that lead to each format version, from 1 on.
+_MIGRATIONS = [
+    """
+    CREATE TABLE IF NOT EXISTS entries (log_index INTEGER PRIMARY KEY AUTOINCREMENT, entry BLOB);
+    CREATE TABLE IF NOT EXISTS checkpoint (id INTEGER PRIMARY KEY, log_index INTEGER, digest BLOB);
+    """,
+    """
+    ALTER TABLE entries ADD COLUMN checksum INTEGER;
+    ALTER TABLE checkpoint ADD COLUMN checksum INTEGER;
+    UPDATE entries SET checksum = compute_checksum(log_index, entry);
+    UPDATE checkpoint SET checksum = compute_checksum(log_index, digest);
+    """,
+]
+_HEAD_QUERY = "SELECT ifnull(max(log_index), 0) FROM entries"
+# SQLite quotes a damaged schema in its message, which Python then fails to decode.
+_DATABASE_ERRORS = (sqlite3.Error, UnicodeDecodeError, OSError)
 
 
 class SqliteLog:
     def __init__(self, path: Path) -> None:
+        """Raises `ConfigError` if the log has lost an entry that it had returned."""
         self._executor = ThreadPoolExecutor(1, "commit-log")
+        self._head_path = path.with_name(_HEAD_FILE)
         try:
-            self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
-            (version,) = self._connection.execute("PRAGMA user_version").fetchone()
-            if version > _FORMAT_VERSION:
-                raise ConfigError(f"{path} has format version {version}; upgrade protoblend")
-            self._connection.executescript(_SCHEMA)
-        except (sqlite3.Error, UnicodeDecodeError) as error:
+            self._head_index = read_head_index(self._head_path)
+            _verify_database(path, self._head_index)
+            self._connection = _open_database(path)
+            if not self._head_index:
+                create_head_file(self._head_path, 0)
+        except _DATABASE_ERRORS as error:
             raise ConfigError(f"cannot open the commit log {path}: {error}") from None
 
     def close(self) -> None:
@@ -42,7 +62,10 @@ class SqliteLog:
 
     async def append(self, entry: bytes, after_index: int) -> LogPage:
         def insert_and_read() -> LogPage:
-            self._connection.execute("INSERT INTO entries (entry) VALUES (?)", (entry,))
+            index = self._query_head_index() + 1
+            self._connection.execute(
+                "INSERT INTO entries VALUES (?1, ?2, compute_checksum(?1, ?2))", (index, entry)
+            )
             return self._read_page(after_index)
 
         return await self._run_operation(insert_and_read)
@@ -57,39 +80,108 @@ class SqliteLog:
         return set()
 
     async def get_checkpoint(self) -> Checkpoint | None:
-        rows = await self._execute_statement("SELECT log_index, digest FROM checkpoint")
-        return Checkpoint(*rows[0]) if rows else None
+        def read_checkpoint() -> Checkpoint | None:
+            query = "SELECT log_index, digest, checksum FROM checkpoint"
+            if rows := _verify_rows(self._connection.execute(query).fetchall()):
+                return Checkpoint(*rows.popitem())
+            if self._query_head_index():
+                raise _create_damage_error("it has entries, but no checkpoint")
+            return None
+
+        return await self._run_operation(read_checkpoint)
 
     async def set_checkpoint(self, checkpoint: Checkpoint) -> None:
         await self._execute_statement(
-            "INSERT INTO checkpoint VALUES (1, ?1, ?2) ON CONFLICT (id) "
-            "DO UPDATE SET log_index = ?1, digest = ?2 WHERE log_index < ?1",
+            "INSERT INTO checkpoint VALUES (1, ?1, ?2, compute_checksum(?1, ?2)) ON CONFLICT (id) "
+            "DO UPDATE SET log_index = ?1, digest = ?2, checksum = excluded.checksum "
+            "WHERE log_index < ?1",
             *checkpoint,
         )
 
     async def compact(self, index: int) -> None:
         await self._execute_statement("DELETE FROM entries WHERE log_index < ?", index)
 
-    def _read_page(self, after_index: int) -> LogPage:
-        rows = self._connection.execute(
-            "SELECT log_index, entry, (SELECT max(log_index) FROM entries) FROM entries "
-            "WHERE log_index > ? ORDER BY log_index LIMIT ?",
-            (after_index, _PAGE_SIZE),
-        ).fetchall()
-        if not rows:
-            return LogPage({}, after_index, after_index)
-        # Indexes have no gaps in this backend.
-        if rows[0][0] != after_index + 1:
-            raise CompactedError
-        return LogPage({row[0]: row[1] for row in rows}, rows[-1][0], rows[-1][2])
+    def _query_head_index(self) -> int:
+        index: int = self._connection.execute(_HEAD_QUERY).fetchone()[0]
+        if index < self._head_index:
+            raise _create_damage_error(f"it ends at index {index}, before {self._head_index}")
+        return index
 
-    async def _execute_statement(self, statement: str, *values: object) -> list[tuple[int, bytes]]:
-        return await self._run_operation(
-            lambda: self._connection.execute(statement, values).fetchall()
+    def _read_page(self, after_index: int) -> LogPage:
+        head_index = self._query_head_index()
+        if head_index <= after_index:
+            return LogPage({}, after_index, after_index)
+        query = (
+            "SELECT log_index, entry, checksum FROM entries WHERE log_index > ? "
+            "ORDER BY log_index LIMIT ?"
         )
+        rows = self._connection.execute(query, (after_index, _PAGE_SIZE)).fetchall()
+        entries = _verify_rows(rows)
+        # Indexes have no gaps in this backend.
+        if entries and min(entries) > after_index + 1:
+            raise CompactedError
+        last_index = min(after_index + _PAGE_SIZE, head_index)
+        if list(entries) != list(range(after_index + 1, last_index + 1)):
+            raise _create_damage_error(f"it lacks entries from {after_index + 1} to {last_index}")
+        if last_index > self._head_index:
+            write_head_index(self._head_path, last_index)
+            self._head_index = last_index
+        return LogPage(entries, last_index, head_index)
+
+    async def _execute_statement(self, statement: str, *values: object) -> None:
+        await self._run_operation(lambda: self._connection.execute(statement, values).fetchall())
 
     async def _run_operation(self, operation: Callable[[], _Result]) -> _Result:
         try:
             return await asyncio.get_running_loop().run_in_executor(self._executor, operation)
-        except sqlite3.Error as error:
+        except _DATABASE_ERRORS as error:
             raise UnavailableError(f"commit log: {error}") from None
+
+
+def _verify_database(path: Path, head_index: int) -> None:
+    """The connection is read-only, because closing any other discards a damaged -wal file."""
+    last_index = 0
+    if path.exists():
+        uri = f"{path.absolute().as_uri()}?mode=ro"
+        with contextlib.closing(sqlite3.connect(uri, uri=True)) as connection:
+            (version,) = connection.execute("PRAGMA user_version").fetchone()
+            if not 0 <= version <= len(_MIGRATIONS):
+                raise ConfigError(f"{path} has format version {version}; upgrade protoblend")
+            (result,) = connection.execute("PRAGMA quick_check(1)").fetchone()
+            if result != "ok":
+                raise ConfigError(f"the commit log {path} is damaged ({result!r}); {_REMEDY}")
+            last_index = connection.execute(_HEAD_QUERY).fetchone()[0] if version else 0
+    if last_index < head_index:
+        raise ConfigError(
+            f"the commit log {path} ends at index {last_index}, but had reached {head_index}. It "
+            f"is damaged, missing or older than the segments beside it; {_REMEDY}"
+        )
+
+
+def _open_database(path: Path) -> sqlite3.Connection:
+    connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+    connection.create_function("compute_checksum", 2, _compute_checksum, deterministic=True)
+    connection.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")
+    (version,) = connection.execute("PRAGMA user_version").fetchone()
+    if statements := "".join(_MIGRATIONS[version:]):
+        connection.executescript(
+            f"BEGIN; {statements} PRAGMA user_version = {len(_MIGRATIONS)}; COMMIT;"
+        )
+    return connection
+
+
+def _compute_checksum(index: int, content: bytes) -> int:
+    return zlib.crc32(content, zlib.crc32(b"%d" % index))
+
+
+def _verify_rows(rows: list[tuple[int, bytes, int]]) -> dict[int, bytes]:
+    """Return the contents by log index. Damage can give a column any type."""
+    for index, content, checksum in rows:
+        has_valid_types = isinstance(index, int) and isinstance(content, bytes)
+        if not has_valid_types or _compute_checksum(index, content) != checksum:
+            raise _create_damage_error(f"the row of index {index!r:.20} fails its checksum")
+    return {index: content for index, content, _ in rows}
+
+
+def _create_damage_error(cause: str) -> UnavailableError:
+    return UnavailableError(f"the commit log is damaged: {cause}; {_REMEDY}")

@@ -97,6 +97,18 @@ class RecordReader:
                     batch.difference_update(error.digests)
         return records
 
+    async def find_missing(self, key: SegmentKey, digests: Collection[bytes]) -> set[bytes]:
+        """Return those of up to `MAX_RECORDS_PER_READ` digests that no reachable disk holds."""
+        try:
+            await self._replicator.read(key, digests)
+        except MissingRecordsError as error:
+            return error.digests
+        return set()
+
+    async def restore_records(self, key: SegmentKey, records: dict[bytes, bytes]) -> None:
+        """Write committed records to a quorum again. Raises `ProblemError`."""
+        await self._replicator.write(key, records, self._follower.state.membership)
+
     async def is_lost(self, error: MissingRecordsError) -> bool:
         voters = (await self._follower.synchronize()).membership.voters
         return voters.keys() - {self._replicator.replica.node_name} <= error.answered_names

@@ -175,8 +175,12 @@ class Repairer:
         """Look up each receipt once, and all of them again if the file may have lost a record."""
         if (check := self._open_check) is None or check.key != key:
             check = self._open_check = _OpenRoundCheck(key)
-        index = await self._load_index(key)
-        if key in self._store.damaged_keys or check.index not in (None, index):
+        index = None
+        # `_find_missing` reports a file that cannot be read, or replaces it.
+        with contextlib.suppress(UnavailableError):
+            index = await self._load_index(key)
+        is_damaged = key in self._store.damaged_keys or key in self._unreadable_times
+        if is_damaged or check.index not in (None, index):
             self._replica.unrepaired_keys.add(key)
         is_forced = self._is_scrub_due(key) or check.scrub_time <= time.monotonic()
         row_count = receipts.upload_count
@@ -185,7 +189,7 @@ class Repairer:
         rows = range(check.checked_row_count, check.settled_row_count)
         check.settled_row_count = row_count
         expected = await select_digests(receipts, rows, key.number)
-        missing = await self._find_missing(key, expected, is_forced=is_forced, is_final=False)
+        missing = await self._find_missing(key, expected, is_forced=is_forced)
         check.index = index if rows.start else await self._load_index(key)
         check.scrub_time = math.inf if is_forced else check.scrub_time
         # The segment is copied whole only if most of the round's records are missing.
@@ -219,7 +223,7 @@ class Repairer:
                 return
             expected = [digest, *list_part_digests(root)]
         is_forced = self._is_scrub_due(key)
-        missing = await self._find_missing(key, expected, is_forced=is_forced, is_final=True)
+        missing = await self._find_missing(key, expected, is_forced=is_forced)
         # Until the verification is recorded again, each pass retries without another scan.
         was_verified = self._verified.pop(key, None) is not None
         if missing and was_verified and key not in self._replica.incomplete_keys:
@@ -258,7 +262,7 @@ class Repairer:
         return await self._replica.run_read(lambda: self._store.load_index(key))
 
     async def _find_missing(
-        self, key: SegmentKey, expected: list[bytes], *, is_forced: bool, is_final: bool
+        self, key: SegmentKey, expected: list[bytes], *, is_forced: bool
     ) -> set[bytes]:
         """Delete a file that keeps failing with EIO, once others are known to hold its records."""
         try:
@@ -269,7 +273,7 @@ class Repairer:
             failure = UnavailableError(f"cannot read {key.kind} {key.number}: {error.strerror}")
             first_time = self._unreadable_times.setdefault(key, time.monotonic())
             is_persistent = time.monotonic() - first_time > _UNREADABLE_TIMEOUT_SECONDS
-            if not (error.errno == errno.EIO and is_final and is_persistent):
+            if not (error.errno == errno.EIO and is_persistent):
                 raise failure from None
             try:
                 for batch in _split_batches(key, expected):

@@ -247,3 +247,24 @@ async def test_restarts_do_not_postpone_the_scrub(cluster, monkeypatch):
         for _ in range(2):
             await node.repairer.repair()
     assert node.store.list_digests(KEY) == digests
+
+
+async def test_an_unreadable_file_of_the_open_round_is_replaced(cluster, clock, monkeypatch):
+    digests = await cluster.commit_uploads(SITE_IDS)
+    node = await cluster.start_node("c")
+
+    def scan_durably(descriptor, size_bytes, offset, scan=node.store._scan_durably):
+        if size_bytes and os.readlink(f"/proc/self/fd/{descriptor}").endswith(".uploads"):
+            raise OSError(errno.EIO, "Input/output error")
+        return scan(descriptor, size_bytes, offset)
+
+    monkeypatch.setattr(node.store, "_scan_durably", scan_durably)
+    with pytest.raises(UnavailableError, match="Input/output"):
+        await node.repairer.repair()
+    assert node.replica.get_repair_reason() is not None
+    clock.seconds += 61
+    await node.repairer.repair()
+    assert (node.store.read(KEY, digests).keys(), node.replica.get_repair_reason()) == (
+        digests,
+        None,
+    )

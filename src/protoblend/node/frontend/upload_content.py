@@ -64,7 +64,7 @@ def decode_content(request: Request, expected: messages.ContentRequest) -> messa
             f"the upload has the digest {digest.hex()}, which differs from {UPLOAD_DIGEST_HEADER}",
         )
     if expected.algorithm_version is None:
-        return messages.UploadContent(digest, space_key, b"")
+        return messages.UploadContent(digest, space_key, payload)
     validate_algorithm_version(upload, expected.algorithm_version)
     content = messages.UploadContent(digest, space_key, payload, compute_sketch(upload))
     if payload == expected.base_payload and _UPLOAD_DIGEST_HEADER not in request.headers:

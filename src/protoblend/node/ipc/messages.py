@@ -42,7 +42,7 @@ class UploadContent(msgspec.Struct, array_like=True, gc=False):
     digest: bytes
     # The space's name and dimension.
     space_key: str
-    # The canonical form. Empty if the round is closed, because only the digest matters then.
+    # The canonical form.
     payload: bytes
     sketch: int = 0
     # `PutDelta.delta_hash`, if the body was a delta that expanded to its own base.

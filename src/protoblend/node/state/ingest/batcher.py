@@ -19,9 +19,10 @@ from protoblend.commit_log.commands import (
 )
 from protoblend.commit_log.receipts import UploadOutcome
 from protoblend.node.state.calls import SiteCall
+from protoblend.protocol.errors import ProblemError
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.replicator import Replicator
-from protoblend.runtime.tasks import spawn_task
+from protoblend.runtime.tasks import log_failure, spawn_task
 from protoblend.storage.uploads import PayloadReference, get_upload_segment
 
 _MAX_BATCH_UPLOAD_COUNT = 256
@@ -195,7 +196,10 @@ class UploadBatcher:
                 uploads_by_round[upload.reference[0]].append(upload)
         for payload_round, uploads in uploads_by_round.items():
             key, membership = get_upload_segment(payload_round), self._follower.state.membership
-            await self._replicator.write(key, _collect_records(uploads), membership)
+            try:
+                await self._replicator.write(key, _collect_records(uploads), membership)
+            except ProblemError as error:
+                log_failure(f"lost uploads of round {payload_round} were not restored", error)
 
 
 def _collect_records(batch: list[PendingUpload]) -> dict[bytes, bytes]:

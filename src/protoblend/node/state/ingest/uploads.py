@@ -12,18 +12,19 @@ from collections.abc import Callable
 
 from protoblend.commit_log.commands import NewReceipt, UnchangedReceipt
 from protoblend.commit_log.latest_uploads import LatestUpload
-from protoblend.commit_log.receipts import UploadOutcome, classify_resend
+from protoblend.commit_log.receipts import RoundReceipts, UploadOutcome, classify_resend
 from protoblend.commit_log.state import ClusterState
 from protoblend.node.ipc import messages
 from protoblend.node.state.access.authentication import SiteCredential, create_token_error
 from protoblend.node.state.calls import SharedWaits, SiteCall
 from protoblend.node.state.ingest.batcher import PendingUpload, UploadBatcher
 from protoblend.node.state.ingest.deltas import DeltaBases
+from protoblend.node.state.ingest.resends import PayloadRestorer
 from protoblend.node.state.metrics import Metrics
 from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.protocol import limits
 from protoblend.protocol.errors import ErrorCode, ProblemError
-from protoblend.protocol.rounds import MAX_PAYLOAD_AGE_ROUNDS, PayloadKey
+from protoblend.protocol.rounds import MAX_PAYLOAD_AGE_ROUNDS, Manifest, PayloadKey
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.reader import RecordReader
@@ -62,6 +63,7 @@ class Ingest:
         self._follower = follower
         self._archive = archive
         self._bases = DeltaBases(reader)
+        self._restorer = PayloadRestorer(reader)
         self._batcher = batcher
         self._clock = clock
         self._acknowledgement_seconds = metrics.acknowledgement_seconds
@@ -104,7 +106,7 @@ class Ingest:
         """`query.round` must not be above the open round."""
         state, content = self._follower.state, query.content
         if query.round != state.round:
-            self._answer_upload(call, query, UploadOutcome.ROUND_CLOSED)
+            self._answer_resend(call, query, UploadOutcome.ROUND_CLOSED)
             return
         if content.unchanged_delta_hash is not None:
             self._bases.record_unchanged(call.site_id, content.unchanged_delta_hash, content.digest)
@@ -118,7 +120,9 @@ class Ingest:
                 self._queue_unchanged(call, query, latest, store_again)
             else:
                 self._queue_new(call, query, None)
-        elif has_read_log or outcome in (UploadOutcome.DUPLICATE, UploadOutcome.CONFLICT):
+        elif outcome is UploadOutcome.DUPLICATE:
+            self._answer_resend(call, query, outcome)
+        elif has_read_log or outcome is UploadOutcome.CONFLICT:
             self._answer_upload(call, query, outcome)
         else:
             self._read_log(call, lambda: self.put_upload(call, query, has_read_log=True))
@@ -287,6 +291,26 @@ class Ingest:
             self._acknowledge_resend(call, query)
         else:
             self._answer_upload(call, query, outcome)
+
+    def _answer_resend(
+        self, call: SiteCall, query: messages.PutUpload, outcome: UploadOutcome
+    ) -> None:
+        """Answer an upload that may have a receipt, after restoring its payload if that is lost."""
+        answer = functools.partial(self._answer_upload, call, query, outcome)
+
+        def restore_payload(receipts: RoundReceipts | Manifest) -> None:
+            key = receipts.get_payload_key(call.site_id, query.sequence)
+            if key is None or key[1] != query.content.digest:
+                answer()
+            else:
+                self._restorer.restore_payload(key, query.content.payload, call, answer)
+
+        state = self._follower.state
+        is_retained = query.round == state.round or query.round in state.closed_rounds
+        if is_retained and query.round >= state.oldest_upload_round:
+            self._waits.run_after(self._archive.get_receipts, (query.round,), call, restore_payload)
+        else:
+            answer()
 
     def _answer_upload(
         self, call: SiteCall, query: messages.PutUpload, outcome: UploadOutcome

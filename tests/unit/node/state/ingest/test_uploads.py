@@ -266,3 +266,34 @@ async def test_a_rejoin_copies_a_referenced_payload_whose_manifest_is_lost(clust
     await node.repairer.repair(include_open_round=True)
     assert list_holders(cluster, 1) == "abc"
     assert node.repairer.lost_segments == {("manifest", 1)}
+
+
+@pytest.mark.parametrize("stage", ["open", "closed", "sealed"])
+async def test_a_resend_restores_a_lost_payload_before_its_answer(cluster, stage):
+    assert await cluster.ingest.put_upload("s", CONTENT) == CREATED
+    if stage != "open":
+        await cluster.close_round()
+    if stage == "sealed":
+        await cluster.close_round()
+        await cluster.maintain_disks()
+    duplicate, path = (
+        ReceiptReply(CONTENT.digest, 1, False),
+        cluster.nodes["a"].get_path("uploads", 1),
+    )
+    size_bytes = path.stat().st_size
+    assert await cluster.ingest.put_upload("s", CONTENT, round_number=2) == duplicate
+    assert path.stat().st_size == size_bytes
+    damage_payload(cluster, "abc")
+    reply = await cluster.ingest.put_upload("s", OTHER, round_number=2)
+    assert (reply.code, path.stat().st_size) == (ErrorCode.SEQUENCE_CONFLICT, size_bytes)
+    assert await cluster.ingest.put_upload("s", CONTENT, round_number=2) == duplicate
+    assert len(list_holders(cluster, 1)) >= 2
+
+
+async def test_a_resend_fails_only_if_its_lost_payload_cannot_be_stored(cluster):
+    for node in cluster.nodes.values():
+        node.replica._min_free_bytes = 1 << 60
+    assert not (await cluster.ingest.put_upload("s", CONTENT, round_number=1)).is_new
+    damage_payload(cluster, "abc")
+    reply = await cluster.ingest.put_upload("s", CONTENT, round_number=1)
+    assert reply.code is ErrorCode.DISK_FULL
