@@ -74,4 +74,4 @@ unmounted, should count again. Each read decides anew, and a job that found a lo
 `restore` takes the newest of the first, second and fourth. The gap of the second is closed: a node
 stores a checkpoint on a quorum before it confirms a withdrawal, so any majority of disks has it.
 A second restore from the same backup would miss what was revoked in the first restored cluster, so
-a cluster directory lists its successors.
+a cluster directory lists its successors. [restore-sources.md](restore-sources.md) has the later rules.

@@ -1,5 +1,6 @@
 """Backup, restore, and recovery from the loss of a majority."""
 
+import os
 import shutil
 
 import pytest
@@ -20,11 +21,15 @@ from tests.support.operations import (
 )
 
 
+def read_checkpoint(bundle_directory):
+    found = find_newest_checkpoint(SegmentStore(bundle_directory / "data" / SEGMENT_DIRECTORY))
+    return found and decode_state(found[1])
+
+
 def get_checkpoint_round(bundle_directory):
     """Return the open round in the node's newest checkpoint."""
-    store = SegmentStore(bundle_directory / "data" / SEGMENT_DIRECTORY)
-    found = find_newest_checkpoint(store)
-    return found and decode_state(found[1]).round
+    state = read_checkpoint(bundle_directory)
+    return state and state.round
 
 
 def assert_cluster_continues(cluster, tokens, receipts, highest_old_round):
@@ -181,7 +186,8 @@ def test_restore_follows_a_restored_cluster_and_else_needs_trust(start_cluster, 
     shutil.rmtree(tmp_path / "second")
     result = run_cli("restore", path, tmp_path / "fifth", expected_status=1)
     assert "--trust-backup-tokens" in result.stderr
-    assert restore("fifth", "--trust-backup-tokens") == [200]
+    # The third cluster still holds the revocation.
+    assert restore("fifth", "--trust-backup-tokens") == [401]
 
 
 def test_restore_does_not_revive_a_token_that_was_revoked_over_http(
@@ -214,3 +220,19 @@ def test_restore_does_not_revive_a_token_that_was_revoked_over_http(
     # The first attempt saved the registry of the running cluster.
     statuses = get_token_statuses(load_cluster(new_directory), tokens["bus-0"], tokens["bus-1"])
     assert statuses == [200, 401]
+
+
+def test_restore_reads_the_directory_in_the_cluster_variable(
+    start_cluster, new_directory, tmp_path
+):
+    local = start_cluster(1)
+    tokens, path = enroll_sites(local.cluster), tmp_path / "backup.zip"
+    run_cli("backup", path, "--cluster", local.directory)
+    run_cli("sites", "revoke", "bus-0", "--cluster", local.directory)
+    local.stop()
+    moved_directory = shutil.copytree(local.directory, tmp_path / "moved")
+    shutil.rmtree(local.directory / "node1/data")
+    variables = os.environ | {"PROTOBLEND_CLUSTER": str(moved_directory)}
+    assert "are current" in run_cli("restore", path, new_directory, env=variables).stdout
+    statuses = get_token_statuses(load_cluster(new_directory), tokens["bus-0"], tokens["bus-1"])
+    assert statuses == [401, 200]

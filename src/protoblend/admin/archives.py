@@ -19,7 +19,7 @@ import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
 
@@ -29,7 +29,7 @@ from protoblend.config.cluster import Cluster
 from protoblend.protocol.rounds import Manifest, PayloadKey
 from protoblend.protocol.uploads import compute_digest
 from protoblend.runtime.files import open_atomically
-from protoblend.storage.segments import SegmentKey
+from protoblend.storage.segments import SegmentKey, SegmentKind
 from protoblend.storage.uploads import get_upload_segment, split_by_segment
 
 ArchiveKind = Literal["round export", "backup"]
@@ -43,6 +43,7 @@ DAMAGE_ERRORS = (
     EOFError,
 )
 _HEADER_MEMBER = "header.json"
+_KIND_PATTERN = "|".join(get_args(SegmentKind))
 _UPLOADS_PER_MEMBER = 256
 _CONCURRENT_REQUEST_COUNT = 4
 
@@ -132,7 +133,7 @@ def read_records(archive: zipfile.ZipFile, name: str) -> dict[bytes, bytes]:
 def list_record_members(archive: zipfile.ZipFile) -> Iterator[tuple[SegmentKey, str]]:
     """Yield the segment and the name of each member that holds records."""
     for name in archive.namelist():
-        if match := re.fullmatch(r"segments/([0-9]+)\.([a-z-]+)/[0-9]+", name):
+        if match := re.fullmatch(rf"segments/([0-9]+)\.({_KIND_PATTERN})/[0-9]+", name):
             yield msgspec.convert((match[2], int(match[1])), SegmentKey), name
         elif match := re.fullmatch(r"rounds/([0-9]+)/(intact-)?uploads/[0-9]+", name):
             yield get_upload_segment(int(match[1])), name

@@ -8,10 +8,11 @@ import typer
 
 from protoblend.admin.errors import AdminError
 from protoblend.cli.cluster import PublicUrlsOption, WorkerHostsOption, print_bundles, start_cluster
-from protoblend.cli.options import ClusterOption, call_cluster
+from protoblend.cli.options import CLUSTER_OPTION, ClusterOption, call_cluster
 from protoblend.cli.output import format_count, format_time, print_line
 
 if TYPE_CHECKING:
+    from protoblend.admin.backup.later_registry import LaterRegistry
     from protoblend.admin.backup.restoration import Restoration
     from protoblend.config.cluster import ClusterConfig
 
@@ -59,6 +60,7 @@ def restore_cluster(
         typer.Option(
             "--cluster",
             metavar="DIR",
+            envvar=CLUSTER_OPTION.envvar,
             help="The old cluster's directory, for the revocations and rotations since the "
             "backup.  [default: the one that the backup was made from]",
         ),
@@ -85,16 +87,7 @@ def restore_cluster(
 
     config = _plan_addresses(node_count, hosts, workers, public_urls)
     options = RestoreOptions(config, cluster, trusts_backup_tokens, skips_damage)
-    restoration, later = restore_backup(file, directory, options)
-    if later.source is None:
-        note = _UNKNOWN_CHANGES_NOTE
-    elif later.source == "disks":
-        note = (
-            f"Sites, operators and tokens are current, from the disks in {later.cluster.directory}."
-        )
-    else:
-        note = "Sites, operators and tokens are current, from the running cluster."
-    _finish_restore(restoration, note)
+    _finish_restore(restore_backup(file, directory, options))
 
 
 def recover_cluster(
@@ -138,8 +131,7 @@ def recover_cluster(
     _finish_restore(
         recovery.recover_cluster(
             old_cluster, survivors or [], directory, config, trusts_tokens=trusts_tokens
-        ),
-        _UNKNOWN_CHANGES_NOTE if trusts_tokens else "The disks hold every confirmed revocation.",
+        )
     )
 
 
@@ -166,7 +158,19 @@ def _format_items(items: Sequence[object]) -> str:
     )
 
 
-def _finish_restore(restoration: "Restoration", credentials_note: str) -> None:
+def _describe_credentials(later: "LaterRegistry") -> list[str]:
+    if not later.is_complete or later.omissions:
+        return [*(f"Warning: {item}." for item in later.omissions), _UNKNOWN_CHANGES_NOTE]
+    sources = [
+        f"the {'running cluster' if history.source == 'running' else 'disks'} in "
+        f"{history.cluster.directory}"
+        for history in later.merged
+        if history.source is not None
+    ]
+    return [f"Sites, operators and tokens are current, from {' and '.join(sources)}."]
+
+
+def _finish_restore(restoration: "Restoration") -> None:
     cluster = restoration.cluster
     print_line(f"{cluster.directory} has the state of {format_time(restoration.saved_at)}.")
     print_line("What may be lost:")
@@ -179,7 +183,8 @@ def _finish_restore(restoration: "Restoration", credentials_note: str) -> None:
             f"{_format_items(rounds)}."
         )
     print_line("- Later changes of settings. Repeat them.")
-    print_line(credentials_note)
+    for line in [*_describe_credentials(restoration.later), *restoration.notes]:
+        print_line(line)
     print_line("Sites keep their last blend until the next close. Round numbers jump ahead.")
     print_line("Never start a node of the old cluster again.")
     if cluster.config.is_local:

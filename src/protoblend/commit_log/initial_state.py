@@ -2,18 +2,42 @@
 
 from protoblend.commit_log.commands import FEATURE_LEVEL, NEWEST_VERSIONS
 from protoblend.commit_log.latest_rounds import LatestRounds
+from protoblend.commit_log.latest_uploads import LatestUploads
 from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.commit_log.state import ClusterState
 from protoblend.commit_log.voters import Membership
 from protoblend.protocol.admin import Versions
 from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION, RoundRecord, RoundSettings
 
-# Covers a wrong clock at the restore: 12 days of the shortest rounds.
+# Covers the rounds that a wrong clock hides: 12 days of the shortest rounds.
 _MIN_RESTORE_ROUND_GAP = 1 << 20
 
 
+def choose_first_round(highest_round: int, saved_at: float, now: float) -> int:
+    """Return a round above `highest_round`, and above those of the clusters that are not known.
+
+    Unix milliseconds rise faster than any cluster closes rounds. So they are above every round, as
+    long as no clock was wrong, and the result is ahead of them only if one was.
+    """
+    if (now_ms := int(now * 1000)) > highest_round:
+        return now_ms
+    # The age of the saved state tells two restores of it apart. It may be negative.
+    return highest_round + _MIN_RESTORE_ROUND_GAP + int((now - saved_at) * 1000) % (1 << 32)
+
+
+def reserve_first_round(snapshot: ClusterState, round_number: int) -> None:
+    """Replace the open round by a placeholder for the restored cluster's lowest first round."""
+    snapshot.open_round = RoundReceipts(RoundRecord(round=round_number))
+    snapshot.latest_uploads = LatestUploads()
+    snapshot.min_token_generation = round_number
+
+
 def get_min_first_round(snapshot: ClusterState | None) -> int:
-    return 1 if snapshot is None else snapshot.round + _MIN_RESTORE_ROUND_GAP
+    if snapshot is None:
+        return 1
+    # A snapshot of release 0.3.0 or earlier has the old cluster's open round.
+    is_placeholder = not snapshot.open_round.record.closes_at
+    return snapshot.round + (0 if is_placeholder else _MIN_RESTORE_ROUND_GAP)
 
 
 def create_initial_state(
@@ -22,8 +46,8 @@ def create_initial_state(
     """Return the first state. With `snapshot`, keep its sites, settings and closed rounds.
 
     The old cluster may have served blends newer than the snapshot. So a restored cluster drops
-    the snapshot's open round, serves no old blend, and opens a round numbered by Unix
-    milliseconds, which rise faster than any cluster closes rounds.
+    the snapshot's open round, serves no old blend, and opens the round that the restore has
+    reserved, or the one of the present time if that is higher.
     """
     first_round = get_min_first_round(snapshot)
     if snapshot is None:

@@ -4,49 +4,50 @@ Besides the retained rounds, a backup holds the `snapshot` of the cluster's stat
 `cluster/`, the cluster directory without its data. So it is as secret as that directory.
 """
 
+import contextlib
 import functools
-import tempfile
-import time
+import os
 import zipfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
+
 from protoblend.admin import archives
 from protoblend.admin.backup.download import RoundDownload
-from protoblend.admin.backup.later_registry import (
-    LaterRegistry,
-    find_later_registry,
-    follow_successors,
-    record_successor,
-)
+from protoblend.admin.backup.histories import BackupState, HistoryReader, Relation
+from protoblend.admin.backup.later_registry import find_later_registry
+from protoblend.admin.backup.lineage import has_same_authority
 from protoblend.admin.backup.restoration import (
     RecordBatch,
     Restoration,
+    RestoreSource,
     create_restored_cluster,
     require_new_directory,
 )
+from protoblend.admin.backup.scratch import open_scratch_directory
 from protoblend.admin.backup.survivors import decode_saved_state
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
-from protoblend.admin.provisioning.bundles import list_identity_files
-from protoblend.commit_log.registry import Registry
+from protoblend.admin.provisioning.bundles import list_bundles, list_identity_files
 from protoblend.commit_log.snapshots import encode_state
 from protoblend.commit_log.state import ClusterState
 from protoblend.config.cluster import (
-    CA_KEY_FILE,
     CLUSTER_CONFIG_FILE,
     DEFAULT_FILES,
     Cluster,
     ClusterConfig,
     load_cluster,
 )
-from protoblend.config.node import NODE_CONFIG_FILE
+from protoblend.config.node import NODE_CONFIG_FILE, ConfigError
 from protoblend.protocol.uploads import compute_digest
 from protoblend.storage.parts import split_payload
 from protoblend.storage.segments import SegmentKey
 
 _SNAPSHOT_MEMBER = "snapshot"
+# The names of the members before it, as JSON. Backups of 0.3.0 and earlier lack it.
+_LIST_MEMBER = "members.json"
 _CLUSTER_PREFIX = "cluster/"
 
 
@@ -71,9 +72,9 @@ async def create_backup(client: AdminClient, path: Path) -> Backup:
     """Write a backup to `path` while the cluster runs. It leaves out only what is lost."""
     cluster = client.cluster
     with archives.create_archive(path, "backup", cluster) as archive:
-        for name in _list_cluster_files(cluster):
-            archive.writestr(_CLUSTER_PREFIX + name, (cluster.directory / name).read_bytes())
-        state = decode_saved_state(await client.get_snapshot(), time.time()).state
+        for name, source in _list_cluster_files(cluster).items():
+            archive.writestr(_CLUSTER_PREFIX + name, source.read_bytes())
+        state = decode_saved_state(await client.get_snapshot())
         download = RoundDownload(client, archive, state)
         await download.copy_rounds()
         # A round that expired during the backup is not reported as lost.
@@ -84,6 +85,7 @@ async def create_backup(client: AdminClient, path: Path) -> Backup:
                 lost_uploads[number] = site_ids
             else:
                 state.oldest_upload_round = max(state.oldest_upload_round, number + 1)
+        archive.writestr(_LIST_MEMBER, msgspec.json.encode(archive.namelist()))
         archive.writestr(_SNAPSHOT_MEMBER, encode_state(state))
     return Backup(
         len(state.closed_rounds.keys() - download.lost_rounds),
@@ -92,78 +94,121 @@ async def create_backup(client: AdminClient, path: Path) -> Backup:
     )
 
 
-def restore_backup(
-    path: Path, directory: Path, options: RestoreOptions
-) -> tuple[Restoration, LaterRegistry]:
-    """Create the cluster `directory` from a backup. Also return where its credentials are from."""
+def restore_backup(path: Path, directory: Path, options: RestoreOptions) -> Restoration:
+    """Create the cluster `directory` from a backup."""
     require_new_directory(directory)
     with (
         archives.open_archive(path, "backup") as (archive, header),
-        tempfile.TemporaryDirectory() as scratch_directory,
+        open_scratch_directory(directory.resolve().parent) as scratch_directory,
     ):
-        names = [name for name in archive.namelist() if name.startswith(_CLUSTER_PREFIX)]
-        archive.extractall(scratch_directory, names)
-        old_cluster = load_cluster(Path(scratch_directory, _CLUSTER_PREFIX))
-        saved = decode_saved_state(archive.read(_SNAPSHOT_MEMBER), header.created_at)
-        later = _find_credentials(old_cluster, saved.state, header.cluster_directory, options)
-        saved.state.adopt_registry(later.registry)
-        old_cluster = later.cluster
-        batches = _read_records(archive, saved.state, options.skips_damage)
-        restoration = create_restored_cluster(
-            old_cluster, saved, batches, directory, options.config
+        with _handle_damage(archive, options.skips_damage):
+            _verify_member_list(archive)
+        for name in archive.namelist():
+            if name.startswith(_CLUSTER_PREFIX):
+                with _handle_damage(archive, options.skips_damage):
+                    # `extract` would leave a damaged file behind.
+                    archive.read(name)
+                    archive.extract(name, scratch_directory)
+        backup_directory = scratch_directory / _CLUSTER_PREFIX
+        state = decode_saved_state(archive.read(_SNAPSHOT_MEMBER))
+        reader = HistoryReader(
+            scratch_directory, BackupState(header.cluster_id, state, header.created_at)
         )
-        record_successor(old_cluster, restoration.cluster.directory, saved.state)
-        return restoration, later
+        _read_old_clusters(reader, header, backup_directory, options.cluster_directory)
+        later = find_later_registry(reader)
+        if not options.trusts_backup_tokens:
+            later.require_every_change(
+                "cannot find every revocation and rotation that was made after the backup, so "
+                "revoked tokens could work again; pass as --cluster the directory of the cluster "
+                "that sites used last, with data/ from a majority of its aggregators in their "
+                "bundles",
+                "--trust-backup-tokens",
+            )
+        batches = _read_records(archive, state, options.skips_damage)
+        source = RestoreSource(state, header.created_at, batches, later, backup_directory)
+        return create_restored_cluster(source, directory, options.config, scratch_directory)
 
 
-def _find_credentials(
-    backup_cluster: Cluster, backup: Registry, origin: str | None, options: RestoreOptions
-) -> LaterRegistry:
-    """Raises `AdminError` unless all later changes are found, or the backup is to be trusted."""
-    if options.cluster_directory is not None:
-        cluster = load_cluster(options.cluster_directory)
-        if not _is_related(cluster, backup_cluster):
-            raise AdminError(f"{cluster.directory} is not the cluster that the backup was made of")
-        later = follow_successors(cluster, backup, is_chosen=True)
-    elif (
-        origin is not None
-        and Path(origin, CLUSTER_CONFIG_FILE).exists()
-        and _is_related(cluster := load_cluster(origin), backup_cluster)
-    ):
-        later = follow_successors(cluster, backup)
-    else:
-        # The backup's copy of the directory has no later registry, so only a running cluster can
-        # supply one.
-        later = find_later_registry(backup_cluster, backup)
-    if later.source is None and not options.trusts_backup_tokens:
+def _read_old_clusters(
+    reader: HistoryReader,
+    header: archives.ArchiveHeader,
+    backup_directory: Path,
+    cluster_directory: Path | None,
+) -> None:
+    """Read `cluster_directory` first, or else the directory that the backup was made from."""
+
+    def is_related(cluster: Cluster) -> bool:
+        return cluster.config.cluster_id == header.cluster_id or has_same_authority(
+            cluster.directory, backup_directory
+        )
+
+    origin = None
+    with contextlib.suppress(ConfigError, OSError):
+        if header.cluster_directory and is_related(found := load_cluster(header.cluster_directory)):
+            origin = found
+    if cluster_directory is None:
+        # The backup's copy of the directory has no later registry, but the cluster may run.
+        cluster = origin or _load_backup_cluster(backup_directory)
+    elif not is_related(cluster := load_cluster(cluster_directory)):
+        raise AdminError(f"{cluster.directory} is not the cluster that the backup was made of")
+    reader.read_relatives(cluster, Relation.CURRENT)
+    if origin is not None and origin.config.cluster_id == header.cluster_id:
+        relation = reader.relations.get(header.cluster_id, Relation.EARLIER)
+        reader.read_relatives(origin, max(relation, Relation.EARLIER))
+
+
+def _load_backup_cluster(directory: Path) -> Cluster:
+    try:
+        return load_cluster(directory)
+    except ConfigError as error:
         raise AdminError(
-            "cannot find every revocation and rotation that was made after the backup, so "
-            "revoked tokens could work again; pass as --cluster the directory of the cluster that "
-            "sites used last, with data/ from a majority of its aggregators in their bundles, or "
-            "pass --trust-backup-tokens and repeat those changes"
-        )
-    return later
+            f"the backup's copy of the cluster directory is damaged ({error}); pass another copy "
+            "as --cluster"
+        ) from None
 
 
-def _is_related(cluster: Cluster, other: Cluster) -> bool:
-    """A restored cluster has a new `cluster_id`, but the same CA."""
-    authorities = {(item.directory / CA_KEY_FILE).read_bytes() for item in (cluster, other)}
-    return cluster.config.cluster_id == other.config.cluster_id or len(authorities) == 1
+def _list_cluster_files(cluster: Cluster) -> dict[str, Path]:
+    """Return the files by their names in the backup, which are the default ones."""
+    names = CLUSTER_CONFIG_FILE, *list_identity_files(cluster), cluster.config.trusted_certificates
+    paths = {name: cluster.directory / name for name in names}
+    for bundle in list_bundles(cluster):
+        files = bundle.config.files
+        for default_name, name in (
+            (NODE_CONFIG_FILE, NODE_CONFIG_FILE),
+            (DEFAULT_FILES.server_certificate, files.server_certificate),
+            (DEFAULT_FILES.server_key, files.server_key),
+        ):
+            # A path outside the bundle may be readable only on the node's machine.
+            if os.access(path := bundle.resolve_path(name), os.R_OK):
+                paths[f"{bundle.config.node.name}/{default_name}"] = path
+    return paths
 
 
-def _list_cluster_files(cluster: Cluster) -> list[str]:
-    bundle_files = [
-        f"{node.name}/{name}"
-        for node in cluster.nodes
-        for name in (NODE_CONFIG_FILE, DEFAULT_FILES.server_certificate, DEFAULT_FILES.server_key)
-    ]
-    names = [
-        CLUSTER_CONFIG_FILE,
-        *list_identity_files(cluster),
-        cluster.config.trusted_certificates,
-    ]
-    names += [name for name in bundle_files if (cluster.directory / name).exists()]
-    return list(dict.fromkeys(names))
+@contextlib.contextmanager
+def _handle_damage(archive: zipfile.ZipFile, skips_damage: bool) -> Iterator[None]:
+    try:
+        yield
+    except archives.DAMAGE_ERRORS as error:
+        if not skips_damage:
+            raise AdminError(
+                f"{archive.filename} is not an intact backup: {error}; --skip-damaged restores "
+                "every round that is intact"
+            ) from None
+
+
+def _verify_member_list(archive: zipfile.ZipFile) -> None:
+    """Raises `BadZipFile` if a member is absent or renamed, because no reader would ask for it."""
+    for member in archive.infolist():
+        # With a damaged length, the comment takes in the next entries of the central directory.
+        if member.comment:
+            raise zipfile.BadZipFile(f"the entry of {member.filename!r} is damaged")
+    record_names = {name for _, name in archives.list_record_members(archive)}
+    for name in set(archive.namelist()) - record_names:
+        archive.read(name)
+    if _LIST_MEMBER in archive.namelist():
+        names = msgspec.json.decode(archive.read(_LIST_MEMBER), type=set[str])
+        if missing_names := names.difference(archive.namelist()):
+            raise zipfile.BadZipFile(f"the member {min(missing_names)!r} is missing")
 
 
 def _read_records(
@@ -177,16 +222,11 @@ def _read_records(
         for number in archives.list_archived_rounds(archive)
     ]
     for key, read_member in readers:
-        try:
+        records = None
+        with _handle_damage(archive, skips_damage):
             records = read_member()
-        except archives.DAMAGE_ERRORS as error:
-            if skips_damage:
-                continue
-            raise AdminError(
-                f"{archive.filename} is not an intact backup: {error}; --skip-damaged restores "
-                "every round that is intact"
-            ) from None
-        yield key, records
+        if records is not None:
+            yield key, records
 
 
 def _read_manifest(

@@ -1,117 +1,77 @@
-"""Finds the changes of credentials that were made after a backup, so that a restore keeps them.
+"""Decides which sites, operators and tokens a restored or recovered cluster starts with."""
 
-All of them are in the running cluster, and on any majority of its disks, because a node stores a
-checkpoint before it confirms a revocation. Any other source may lack some.
-"""
+from typing import NamedTuple
 
-import asyncio
-import contextlib
-from pathlib import Path
-from typing import Literal, NamedTuple
-
-import msgspec
-
-from protoblend.admin.backup.survivors import has_every_revocation, open_stores, read_newest_state
-from protoblend.admin.client.api import AdminClient
-from protoblend.admin.client.saved_registry import load_saved_registry, save_registry
-from protoblend.admin.client.status import collect_status
+from protoblend.admin.backup.histories import History, HistoryReader, Relation, get_highest_round
+from protoblend.admin.backup.registry_merge import (
+    copy_registry,
+    list_missing_changes,
+    merge_registry,
+)
 from protoblend.admin.errors import AdminError
 from protoblend.commit_log.registry import Registry
-from protoblend.commit_log.snapshots import decode_state
-from protoblend.config.cluster import CLUSTER_CONFIG_FILE, Cluster, load_cluster
-from protoblend.protocol.errors import ProblemError
-from protoblend.runtime.files import write_file
-
-# In a cluster directory: the clusters that were restored or recovered from it.
-_SUCCESSORS_FILE = "successors.json"
 
 
 class LaterRegistry(NamedTuple):
     registry: Registry
-    # The directory whose secrets belong to `registry`.
-    cluster: Cluster
-    # None if no source is known to have every change.
-    source: Literal["running", "disks"] | None
+    # The named cluster, and then those that have replaced it.
+    current: list[History]
+    # Every cluster whose changes count.
+    merged: list[History]
+    # Whether every change of the `current` clusters was found.
+    is_complete: bool
+    # Changes that were found, but are not in `registry`.
+    omissions: list[str]
+    # Of every cluster that was read, and of the backup.
+    highest_round: int
+
+    def require_every_change(self, incomplete_reason: str, trust_option: str) -> None:
+        """Raises `AdminError` if a withdrawn token could work again."""
+        if reasons := [*([] if self.is_complete else [incomplete_reason]), *self.omissions]:
+            raise AdminError(
+                f"{'; '.join(reasons)}; or pass {trust_option} and repeat those changes"
+            )
 
 
-class _Successor(msgspec.Struct):
-    directory: str
-    # `Registry.get_age_order` at the restore.
-    age_order: tuple[int, int]
-    format_version: int = 1
+def find_later_registry(reader: HistoryReader) -> LaterRegistry:
+    """Merge the changes of the clusters that sites have used, and those of the backup."""
+    named, backup = reader.histories[0], reader.backup
+    merged = [history for history in reader.histories if history.relation <= Relation.EARLIER]
+    registry = copy_registry(named.registry)
+    omissions = [
+        f"{directory} was restored from this cluster, but its later changes cannot all be read; "
+        "if sites used it, pass its present directory as --cluster"
+        for directory in reader.unknown_directories
+    ]
 
+    def merge_changes(name: object, other: Registry) -> None:
+        if commands := [f"`{item}`" for item in dict.fromkeys(merge_registry(registry, other))]:
+            omissions.append(
+                f"operators were changed both in {named.cluster.directory} and in {name}, so "
+                f"these commands must be run again: {', '.join(commands)}"
+            )
 
-def find_later_registry(cluster: Cluster, backup: Registry) -> LaterRegistry:
-    """Return the newest registry of `cluster` that can be found."""
-    if (snapshot := asyncio.run(_request_snapshot(cluster))) is not None:
-        # A restore at the old addresses is repeated after the cluster has been stopped.
-        with contextlib.suppress(OSError):
-            save_registry(cluster.directory, snapshot)
-        return LaterRegistry(decode_state(snapshot), cluster, "running")
-    stores = open_stores(cluster, [])
-    found, saved = read_newest_state(stores), load_saved_registry(cluster.directory)
-    registries = [backup, *([found.state] if found else []), *([saved] if saved else [])]
-    newest = max(registries, key=Registry.get_age_order)
+    def check_copy(name: object, other: Registry) -> None:
+        if list_missing_changes(registry, other):
+            omissions.append(
+                f"sites or operators were changed in {name}, a copy at other addresses; if sites "
+                "use that copy, pass its directory as --cluster"
+            )
+
+    for history in merged[1:]:
+        merge_changes(history.cluster.directory, history.registry)
+    if backup is not None:
+        if reader.relations.get(backup.cluster_id, Relation.EARLIER) > Relation.EARLIER:
+            check_copy("the cluster that the backup was made of", backup.state)
+        merge_changes("the backup", backup.state)
+    for history in reader.histories:
+        if history.relation is Relation.UNDECIDED:
+            check_copy(history.cluster.directory, history.registry)
     return LaterRegistry(
-        newest, cluster, "disks" if has_every_revocation(cluster, stores, newest) else None
+        registry,
+        [history for history in merged if history.relation is Relation.CURRENT],
+        merged,
+        named.source is not None,
+        omissions,
+        max(reader.highest_round, get_highest_round(backup.state) if backup else 0),
     )
-
-
-def follow_successors(
-    cluster: Cluster, backup: Registry, *, is_chosen: bool = False
-) -> LaterRegistry:
-    """Like `find_later_registry`, but for the cluster that has since replaced `cluster`, if any.
-
-    If credentials have changed in both, `is_chosen` decides for `cluster`.
-    """
-    own = find_later_registry(cluster, backup)
-    if own.source == "running":
-        return own
-    changed = {}
-    is_complete = True
-    for successor in _read_successors(cluster):
-        has_own_changes = own.registry.get_age_order() > successor.age_order
-        if has_own_changes and is_chosen:
-            continue
-        if not Path(successor.directory, CLUSTER_CONFIG_FILE).exists():
-            is_complete = False
-            continue
-        later = follow_successors(load_cluster(successor.directory), backup)
-        is_complete &= later.source is not None
-        if later.registry.get_age_order() > successor.age_order:
-            changed[str(later.cluster.directory)] = later
-            if has_own_changes:
-                changed[str(cluster.directory)] = own
-    if len(changed) > 1:
-        directories = " and ".join(sorted(changed))
-        raise AdminError(
-            f"credentials were changed in {directories}; pass the one that sites use as --cluster"
-        )
-    newest = next(iter(changed.values()), own)
-    return newest if is_complete else newest._replace(source=None)
-
-
-def record_successor(cluster: Cluster, directory: Path, registry: Registry) -> None:
-    successors = [item for item in _read_successors(cluster) if item.directory != str(directory)]
-    successors.append(_Successor(str(directory), registry.get_age_order()))
-    write_file(cluster.directory / _SUCCESSORS_FILE, msgspec.json.encode(successors))
-
-
-def _read_successors(cluster: Cluster) -> list[_Successor]:
-    path = cluster.directory / _SUCCESSORS_FILE
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=list[_Successor])
-    except FileNotFoundError:
-        return []
-    except msgspec.DecodeError as error:
-        raise AdminError(f"cannot read {path}: {error}") from None
-
-
-async def _request_snapshot(cluster: Cluster) -> bytes | None:
-    async with AdminClient(cluster) as client:
-        try:
-            status = await collect_status(client)
-        except ProblemError:
-            # A successor at the same addresses may have another admin token.
-            return None
-        return await client.get_snapshot() if status.has_commit_log else None

@@ -3,15 +3,17 @@
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from protoblend.admin.backup.later_registry import record_successor
+from protoblend.admin.backup.histories import HistoryReader, Relation
+from protoblend.admin.backup.later_registry import find_later_registry
 from protoblend.admin.backup.restoration import (
     RecordBatch,
     Restoration,
+    RestoreSource,
     create_restored_cluster,
     require_new_directory,
 )
-from protoblend.admin.backup.survivors import has_every_revocation, open_stores, read_newest_state
-from protoblend.admin.client.saved_registry import load_saved_registry
+from protoblend.admin.backup.scratch import open_scratch_directory
+from protoblend.admin.backup.survivors import get_change_time, read_disks
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.config.cluster import Cluster, ClusterConfig
@@ -34,28 +36,27 @@ def recover_cluster(
     are only read. Local nodes of the old cluster are stopped.
     """
     require_new_directory(directory)
-    stores = open_stores(old_cluster, survivor_directories)
-    if (saved := read_newest_state(stores)) is None:
-        raise AdminError(
-            "no surviving disk holds an intact checkpoint; copy a surviving aggregator's bundle "
-            "with its data to this machine and pass it with --from, or run `protoblend restore`"
-        )
-    # A survivor that was cut off has missed later revocations.
-    registry = load_saved_registry(old_cluster.directory)
-    if registry is not None and registry.get_age_order() > saved.state.get_age_order():
-        saved.state.adopt_registry(registry)
-    if not trusts_tokens and not has_every_revocation(old_cluster, stores, saved.state):
-        raise AdminError(
-            "these disks may have missed revocations and rotations, so revoked tokens "
-            "could work again; add more bundles with --from, or pass --trust-survivor-tokens and "
-            "repeat those changes"
-        )
-    LocalCluster(old_cluster.directory).stop()
-    restoration = create_restored_cluster(
-        old_cluster, saved, _merge_segments(stores), directory, config
-    )
-    record_successor(old_cluster, restoration.cluster.directory, saved.state)
-    return restoration
+    with open_scratch_directory(directory.resolve().parent) as scratch_directory:
+        disks = read_disks(old_cluster, survivor_directories, scratch_directory)
+        if disks.state is None:
+            raise AdminError(
+                "no surviving disk holds an intact checkpoint; copy a surviving aggregator's "
+                "bundle with its data to this machine and pass it with --from, or run "
+                "`protoblend restore`"
+            )
+        reader = HistoryReader(scratch_directory)
+        reader.read_relatives(old_cluster, Relation.CURRENT, disks)
+        later = find_later_registry(reader)
+        if not trusts_tokens:
+            later.require_every_change(
+                "these disks may have missed revocations and rotations, so revoked tokens could "
+                "work again; add more bundles with --from",
+                "--trust-survivor-tokens",
+            )
+        LocalCluster(old_cluster.directory).stop()
+        saved_at, batches = get_change_time(disks.state), _merge_segments(disks.stores)
+        source = RestoreSource(disks.state, saved_at, batches, later)
+        return create_restored_cluster(source, directory, config, scratch_directory)
 
 
 def _merge_segments(stores: Sequence[SegmentStore]) -> Iterator[RecordBatch]:

@@ -5,31 +5,29 @@ no node or disk of the old cluster can join it. Its nodes open a round above any
 cluster could have reached, so that no blend version is used twice.
 """
 
-import tempfile
+import contextlib
+import time
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
-from protoblend.admin.backup.survivors import SavedState
+from protoblend.admin.backup import lineage
+from protoblend.admin.backup.histories import History
+from protoblend.admin.backup.later_registry import LaterRegistry
+from protoblend.admin.backup.restored_bundles import write_restored_bundles
 from protoblend.admin.client.saved_registry import save_registry
 from protoblend.admin.errors import AdminError
-from protoblend.admin.provisioning import bundles, certificates
+from protoblend.admin.provisioning import bundles
 from protoblend.admin.provisioning.ports import is_listening
-from protoblend.admin.provisioning.toml import write_toml
+from protoblend.commit_log.initial_state import choose_first_round, reserve_first_round
 from protoblend.commit_log.snapshots import encode_state
 from protoblend.commit_log.state import ClusterState
-from protoblend.config.cluster import (
-    CLUSTER_CONFIG_FILE,
-    DEFAULT_FILES,
-    Cluster,
-    ClusterConfig,
-    load_cluster,
-)
-from protoblend.config.generations import create_generation
+from protoblend.config.cluster import DEFAULT_FILES, Cluster, ClusterConfig, load_cluster
 from protoblend.protocol.rounds import Manifest
-from protoblend.runtime.files import PUBLIC_MODE, SECRET_MODE, sync_path, write_file
+from protoblend.runtime.files import sync_path
 from protoblend.storage.parts import read_stored_payload
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
 from protoblend.storage.uploads import get_upload_segment, split_by_segment
@@ -38,8 +36,19 @@ from protoblend.storage.uploads import get_upload_segment, split_by_segment
 RecordBatch = tuple[SegmentKey, Mapping[bytes, bytes]]
 
 
+class RestoreSource(NamedTuple):
+    state: ClusterState
+    # When `state` was saved, in Unix seconds.
+    saved_at: float
+    batches: Iterable[RecordBatch]
+    later: LaterRegistry
+    # The backup's copy of the cluster directory.
+    backup_directory: Path | None = None
+
+
 class Restoration(NamedTuple):
     cluster: Cluster
+    later: LaterRegistry
     # When the state was saved, in Unix seconds.
     saved_at: float
     # The round that was open then. Its uploads and those of later rounds are not restored.
@@ -48,6 +57,8 @@ class Restoration(NamedTuple):
     last_expired_round: int | None
     # Later rounds that lack a record.
     incomplete_rounds: list[int]
+    # Sentences on what else the operator must know or do.
+    notes: list[str]
 
 
 def require_new_directory(directory: Path) -> None:
@@ -56,50 +67,87 @@ def require_new_directory(directory: Path) -> None:
 
 
 def create_restored_cluster(
-    old_cluster: Cluster,
-    saved: SavedState,
-    batches: Iterable[RecordBatch],
-    directory: Path,
-    config: ClusterConfig | None,
+    source: RestoreSource, directory: Path, config: ClusterConfig | None, scratch_directory: Path
 ) -> Restoration:
-    """Write `directory` completely or not at all. Without `config`, keep the old addresses."""
+    """Write `directory` completely or not at all. Without `config`, keep the old addresses.
+
+    `scratch_directory` must be on the same file system.
+    """
     require_new_directory(directory)
-    state = saved.state
+    state, later = source.state, source.later
+    old_cluster = later.current[0].cluster
+    is_rehearsal = config is not None and config.is_local
     if config is None:
         _require_stopped_nodes(old_cluster)
-        config = msgspec.structs.replace(old_cluster.config, cluster_id=bundles.create_cluster_id())
-    config = msgspec.structs.replace(
-        config,
-        trusted_certificates=old_cluster.config.trusted_certificates,
-        extra_names=old_cluster.config.extra_names,
+        config = replace(old_cluster.config, cluster_id=bundles.create_cluster_id())
+    state.adopt_registry(later.registry)
+    staging_directory = scratch_directory / "new"
+    staging_directory.mkdir()
+    other_directories = [history.cluster.directory for history in later.merged[1:]]
+    other_directories += filter(None, [source.backup_directory])
+    cluster, notes = write_restored_bundles(
+        old_cluster, other_directories, state, staging_directory, config
     )
-    directory = directory.resolve()
-    directory.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(prefix=".restore-", dir=directory.parent) as scratch_directory:
-        staging_directory = Path(scratch_directory, "cluster")
-        staging_directory.mkdir()
-        cluster = _write_bundles(old_cluster, staging_directory, config)
-        if any(site.needs_import for site in state.sites.values()) or (
-            state.sites and not state.operators
-        ):
-            bundles.copy_bundle_secrets(cluster)
-        data_directories = [
-            cluster.get_bundle_directory(node.name) / DEFAULT_FILES.data_directory
-            for node in cluster.aggregators
-        ]
-        stores = [SegmentStore(path / SEGMENT_DIRECTORY) for path in data_directories]
-        for key, records in batches:
-            for store in stores:
-                store.append(key, records)
-        last_expired_round, incomplete_rounds = _check_rounds(state, stores[0])
-        snapshot = encode_state(state)
-        bundles.write_restore_snapshot(cluster, snapshot)
-        save_registry(staging_directory, snapshot)
-        staging_directory.rename(directory)
-    sync_path(directory.parent)
+    data_directories = [
+        cluster.get_bundle_directory(node.name) / DEFAULT_FILES.data_directory
+        for node in cluster.aggregators
+    ]
+    stores = [SegmentStore(path / SEGMENT_DIRECTORY) for path in data_directories]
+    for key, records in source.batches:
+        for store in stores:
+            store.append(key, records)
+    last_expired_round, incomplete_rounds = _check_rounds(state, stores[0])
+    first_lost_round = state.round
+    reserve_first_round(
+        state, choose_first_round(later.highest_round, source.saved_at, time.time())
+    )
+    snapshot = encode_state(state)
+    bundles.write_restore_snapshot(cluster, snapshot)
+    save_registry(staging_directory, snapshot)
+    link = lineage.Link(
+        directory=str(directory.resolve()),
+        cluster_id=config.cluster_id,
+        created_at=max(time.time(), *(history.active_at for history in later.current)),
+        first_round=state.round,
+        has_old_url=lineage.has_shared_url(cluster, old_cluster),
+        is_rehearsal=is_rehearsal,
+        was_source_running=any(history.source == "running" for history in later.current),
+    )
+    notes += _publish_directory(staging_directory, link, later.current)
     return Restoration(
-        load_cluster(directory), saved.saved_at, state.round, last_expired_round, incomplete_rounds
+        load_cluster(directory),
+        later,
+        source.saved_at,
+        first_lost_round,
+        last_expired_round,
+        incomplete_rounds,
+        notes,
     )
+
+
+def _publish_directory(
+    staging_directory: Path, link: lineage.Link, predecessors: list[History]
+) -> list[str]:
+    """Move the cluster to `link.directory`, and return a note on each missing link to it."""
+    lineage.record_predecessors(staging_directory, [item.cluster for item in predecessors])
+    notes, links = [], {}
+    for history in predecessors:
+        directory = history.cluster.directory
+        own_link = replace(link, source_progress=history.progress if history.source else None)
+        try:
+            lineage.record_successor(directory, replace(own_link, is_pending=True))
+            links[directory] = own_link
+        except OSError as error:
+            notes.append(
+                f"Cannot record the new cluster in {directory} ({error.strerror}). Pass "
+                f"{link.directory} as --cluster to every later restore, to keep its revocations."
+            )
+    sync_path(staging_directory.rename(link.directory).parent)
+    for directory, own_link in links.items():
+        # A pending link counts too, as long as its directory exists.
+        with contextlib.suppress(OSError):
+            lineage.record_successor(directory, own_link)
+    return notes
 
 
 def _check_rounds(state: ClusterState, store: SegmentStore) -> tuple[int | None, list[int]]:
@@ -142,39 +190,6 @@ def _has_payloads(store: SegmentStore, manifest: Manifest, skips_references: boo
     else:
         groups = split_by_segment(manifest.iterate_payload_keys(), manifest.upload_count)
     return not any(store.find_missing(key, digests) for key, digests in groups)
-
-
-def _write_bundles(old_cluster: Cluster, directory: Path, config: ClusterConfig) -> Cluster:
-    for name in bundles.list_identity_files(old_cluster):
-        mode = PUBLIC_MODE if name == DEFAULT_FILES.ca_certificate else SECRET_MODE
-        write_file(directory / name, (old_cluster.directory / name).read_bytes(), mode)
-    write_file(
-        directory / config.trusted_certificates, old_cluster.ca_path.read_bytes(), PUBLIC_MODE
-    )
-    bundles.write_generation(directory, create_generation())
-    options = bundles.read_node_options(old_cluster)
-    if config.is_local or old_cluster.config.is_local:
-        options.pop("etcd_program", None)
-    for node in config.nodes:
-        bundles.write_bundle(directory, config, bundles.create_node_config(config, node, options))
-    write_toml(directory / CLUSTER_CONFIG_FILE, config)
-    cluster = load_cluster(directory)
-    _keep_own_certificates(old_cluster, cluster)
-    return cluster
-
-
-def _keep_own_certificates(old_cluster: Cluster, cluster: Cluster) -> None:
-    """A node at an old node's public host presents the certificate that the operator gave it."""
-    authority = certificates.load_authority(cluster.directory)
-    for old_node in old_cluster.nodes:
-        source = old_cluster.get_bundle_directory(old_node.name)
-        path = source / DEFAULT_FILES.server_certificate
-        if not path.exists() or authority.has_issued(certificates.load_certificates(path)[0]):
-            continue
-        for node in cluster.nodes:
-            if bundles.get_hosts(node)[-1] == bundles.get_hosts(old_node)[-1]:
-                for name in (DEFAULT_FILES.server_certificate, DEFAULT_FILES.server_key):
-                    write_file(cluster.directory / node.name / name, (source / name).read_bytes())
 
 
 def _require_stopped_nodes(old_cluster: Cluster) -> None:

@@ -1,5 +1,9 @@
-"""Reads the disks of a cluster's aggregators without their nodes."""
+"""Reads the disks of a cluster's aggregators without their nodes, and changes nothing on them."""
 
+import asyncio
+import contextlib
+import shutil
+import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -7,39 +11,87 @@ from typing import NamedTuple
 import msgspec
 
 from protoblend.admin.errors import AdminError
+from protoblend.commit_log.commands import decode_command
+from protoblend.commit_log.interface import CompactedError
 from protoblend.commit_log.registry import Registry
 from protoblend.commit_log.snapshots import decode_state
+from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.commit_log.state import ClusterState
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.config.cluster import Cluster
-from protoblend.config.node import NODE_CONFIG_FILE, load_node_bundle
+from protoblend.config.node import NODE_CONFIG_FILE, ConfigError, load_node_bundle
+from protoblend.protocol.errors import UnavailableError
 from protoblend.storage.parts import find_newest_checkpoint
-from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentKey, SegmentStore
+from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
 
-# A node confirms these only once a majority has stored a checkpoint.
+_LOG_FILE = "commit-log.sqlite"
+# A node of any release confirms these only once a majority has stored a checkpoint.
 _CHECKPOINTED_ACTIONS = {
     *("sites revoke", "sites rotate", "sites exclude", "sites delete"),
     *("operators remove", "secrets rotate admin"),
 }
 
 
-class SavedState(NamedTuple):
-    state: ClusterState
-    # In Unix seconds.
-    saved_at: float
+class Disks(NamedTuple):
+    stores: list[SegmentStore]
+    # From the newest intact checkpoint and, on a one-node cluster, the log entries after it.
+    state: ClusterState | None
+    # Whether a majority of the aggregators has an intact last checkpoint.
+    is_majority: bool
+
+    def has_every_revocation(self, newest: Registry) -> bool:
+        """Return whether the disks are sure to hold every confirmed revocation.
+
+        Disks that lack one of `newest`, the cluster's newest known registry, are old copies.
+        """
+        if self.state is None or not self.is_majority:
+            return False
+        later_entries = newest.audit_log[::-1][: newest.revision - self.state.revision]
+        return not any(entry.action in _CHECKPOINTED_ACTIONS for entry in later_entries)
 
 
-def decode_saved_state(snapshot: bytes, saved_at: float) -> SavedState:
+def decode_saved_state(snapshot: bytes) -> ClusterState:
     try:
-        return SavedState(decode_state(snapshot), saved_at)
+        return decode_state(snapshot)
     except msgspec.DecodeError as error:
         raise AdminError(
             f"this version of protoblend cannot read the saved state: {error}"
         ) from None
 
 
-def open_stores(cluster: Cluster, directories: Sequence[Path]) -> list[SegmentStore]:
+def get_change_time(registry: Registry) -> float:
+    """Return the Unix time of the last change by an operator, or of the last close if later."""
+    times = [entry.time for entry in registry.audit_log[-1:]]
+    if isinstance(registry, ClusterState):
+        record = registry.open_round.record
+        times.append(record.closes_at - record.duration_seconds)
+    return max(times, default=0.0)
+
+
+def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory: Path) -> Disks:
     """`directories` are bundles with their data, by default those in `cluster`."""
+    stores = _open_stores(cluster, directories)
+    found = {store: item for store in stores if (item := find_newest_checkpoint(store))}
+    if not found:
+        return Disks(stores, None, is_majority=False)
+    newest_store, (log_index, payload) = max(found.items(), key=lambda pair: pair[1][0])
+    state = decode_saved_state(payload)
+    if cluster.config.commit_log == "sqlite":
+        # SQLite writes to a database that it opens after a crash, so it gets a copy.
+        with tempfile.TemporaryDirectory(dir=scratch_directory) as directory:
+            for path in newest_store.directory.parent.glob(f"{_LOG_FILE}*"):
+                with contextlib.suppress(OSError):
+                    shutil.copyfile(path, Path(directory, path.name))
+            asyncio.run(_apply_log(Path(directory, _LOG_FILE), state, log_index))
+    intact_count = sum(
+        index == store.list_numbers("checkpoint")[-1] for store, (index, _) in found.items()
+    )
+    # Aggregators may have been added from another copy of the cluster directory.
+    aggregator_count = max(len(cluster.aggregators), len(state.membership.voters))
+    return Disks(stores, state, intact_count >= get_majority_size(aggregator_count))
+
+
+def _open_stores(cluster: Cluster, directories: Sequence[Path]) -> list[SegmentStore]:
     own_directories = (cluster.get_bundle_directory(node.name) for node in cluster.aggregators)
     stores, names = [], set()
     for directory in directories or [d for d in own_directories if (d / NODE_CONFIG_FILE).exists()]:
@@ -56,31 +108,13 @@ def open_stores(cluster: Cluster, directories: Sequence[Path]) -> list[SegmentSt
     return stores
 
 
-def read_newest_state(stores: Sequence[SegmentStore]) -> SavedState | None:
-    """Return the newest intact checkpoint in `stores`."""
-    found = [(item, store) for store in stores if (item := find_newest_checkpoint(store))]
-    if not found:
-        return None
-    (index, payload), store = max(found, key=lambda pair: pair[0][0])
-    version = store.get_version(SegmentKey("checkpoint", index))
-    return decode_saved_state(payload, version[2] / 1e9 if version else 0.0)
-
-
-def has_every_revocation(
-    cluster: Cluster, stores: Sequence[SegmentStore], newest: Registry
-) -> bool:
-    """Return whether `stores` are sure to hold every confirmed revocation.
-
-    A disk whose last checkpoint is damaged does not count toward the majority. Disks that lack a
-    revocation of `newest`, the newest registry from any source, are old copies.
-    """
-    revisions = [
-        decode_saved_state(found[1], 0.0).state.revision
-        for store in stores
-        if (found := find_newest_checkpoint(store))
-        and found[0] == store.list_numbers("checkpoint")[-1]
-    ]
-    if len(revisions) < get_majority_size(len(cluster.aggregators)):
-        return False
-    later_entries = newest.audit_log[::-1][: newest.revision - max(revisions)]
-    return not any(entry.action in _CHECKPOINTED_ACTIONS for entry in later_entries)
+async def _apply_log(path: Path, state: ClusterState, log_index: int) -> None:
+    """Apply the entries after `log_index`, up to the first one that is lost or damaged."""
+    with (
+        contextlib.suppress(ConfigError, UnavailableError, CompactedError, msgspec.DecodeError),
+        contextlib.closing(SqliteLog(path)) as log,
+    ):
+        while (page := await log.read(log_index)).entries:
+            for entry in page.entries.values():
+                state.apply(decode_command(entry))
+            log_index = page.last_index

@@ -1,0 +1,90 @@
+"""The links between a cluster directory and those that were restored or recovered from it."""
+
+import contextlib
+from pathlib import Path
+
+import msgspec
+
+from protoblend.admin.errors import AdminError
+from protoblend.config.cluster import CA_KEY_FILE, DEFAULT_FILES, Cluster, load_cluster
+from protoblend.config.node import ConfigError
+from protoblend.runtime.files import write_file
+
+_SUCCESSORS_FILE = "successors.json"
+_PREDECESSORS_FILE = "predecessors.json"
+
+
+class Link(msgspec.Struct, kw_only=True):
+    """Another cluster directory, and the restore that links it to this one."""
+
+    format_version: int = 2
+    directory: str
+    # Version 1 has none of the following fields.
+    cluster_id: str | None = None
+    # In Unix seconds, and not before the source's last known change, whose clock may be ahead.
+    created_at: float = 0.0
+    # The source's revision plus its open round, if both were known. It rises without a clock.
+    source_progress: int | None = None
+    # The lowest round that the restored cluster may open.
+    first_round: int = 0
+    # Whether the restored cluster took over an address that sites use.
+    has_old_url: bool = False
+    # Whether it was created with `--nodes`.
+    is_rehearsal: bool = False
+    was_source_running: bool = False
+    # Set until the restored directory is in place.
+    is_pending: bool = False
+
+
+def has_same_authority(directory: Path, other_directory: Path) -> bool:
+    """A restored cluster has a new `cluster_id`, but the same CA."""
+    for name in (CA_KEY_FILE, DEFAULT_FILES.ca_certificate):
+        with contextlib.suppress(FileNotFoundError):
+            return (directory / name).read_bytes() == (other_directory / name).read_bytes()
+    return False
+
+
+def has_shared_url(cluster: Cluster, other: Cluster) -> bool:
+    return not set(cluster.urls).isdisjoint(other.urls)
+
+
+def load_linked_cluster(cluster: Cluster, link: Link) -> Cluster | None:
+    """Return None if the directory is gone, or now holds another cluster."""
+    try:
+        linked = load_cluster(link.directory)
+    except (ConfigError, OSError):
+        return None
+    if link.cluster_id is None:
+        return linked if has_same_authority(cluster.directory, linked.directory) else None
+    return linked if linked.config.cluster_id == link.cluster_id else None
+
+
+def list_successors(directory: Path) -> list[Link]:
+    """Return the oldest first."""
+    return _read_links(directory / _SUCCESSORS_FILE)
+
+
+def list_predecessors(directory: Path) -> list[Link]:
+    return _read_links(directory / _PREDECESSORS_FILE)
+
+
+def record_successor(directory: Path, link: Link) -> None:
+    links = [item for item in list_successors(directory) if item.cluster_id != link.cluster_id]
+    write_file(directory / _SUCCESSORS_FILE, msgspec.json.encode([*links, link]))
+
+
+def record_predecessors(directory: Path, clusters: list[Cluster]) -> None:
+    links = [Link(directory=str(c.directory), cluster_id=c.config.cluster_id) for c in clusters]
+    write_file(directory / _PREDECESSORS_FILE, msgspec.json.encode(links))
+
+
+def _read_links(path: Path) -> list[Link]:
+    try:
+        links = msgspec.json.decode(path.read_bytes(), type=list[Link])
+    except FileNotFoundError:
+        return []
+    except msgspec.DecodeError as error:
+        raise AdminError(f"cannot read {path}: {error}") from None
+    for link in links:
+        link.created_at = link.created_at or path.stat().st_mtime
+    return links

@@ -1,0 +1,166 @@
+"""Combines the registries of two clusters that share a past.
+
+Their revisions cannot be compared. A restore keeps the audit log, so the entries that only one of
+them has are the changes that the other lacks.
+"""
+
+import copy
+from collections.abc import Collection, Iterable
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from protoblend.commit_log.commands import AuditRecord
+from protoblend.commit_log.registry import Registry
+
+_Item = TypeVar("_Item")
+
+_TOKEN_WITHDRAWALS = {"sites revoke", "sites rotate", "sites delete"}
+_SITE_ACTIONS = {*_TOKEN_WITHDRAWALS, "sites enroll", "sites exclude", "sites include"}
+# Each of these may add a site key.
+_KEY_ACTIONS = {"operators remove", "secrets rotate admin", "secrets rotate sites"}
+_OPERATOR_ACTIONS = {*_KEY_ACTIONS, "operators add"}
+
+
+def copy_registry(registry: Registry) -> Registry:
+    names = Registry.__struct_fields__
+    return Registry(**{name: copy.copy(getattr(registry, name)) for name in names})
+
+
+def list_missing_changes(registry: Registry, other: Registry) -> list[AuditRecord]:
+    """Return the changes of sites and operators that `other` has and `registry` lacks."""
+    actions = _SITE_ACTIONS | _OPERATOR_ACTIONS
+    return [entry for entry in _list_missing_entries(registry, other) if entry.action in actions]
+
+
+def merge_registry(registry: Registry, other: Registry) -> list[str]:
+    """Add the changes of `other` to `registry`. Return the commands that could not be added.
+
+    No token that either has withdrawn stays valid, except the admin token, which must exist.
+    """
+    own_changes = list_missing_changes(other, registry)
+    other_changes = list_missing_changes(registry, other)
+    lost_commands: list[str] = []
+    # Feature level 1 has no audit log.
+    if (other_changes and not own_changes) or not (registry.sites or registry.revision):
+        older = copy_registry(registry)
+        registry.adopt_registry(copy_registry(other))
+        other = older
+    elif other_changes:
+        lost_commands = _merge_operators(registry, other, own_changes, other_changes)
+        has_other_keys = registry.operators is other.operators or not any(
+            entry.action in _KEY_ACTIONS for entry in other_changes
+        )
+        lost_commands += _merge_sites(registry, other, own_changes, other_changes, has_other_keys)
+        registry.operators = dict(registry.operators)
+    _revoke_replaced_tokens(registry, other)
+    registry.min_token_generation = max(registry.min_token_generation, other.min_token_generation)
+    for name, count in other.disclosed_key_counts.items():
+        count = max(min(count, registry.site_key_count), registry.disclosed_key_counts.get(name, 0))
+        registry.disclosed_key_counts[name] = count
+    # The audit log lists a change of operators only if it has taken effect.
+    entries = [
+        entry
+        for entry in _list_missing_entries(registry, other)
+        if entry.action not in _OPERATOR_ACTIONS - {"operators remove"}
+        or registry.operators == other.operators
+    ]
+    registry.audit_log += entries
+    registry.revision += len(entries)
+    return lost_commands
+
+
+def _list_missing_entries(registry: Registry, other: Registry) -> list[AuditRecord]:
+    """The entries that the audit log of `registry` has dropped count as shared."""
+    dropped_count = registry.revision - len(registry.audit_log)
+    start = max(dropped_count - (other.revision - len(other.audit_log)), 0)
+    known_entries = set(registry.audit_log)
+    return [entry for entry in other.audit_log[start:] if entry not in known_entries]
+
+
+def _collect_names(entries: Iterable[AuditRecord], actions: Collection[str]) -> set[str]:
+    """Return the sites or operators that the entries with one of `actions` name."""
+    details = (entry.decode_entry().detail for entry in entries if entry.action in actions)
+    return {name for detail in details for name in detail.split(", ")}
+
+
+def _merge_operators(
+    registry: Registry,
+    other: Registry,
+    own_changes: list[AuditRecord],
+    other_changes: list[AuditRecord],
+) -> list[str]:
+    """The operators hold the sealed site keys, so only those of one registry can be kept."""
+    own_commands, other_commands = (
+        [f"{e.action} {e.detail}".strip() for e in changes if e.action in _OPERATOR_ACTIONS]
+        for changes in (own_changes, other_changes)
+    )
+    if other_commands and not own_commands:
+        registry.operators, registry.site_key_count = other.operators, other.site_key_count
+        registry.operators_revision = other.operators_revision
+        return []
+    removals = ["operators remove"]
+    for name in _collect_names(other_changes, removals) - _collect_names(own_changes, removals):
+        registry.operators.pop(name, None)
+    # A removed admin may have the newest site key.
+    return [
+        "secrets rotate sites" if command.startswith("operators remove") else command
+        for command in other_commands
+        if command not in own_commands
+    ]
+
+
+def _merge_sites(
+    registry: Registry,
+    other: Registry,
+    own_changes: list[AuditRecord],
+    other_changes: list[AuditRecord],
+    has_other_keys: bool,
+) -> list[str]:
+    """`has_other_keys` says whether `registry` has every site key of `other`."""
+    withdrawn_ids = _collect_names(other_changes, _TOKEN_WITHDRAWALS)
+    enrolled_ids = _collect_names(other_changes, ["sites enroll"])
+    site_ids = withdrawn_ids | {
+        site_id
+        for site_id in enrolled_ids
+        if other.has_token(site_id) and not registry.has_token(site_id)
+    }
+    keyless_ids = []
+    # After its own withdrawal, `registry` has no token for a site, or one that `other` never had.
+    for site_id in sorted(site_ids - _collect_names(own_changes, _TOKEN_WITHDRAWALS)):
+        if (site := other.sites.get(site_id)) is None:
+            registry.sites.pop(site_id, None)
+            registry.excluded_sites.discard(site_id)
+            continue
+        if not site.revoked and not has_other_keys:
+            site = replace(site, revoked=True, verifier=b"")
+            keyless_ids.append(site_id)
+        recipients = other.recipient_sets[site.recipient_set_index]
+        registry.sites[site_id] = replace(
+            site,
+            cohort_index=_add_item(registry.cohorts, other.cohorts[site.cohort_index]),
+            recipient_set_index=_add_item(registry.recipient_sets, recipients),
+        )
+    exclusions = ["sites exclude"]
+    included_ids = _collect_names(other_changes, ["sites include"])
+    registry.excluded_sites -= included_ids - _collect_names(own_changes, exclusions)
+    excluded_ids = _collect_names(other_changes, exclusions) & other.excluded_sites
+    registry.excluded_sites |= excluded_ids & registry.sites.keys()
+    return [" ".join(["sites enroll", *keyless_ids])] if keyless_ids else []
+
+
+def _add_item(items: list[_Item], item: _Item) -> int:
+    """Return the index of `item`, which is appended if it is new."""
+    if item not in items:
+        items.append(item)
+    return items.index(item)
+
+
+def _revoke_replaced_tokens(registry: Registry, other: Registry) -> None:
+    """Keep the withdrawals that have no audit entry, such as those of feature level 1."""
+    for site_id, other_site in other.sites.items():
+        if (site := registry.sites.get(site_id)) is not None and (
+            (other_site.revoked and other_site.token_generation == site.token_generation)
+            or (other_site.needs_import and other_site.token_generation > site.token_generation)
+        ):
+            registry.sites[site_id] = replace(site, revoked=True, verifier=b"")

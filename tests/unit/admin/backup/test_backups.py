@@ -1,0 +1,89 @@
+"""Restores of damaged backup files, and what an interrupted restore leaves behind."""
+
+import zipfile
+
+import pytest
+
+from protoblend.admin.backup.scratch import open_scratch_directory
+from protoblend.admin.errors import AdminError
+from protoblend.commit_log import commands
+from protoblend.protocol.uploads import compute_digest
+
+ENTRY_HEADER_SIZE_BYTES = 46
+COMMENT_LENGTH_OFFSET = 32
+
+
+@pytest.fixture
+def backup(machine, prod):
+    """A backup of three rounds with an upload each. The cluster is stopped."""
+    for payload in (b"first", b"second", b"third"):
+        machine.payloads[digest := compute_digest(payload)] = payload
+        upload = commands.UploadReference("a", 0, digest, "space")
+        prod.state.apply(commands.CommitUploads(round=prod.state.round, epoch=0, uploads=[upload]))
+        prod.close_round()
+    path = prod.create_backup()
+    prod.stop()
+    return path
+
+
+def remove_member(path, prefix):
+    with zipfile.ZipFile(path) as archive:
+        members = {name: archive.read(name) for name in archive.namelist()}
+    with zipfile.ZipFile(path, "w") as archive:
+        for name, content in members.items():
+            if not name.startswith(prefix):
+                archive.writestr(name, content)
+
+
+@pytest.mark.parametrize("has_member_list", [False, True])
+def test_damage_that_hides_a_member_is_refused(machine, prod, backup, has_member_list):
+    if not has_member_list:
+        remove_member(backup, "members.json")
+    content = backup.read_bytes()
+    with zipfile.ZipFile(backup) as archive:
+        name, next_name = [name for name in archive.namelist() if ".uploads/" in name][1:]
+    # The last occurrence of a name is in the central directory.
+    start = content.rindex(name.encode())
+    changes = [(offset, 1) for offset in range(start, start + len(name))]
+    next_size_bytes = ENTRY_HEADER_SIZE_BYTES + len(next_name)
+    changes.append((start - ENTRY_HEADER_SIZE_BYTES + COMMENT_LENGTH_OFFSET, next_size_bytes))
+    for offset, mask in changes:
+        backup.write_bytes(
+            content[:offset] + bytes([content[offset] ^ mask]) + content[offset + 1 :]
+        )
+        with pytest.raises(AdminError, match=r"not an intact backup.*--skip-damaged"):
+            machine.restore_backup(backup, prod)
+
+
+def test_a_removed_member_is_refused_or_skipped(machine, prod, backup):
+    remove_member(backup, "segments/2.uploads/")
+    with pytest.raises(AdminError, match=r"segments/2\.uploads/.* is missing"):
+        machine.restore_backup(backup, prod)
+    machine.restore_backup(backup, prod, skips=True)
+    assert machine.restoration.incomplete_rounds == [2]
+
+
+def test_skipping_damage_restores_every_round_despite_any_damaged_cluster_file(
+    machine, prod, backup
+):
+    content = backup.read_bytes()
+    with zipfile.ZipFile(backup) as archive:
+        members = [item for item in archive.infolist() if item.filename.startswith("cluster/")]
+    for member in members:
+        damaged = bytearray(content)
+        damaged[member.header_offset + 30 + len(member.filename)] ^= 1
+        backup.write_bytes(damaged)
+        with pytest.raises(AdminError, match="not an intact backup"):
+            machine.restore_backup(backup, prod)
+        restored = machine.restore_backup(backup, prod, skips=True)
+        restored.stop()
+        assert list(restored.state.closed_rounds) == [1, 2, 3]
+        assert machine.restoration.incomplete_rounds == []
+
+
+def test_a_restore_deletes_the_files_of_a_killed_one_but_not_of_a_live_one(machine, prod, backup):
+    with open_scratch_directory(machine.directory) as live_directory:
+        (machine.directory / ".restore-killed").mkdir()
+        (machine.directory / ".restore-killed/ca.key").write_text("secret")
+        machine.restore_backup(backup, prod)
+        assert list(machine.directory.glob(".restore-*")) == [live_directory]

@@ -1,0 +1,232 @@
+"""Which sites, operators and tokens a restored or recovered cluster starts with."""
+
+import asyncio
+import contextlib
+import errno
+import json
+import shutil
+from types import SimpleNamespace
+
+import pytest
+
+from protoblend.admin.backup import lineage
+from protoblend.admin.errors import AdminError
+from protoblend.commit_log import commands
+from protoblend.commit_log.registry import SiteRecord
+from protoblend.commit_log.sqlite_log import SqliteLog
+from protoblend.config.cutoffs import read_cutoff_times
+
+
+def change_credentials(cluster):
+    cluster.issue_token("a")
+    cluster.change_site("delete", "b")
+    cluster.change_operator("operators add", "trainee")
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("is_prod_running", [False, True])
+def test_a_rehearsal_changes_nothing_once_the_cluster_has_run_on(
+    machine, prod, is_prod_running, is_deleted
+):
+    backup, prod.is_running = prod.create_backup(), is_prod_running
+    rehearsal = machine.restore_backup(backup, prod, "nodes")
+    change_credentials(rehearsal)
+    rehearsal.delete_directory() if is_deleted else rehearsal.stop()
+    backup = prod.create_backup()
+    prod.stop()
+    restored = machine.restore_backup(backup, prod)
+    assert restored.list_tokens() == prod.list_tokens()
+    assert list(restored.state.operators) == ["admin"]
+    assert restored.cluster.urls == prod.cluster.urls
+
+
+@pytest.mark.parametrize("addresses", ["nodes", "host"])
+def test_a_changed_copy_that_sites_may_use_needs_a_decision(machine, prod, addresses):
+    backup = prod.create_backup()
+    copy = machine.restore_backup(backup, prod, addresses)
+    prod.close_round()
+    prod.stop()
+    change_credentials(copy)
+    with pytest.raises(AdminError, match=f"changed in {copy.directory}"):
+        machine.restore_backup(backup, prod)
+    assert machine.restore_backup(backup, copy, "nodes").list_tokens() == copy.list_tokens()
+    assert machine.restore_backup(backup, prod, trusts=True).list_tokens() == prod.list_tokens()
+
+
+def test_the_backup_of_a_changed_rehearsal_needs_a_decision(machine, prod):
+    rehearsal = machine.restore_backup(prod.create_backup(), prod, "nodes")
+    change_credentials(rehearsal)
+    backup = rehearsal.create_backup()
+    rehearsal.delete_directory()
+    with pytest.raises(AdminError, match="the cluster that the backup was made of"):
+        machine.restore_backup(backup, prod, "nodes")
+
+
+def test_a_rehearsal_is_no_proof_for_a_lost_disk(machine, prod):
+    backup = prod.create_backup()
+    machine.restore_backup(backup, prod, "nodes").close_round()
+    prod.change_site("revoke", "a")
+    prod.lose_disk()
+    with pytest.raises(AdminError, match="cannot find every revocation"):
+        machine.restore_backup(backup, prod)
+
+
+@pytest.mark.parametrize("format_version", [1, 2])
+def test_another_cluster_at_the_path_of_a_successor_is_not_read(machine, prod, format_version):
+    backup = prod.create_backup()
+    prod.stop()
+    second = machine.restore_backup(backup, prod)
+    if format_version == 1:
+        links = [{"directory": str(second.directory), "age_order": [3, 4], "format_version": 1}]
+        (prod.directory / "successors.json").write_text(json.dumps(links))
+        machine.now = (prod.directory / "successors.json").stat().st_mtime
+    second.delete_directory()
+    other = machine.create_cluster(second.directory)
+    for site_id in "uvwxyz":
+        other.issue_token(site_id)
+    restored = machine.restore_backup(backup, prod, trusts=True)
+    assert restored.list_tokens() == prod.list_tokens()
+    assert restored.cluster.ca_path.read_bytes() == prod.cluster.ca_path.read_bytes()
+
+
+def test_a_successor_that_release_0_3_0_recorded_is_followed(machine, prod):
+    backup = prod.create_backup()
+    prod.stop()
+    second = machine.restore_backup(backup, prod)
+    second.change_site("revoke", "a")
+    second.stop()
+    links = [{"directory": str(second.directory), "age_order": [3, 4], "format_version": 1}]
+    (prod.directory / "successors.json").write_text(json.dumps(links))
+    (second.directory / "predecessors.json").unlink(missing_ok=True)
+    assert machine.restore_backup(backup, prod).list_tokens() == second.list_tokens()
+
+
+@pytest.mark.parametrize("addresses", [None, "host"])
+def test_a_lost_successor_needs_trust(machine, prod, addresses):
+    backup = prod.create_backup()
+    prod.stop()
+    second = machine.restore_backup(backup, prod, addresses)
+    second.delete_directory()
+    with pytest.raises(AdminError, match=f"{second.directory} was restored from this cluster"):
+        machine.restore_backup(backup, prod)
+
+
+def test_a_second_recovery_keeps_the_revocations_of_the_first(machine, prod):
+    prod.stop()
+    second = machine.recover_cluster(prod)
+    second.change_site("revoke", "a")
+    second.stop()
+    assert machine.recover_cluster(prod).list_tokens() == second.list_tokens()
+
+
+def diverge_clusters(machine, prod, change_prod):
+    """Return a backup with the changes of `change_prod`, and a cluster that lacks them."""
+    older_backup = prod.create_backup()
+    change_prod()
+    newer_backup = prod.create_backup()
+    prod.delete_directory()
+    return newer_backup, machine.restore_backup(older_backup, trusts=True)
+
+
+def test_diverged_site_changes_are_all_kept(machine, prod):
+    for site_id in "cdef":
+        prod.issue_token(site_id)
+
+    def change_prod():
+        for site_id in "agf":
+            prod.issue_token(site_id)
+        prod.change_site("revoke", "c")
+        prod.change_site("delete", "d")
+        prod.change_site("exclude", "e")
+        prod.change_operator("operators add", "ana")
+
+    backup, second = diverge_clusters(machine, prod, change_prod)
+    second.change_site("revoke", "b")
+    own_token = second.issue_token("f")
+    second.stop()
+    third = machine.restore_backup(backup, second)
+    assert third.list_tokens() == {own_token, *(t for t in prod.list_tokens() if t[0] in "aeg")}
+    assert "d" not in third.state.sites
+    assert third.state.excluded_sites == {"e"}
+    assert list(third.state.operators) == ["admin", "ana"]
+
+
+def test_diverged_operator_changes_need_trust_and_keep_each_removal(machine, prod):
+    prod.change_operator("operators add", "ana")
+
+    def change_prod():
+        prod.change_operator("operators remove", "ana")
+        prod.issue_token("a")
+
+    backup, second = diverge_clusters(machine, prod, change_prod)
+    second.change_operator("operators add", "bo")
+    second.stop()
+    with pytest.raises(AdminError, match="`secrets rotate sites`, `sites enroll a`"):
+        machine.restore_backup(backup, second)
+    third = machine.restore_backup(backup, second, trusts=True)
+    assert list(third.state.operators) == ["admin", "bo"]
+    assert [site_id for site_id, _ in third.list_tokens()] == ["b"]
+
+
+def test_a_revocation_without_an_audit_entry_is_kept(machine, prod):
+    def change_prod():
+        prod.state.sites["a"] = SiteRecord(1, revoked=True)
+
+    backup, second = diverge_clusters(machine, prod, change_prod)
+    second.issue_token("c")
+    second.stop()
+    assert not machine.restore_backup(backup, second).state.has_token("a")
+
+
+def test_the_log_of_a_one_node_cluster_is_read_but_not_changed(machine, prod):
+    async def append_entries(command):
+        with contextlib.closing(SqliteLog(prod.data_directory / "commit-log.sqlite")) as log:
+            for index in range(prod.log_index + 1):
+                await log.append(commands.encode_command(command), index)
+
+    backup, token = prod.create_backup(), commands.TokenRecord("c", 1, b"verifier")
+    asyncio.run(append_entries(commands.IssueTokens(key_index=0, tokens=[token], cohorts={})))
+    prod.stop()
+    paths = {path: path.stat().st_mtime_ns for path in prod.data_directory.rglob("*")}
+    assert ("c", b"verifier") in machine.restore_backup(backup, prod).list_tokens()
+    assert {path: path.stat().st_mtime_ns for path in prod.data_directory.rglob("*")} == paths
+
+
+def test_an_old_copy_of_the_directory_gets_the_newer_admin_token_and_cutoff(machine, prod):
+    copy = SimpleNamespace(directory=machine.create_path("copy"))
+    shutil.copytree(prod.directory, copy.directory, ignore=shutil.ignore_patterns("data"))
+    prod.rotate_admin_token()
+    (prod.directory / "certificates.cutoff").write_text("[times]\nca = 5\n")
+    backup = prod.create_backup()
+    prod.delete_directory()
+    restored = machine.restore_backup(backup, copy, trusts=True)
+    assert restored.accepts_admin_token()
+    assert read_cutoff_times(restored.directory) == {"ca": 5}
+
+
+def test_a_read_only_source_is_restored_with_a_note(machine, prod, monkeypatch):
+    def write_file(path, content, write_file=lineage.write_file):
+        if path.parent == prod.directory:
+            raise OSError(errno.EROFS, "Read-only file system")
+        write_file(path, content)
+
+    monkeypatch.setattr(lineage, "write_file", write_file)
+    backup = prod.create_backup()
+    prod.stop()
+    restored = machine.restore_backup(backup, prod)
+    assert restored.list_tokens() == prod.list_tokens()
+    assert f"Pass {restored.directory} as --cluster" in machine.restoration.notes[0]
+
+
+def test_a_restore_that_stops_before_its_last_step_can_be_repeated(machine, prod, monkeypatch):
+    def record_and_stop(*arguments, record_successor=lineage.record_successor):
+        record_successor(*arguments)
+        raise KeyboardInterrupt
+
+    backup = prod.create_backup()
+    prod.stop()
+    with monkeypatch.context() as patch:
+        patch.setattr(lineage, "record_successor", record_and_stop)
+        with pytest.raises(KeyboardInterrupt):
+            machine.restore_backup(backup, prod)
+    assert machine.restore_backup(backup, prod).list_tokens() == prod.list_tokens()
