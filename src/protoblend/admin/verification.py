@@ -21,6 +21,7 @@ from protoblend.aggregation import (
     SUPPORTED_ALGORITHM_VERSIONS,
     BlendTile,
     PreparedRound,
+    select_parameters,
     select_references,
     validate_parameters,
 )
@@ -55,7 +56,8 @@ class _Verifier:
                 "this version of protoblend cannot compute"
             )
         try:
-            validate_parameters(record.strategy, record.parameters, record.algorithm_version)
+            parameters = select_parameters(record.parameters, record.algorithm_version)
+            validate_parameters(record.strategy, parameters, record.algorithm_version)
         except ValueError as error:
             raise AdminError(f"round {record.round} has invalid settings: {error}") from None
         site_ids, digests, sketches, _ = self._columns = manifest.get_effective_columns()

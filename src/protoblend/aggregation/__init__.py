@@ -5,7 +5,11 @@ from protoblend.aggregation.golden import verify_golden_digest, verify_version_o
 from protoblend.aggregation.references import predict_references, select_references
 from protoblend.aggregation.rounds import PreparedRound
 from protoblend.aggregation.spaces import BlendTile
-from protoblend.aggregation.strategies import SUPPORTED_ALGORITHM_VERSIONS, validate_parameters
+from protoblend.aggregation.strategies import (
+    SUPPORTED_ALGORITHM_VERSIONS,
+    select_parameters,
+    validate_parameters,
+)
 
 __all__ = [
     "SUPPORTED_ALGORITHM_VERSIONS",
@@ -14,6 +18,7 @@ __all__ = [
     "PreparedRound",
     "aggregate",
     "predict_references",
+    "select_parameters",
     "select_references",
     "validate_parameters",
     "verify_golden_digest",

@@ -4,6 +4,7 @@ import functools
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
+import msgspec
 import numpy as np
 
 from protoblend.aggregation.references import select_reference_uploads
@@ -11,7 +12,7 @@ from protoblend.aggregation.sites import (
     TILE_SIZE,
 )
 from protoblend.aggregation.spaces import Batch, BlendTile, PreparedSpace, SpaceKey
-from protoblend.aggregation.strategies import validate_parameters
+from protoblend.aggregation.strategies import select_parameters, validate_parameters
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.explanations import ClassExplanation, PeerWeight
 from protoblend.protocol.rounds import RoundRecord
@@ -39,6 +40,9 @@ class PreparedRound:
         thread_count: int = 1,
         is_reference_set: bool = False,
     ) -> None:
+        # Concurrent changes below feature level 4 can leave a later version's parameter in a round.
+        parameters = select_parameters(record.parameters, record.algorithm_version)
+        record = msgspec.structs.replace(record, parameters=parameters)
         validate_parameters(record.strategy, record.parameters, record.algorithm_version)
         self._record = record
         self._input_digest = input_digest

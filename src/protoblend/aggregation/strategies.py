@@ -39,6 +39,19 @@ _STRATEGIES = {
         fedproto.ClassMeans, fedproto.FedProtoBlender, fedproto.FedProtoParameters, {}
     ),
 }
+# The algorithm version that introduced each parameter, if it is not 1.
+_FIRST_VERSIONS = dict.fromkeys(rule.VERSION_2_PARAMETERS, 2) | {
+    REFERENCE_COUNT_PARAMETER: FIRST_REFERENCE_VERSION
+}
+
+
+def select_parameters(parameters: Mapping[str, float], algorithm_version: int) -> dict[str, float]:
+    """Return `parameters` without those that only a later algorithm version has."""
+    return {
+        key: value
+        for key, value in parameters.items()
+        if _FIRST_VERSIONS.get(key, 1) <= algorithm_version
+    }
 
 
 def validate_parameters(
@@ -57,10 +70,8 @@ def validate_parameters(
     ranges = dict(_STRATEGIES[strategy].parameter_ranges)
     ranges[REFERENCE_COUNT_PARAMETER] = REFERENCE_COUNT_RANGE
     for key, value in parameters.items():
-        if algorithm_version == 1 and key in rule.VERSION_2_PARAMETERS:
-            raise ValueError(f"parameter {key!r} needs algorithm_version 2 or later")
-        if algorithm_version < FIRST_REFERENCE_VERSION and key == REFERENCE_COUNT_PARAMETER:
-            raise ValueError(f"parameter {key!r} needs algorithm_version 3 or later")
+        if algorithm_version < (first_version := _FIRST_VERSIONS.get(key, 1)):
+            raise ValueError(f"parameter {key!r} needs algorithm_version {first_version} or later")
         if key not in ranges:
             raise ValueError(
                 f"parameter {key!r} is unknown; strategy {strategy!r} has {', '.join(ranges)}"

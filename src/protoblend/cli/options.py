@@ -42,7 +42,10 @@ def call_cluster(
     from protoblend.config.cluster import load_cluster
 
     async def run_operation() -> _Result:
-        async with AdminClient(load_cluster(directory), outdated_names=outdated_names) as client:
+        cluster = load_cluster(directory)
+        async with AdminClient(
+            cluster, outdated_names=outdated_names, uses_revisions=True
+        ) as client:
             return await operation(client)
 
     return asyncio.run(run_operation())

@@ -1,5 +1,6 @@
 """`protoblend sites`."""
 
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -152,8 +153,14 @@ def rotate_tokens(
         sites = call_cluster(cluster, lambda client: client.list_sites(site_filter))
         if not (all_ids := [site.site_id for site in sites]):
             raise AdminError(f"no valid site token was shown to operator {shown_to!r}")
-    tokens = call_cluster(cluster, lambda client: client.change_sites(all_ids, "rotate"))
+    tokens = call_cluster(
+        cluster, lambda client: client.change_sites(all_ids, "rotate", rotated_for=shown_to)
+    )
     _print_tokens(tokens, as_json)
+    if shown_to is not None:
+        # Until the tokens are written, a repeated command must select the same sites.
+        sys.stdout.flush()
+        call_cluster(cluster, lambda client: client.finish_rotation(shown_to))
 
 
 def _register_action(action: "SiteAction", help_text: str, participle: str) -> None:

@@ -56,9 +56,11 @@ class AuditRecord(AuditEntry, frozen=True, omit_defaults=True):
         return AuditEntry(self.time, self.operator, self.action, detail)
 
 
-class _AdminCommand(_Command, frozen=True, kw_only=True):
+class AdminCommand(_Command, frozen=True, kw_only=True):
     # From level 2 on, it enters the audit log if the command takes effect.
     audit: AuditRecord | None = None
+    # Level 4: the `ChangeRevisions.current` of the state that the command was checked against.
+    base_revision: int | None = None
 
 
 class TokenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -142,7 +144,7 @@ class CommitReceipts(_Command, frozen=True, tag="uploads/2"):
     unchanged: list[UnchangedReceipt]
 
 
-class CloseRound(_AdminCommand, frozen=True, tag="close/1"):
+class CloseRound(AdminCommand, frozen=True, tag="close/1"):
     """Close `round`, open the next one and apply retention."""
 
     round: int
@@ -172,14 +174,14 @@ class RecordCheckpoint(_Command, frozen=True, tag="checkpoint/1"):
     base: DeltaBase | None = None
 
 
-class ChangeSites(_AdminCommand, frozen=True, tag="sites/1"):
+class ChangeSites(AdminCommand, frozen=True, tag="sites/1"):
     """From level 2 on, `IssueTokens` replaces the actions `enroll` and `rotate`."""
 
     action: SiteAction
     site_ids: list[str]
 
 
-class ChangeSettings(_AdminCommand, frozen=True, tag="settings/1"):
+class ChangeSettings(AdminCommand, frozen=True, tag="settings/1"):
     changes: dict[str, Any]
 
 
@@ -191,7 +193,7 @@ class AdmitDisk(_Command, frozen=True, tag="admit/1"):
     disk_id: str
 
 
-class RemoveVoter(_AdminCommand, frozen=True, tag="remove/1"):
+class RemoveVoter(AdminCommand, frozen=True, tag="remove/1"):
     """Begin to remove an aggregator. Supersedes an unfinished change."""
 
     epoch: int
@@ -237,7 +239,7 @@ class DefineSpace(_Command, frozen=True, tag="space/1"):
     definition: SpaceDefinition
 
 
-class _RegistryCommand(_AdminCommand, frozen=True):
+class _RegistryCommand(AdminCommand, frozen=True):
     feature_level: ClassVar[int] = 2
 
 
@@ -249,6 +251,15 @@ class IssueTokens(_RegistryCommand, frozen=True, tag="issue/1"):
     cohorts: dict[str, Cohort]
     # Level 3: the sites whose tokens, new or not, are shown to the operator in `audit`.
     shown_site_ids: list[str] = []
+    # Level 4: until `FinishRotation`, those sites count as due for a rotation after this operator.
+    rotated_for: str | None = None
+
+
+class FinishRotation(_RegistryCommand, frozen=True, tag="finish-rotation/1"):
+    """The tokens that were issued with this `rotated_for`, or with any if None, are delivered."""
+
+    feature_level: ClassVar[int] = FEATURE_LEVEL_0_3_1
+    rotated_for: str | None
 
 
 class ImportTokens(_RegistryCommand, frozen=True, tag="import/1"):
@@ -289,6 +300,7 @@ AdminChange = (
     ChangeSites
     | ChangeSettings
     | IssueTokens
+    | FinishRotation
     | ImportTokens
     | DeleteSites
     | ChangeOperators
@@ -296,6 +308,7 @@ AdminChange = (
     | RecordAudit
     | RecordKeyDisclosure
 )
+OperatorCommand = AdminChange | CloseRound | RemoveVoter
 Command = (
     CommitUploads
     | CommitReceipts
@@ -311,6 +324,9 @@ Command = (
     | RecordOutcomes
     | RecordReport
 )
+
+# etcd refuses a request above 1.5 MiB.
+MAX_ENTRY_SIZE_BYTES = 1_400_000
 
 _DECODER: "msgspec.msgpack.Decoder[Command]" = msgspec.msgpack.Decoder(Command)
 encode_command = msgspec.msgpack.Encoder().encode

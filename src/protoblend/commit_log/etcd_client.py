@@ -11,7 +11,7 @@ import msgspec
 
 from protoblend.commit_log.http_client import HttpClient
 from protoblend.commit_log.interface import CompactedError
-from protoblend.protocol.errors import UnavailableError
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.runtime.hedging import call_hedged
 
 logger = logging.getLogger(__name__)
@@ -30,6 +30,8 @@ _TIMEOUT_SECONDS = 3.0
 # A member that another has overtaken is tried last for up to this long.
 _PREFERENCE_SECONDS = 10.0
 _QUOTA_MESSAGE = "database space exceeded"
+# etcd's and its gateway's refusals of a request that no member would accept.
+_SIZE_MESSAGES = b"request is too large", b"grpc: received message larger than max"
 
 
 class _Versions(msgspec.Struct):
@@ -187,6 +189,10 @@ class EtcdClient:
             raise UnavailableError(f"etcd at {url}: {type(error).__name__}") from None
         if b"required revision has been compacted" in body:
             raise CompactedError
+        if any(message in body for message in _SIZE_MESSAGES):
+            raise ProblemError(
+                ErrorCode.CHANGE_REFUSED, "the change exceeds etcd's size limit for one log entry"
+            )
         raise UnavailableError(f"etcd at {url}: {body[:200].decode(errors='replace')}")
 
     def _create_timeout_error(self, causes: list[str]) -> UnavailableError:

@@ -4,6 +4,7 @@ It holds no secret in the clear. See journal/credentials.md.
 """
 
 import functools
+import itertools
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -18,6 +19,9 @@ from protoblend.protocol.tokens import ADMIN_NAME
 MAX_AUDIT_ENTRY_COUNT = 20_000
 MAX_COMPRESSED_AUDIT_BYTES = 32 << 20
 MAX_OPERATOR_COUNT = 1000
+# In a set of recipients, this and an operator's name mark a token from an unfinished rotation. No
+# operator's name has a slash.
+_ROTATION_PREFIX = "rotation/"
 
 
 class Refusal(NamedTuple):
@@ -27,7 +31,9 @@ class Refusal(NamedTuple):
 
 
 # The command was prepared from a state that has changed since. Its sender may prepare it again.
-CONCURRENT_CHANGE = Refusal("another operator changed the same credentials meanwhile")
+CONCURRENT_CHANGE = Refusal(
+    "another operator changed the same sites, settings or operators meanwhile"
+)
 
 
 class SiteRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -84,6 +90,16 @@ class Registry(msgspec.Struct, kw_only=True):
             operator_name == ADMIN_NAME
             or operator_name in self.recipient_sets[site.recipient_set_index]
             or site.key_index < self.disclosed_key_counts.get(operator_name, 0)
+        )
+
+    def needs_rotation(self, site_id: str, operator_name: str) -> bool:
+        """Return whether the operator may have the token, or its replacement may be undelivered."""
+        site = self.sites.get(site_id, _UNKNOWN_SITE)
+        is_unfinished = (
+            _ROTATION_PREFIX + operator_name in self.recipient_sets[site.recipient_set_index]
+        )
+        return (is_unfinished and not site.revoked) or self.is_token_known_to(
+            site_id, operator_name
         )
 
     def get_token_holders(self, operator_name: str) -> set[str]:
@@ -158,10 +174,21 @@ class Registry(msgspec.Struct, kw_only=True):
                 if index == len(self.cohorts):
                     self.cohorts.append(cohort)
                 self.sites[site_id] = replace(site, cohort_index=index)
-        if command.audit is not None:
-            holders = self.get_token_holders(command.audit.operator)
+        holders = self.get_token_holders(command.audit.operator) if command.audit else set()
+        if command.rotated_for is not None:
+            holders.add(_ROTATION_PREFIX + command.rotated_for)
+        if holders:
             self._add_recipients(holders, command.shown_site_ids)
         return None
+
+    def _finish_rotation(self, operator_name: str | None) -> None:
+        def is_finished(name: str) -> bool:
+            prefix, _, rotated_for = name.rpartition("/")
+            return prefix != "" and operator_name in (None, rotated_for)
+
+        self.recipient_sets = [
+            tuple(itertools.filterfalse(is_finished, names)) for names in self.recipient_sets
+        ]
 
     def _add_recipients(self, operator_names: set[str], site_ids: list[str]) -> None:
         @functools.cache

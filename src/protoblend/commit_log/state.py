@@ -17,6 +17,7 @@ from protoblend.commit_log.latest_uploads import LatestUpload, LatestUploads
 from protoblend.commit_log.outcomes import OutcomeHistory
 from protoblend.commit_log.receipts import CREATED, LimitRules, RoundReceipts, UploadOutcome
 from protoblend.commit_log.registry import CONCURRENT_CHANGE, Refusal, Registry
+from protoblend.commit_log.revisions import ChangeRevisions
 from protoblend.commit_log.spaces import SpaceDefinitions
 from protoblend.commit_log.voters import Membership
 from protoblend.protocol.admin import Versions
@@ -84,6 +85,8 @@ class ClusterState(Registry, kw_only=True):
     checkpoint_bases: dict[int, DeltaBase] = msgspec.field(default_factory=dict)
     # Level 3.
     space_definitions: SpaceDefinitions = msgspec.field(default_factory=SpaceDefinitions)
+    # Level 4.
+    change_revisions: ChangeRevisions = msgspec.field(default_factory=ChangeRevisions)
 
     @property
     def round(self) -> int:
@@ -152,6 +155,11 @@ class ClusterState(Registry, kw_only=True):
     def apply(self, command: commands.Command) -> Outcome:
         self.latest_rounds.merge_step()
         match command:
+            case commands.AdminCommand(base_revision=int(revision)) if (
+                self.feature_level >= commands.FEATURE_LEVEL_0_3_1
+                and self.change_revisions.has_conflict(command, revision)
+            ):
+                return CONCURRENT_CHANGE
             case commands.CloseRound():
                 if command.round == self.round:
                     self._close_round(command)
@@ -185,6 +193,7 @@ class ClusterState(Registry, kw_only=True):
         return None
 
     def raise_versions(self, versions: Versions) -> None:
+        previous = self.feature_level, self.settings
         if self.feature_level == 1:
             pins = (_parse_pin(request_id) for request_id in reversed(self.admin_request_ids))
             self.has_algorithm_pin = next((pin for pin in pins if pin is not None), False)
@@ -199,6 +208,9 @@ class ClusterState(Registry, kw_only=True):
             self.settings = msgspec.structs.replace(
                 self.settings, algorithm_version=versions.algorithm_version
             )
+        is_changed = previous != (self.feature_level, self.settings)
+        if is_changed and self.feature_level >= commands.FEATURE_LEVEL_0_3_1:
+            self.change_revisions.record_shared_change()
 
     def _upgrade_registry(self) -> None:
         """Assume the worst case for the disclosures and withdrawals that level 2 did not record."""
@@ -357,6 +369,8 @@ class ClusterState(Registry, kw_only=True):
         refusal = self._apply_change(command)
         if refusal is None:
             self._audit_change(command.audit)
+            if self.feature_level >= commands.FEATURE_LEVEL_0_3_1:
+                self.change_revisions.record_change(command)
         return refusal
 
     def _apply_change(self, command: commands.AdminChange) -> Refusal | None:
@@ -372,6 +386,8 @@ class ClusterState(Registry, kw_only=True):
                 if refusal := self._issue_tokens(command):
                     return refusal
                 self._withdraw_sites(rotated_ids)
+            case commands.FinishRotation():
+                self._finish_rotation(command.rotated_for)
             case commands.RecordKeyDisclosure():
                 self._disclose_site_keys(command.operator_names)
             case commands.ImportTokens():

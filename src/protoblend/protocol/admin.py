@@ -90,6 +90,11 @@ class ClusterVersions(msgspec.Struct, kw_only=True):
     nodes: dict[str, Versions | None]
 
 
+class ChangeRevision(msgspec.Struct):
+    # None below feature level 4.
+    revision: int | None
+
+
 class SiteSelection(msgspec.Struct, forbid_unknown_fields=True):
     site_ids: Annotated[list[str], msgspec.Meta(max_length=MAX_SITES_PER_ADMIN_REQUEST)]
 

@@ -31,6 +31,7 @@ class ErrorCode(enum.StrEnum):
     ROUND_NOT_OPEN = "round_not_open", 409
     BASE_UPLOAD_MISSING = "base_upload_missing", 409
     CHANGE_REFUSED = "change_refused", 409
+    REVISION_CONFLICT = "revision_conflict", 409
     ROUND_CLOSED = "round_closed", 410
     RECEIPT_EXPIRED = "receipt_expired", 410
     BLEND_EXPIRED = "blend_expired", 410

@@ -112,6 +112,14 @@ def test_version_1_refuses_the_parameters_of_version_2():
         validate_parameters("peer", {"all_pairs_limit": 0}, 1)
 
 
+@pytest.mark.parametrize(("version", "name"), [(1, "all_pairs_limit"), (2, "reference_count")])
+def test_a_round_ignores_a_parameter_of_a_later_version(version, name):
+    """Concurrent settings changes of release 0.3.0 can have opened such a round."""
+    uploads = build_uploads(*generate_fleet(10, 4))
+    blends = compute_blends(uploads, algorithm_version=version, parameters={name: 1})
+    assert blends == compute_blends(uploads, algorithm_version=version)
+
+
 def test_unknown_algorithm_version_is_refused():
     with pytest.raises(ValueError, match="algorithm_version is 99"):
         prepare_round({}, algorithm_version=99)

@@ -1,8 +1,11 @@
 """The admin API, one method for each route."""
 
 import asyncio
+import contextlib
 import logging
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+import os
+import random
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Literal, Self, TypeVar
 from urllib.parse import urlencode
 
@@ -13,6 +16,7 @@ from protoblend.admin.client.transport import AdminTransport
 from protoblend.config.cluster import Cluster
 from protoblend.protocol.admin import (
     AuditEntry,
+    ChangeRevision,
     ClusterVersions,
     Cohort,
     NewOperator,
@@ -32,7 +36,7 @@ from protoblend.protocol.admin import (
     SiteSelection,
     SiteSummary,
 )
-from protoblend.protocol.errors import ProblemError
+from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.limits import MAX_BODY_SIZE_BYTES, MAX_SITES_PER_ADMIN_REQUEST
 from protoblend.protocol.messages import CurrentRound
@@ -51,6 +55,9 @@ _Item = TypeVar("_Item")
 _COMPUTE_TIMEOUT_SECONDS = 300.0
 # 1,000 uploads are 21 MB at dimension 256.
 _UPLOADS_PER_REQUEST = 1000
+# Each conflict means that another operator's change has succeeded.
+_MAX_CONFLICT_COUNT = 1000
+_MAX_CONFLICT_DELAY_SECONDS = 0.1
 
 
 class AdminClient:
@@ -60,9 +67,19 @@ class AdminClient:
     """
 
     def __init__(
-        self, cluster: Cluster, retry_seconds: float = 20.0, outdated_names: Sequence[str] = ()
+        self,
+        cluster: Cluster,
+        retry_seconds: float = 20.0,
+        outdated_names: Sequence[str] = (),
+        *,
+        uses_revisions: bool = False,
     ) -> None:
-        """The nodes `outdated_names` may show a certificate from before a rotation of keys."""
+        """The nodes `outdated_names` may show a certificate from before a rotation of keys.
+
+        With `uses_revisions`, each change first reads the revision from a node that has a quorum.
+        A delayed copy of the change then cannot undo a later one.
+        """
+        self._uses_revisions = uses_revisions
         self._outdated_names = outdated_names
         self.cluster = cluster
         self._retry_seconds = retry_seconds
@@ -103,16 +120,27 @@ class AdminClient:
     ) -> RoundSettings:
         """Change some fields of `RoundSettings` from the next round on."""
         message = {**(changes or {}), **more_changes}
-        body = await self._transport.request("PATCH", "/v1/admin/settings", message)
+        body = await self._send_change("PATCH", "/v1/admin/settings", message)
         return msgspec.json.decode(body, type=RoundSettings)
+
+    async def edit_settings(
+        self, create_changes: Callable[[RoundSettings], Mapping[str, object]]
+    ) -> RoundSettings:
+        """Like `update_settings`, for changes that depend on the current settings."""
+
+        async def send_changes(revision: int | None) -> bytes:
+            changes = create_changes(await self.get_settings())
+            path = _add_query("/v1/admin/settings", revision=revision)
+            return await self._transport.request("PATCH", path, changes)
+
+        return msgspec.json.decode(await self._retry_conflicts(send_changes), type=RoundSettings)
 
     async def get_versions(self) -> ClusterVersions:
         body = await self._transport.request("GET", "/v1/admin/versions")
         return msgspec.json.decode(body, type=ClusterVersions)
 
     async def list_sites(self, site_filter: SiteFilter | None = None) -> list[SiteSummary]:
-        query = urlencode(msgspec.to_builtins(site_filter or SiteFilter()))
-        path = f"/v1/admin/sites?{query}".removesuffix("?")
+        path = _add_query("/v1/admin/sites", **msgspec.to_builtins(site_filter or SiteFilter()))
         body = await self._transport.request("GET", path, timeout_seconds=_COMPUTE_TIMEOUT_SECONDS)
         return msgspec.json.decode(body, type=list[SiteSummary])
 
@@ -121,8 +149,12 @@ class AdminClient:
         site_ids: Iterable[str],
         action: SiteAction = "enroll",
         cohorts: Mapping[str, Cohort] = {},
+        rotated_for: str | None = None,
     ) -> dict[str, str]:
-        """Apply `action` once to each site. `enroll` and `rotate` return tokens by site."""
+        """Apply `action` once to each site. `enroll` and `rotate` return tokens by site.
+
+        With `rotated_for`, the sites match that `shown_to` until `finish_rotation`.
+        """
 
         async def change_batch(batch: list[str]) -> dict[str, str]:
             message = SiteChange(
@@ -131,26 +163,54 @@ class AdminClient:
             if len(msgspec.json.encode(message)) > MAX_BODY_SIZE_BYTES:
                 middle = len(batch) // 2
                 return await change_batch(batch[:middle]) | await change_batch(batch[middle:])
-            body = await self._transport.request(
-                "POST", "/v1/admin/sites", message, is_idempotent=action != "rotate"
+            body = await self._send_change(
+                "POST",
+                "/v1/admin/sites",
+                message,
+                is_idempotent=action != "rotate",
+                rotated_for=rotated_for,
             )
             return msgspec.json.decode(body, type=dict[str, str])
 
-        tokens: dict[str, str] = {}
-        for batch in _split_site_ids(site_ids):
-            tokens |= await change_batch(batch)
+        all_ids = _validate_site_ids(site_ids)
+        # A node checks only its own batch.
+        if action != "enroll" and len(all_ids) > MAX_SITES_PER_ADMIN_REQUEST:
+            _refuse_unknown_sites(await self._list_unknown_sites(all_ids))
+        batch_tokens = await _change_batches(all_ids, change_batch)
         if action in ("revoke", "rotate", "exclude"):
             await self.save_registry()
-        return tokens
+        return dict(item for tokens in batch_tokens for item in tokens.items())
+
+    async def finish_rotation(self, rotated_for: str) -> None:
+        """Call this once the tokens that were issued with `rotated_for` are saved."""
+        path = _add_query("/v1/admin/site-rotations", rotated_for=rotated_for)
+        # A node of 0.3.0 lacks the route.
+        with _suppress_problem(ErrorCode.NOT_FOUND):
+            await self._transport.request("DELETE", path)
 
     async def delete_sites(self, site_ids: Iterable[str]) -> SiteDeletion:
-        """Delete sites, and return when retention ends the last of their data."""
-        deletions = []
-        for batch in _split_site_ids(site_ids):
-            body = await self._transport.request(
-                "POST", "/v1/admin/site-deletions", SiteSelection(batch), is_idempotent=False
+        """Delete sites, and return when retention ends the last of their data.
+
+        A site may be unknown only if the audit log has its deletion, as after an interrupted call.
+        """
+
+        async def delete_batch(batch: list[str]) -> SiteDeletion:
+            body = await self._send_change(
+                "POST",
+                "/v1/admin/site-deletions",
+                SiteSelection(batch),
+                is_idempotent=False,
+                allow_unknown="true",
             )
-            deletions.append(msgspec.json.decode(body, type=SiteDeletion))
+            return msgspec.json.decode(body, type=SiteDeletion)
+
+        all_ids = _validate_site_ids(site_ids)
+        if unknown_ids := await self._list_unknown_sites(all_ids):
+            entries = await self.list_audit_entries()
+            details = (entry.detail for entry in entries if entry.action == "sites delete")
+            deleted_ids = {site_id for detail in details for site_id in detail.split(", ")}
+            _refuse_unknown_sites([item for item in unknown_ids if item not in deleted_ids])
+        deletions = await _change_batches(all_ids, delete_batch)
         await self.save_registry()
         return max(deletions, key=lambda item: item.receipts_expire_at or 0, default=SiteDeletion())
 
@@ -161,20 +221,25 @@ class AdminClient:
     async def add_operator(self, name: str, role: OperatorRole) -> str:
         """Add an operator, and return its token."""
         token = create_operator_token()
-        await self._transport.request("POST", "/v1/admin/operators", NewOperator(name, role, token))
+        await self._send_change("POST", "/v1/admin/operators", NewOperator(name, role, token))
         await self.save_registry()
         return token
 
     async def remove_operator(self, name: str) -> None:
         validate_identifier("name", name)
-        await self._transport.request("DELETE", f"/v1/admin/operators/{name}", is_idempotent=False)
+
+        async def send_removal(revision: int | None) -> bytes:
+            path = _add_query(f"/v1/admin/operators/{name}", revision=revision)
+            return await self._transport.request("DELETE", path, is_idempotent=False)
+
+        await self._retry_conflicts(send_removal)
         await self.save_registry()
 
     async def set_admin_token(self, token: str) -> None:
-        await self._transport.request("PUT", "/v1/admin/secrets/admin", OperatorToken(token))
+        await self._send_change("PUT", "/v1/admin/secrets/admin", OperatorToken(token))
 
     async def rotate_site_key(self) -> None:
-        await self._transport.request("POST", "/v1/admin/secrets/sites")
+        await self._send_change("POST", "/v1/admin/secrets/sites")
         await self.save_registry()
 
     async def get_node_key_state(self, node: NodeAddress) -> NodeKeyState:
@@ -281,13 +346,99 @@ class AdminClient:
         other_nodes = [node for node in self.cluster.aggregators if node.name != name]
         await self._transport.request("DELETE", f"/v1/admin/nodes/{name}", nodes=other_nodes)
 
+    async def _send_change(
+        self,
+        method: str,
+        path: str,
+        message: object = None,
+        *,
+        is_idempotent: bool = True,
+        **query: object,
+    ) -> bytes:
+        """With a revision, any change may be resent, because at most one copy takes effect."""
 
-def _split_site_ids(site_ids: Iterable[str]) -> Iterator[list[str]]:
-    """Raise `ProblemError` for an invalid identifier, before any batch is sent."""
+        async def send_request(revision: int | None) -> bytes:
+            return await self._transport.request(
+                method,
+                _add_query(path, revision=revision, **query),
+                message,
+                is_idempotent=is_idempotent or revision is not None,
+            )
+
+        return await self._retry_conflicts(send_request)
+
+    async def _retry_conflicts(self, send: Callable[[int | None], Awaitable[bytes]]) -> bytes:
+        for _ in range(_MAX_CONFLICT_COUNT):
+            with _suppress_problem(ErrorCode.REVISION_CONFLICT):
+                return await send(await self._get_revision() if self._uses_revisions else None)
+            await asyncio.sleep(random.uniform(0, _MAX_CONFLICT_DELAY_SECONDS))
+        raise ProblemError(
+            ErrorCode.REVISION_CONFLICT,
+            f"other operators changed the same sites, settings or operators {_MAX_CONFLICT_COUNT} "
+            "times meanwhile; run the command again",
+        )
+
+    async def _get_revision(self) -> int | None:
+        """The node that answers has a quorum, and gets the next request first."""
+        # A node of 0.3.0 lacks the route.
+        with _suppress_problem(ErrorCode.NOT_FOUND):
+            body = await self._transport.request("GET", "/v1/admin/revision")
+            return msgspec.json.decode(body, type=ChangeRevision).revision
+        await self.get_settings()
+        return None
+
+    async def _list_unknown_sites(self, site_ids: list[str]) -> list[str]:
+        prefix = os.path.commonprefix(site_ids)  # noqa: RUF071 - these are not paths
+        sites = await self.list_sites(SiteFilter(prefix=prefix))
+        known_ids = {site.site_id for site in sites}
+        return [site_id for site_id in site_ids if site_id not in known_ids]
+
+
+@contextlib.contextmanager
+def _suppress_problem(code: ErrorCode) -> Iterator[None]:
+    try:
+        yield
+    except ProblemError as error:
+        if error.code != code:
+            raise
+
+
+async def _change_batches(
+    site_ids: list[str], change_batch: Callable[[list[str]], Awaitable[_Item]]
+) -> list[_Item]:
+    results: list[_Item] = []
+    try:
+        for batch in split_batches(site_ids, MAX_SITES_PER_ADMIN_REQUEST):
+            results.append(await change_batch(batch))
+    except ProblemError as error:
+        if not results:
+            raise
+        detail = (
+            f"{error.detail}; the first {len(results) * MAX_SITES_PER_ADMIN_REQUEST:,} of "
+            f"{len(site_ids):,} sites have changed, so repeat the command"
+        )
+        raise ProblemError(error.code, detail) from None
+    return results
+
+
+def _add_query(path: str, **query: object) -> str:
+    text = urlencode({name: value for name, value in query.items() if value is not None})
+    return f"{path}?{text}" if text else path
+
+
+def _refuse_unknown_sites(unknown_ids: list[str]) -> None:
+    if unknown_ids:
+        others = f", and neither are {len(unknown_ids) - 1:,} others" * (len(unknown_ids) > 1)
+        detail = f"site {unknown_ids[0]!r} is not enrolled{others}"
+        raise ProblemError(ErrorCode.CHANGE_REFUSED, detail)
+
+
+def _validate_site_ids(site_ids: Iterable[str]) -> list[str]:
+    """Return the distinct identifiers. Raises `ProblemError` for an invalid one."""
     unique_ids = list(dict.fromkeys(site_ids))
     for site_id in unique_ids:
         validate_identifier("site_id", site_id)
-    return split_batches(unique_ids, MAX_SITES_PER_ADMIN_REQUEST)
+    return unique_ids
 
 
 def split_batches(items: list[_Item], batch_size: int) -> Iterator[list[_Item]]:

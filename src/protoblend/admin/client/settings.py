@@ -24,7 +24,14 @@ async def update_settings(
     client: AdminClient, changes: Mapping[str, object], assignments: Sequence[str]
 ) -> RoundSettings:
     """Apply `changes` and the NAME=VALUE `assignments` of strategy parameters."""
-    current = await client.get_settings()
+    return await client.edit_settings(
+        lambda current: _add_parameters(current, changes, assignments)
+    )
+
+
+def _add_parameters(
+    current: RoundSettings, changes: Mapping[str, object], assignments: Sequence[str]
+) -> Mapping[str, object]:
     # Parameters are valid for one strategy only.
     is_same_strategy = changes.get("strategy", current.strategy) == current.strategy
     parameters = dict(current.parameters) if is_same_strategy else {}
@@ -40,7 +47,7 @@ async def update_settings(
     if fields["algorithm_version"] == "auto":
         del fields["algorithm_version"]
     parse_settings(fields)
-    return await client.update_settings(changes)
+    return changes
 
 
 async def describe_versions(client: AdminClient) -> list[str]:

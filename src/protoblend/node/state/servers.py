@@ -71,6 +71,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     node_socket = await bind_socket(config.listen_host, config.node.peer_port)
     serve_protocol(node_socket, server, tls.node_server, _NODE_BUFFER_SIZE_BYTES)
 
+    committer = node.access.issuer.committer
     api_routes = Router(node.access.authenticator, follower).create_routes(
         HealthRoutes(
             node.readiness.get_unready_reason,
@@ -78,8 +79,8 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
             OutcomeCollector(follower),
             encode_openapi_document,
         ),
-        ClusterRoutes(follower, status, replication.upgrader, rounds.owners),
-        BackupRoutes(follower, replication.reader),
+        ClusterRoutes(follower, status, replication.upgrader, committer),
+        BackupRoutes(follower, replication.reader, committer),
         AccessRoutes(
             node.bundle,
             tls,
@@ -89,7 +90,9 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
             replication.checkpointer,
         ),
         InventoryRoutes(follower, node.access.issuer, replication.checkpointer, explainer),
-        RoundRoutes(follower, clock, replication.archive, replication.reader, rounds.results),
+        RoundRoutes(
+            follower, clock, replication.archive, replication.reader, rounds.results, committer
+        ),
         SpaceRoutes(follower, views.tables),
         DashboardRoutes(follower, heartbeats, activity, fleet),
     )

@@ -2,6 +2,7 @@
 
 import contextlib
 import ssl
+from unittest.mock import AsyncMock
 
 import pytest
 from aiohttp import web
@@ -17,7 +18,7 @@ def cluster(tmp_path):
 
 
 @contextlib.asynccontextmanager
-async def serve_nodes(cluster, handler):
+async def serve_nodes(cluster, handler, **options):
     """Yield a client of a cluster whose first node is down."""
     runner = web.ServerRunner(web.Server(handler))
     await runner.setup()
@@ -27,7 +28,7 @@ async def serve_nodes(cluster, handler):
             context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
             context.load_cert_chain(directory / "server.pem", directory / "server.key")
             await web.TCPSite(runner, node.host, node.port, ssl_context=context).start()
-        async with AdminClient(cluster) as client:
+        async with AdminClient(cluster, **options) as client:
             yield client
     finally:
         await runner.cleanup()
@@ -97,3 +98,23 @@ async def test_stopped_cluster_names_every_node(cluster):
     async with AdminClient(cluster) as client:
         with pytest.raises(UnavailableError, match=r"node1: cannot connect.*node3: cannot connect"):
             await client.list_rounds()
+
+
+@pytest.mark.parametrize("revision", [7, None])
+async def test_a_rotation_goes_to_a_node_with_a_quorum(cluster, revision):
+    """With `revision` None, the nodes lack that route, as those of release 0.3.0 do."""
+    queries = []
+
+    async def handle_request(request):
+        if request.path == "/v1/admin/revision" and revision is None:
+            return create_problem(ErrorCode.NOT_FOUND)
+        if request.url.port == cluster.nodes[1].port:
+            return create_problem(ErrorCode.UNAVAILABLE)
+        if request.method == "POST":
+            queries.append(request.query.get("revision"))
+        return web.json_response({"revision": revision} if "revision" in request.path else {})
+
+    async with serve_nodes(cluster, handle_request, uses_revisions=True) as client:
+        client.save_registry = AsyncMock()
+        await client.change_sites(["bus-1"], "rotate")
+    assert queries == [revision and str(revision)]

@@ -6,24 +6,29 @@ import itertools
 import secrets
 import time
 from collections.abc import Callable
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from protoblend.commit_log import commands
 from protoblend.commit_log.commands import AuditRecord, Operator, TokenRecord
-from protoblend.commit_log.registry import CONCURRENT_CHANGE, Refusal
 from protoblend.commit_log.state import ClusterState
 from protoblend.node.state.access import sealing
 from protoblend.node.state.access.authentication import Authenticator, OperatorCredential
 from protoblend.node.state.access.bundle_secrets import BundleSecrets
+from protoblend.node.state.access.changes import ChangeCommitter, ChangeRequest
 from protoblend.protocol import tokens
-from protoblend.protocol.admin import OperatorRole, SiteChange
+from protoblend.protocol.admin import Cohort, OperatorRole, SiteChange
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.limits import MAX_SITES_PER_ADMIN_REQUEST
 from protoblend.replication.follower import LogFollower
 
 _SITE_KEY_SIZE_BYTES = 32
-_MAX_ATTEMPT_COUNT = 10
+
+
+class _Issue(NamedTuple):
+    site_tokens: dict[str, str]
+    remaining_cohorts: dict[str, Cohort]
 
 
 class Issuer:
@@ -32,55 +37,81 @@ class Issuer:
     def __init__(
         self, bundle_secrets: BundleSecrets, follower: LogFollower, authenticator: Authenticator
     ) -> None:
+        self.committer = ChangeCommitter(follower, authenticator)
         self._secrets = bundle_secrets
         self._follower = follower
         self._authenticator = authenticator
         self._has_secrets = bool(bundle_secrets.site_key or bundle_secrets.list_secret_paths())
 
     async def issue_site_tokens(
-        self, caller: OperatorCredential, change: SiteChange, audit: AuditRecord
+        self,
+        request: ChangeRequest,
+        change: SiteChange,
+        audit: AuditRecord,
+        rotated_for: str | None = None,
     ) -> dict[str, str]:
-        """Enroll or rotate sites, and return the current token of each that has one."""
+        """Enroll or rotate sites, and return the token that each has right after the commit."""
         site_ids = list(dict.fromkeys(change.site_ids))
         # A new token is needed for its verifier, and again for the response.
         create_token = functools.cache(tokens.create_site_token)
 
-        def prepare_command(state: ClusterState) -> commands.Command:
+        def prepare_change(state: ClusterState) -> tuple[commands.IssueTokens, _Issue]:
             if change.action == "rotate" and (refusal := state.refuse_unknown_sites(site_ids)):
                 raise ProblemError(ErrorCode.CHANGE_REFUSED, refusal.reason)
-            keys = self._get_site_keys(caller)
-            records = [
-                _create_token_record(
-                    keys[-1], site_id, state.get_next_generation(site_id), create_token
-                )
-                for site_id in site_ids
-                if change.action == "rotate" or not state.has_token(site_id)
-            ]
-            is_recorded = state.feature_level >= 3 and state.get_token_holders(caller.name)
-            return commands.IssueTokens(
+            keys = self._get_site_keys(request.caller)
+            records, site_tokens = [], {}
+            for site_id in site_ids:
+                if change.action == "rotate" or not state.has_token(site_id):
+                    key, generation = keys[-1], state.get_next_generation(site_id)
+                    records.append(_create_token_record(key, site_id, generation, create_token))
+                else:
+                    site = state.sites[site_id]
+                    key, generation = keys[site.key_index], site.token_generation
+                site_tokens[site_id] = create_token(key, site_id, generation).decode()
+            has_level = state.feature_level >= commands.FinishRotation.feature_level
+            command = commands.IssueTokens(
                 key_index=len(keys) - 1,
                 tokens=records,
-                cohorts=change.cohorts,
-                shown_site_ids=site_ids if is_recorded else [],
+                cohorts={
+                    site_id: cohort
+                    for site_id, cohort in change.cohorts.items()
+                    if site_id in site_tokens or site_id in state.sites
+                },
+                shown_site_ids=site_ids if state.feature_level >= 3 else [],
+                rotated_for=rotated_for if has_level else None,
                 audit=audit,
             )
+            if _is_too_large(command):
+                return replace(command, cohorts={}), _Issue(site_tokens, command.cohorts)
+            return command, _Issue(site_tokens, {})
 
-        await self._commit_change(caller, prepare_command)
-        state, keys = self._follower.state, self._get_site_keys(caller)
-        # A token that another operator has issued meanwhile is not recorded as shown to `caller`.
-        sites = {
-            site_id: state.sites[site_id]
-            for site_id in site_ids
-            if state.is_token_known_to(site_id, caller.name)
-        }
-        return {
-            site_id: create_token(keys[site.key_index], site_id, site.token_generation).decode()
-            for site_id, site in sites.items()
-        }
+        await self._initialize_operators(request.caller.token)
+        issue = await self.committer.commit_change(request, prepare_change)
+        if issue.remaining_cohorts:
+            await self._commit_cohorts(request.caller, issue.remaining_cohorts)
+        return issue.site_tokens
+
+    async def _commit_cohorts(self, caller: OperatorCredential, cohorts: dict[str, Cohort]) -> None:
+        """Commit tags that do not fit into the log entry of their request's tokens."""
+        command = commands.IssueTokens(key_index=0, tokens=[], cohorts=cohorts)
+        if _is_too_large(command):
+            items = list(cohorts.items())
+            await self._commit_cohorts(caller, dict(items[::2]))
+            await self._commit_cohorts(caller, dict(items[1::2]))
+            return
+
+        def prepare_change(state: ClusterState) -> tuple[commands.IssueTokens, None]:
+            key_index, request_id = state.site_key_count - 1, commands.create_request_id()
+            return replace(command, key_index=key_index, request_id=request_id), None
+
+        revision = self._follower.state.change_revisions.current
+        await self.committer.commit_change(
+            ChangeRequest(caller, time.monotonic(), revision), prepare_change
+        )
 
     async def set_operator(
         self,
-        caller: OperatorCredential,
+        request: ChangeRequest,
         name: str,
         role: OperatorRole,
         token: str,
@@ -89,13 +120,7 @@ class Issuer:
         is_new: bool,
     ) -> None:
         """Add the operator `name`, or replace its token. A repeated request changes nothing."""
-        operator = sealing.create_operator(token.encode(), role, audit.time)
-        if (state := self._follower.state).feature_level >= 3:
-            holders = state.get_token_holders(caller.name)
-            if name == caller.name:
-                # A rotation by a removed operator is noticed, because it invalidates `admin.token`.
-                holders.intersection_update(state.operators)
-            operator = replace(operator, issued_by=caller.name, known_to=tuple(sorted(holders)))
+        caller, operator = request.caller, sealing.create_operator(token.encode(), role, audit.time)
 
         def change_operators(operators: dict[str, Operator], _: list[bytes]) -> None:
             for other_name, other in operators.items():
@@ -104,21 +129,28 @@ class Issuer:
             if is_new and operators.get(name, operator).verifier != operator.verifier:
                 raise ProblemError(ErrorCode.CHANGE_REFUSED, f"operator {name!r} already exists")
             operators[name] = operator
+            if (state := self._follower.state).feature_level >= 3:
+                holders = state.get_token_holders(caller.name)
+                if name == caller.name:
+                    # A removed operator's rotation is noticed, as it invalidates `admin.token`.
+                    holders.intersection_update(state.operators)
+                known_to = tuple(sorted(holders))
+                operators[name] = replace(operator, issued_by=caller.name, known_to=known_to)
 
-        await self._change_operators(caller, change_operators, audit)
+        await self._change_operators(request, change_operators, audit)
 
-    async def remove_operator(
-        self, caller: OperatorCredential, name: str, audit: AuditRecord
-    ) -> None:
+    async def remove_operator(self, request: ChangeRequest, name: str, audit: AuditRecord) -> None:
         def change_operators(operators: dict[str, Operator], _: list[bytes]) -> None:
             if operators.pop(name, None) is None:
                 raise ProblemError(ErrorCode.NOT_FOUND, f"there is no operator {name[:80]!r}")
 
-        await self._change_operators(caller, change_operators, audit)
+        await self._change_operators(request, change_operators, audit)
 
-    async def rotate_site_key(self, caller: OperatorCredential, audit: AuditRecord) -> None:
+    async def rotate_site_key(self, request: ChangeRequest, audit: AuditRecord) -> None:
         """Derive later tokens from a new key. Earlier tokens stay valid."""
-        await self._change_operators(caller, lambda _, keys: keys.append(_create_site_key()), audit)
+        await self._change_operators(
+            request, lambda _, keys: keys.append(_create_site_key()), audit
+        )
 
     async def import_secrets(self) -> None:
         """Commit the verifiers of level 1's tokens, and then delete the bundle's secrets."""
@@ -147,38 +179,25 @@ class Issuer:
 
     async def _change_operators(
         self,
-        caller: OperatorCredential,
+        request: ChangeRequest,
         change: Callable[[dict[str, Operator], list[bytes]], None],
         audit: AuditRecord,
     ) -> None:
         """`change` edits copies of the operators and of the site keys."""
+        caller = request.caller
         # After a rotation the caller deletes level 1's secrets, so the import must be complete.
         await self._initialize_operators(caller.token)
         await self._import_site_tokens(self._get_site_keys(caller)[0])
 
-        def prepare_command(state: ClusterState) -> commands.Command:
+        def prepare_change(state: ClusterState) -> tuple[commands.ChangeOperators, None]:
             operators, keys = dict(state.operators), self._get_site_keys(caller)
             change(operators, keys)
             # A former admin token may have unsealed the present keys, so later tokens need another.
             if _get_admin_verifiers(state.operators) - _get_admin_verifiers(operators):
                 keys.append(_create_site_key())
-            return _create_operator_change(state, operators, keys, audit)
+            return _create_operator_change(state, operators, keys, audit), None
 
-        await self._commit_change(caller, prepare_command)
-
-    async def _commit_change(
-        self,
-        caller: OperatorCredential,
-        prepare_command: Callable[[ClusterState], commands.Command],
-    ) -> None:
-        for _ in range(_MAX_ATTEMPT_COUNT):
-            await self._initialize_operators(caller.token)
-            outcome = await self._follower.submit(prepare_command(self._follower.state))
-            if not isinstance(outcome, Refusal):
-                return
-            if outcome is not CONCURRENT_CHANGE:
-                raise ProblemError(ErrorCode.CHANGE_REFUSED, outcome.reason)
-        raise UnavailableError(CONCURRENT_CHANGE.reason)
+        await self.committer.commit_change(request, prepare_change)
 
     async def _initialize_operators(self, admin_token: bytes) -> None:
         """Create the first operator and the site keys, unless another node has."""
@@ -210,6 +229,10 @@ class Issuer:
         if self._secrets.site_key is None:
             raise UnavailableError("this node's bundle lacks token.secret, which the cluster needs")
         return self._secrets.site_key
+
+
+def _is_too_large(command: commands.Command) -> bool:
+    return len(commands.encode_command(command)) > commands.MAX_ENTRY_SIZE_BYTES
 
 
 def _get_admin_verifiers(operators: dict[str, Operator]) -> set[bytes]:

@@ -4,6 +4,7 @@ Every aggregator submits the close, and the state machine ignores all but the fi
 failover stands between a deadline and its close.
 """
 
+import math
 import time
 
 from protoblend.commit_log.commands import AuditRecord, CloseRound
@@ -52,16 +53,17 @@ class RoundClock:
         if (remaining_seconds := self.get_seconds_until_close()) > 0:
             await self._follower.round_signal.wait(min(remaining_seconds, _MAX_WAIT_SECONDS))
         if self.get_seconds_until_close() == 0:
-            await self.close_round(self._follower.state.round, is_scheduled=True)
-
-    async def close_round(
-        self, round_number: int, *, is_scheduled: bool, audit: AuditRecord | None = None
-    ) -> None:
-        now = self._heartbeats.get_cluster_time()
-        if is_scheduled:
+            record, heartbeats = self._follower.state.open_round.record, self._heartbeats
             # Later deadlines move back only if a majority of clocks requires it.
-            closes_at = self._follower.state.open_round.record.closes_at
-            now = max(now, min(closes_at, self._heartbeats.get_cluster_time(is_upper_bound=True)))
-        await self._follower.submit(
-            CloseRound(round=round_number, closed_at=now, is_scheduled=is_scheduled, audit=audit)
-        )
+            due_time = min(record.closes_at, heartbeats.get_cluster_time(is_upper_bound=True))
+            now = max(heartbeats.get_cluster_time(), due_time)
+            await self._follower.submit(
+                CloseRound(round=record.round, closed_at=now, is_scheduled=True)
+            )
+
+    def create_manual_close(self, round_number: int, audit: AuditRecord) -> CloseRound:
+        """The next deadline follows from this time, so one slow clock must not decide it."""
+        now = self._heartbeats.get_cluster_time(is_upper_bound=True)
+        if math.isinf(now):
+            now = self._heartbeats.get_cluster_time()
+        return CloseRound(round=round_number, closed_at=now, is_scheduled=False, audit=audit)

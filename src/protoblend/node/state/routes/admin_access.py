@@ -66,7 +66,8 @@ class AccessRoutes:
         "Add an operator, and get its token",
         {200: OperatorToken},
         request=NewOperator,
-        errors=(ErrorCode.CHANGE_REFUSED,),
+        query=context.CHANGE_QUERY,
+        errors=context.CHANGE_ERRORS,
     )
     async def add_operator(self, request: web.Request) -> web.Response:
         operator = await context.read_message(request, NewOperator)
@@ -76,20 +77,22 @@ class AccessRoutes:
             request, "operators add", f"{operator.name} ({operator.role})"
         )
         await self._issuer.set_operator(
-            request[context.OPERATOR], operator.name, operator.role, token, audit, is_new=True
+            request[context.CHANGE], operator.name, operator.role, token, audit, is_new=True
         )
+        await context.confirm_revocation(self._follower, self._checkpointer)
         return context.create_response(request, OperatorToken(token))
 
     @Operation(
         "DELETE /v1/admin/operators/{name}",
         "Remove an operator",
         {204: None},
-        errors=(ErrorCode.CHANGE_REFUSED,),
+        query=context.CHANGE_QUERY,
+        errors=context.CHANGE_ERRORS,
     )
     async def remove_operator(self, request: web.Request) -> web.Response:
         name = request.match_info["name"]
         audit = context.create_audit_entry(request, "operators remove", name)
-        await self._issuer.remove_operator(request[context.OPERATOR], name, audit)
+        await self._issuer.remove_operator(request[context.CHANGE], name, audit)
         await context.confirm_revocation(self._follower, self._checkpointer)
         return web.Response(status=204)
 
@@ -98,13 +101,14 @@ class AccessRoutes:
         "Replace the token of the operator `admin` by the given one",
         {204: None},
         request=OperatorToken,
-        errors=(ErrorCode.CHANGE_REFUSED,),
+        query=context.CHANGE_QUERY,
+        errors=context.CHANGE_ERRORS,
     )
     async def rotate_admin_token(self, request: web.Request) -> web.Response:
         token = (await context.read_message(request, OperatorToken)).token
         audit = context.create_audit_entry(request, "secrets rotate admin")
         await self._issuer.set_operator(
-            request[context.OPERATOR], ADMIN_NAME, "admin", token, audit, is_new=False
+            request[context.CHANGE], ADMIN_NAME, "admin", token, audit, is_new=False
         )
         await context.confirm_revocation(self._follower, self._checkpointer)
         return web.Response(status=204)
@@ -113,11 +117,13 @@ class AccessRoutes:
         "POST /v1/admin/secrets/sites",
         "Derive later site tokens from a new key; earlier tokens stay valid",
         {204: None},
-        errors=(ErrorCode.CHANGE_REFUSED,),
+        query=context.CHANGE_QUERY,
+        errors=context.CHANGE_ERRORS,
     )
     async def rotate_site_key(self, request: web.Request) -> web.Response:
         audit = context.create_audit_entry(request, "secrets rotate sites")
-        await self._issuer.rotate_site_key(request[context.OPERATOR], audit)
+        await self._issuer.rotate_site_key(request[context.CHANGE], audit)
+        await context.confirm_revocation(self._follower, self._checkpointer)
         return web.Response(status=204)
 
     @Operation(

@@ -1,5 +1,7 @@
 """Admin routes that read the state and the stored records, for backups and exports."""
 
+import functools
+
 import msgspec
 from aiohttp import web
 
@@ -7,6 +9,7 @@ from protoblend.commit_log.commands import RecordKeyDisclosure
 from protoblend.commit_log.snapshots import iterate_state_chunks
 from protoblend.commit_log.state import ClusterState
 from protoblend.node.http.operations import MSGPACK_ONLY, Operation
+from protoblend.node.state.access.changes import ChangeCommitter
 from protoblend.node.state.routes import context
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
@@ -18,7 +21,10 @@ from protoblend.runtime.tasks import iterate_batches
 
 
 class BackupRoutes:
-    def __init__(self, follower: LogFollower, reader: RecordReader) -> None:
+    def __init__(
+        self, follower: LogFollower, reader: RecordReader, committer: ChangeCommitter
+    ) -> None:
+        self._committer = committer
         self._follower = follower
         self._reader = reader
 
@@ -36,11 +42,16 @@ class BackupRoutes:
             detail = f"site_keys is {site_keys[:80]!r}; expected all or admin"
             raise ProblemError(ErrorCode.INVALID_PARAMETER, detail)
         state = await self._follower.synchronize()
-        while names := _list_new_key_holders(state, name, has_own_copy=site_keys == "all"):
+        list_holders = functools.partial(
+            _list_new_key_holders, caller=name, has_own_copy=site_keys == "all"
+        )
+
+        def prepare_change(state: ClusterState) -> tuple[RecordKeyDisclosure, None]:
             audit = context.create_audit_entry(request, "backup")
-            await self._follower.submit_or_raise(
-                RecordKeyDisclosure(operator_names=names, audit=audit)
-            )
+            return RecordKeyDisclosure(operator_names=list_holders(state), audit=audit), None
+
+        while list_holders(state):
+            await self._committer.commit_change(request[context.CHANGE], prepare_change)
             state = self._follower.state
         chunks = iterate_state_chunks(state if site_keys == "all" else _omit_site_keys(state))
         parts = [chunk async for batch in iterate_batches(chunks, 1) for chunk in batch]

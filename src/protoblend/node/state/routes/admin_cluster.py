@@ -5,8 +5,9 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from protoblend.aggregation import validate_parameters
+from protoblend.aggregation import select_parameters, validate_parameters
 from protoblend.commit_log.commands import (
+    FEATURE_LEVEL_0_3_1,
     PIN_REQUEST_PREFIX,
     UNPIN_REQUEST_PREFIX,
     ChangeSettings,
@@ -14,14 +15,14 @@ from protoblend.commit_log.commands import (
     RemoveWorker,
     create_request_id,
 )
-from protoblend.commit_log.state import merge_settings
+from protoblend.commit_log.state import ClusterState, merge_settings
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.membership.upgrades import Upgrader
 from protoblend.node.http.operations import Operation
-from protoblend.node.state.rounds.owners import Owners
+from protoblend.node.state.access.changes import ChangeCommitter
 from protoblend.node.state.routes import context
 from protoblend.node.state.views.status import StatusReader
-from protoblend.protocol.admin import ClusterVersions, NodeStatus
+from protoblend.protocol.admin import ChangeRevision, ClusterVersions, NodeStatus
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.rounds import RoundSettings
@@ -30,12 +31,16 @@ from protoblend.replication.follower import LogFollower
 
 class ClusterRoutes:
     def __init__(
-        self, follower: LogFollower, status: StatusReader, upgrader: Upgrader, owners: Owners
+        self,
+        follower: LogFollower,
+        status: StatusReader,
+        upgrader: Upgrader,
+        committer: ChangeCommitter,
     ) -> None:
         self._follower = follower
         self._status = status
         self._upgrader = upgrader
-        self._owners = owners
+        self._committer = committer
 
     @Operation(
         "GET /v1/admin/status",
@@ -56,33 +61,44 @@ class ClusterRoutes:
         "Change the given settings from the next round on; omitted fields keep their values",
         {200: RoundSettings},
         request=RoundSettings,
-        errors=(ErrorCode.CHANGE_REFUSED,),
+        query=context.CHANGE_QUERY,
+        errors=context.CHANGE_ERRORS,
     )
     async def update_settings(self, request: web.Request) -> web.Response:
         changes = await context.read_message(request, dict[str, Any])
         detail = ", ".join(f"{name}={value}" for name, value in changes.items())
         audit = context.create_audit_entry(request, "settings set", detail)
-        request_id = create_request_id()
+        prefix = b""
         if changes.get("algorithm_version") == "auto":
             del changes["algorithm_version"]
-            request_id = UNPIN_REQUEST_PREFIX + request_id
-        try:
-            settings = merge_settings((await self._follower.synchronize()).settings, changes)
-            validate_parameters(settings.strategy, settings.parameters, settings.algorithm_version)
-        except (msgspec.ValidationError, ValueError) as error:
-            raise ProblemError(ErrorCode.INVALID_PARAMETER, str(error)[:300]) from None
-        if "algorithm_version" in changes:
-            _require_algorithm_version(
-                await self._upgrader.get_versions(), settings.algorithm_version
-            )
-            request_id = PIN_REQUEST_PREFIX + request_id
-        if "parameters" in changes:
-            # They are valid for this strategy only, which a concurrent request may change.
-            changes["strategy"] = settings.strategy
-        await self._follower.submit_or_raise(
-            ChangeSettings(changes=changes, request_id=request_id, audit=audit)
-        )
-        return context.create_response(request, self._follower.state.settings)
+            prefix = UNPIN_REQUEST_PREFIX
+        elif "algorithm_version" in changes:
+            version = _validate_changes(self._follower.state.settings, changes).algorithm_version
+            _require_algorithm_version(await self._upgrader.get_versions(), version)
+            prefix = PIN_REQUEST_PREFIX
+
+        def prepare_change(state: ClusterState) -> tuple[ChangeSettings, RoundSettings]:
+            settings, fields = _validate_changes(state.settings, changes), dict(changes)
+            if "parameters" in changes or settings.parameters != state.settings.parameters:
+                # Below feature level 4, a concurrent request may change the strategy first.
+                fields |= {"strategy": settings.strategy, "parameters": settings.parameters}
+            request_id = prefix + create_request_id()
+            return ChangeSettings(changes=fields, request_id=request_id, audit=audit), settings
+
+        settings = await self._committer.commit_change(request[context.CHANGE], prepare_change)
+        return context.create_response(request, settings)
+
+    @Operation(
+        "GET /v1/admin/revision",
+        "Get the revision that makes a later change conditional",
+        {200: ChangeRevision},
+        token="viewer",
+    )
+    async def get_revision(self, request: web.Request) -> web.Response:
+        state = await self._follower.synchronize()
+        has_level = state.feature_level >= FEATURE_LEVEL_0_3_1
+        revision = state.change_revisions.current if has_level else None
+        return context.create_response(request, ChangeRevision(revision))
 
     @Operation(
         "GET /v1/admin/versions",
@@ -103,23 +119,45 @@ class ClusterRoutes:
     async def remove_node(self, request: web.Request) -> web.Response:
         name = request.match_info["name"]
         validate_identifier("name", name)
-        state = self._follower.state
-        membership = state.membership
         audit = context.create_audit_entry(request, "nodes remove", name)
-        if name in membership.all_voters:
+
+        def prepare_change(state: ClusterState) -> tuple[RemoveVoter | RemoveWorker | None, None]:
+            membership = state.membership
+            if name in membership.removed_names:
+                return None, None
+            if name not in membership.all_voters:
+                return RemoveWorker(name=name, audit=audit), None
             remaining = membership.voters.keys() - {name}
-            ready_count = len(remaining & self._owners.serving_nodes.keys())
+            nodes = self._status.read_status().nodes
+            ready_count = sum(node.ready and node.name in remaining for node in nodes)
             if remaining and ready_count < get_majority_size(len(remaining)):
                 raise ProblemError(
                     ErrorCode.CHANGE_REFUSED,
                     f"only {ready_count} of the {len(remaining)} remaining aggregators are ready",
                 )
-            await self._follower.submit_or_raise(
-                RemoveVoter(epoch=membership.epoch, name=name, audit=audit)
-            )
-        elif name not in membership.removed_names:
-            await self._follower.submit_or_raise(RemoveWorker(name=name, audit=audit))
+            return RemoveVoter(epoch=membership.epoch, name=name, audit=audit), None
+
+        await self._committer.commit_change(request[context.CHANGE], prepare_change)
         return web.Response(status=202)
+
+
+def _validate_changes(current: RoundSettings, changes: dict[str, Any]) -> RoundSettings:
+    """Return the new settings. Raises `ProblemError`.
+
+    Concurrent changes below feature level 4 can leave a parameter that the algorithm version lacks.
+    It has no effect, and must not block later changes, so it is dropped.
+    """
+    try:
+        settings = merge_settings(current, changes)
+        version = max(current.algorithm_version, settings.algorithm_version)
+        ignored = (
+            current.parameters.items() - select_parameters(current.parameters, version).items()
+        )
+        parameters = dict(item for item in settings.parameters.items() if item not in ignored)
+        validate_parameters(settings.strategy, parameters, settings.algorithm_version)
+    except (msgspec.ValidationError, ValueError) as error:
+        raise ProblemError(ErrorCode.INVALID_PARAMETER, str(error)[:300]) from None
+    return msgspec.structs.replace(settings, parameters=parameters)
 
 
 def _require_algorithm_version(versions: ClusterVersions, version: int) -> None:

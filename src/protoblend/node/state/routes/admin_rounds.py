@@ -7,6 +7,7 @@ from aiohttp import web
 
 from protoblend.commit_log.snapshots import iterate_manifest_chunks
 from protoblend.node.http.operations import CLOSED_ROUND_ERRORS, MSGPACK_ONLY, Operation
+from protoblend.node.state.access.changes import ChangeCommitter
 from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.node.state.rounds.inputs import create_blend_expired_error
 from protoblend.node.state.rounds.results import RoundResults
@@ -38,7 +39,9 @@ class RoundRoutes:
         archive: ReceiptArchive,
         reader: RecordReader,
         results: RoundResults,
+        committer: ChangeCommitter,
     ) -> None:
+        self._committer = committer
         self._follower = follower
         self._clock = clock
         self._archive = archive
@@ -74,7 +77,11 @@ class RoundRoutes:
                 open_round=open_round,
             )
         audit = context.create_audit_entry(request, "rounds close", str(round_number))
-        await self._clock.close_round(round_number, is_scheduled=False, audit=audit)
+        if round_number == open_round:
+            await self._committer.commit_change(
+                request[context.CHANGE],
+                lambda _: (self._clock.create_manual_close(round_number, audit), None),
+            )
         return context.create_response(request, self._clock.get_current_round())
 
     @Operation(

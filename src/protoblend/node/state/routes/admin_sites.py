@@ -1,6 +1,7 @@
 """Admin routes for sites."""
 
 import zlib
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
@@ -9,8 +10,10 @@ from protoblend.commit_log.commands import (
     AuditRecord,
     ChangeSites,
     DeleteSites,
+    FinishRotation,
     RecordKeyDisclosure,
 )
+from protoblend.commit_log.state import ClusterState
 from protoblend.node.http.operations import CLOSED_ROUND_ERRORS, Operation
 from protoblend.node.state.access.issuer import Issuer
 from protoblend.node.state.routes import context
@@ -29,7 +32,13 @@ from protoblend.protocol.identifiers import validate_identifier
 from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
 
+_Query = TypeVar("_Query")
+
 _MAX_UNCOMPRESSED_DETAIL_LENGTH = 256
+
+
+class _DeletionQuery(msgspec.Struct):
+    allow_unknown: bool = False
 
 
 class InventoryRoutes:
@@ -42,6 +51,7 @@ class InventoryRoutes:
     ) -> None:
         self._follower = follower
         self._issuer = issuer
+        self._committer = issuer.committer
         self._checkpointer = checkpointer
         self._explainer = explainer
 
@@ -54,10 +64,7 @@ class InventoryRoutes:
         errors=(ErrorCode.INVALID_PARAMETER,),
     )
     async def list_sites(self, request: web.Request) -> web.StreamResponse:
-        try:
-            site_filter = msgspec.convert(dict(request.query), SiteFilter, strict=False)
-        except msgspec.ValidationError as error:
-            raise ProblemError(ErrorCode.INVALID_PARAMETER, str(error)[:300]) from None
+        site_filter = _parse_query(request, SiteFilter)
         if site_filter.shown_to is not None:
             self._follower.require_feature_level(RecordKeyDisclosure.feature_level)
         batches = inventory.iterate_sites(await self._follower.synchronize(), site_filter)
@@ -68,34 +75,69 @@ class InventoryRoutes:
         "Enroll, rotate, revoke, exclude or include sites; the first two return tokens by site",
         {200: dict[str, str]},
         request=SiteChange,
-        errors=(ErrorCode.CHANGE_REFUSED,),
+        query=(*context.CHANGE_QUERY, "rotated_for"),
+        errors=context.CHANGE_ERRORS,
     )
     async def change_sites(self, request: web.Request) -> web.Response:
         change = await context.read_message(request, SiteChange)
         audit = self._create_audit_entry(request, change.action, change.site_ids)
-        tokens = {}
+        rotated_for = _parse_rotated_for(request)
+
+        def prepare_change(_: ClusterState) -> tuple[ChangeSites, dict[str, str]]:
+            return ChangeSites(action=change.action, site_ids=change.site_ids, audit=audit), {}
+
         if change.action in ("enroll", "rotate"):
-            tokens = await self._issuer.issue_site_tokens(request[context.OPERATOR], change, audit)
-        else:
-            await self._follower.submit_or_raise(
-                ChangeSites(action=change.action, site_ids=change.site_ids, audit=audit)
+            tokens = await self._issuer.issue_site_tokens(
+                request[context.CHANGE], change, audit, rotated_for
             )
-        if change.action in ("revoke", "rotate", "exclude"):
-            await context.confirm_revocation(self._follower, self._checkpointer)
+        else:
+            tokens = await self._committer.commit_change(request[context.CHANGE], prepare_change)
+        await context.confirm_revocation(self._follower, self._checkpointer)
         return context.create_response(request, tokens)
+
+    @Operation(
+        "DELETE /v1/admin/site-rotations",
+        "Confirm that the tokens that were issued with `rotated_for`, by default any, are saved",
+        {204: None},
+        query=("rotated_for",),
+        errors=(ErrorCode.INVALID_PARAMETER,),
+    )
+    async def finish_rotation(self, request: web.Request) -> web.Response:
+        rotated_for = _parse_rotated_for(request)
+        if self._follower.state.feature_level >= FinishRotation.feature_level:
+            await self._committer.commit_change(
+                request[context.CHANGE], lambda _: (FinishRotation(rotated_for=rotated_for), None)
+            )
+        return web.Response(status=204)
 
     @Operation(
         "POST /v1/admin/site-deletions",
         "Delete sites from the inventory, and get when retention ends their uploads",
         {200: SiteDeletion},
         request=SiteSelection,
-        errors=(ErrorCode.CHANGE_REFUSED,),
+        query=(*context.CHANGE_QUERY, "allow_unknown"),
+        errors=context.CHANGE_ERRORS,
     )
     async def delete_sites(self, request: web.Request) -> web.Response:
         site_ids = (await context.read_message(request, SiteSelection)).site_ids
         audit = self._create_audit_entry(request, "delete", site_ids)
-        deletion = inventory.forecast_expiry(self._follower.state, site_ids)
-        await self._follower.submit_or_raise(DeleteSites(site_ids=site_ids, audit=audit))
+        allows_unknown = _parse_query(request, _DeletionQuery).allow_unknown
+
+        def prepare_change(state: ClusterState) -> tuple[DeleteSites, tuple[int, int]]:
+            deleted_ids = [item for item in site_ids if item in state.sites or not allows_unknown]
+            rounds = state.round, inventory.get_last_round(state, site_ids)
+            return DeleteSites(site_ids=deleted_ids, audit=audit), rounds
+
+        open_round, last_round = await self._committer.commit_change(
+            request[context.CHANGE], prepare_change
+        )
+        state = self._follower.state
+        # An upload may have been committed just before the deletion.
+        for round_number in range(open_round, state.round + 1):
+            receipts = state.get_unsealed_receipts(round_number)
+            if receipts is None or any(map(receipts.get_site_receipts, site_ids)):
+                last_round = round_number
+        deletion = inventory.forecast_expiry(state, last_round)
         await context.confirm_revocation(self._follower, self._checkpointer)
         return context.create_response(request, deletion)
 
@@ -127,3 +169,16 @@ class InventoryRoutes:
             data = zlib.compress(entry.detail.encode(), level=1)
             return msgspec.structs.replace(entry, detail="", compressed_detail=data)
         return entry
+
+
+def _parse_query(request: web.Request, query_type: type[_Query]) -> _Query:
+    try:
+        return msgspec.convert(dict(request.query), query_type, strict=False)
+    except msgspec.ValidationError as error:
+        raise ProblemError(ErrorCode.INVALID_PARAMETER, str(error)[:300]) from None
+
+
+def _parse_rotated_for(request: web.Request) -> str | None:
+    if (operator_name := request.query.get("rotated_for")) is not None:
+        validate_identifier("rotated_for", operator_name)
+    return operator_name

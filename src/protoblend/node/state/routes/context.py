@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterable, Mapping, Sequence
+from collections.abc import AsyncIterable, Awaitable, Callable, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -15,6 +15,7 @@ from protoblend.node.http import inputs
 from protoblend.node.http.inputs import parse_integer as parse_integer
 from protoblend.node.http.responses import choose_media_type, encode_message
 from protoblend.node.state.access.authentication import OperatorCredential
+from protoblend.node.state.access.changes import ChangeRequest
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.limits import BODY_TIMEOUT_SECONDS, MAX_BODY_SIZE_BYTES
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
@@ -25,6 +26,14 @@ _Message = TypeVar("_Message")
 
 _WRITE_SIZE_BYTES = 1 << 20
 OPERATOR = web.RequestKey("operator", OperatorCredential)
+CHANGE = web.RequestKey("change", ChangeRequest)
+# Checks the operator's token again. Raises `ProblemError`.
+REAUTHORIZE: "web.RequestKey[Callable[[], Awaitable[OperatorCredential]]]" = web.RequestKey(
+    "reauthorize"
+)
+# Of a route that changes sites, settings or operators.
+CHANGE_QUERY = ("revision",)
+CHANGE_ERRORS = (ErrorCode.CHANGE_REFUSED, ErrorCode.REVISION_CONFLICT, ErrorCode.INVALID_PARAMETER)
 
 
 def create_audit_entry(request: web.Request, action: str, detail: str = "") -> AuditRecord:
@@ -32,7 +41,7 @@ def create_audit_entry(request: web.Request, action: str, detail: str = "") -> A
 
 
 async def confirm_revocation(follower: LogFollower, checkpointer: Checkpointer) -> None:
-    """Return when every live node has applied a revocation, and a restore would find it too.
+    """Return when every live node has applied a change of tokens, and a restore would find it.
 
     Any other node reads the commit log before it next grants a request.
     """
@@ -47,6 +56,9 @@ async def read_body(request: web.Request) -> bytes:
         raise inputs.create_body_timeout_error() from None
     except (web.RequestPayloadError, HttpProcessingError, ConnectionError):
         raise inputs.create_broken_body_error() from None
+    if REAUTHORIZE in request:
+        # The operator may have been removed while the body arrived.
+        await request[REAUTHORIZE]()
     return inputs.decode_body(body, request.headers.get(hdrs.CONTENT_ENCODING, "identity"))
 
 

@@ -1,6 +1,7 @@
 """Turns declared operations into aiohttp routes that check the caller's token first."""
 
 import contextlib
+import time
 
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
@@ -11,6 +12,8 @@ from protoblend.node.state.access.authentication import (
     OperatorCredential,
     SiteCredential,
 )
+from protoblend.node.state.access.changes import ChangeRequest
+from protoblend.node.state.routes import context
 from protoblend.node.state.routes.context import OPERATOR
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.replication.follower import LogFollower
@@ -38,11 +41,24 @@ class Router:
                     if hdrs.AUTHORIZATION in request.headers:
                         request[OPERATOR] = await self._authorize_operator(request, operation)
             elif operation.token != "none":
-                request[OPERATOR] = await self._authorize_operator(request, operation)
+                await self._admit_operator(request, operation)
             return await handler(request)
 
         method, path = operation.route.split()
         return web.route(method, path, handle_request)
+
+    async def _admit_operator(self, request: web.Request, operation: Operation) -> None:
+        arrival_time, state = time.monotonic(), self._follower.current_state
+        arrival_revision = state.change_revisions.current if state else 0
+
+        async def authorize() -> OperatorCredential:
+            return await self._authorize_operator(request, operation)
+
+        request[OPERATOR], request[context.REAUTHORIZE] = await authorize(), authorize
+        expected_revision = _parse_revision(request, operation)
+        request[context.CHANGE] = ChangeRequest(
+            request[OPERATOR], arrival_time, arrival_revision, expected_revision
+        )
 
     async def _authorize_site(self, request: web.Request) -> None:
         site = await self._authenticator.authenticate(request.headers.get(hdrs.AUTHORIZATION, ""))
@@ -66,3 +82,18 @@ class Router:
         if operation.needs_quorum:
             self._follower.require_quorum()
         return operator
+
+
+def _parse_revision(request: web.Request, operation: Operation) -> int | None:
+    if "revision" not in operation.query:
+        return None
+    # A misspelled name would silently make the change unconditional.
+    for name in request.query:
+        if name not in operation.query or len(request.query.getall(name)) > 1:
+            raise ProblemError(
+                ErrorCode.INVALID_PARAMETER,
+                f"query parameter {name[:80]!r} is unknown or repeated; expected "
+                f"{', '.join(operation.query)}",
+            )
+    text = request.query.get("revision")
+    return None if text is None else context.parse_integer("revision", text)

@@ -57,6 +57,16 @@ PARAMETERS: dict[str, tuple[object, str]] = {
     "excluded": (bool, "Whether the site is nobody's peer."),
     "silent": (bool, "Whether the site is in neither the open nor the newest closed round."),
     "shown_to": (str, "An operator who was shown the site's valid token, or can derive it."),
+    "revision": (
+        _Integer,
+        "From `GET /v1/admin/revision`. A later change to the same subject refuses the request.",
+    ),
+    "rotated_for": (
+        _Identifier,
+        "The operator after whose `shown_to` the sites are rotated. They keep matching that filter "
+        "until `DELETE /v1/admin/site-rotations`.",
+    ),
+    "allow_unknown": (bool, "Whether sites that are not enrolled count as deleted already."),
     "site_keys": (
         Literal["all", "admin"],
         "With `admin`, only that operator's copy of the site keys is included. Default: `all`.",

@@ -61,7 +61,7 @@ def _create_predicate(state: ClusterState, expected: SiteFilter) -> Callable[[st
             and is_cohort_match(site.cohort_index)
             and expected.revoked in (None, site.revoked)
             and expected.excluded in (None, site_id in state.excluded_sites)
-            and (expected.shown_to is None or state.is_token_known_to(site_id, expected.shown_to))
+            and (expected.shown_to is None or state.needs_rotation(site_id, expected.shown_to))
             and (expected.silent is None or expected.silent == _is_silent(state, site_id))
         )
 
@@ -74,15 +74,23 @@ def _is_silent(state: ClusterState, site_id: str) -> bool:
     return not is_in_closed_round and not state.open_round.get_site_receipts(site_id)
 
 
-def forecast_expiry(state: ClusterState, site_ids: list[str]) -> SiteDeletion:
-    """Return by when retention ends the sites' data, if rounds keep to their schedule."""
+def get_last_round(state: ClusterState, site_ids: list[str]) -> int:
+    """Return the last round that may hold an upload of one of the sites, or 0."""
+    # The state does not know when a deleted site took part.
+    if state.refuse_unknown_sites(site_ids) or any(
+        map(state.open_round.get_site_receipts, site_ids)
+    ):
+        return state.round
     # A restore keeps the uploads before its gap in the round numbers, but not `latest_rounds`.
     rounds = [*state.closed_rounds, state.round]
     restored_rounds = [old for old, new in itertools.pairwise(rounds) if new > old + 1]
     latest_rounds = [state.latest_rounds.get(site_id, 0) for site_id in site_ids]
-    last_round = max([0, *restored_rounds, *latest_rounds])
-    if any(map(state.open_round.get_site_receipts, site_ids)):
-        last_round = state.round
+    return max([0, *restored_rounds, *latest_rounds])
+
+
+def forecast_expiry(state: ClusterState, last_round: int) -> SiteDeletion:
+    """Return by when retention ends the data of `last_round`, if rounds keep to their schedule."""
+    rounds = [*state.closed_rounds, state.round]
     if last_round not in rounds:
         return SiteDeletion()
     later_count = len(rounds) - 1 - rounds.index(last_round)
