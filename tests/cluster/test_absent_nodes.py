@@ -1,0 +1,123 @@
+"""Commands and views of a cluster with a node that is stopped, removed or cannot start."""
+
+import re
+import socket
+import subprocess
+import sys
+
+import pytest
+from playwright.sync_api import expect
+
+from protoblend.admin.client.api import AdminClient
+from tests.cluster.test_dashboard import browser, open_page, sign_in, wait_until_listening  # noqa: F401
+from tests.support.api_client import ApiClient, create_upload_body
+from tests.support.cluster import wait_until
+from tests.support.promises import BrokenPromiseError, check_promise
+
+OVERVIEW_PATH = "/v1/admin/dashboard/overview"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="cluster_up_stops_majority: cluster up stops the nodes that it started if one cannot "
+    "start",
+)
+def test_cluster_up_leaves_a_majority_running_if_one_port_is_in_use(start_cluster):
+    local = start_cluster(start=False)
+    node = local.cluster.get_node("node3")
+    with socket.create_server((node.host, node.port)):
+        command = [
+            sys.executable,
+            "-m",
+            "protoblend.cli",
+            "cluster",
+            "up",
+            local.directory,
+            "--detach",
+        ]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=300)
+    assert f"another process listens on port {node.port}" in result.stderr
+    with check_promise():
+        assert None not in map(local.get_pid, ["node1", "node2"])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="stopped_worker_is_forgotten: after a restart, nothing lists a stopped worker that "
+    "never wrote to the log",
+)
+async def test_upgrade_waits_for_a_stopped_worker_that_accepted_no_upload(start_cluster):
+    local = start_cluster(3, 1)
+    async with AdminClient(local.cluster) as admin:
+
+        async def is_worker_known():
+            return "worker1" in (await admin.get_versions()).nodes
+
+        await wait_until(is_worker_known)
+        local.stop()
+        for node in local.cluster.aggregators:
+            local.start_node(node.name)
+        local.wait_until_ready()
+        is_known = await is_worker_known()
+    with check_promise():
+        assert is_known
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="outage_banner_links_removed_worker: the overview lists every node that was ever "
+    "heard of",
+)
+async def test_dashboard_does_not_link_to_a_removed_worker(start_cluster):
+    local = start_cluster(3, 1)
+    api = ApiClient(local.cluster)
+
+    def list_linked_names():
+        return list(api.call_admin("GET", OVERVIEW_PATH, url=local.cluster.urls[0])["node_urls"])
+
+    await wait_until(lambda: "worker1" in list_linked_names())
+    local.stop(["worker1"])
+    async with AdminClient(local.cluster) as admin:
+        await admin.remove_node("worker1")
+    with check_promise():
+        await wait_until(lambda: "worker1" not in list_linked_names(), timeout_seconds=5)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="restart_resets_last_hour: a node counts the uploads of the last hour only in its "
+    "memory",
+)
+def test_uploads_of_the_last_hour_survive_a_restart(start_cluster):
+    local = start_cluster(1)
+    api = ApiClient(local.cluster)
+    assert api.put_upload(api.enroll_site(), 1, 1, create_upload_body()).status == 201
+    expected = api.call_admin("GET", OVERVIEW_PATH)["uploads"]
+    assert sum(expected.values()) == 1
+    local.stop()
+    local.start()
+    local.wait_until_ready()
+    uploads = api.call_admin("GET", OVERVIEW_PATH)["uploads"]
+    with check_promise():
+        assert uploads == expected
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="mistyped_token_hides_sign_in: without a quorum, an unknown token gets 503, and the "
+    "page keeps it",
+)
+def test_mistyped_token_leaves_the_sign_in_form_without_a_quorum(start_cluster, browser):  # noqa: F811
+    local = start_cluster(start=False)
+    local.start_node("node1")
+    wait_until_listening(local.cluster.nodes[0])
+    with open_page(browser, local.cluster.urls[0]) as page:
+        sign_in(page, local.cluster.admin_token[:-1])
+        expect(page.locator("#banner")).to_contain_text(re.compile("cannot serve|token"))
+        with check_promise():
+            assert page.get_by_label("Admin token").is_visible()

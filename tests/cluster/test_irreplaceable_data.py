@@ -1,0 +1,66 @@
+"""What the loss of every copy of one upload, or of a majority's disks, may cost."""
+
+import shutil
+
+import pytest
+
+from protoblend.config.cluster import load_cluster
+from tests.cluster.test_damage import flip_bit
+from tests.cluster.test_operations_backup import get_checkpoint_round
+from tests.support.cluster import run_cli, run_cli_json, wait_until
+from tests.support.operations import (
+    assert_receipts_exist,
+    call_until_answered,
+    enroll_sites,
+    run_round,
+    send_uploads,
+)
+from tests.support.promises import BrokenPromiseError, check_promise
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="lost_reference_upload: every blend needs the whole reference set",
+)
+def test_one_lost_upload_leaves_the_other_sites_their_blends(start_cluster):
+    local = start_cluster(1)
+    cluster, tokens = local.cluster, enroll_sites(local.cluster)
+    send_uploads(cluster, tokens)
+    local.stop()
+    # The first record is that of bus-0.
+    flip_bit(local.directory / "node1/data/segments/1.uploads")
+    local.start()
+    local.wait_until_ready()
+    run_cli("rounds", "close", "--cluster", local.directory)
+    status, body = call_until_answered(cluster, tokens["bus-1"], "GET", "/v1/sites/bus-1/blend")
+    assert status in (200, 410), body
+    with check_promise():
+        assert status == 200, body
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="recover_drops_open_round: recover starts from a checkpoint, and drops later uploads "
+    "that the survivor holds",
+)
+async def test_recovery_keeps_the_open_round_of_the_survivor(start_cluster, new_directory):
+    local = start_cluster()
+    option, tokens = ["--cluster", local.directory], enroll_sites(local.cluster)
+    closed_receipts = run_round(local.cluster, tokens)
+    await wait_until(lambda: get_checkpoint_round(local.directory / "node1") == 2)
+    # The majority that acknowledges the uploads includes the survivor.
+    local.kill_node("node3")
+    receipts = send_uploads(local.cluster, tokens)
+    local.kill_node("node2")
+    for name in ("node2", "node3"):
+        shutil.rmtree(local.directory / name / "data")
+    await wait_until(lambda: not run_cli_json("status", *option)["has_commit_log"])
+    run_cli("recover", new_directory, *option, "--trust-survivor-tokens")
+    recovered = load_cluster(new_directory)
+    assert_receipts_exist(recovered, tokens, closed_receipts)
+    path = "/v1/sites/{site_id}/rounds/{round}/uploads/{sequence}".format(**receipts[0])
+    response = call_until_answered(recovered, tokens[receipts[0]["site_id"]], "GET", path)
+    with check_promise():
+        assert response == (200, receipts[0])

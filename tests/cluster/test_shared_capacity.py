@@ -1,0 +1,100 @@
+"""Callers that use up what all sites share, or leave out a check."""
+
+import contextlib
+import http.client
+import zlib
+
+import numpy as np
+import pytest
+
+from protoblend.commit_log.spaces import MAX_DEFINITION_COUNT, MAX_DEFINITIONS_PER_SITE
+from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, encode_delta
+from protoblend.protocol.uploads import (
+    compute_upload_digest,
+    create_upload,
+    encode_canonical,
+    encode_upload,
+)
+from tests.support.api_client import MSGPACK, ApiClient
+from tests.support.deltas import put_whole
+from tests.support.promises import BrokenPromiseError, check_promise
+
+
+@pytest.fixture(scope="module")
+def api(embedded_cluster):
+    return ApiClient(embedded_cluster.cluster)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="delta_without_digest_commits_other_content: without a digest, only Adler-32 checks a "
+    "delta and its base",
+)
+def test_delta_against_other_content_does_not_commit_a_third_content(api):
+    def create_variant(byte_changes):
+        values = np.random.default_rng(0).integers(10, 60, 256).astype(np.uint8)
+        values[100:103] = values[100:103] + np.array(byte_changes)
+        return create_upload("delta", [0], [3], values.view("<f4")[None])
+
+    stored, intended = create_variant([0, 0, 0]), create_variant([1, -2, 1])
+    assert zlib.adler32(encode_canonical(stored)) == zlib.adler32(encode_canonical(intended))
+    site_id, round_number = api.enroll_site(), api.get_open_round()
+    assert put_whole(api, site_id, (round_number, 1), stored).status == 201
+    headers = {"Content-Type": MSGPACK, BASE_UPLOAD_HEADER: f"{round_number}/1"}
+    delta = encode_delta(encode_upload(intended), encode_canonical(intended))
+    response = api.put_upload(site_id, round_number, 2, delta, headers=headers)
+    with check_promise():
+        assert response.status >= 400 or response.message["digest"] == compute_upload_digest(
+            intended
+        )
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="revoked_sites_keep_definitions: 16 sites can fill all space definitions, and nothing "
+    "removes one",
+)
+def test_revoking_the_sites_that_take_every_definition_frees_one(api):
+    def define_space(site_id, space):
+        path, body = (
+            f"/v1/sites/{site_id}/space-definition",
+            {"space": space, "subject": "columns", "value": "a"},
+        )
+        response = api.send_request("PUT", path, body, token=api.tokens[site_id])
+        assert response.status == 200, response.body
+        return response.message["value"]
+
+    faulty_ids = [
+        api.enroll_site() for _ in range(MAX_DEFINITION_COUNT // MAX_DEFINITIONS_PER_SITE)
+    ]
+    for site_id in faulty_ids:
+        for index in range(MAX_DEFINITIONS_PER_SITE):
+            assert define_space(site_id, f"{site_id}-{index}") == "a"
+    api.change_sites(faulty_ids, "revoke")
+    api.close_round()
+    value = define_space(api.enroll_site(), "healthy")
+    with check_promise():
+        assert value == "a"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="anonymous_requests_have_no_limit: the rate limit applies only after a token is "
+    "accepted",
+)
+def test_requests_without_a_token_are_limited(api):
+    node, statuses = api.cluster.nodes[0], set()
+    connection = http.client.HTTPSConnection(node.host, node.port, timeout=60, context=api.context)
+    with contextlib.closing(connection):
+        # Three times the burst that a site may send.
+        for _ in range(1500):
+            connection.request("GET", "/v1/rounds/current")
+            with connection.getresponse() as response:
+                response.read()
+                statuses.add(response.status)
+    assert 401 in statuses
+    with check_promise():
+        assert 429 in statuses

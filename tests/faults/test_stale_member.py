@@ -1,0 +1,32 @@
+"""A rejoin while a member reaches only some of the others."""
+
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.promises import BrokenPromiseError, check_promise
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="stale_member_blocks_rejoin: a new etcd member takes its identifier from the first "
+    "member that answers",
+)
+async def test_node_rejoins_beside_a_member_that_is_cut_off_from_the_others(create_cluster):
+    cluster = await create_cluster(5, has_proxies=True)
+    # etcd asks the members in the order of their URLs.
+    nodes = sorted(cluster.local.cluster.nodes, key=lambda node: str(node.etcd_peer_port))
+    stale_name, joining_name, *others = (node.name for node in nodes)
+    await cluster.kill_nodes(joining_name)
+    cluster.network.partition_nodes([stale_name], others)
+    await cluster.require_refusal(stale_name, 1)
+    await cluster.wait_until_ready(*others)
+    await cluster.damage_disk(joining_name, "empty")
+    cluster.start_nodes(joining_name)
+
+    def count_attempts():
+        return cluster.count_log_lines(joining_name, "fetching the retained")
+
+    await wait_until(lambda: cluster.local.is_ready(joining_name) or count_attempts() >= 3, 180)
+    with check_promise():
+        assert count_attempts() < 3

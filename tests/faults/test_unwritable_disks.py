@@ -1,0 +1,81 @@
+"""Blends and rejoins while disks are full or stall, for etcd as well as for the node."""
+
+import asyncio
+import contextlib
+import resource
+
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.operations import call_node, run_round
+from tests.support.promises import BrokenPromiseError, check_promise
+
+
+@contextlib.asynccontextmanager
+async def fill_disks(cluster, *names):
+    """With a file size limit of zero, the kernel fails every write."""
+    for name in names:
+        for pid in (cluster.local.get_pid(name), cluster.get_etcd_pid(name)):
+            resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, 0))
+    yield
+
+
+@contextlib.asynccontextmanager
+async def stall_disks(cluster, *names):
+    """An etcd member that waits for its write-ahead log answers no other, as if it were paused."""
+    for name in names:
+        await cluster.injectors[name].inject_faults(fsync_stall=True)
+    async with cluster.pause_nodes(*names, node=False):
+        yield
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="full_disks_stop_blends, stalled_majority_serves_no_blend: a blend needs a "
+    "linearizable read, which etcd serves only while a majority can write",
+)
+@pytest.mark.parametrize("inject_fault", [fill_disks, stall_disks])
+async def test_last_blend_is_served_while_a_majority_cannot_write(create_cluster, inject_fault):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    await asyncio.to_thread(run_round, config, tokens)
+
+    def send_request(token, method, path):
+        return call_node(config, token, method, path, node_name="node3")[0]
+
+    async with inject_fault(cluster, "node1", "node2"):
+        # The close makes etcd write.
+        assert send_request(config.admin_token, "POST", "/v1/admin/rounds/2/close") == 503
+        await wait_until(lambda: not cluster.local.is_ready("node3"))
+        statuses = [send_request(tokens["bus"], "GET", "/v1/sites/bus/blend") for _ in range(3)]
+    with check_promise():
+        assert statuses == [200] * 3
+
+
+async def test_old_disk_that_expired_segments_fill_rejoins(create_cluster):
+    cluster = await create_cluster(upload_retention_rounds=2, receipt_retention_rounds=2)
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    paths = {
+        name: cluster.get_data_directory(name) / "segments/1.uploads" for name in cluster.names
+    }
+    await asyncio.to_thread(run_round, config, tokens)
+    await cluster.wait_for_replica("node3")
+    copy = await cluster.copy_data_directory("node3")
+    await cluster.kill_nodes("node3")
+    for _ in range(4):
+        await asyncio.to_thread(run_round, config, tokens)
+    await wait_until(lambda: not paths["node1"].exists())
+    await cluster.damage_disk("node3", "old-copy", copy)
+    assert paths["node3"].exists()
+    cluster.injectors["node3"].set_faults(free_disk_bytes=0)
+    cluster.start_nodes("node3")
+
+    def count_retries():
+        return cluster.count_log_lines("node3", "the backfill will be retried")
+
+    # The node retries every second, and retention runs every 5 s.
+    await wait_until(lambda: not paths["node3"].exists() or count_retries() > 7, 180)
+    assert not paths["node3"].exists()
+    cluster.injectors["node3"].set_faults()
+    await cluster.wait_until_ready()
