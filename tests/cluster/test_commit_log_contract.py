@@ -44,7 +44,7 @@ def etcd_log(etcd_client):
 
 @pytest.fixture
 def sqlite_log(tmp_path):
-    log = SqliteLog(tmp_path / "log.sqlite")
+    log = SqliteLog(tmp_path / "log.sqlite", "c")
     yield log
     log.close()
 

@@ -31,6 +31,7 @@ _MIGRATIONS = [
     CREATE TABLE IF NOT EXISTS checkpoint (id INTEGER PRIMARY KEY, log_index INTEGER, digest BLOB);
     """,
     """
+    CREATE TABLE cluster AS SELECT get_cluster_id() AS cluster_id;
     ALTER TABLE entries ADD COLUMN checksum INTEGER;
     ALTER TABLE checkpoint ADD COLUMN checksum INTEGER;
     UPDATE entries SET checksum = compute_checksum(log_index, entry);
@@ -43,14 +44,14 @@ _DATABASE_ERRORS = (sqlite3.Error, UnicodeDecodeError, OSError)
 
 
 class SqliteLog:
-    def __init__(self, path: Path) -> None:
-        """Raises `ConfigError` if the log has lost an entry that it had returned."""
+    def __init__(self, path: Path, cluster_id: str) -> None:
+        """Raises `ConfigError` if the log is another cluster's, or has lost a returned entry."""
         self._executor = ThreadPoolExecutor(1, "commit-log")
         self._head_path = path.with_name(_HEAD_FILE)
         try:
             self._head_index = read_head_index(self._head_path)
             _verify_database(path, self._head_index)
-            self._connection = _open_database(path)
+            self._connection = _open_database(path, cluster_id)
             if not self._head_index:
                 create_head_file(self._head_path, 0)
         except _DATABASE_ERRORS as error:
@@ -82,10 +83,11 @@ class SqliteLog:
     async def get_checkpoint(self) -> Checkpoint | None:
         def read_checkpoint() -> Checkpoint | None:
             query = "SELECT log_index, digest, checksum FROM checkpoint"
-            if rows := _verify_rows(self._connection.execute(query).fetchall()):
-                return Checkpoint(*rows.popitem())
-            if self._query_head_index():
-                raise _create_damage_error("it has entries, but no checkpoint")
+            rows = self._connection.execute(query).fetchall()
+            if rows and _is_intact(*rows[0]):
+                return Checkpoint(*rows[0][:2])
+            if rows or self._query_head_index():
+                raise _create_damage_error("its checkpoint is absent or fails its checksum")
             return None
 
         return await self._run_operation(read_checkpoint)
@@ -116,13 +118,17 @@ class SqliteLog:
             "ORDER BY log_index LIMIT ?"
         )
         rows = self._connection.execute(query, (after_index, _PAGE_SIZE)).fetchall()
-        entries = _verify_rows(rows)
         # Indexes have no gaps in this backend.
-        if entries and min(entries) > after_index + 1:
+        if rows and _is_intact(*rows[0]) and rows[0][0] > after_index + 1:
             raise CompactedError
-        last_index = min(after_index + _PAGE_SIZE, head_index)
-        if list(entries) != list(range(after_index + 1, last_index + 1)):
-            raise _create_damage_error(f"it lacks entries from {after_index + 1} to {last_index}")
+        # A page ends before a damaged entry, so that a recovery gets all earlier ones.
+        entries: dict[int, bytes] = {}
+        for index, entry, checksum in rows:
+            if index != after_index + len(entries) + 1 or not _is_intact(index, entry, checksum):
+                break
+            entries[index] = entry
+        if (last_index := after_index + len(entries)) == after_index:
+            raise _create_damage_error(f"entry {after_index + 1} is absent or fails its checksum")
         if last_index > self._head_index:
             write_head_index(self._head_path, last_index)
             self._head_index = last_index
@@ -158,14 +164,21 @@ def _verify_database(path: Path, head_index: int) -> None:
         )
 
 
-def _open_database(path: Path) -> sqlite3.Connection:
+def _open_database(path: Path, cluster_id: str) -> sqlite3.Connection:
     connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
     connection.create_function("compute_checksum", 2, _compute_checksum, deterministic=True)
+    connection.create_function("get_cluster_id", 0, lambda: cluster_id)
     connection.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")
     (version,) = connection.execute("PRAGMA user_version").fetchone()
     if statements := "".join(_MIGRATIONS[version:]):
         connection.executescript(
             f"BEGIN; {statements} PRAGMA user_version = {len(_MIGRATIONS)}; COMMIT;"
+        )
+    saved_ids = [row[0] for row in connection.execute("SELECT cluster_id FROM cluster")]
+    if saved_ids != [cluster_id]:
+        raise ConfigError(
+            f"{path} belongs to cluster {', '.join(map(repr, saved_ids))}, but cluster_id is "
+            f"{cluster_id!r}; move {path.parent} away to start this cluster"
         )
     return connection
 
@@ -174,13 +187,11 @@ def _compute_checksum(index: int, content: bytes) -> int:
     return zlib.crc32(content, zlib.crc32(b"%d" % index))
 
 
-def _verify_rows(rows: list[tuple[int, bytes, int]]) -> dict[int, bytes]:
-    """Return the contents by log index. Damage can give a column any type."""
-    for index, content, checksum in rows:
-        has_valid_types = isinstance(index, int) and isinstance(content, bytes)
-        if not has_valid_types or _compute_checksum(index, content) != checksum:
-            raise _create_damage_error(f"the row of index {index!r:.20} fails its checksum")
-    return {index: content for index, content, _ in rows}
+def _is_intact(index: object, content: object, checksum: object) -> bool:
+    """Damage can give a column any type."""
+    if not (isinstance(index, int) and isinstance(content, bytes)):
+        return False
+    return _compute_checksum(index, content) == checksum
 
 
 def _create_damage_error(cause: str) -> UnavailableError:

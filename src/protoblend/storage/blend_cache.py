@@ -7,7 +7,7 @@ be recomputed, so any failure here is a cache miss.
 import logging
 import sqlite3
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -23,29 +23,45 @@ CREATE TABLE IF NOT EXISTS blends_1 (site_id TEXT PRIMARY KEY, round INT, digest
 
 
 class BlendCache:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, get_round_identity: Callable[[int], str | None]) -> None:
+        """`get_round_identity` tells a closed round from any other cluster's of the same number.
+
+        It returns None for a round that this node does not know.
+        """
+        self._get_round_identity = get_round_identity
         self._path = path
         self._lock = threading.Lock()
 
     def get_blend(self, site_id: str, round_number: int) -> Blend | None:
         query = "SELECT digest, body FROM blends_1 WHERE site_id = ?"
         for digest, body in self._execute_statement(query, [(site_id,)]):
-            if isinstance(body, bytes) and compute_digest(body) == digest:
+            if isinstance(body, bytes) and self._hash_blend(round_number, body) == digest:
                 blend = decode_blend(body)
                 if (blend.site_id, blend.round) == (site_id, round_number):
                     return blend
         return None
 
     def put_blends(self, blends: Iterable[Blend]) -> None:
-        encoded = ((blend, encode_blend(blend)) for blend in blends)
+        known = (blend for blend in blends if self._is_round_known(blend.round))
+        encoded = ((blend.site_id, blend.round, encode_blend(blend)) for blend in known)
         self._execute_statement(
             "INSERT INTO blends_1 VALUES (?1, ?2, ?3, ?4) ON CONFLICT (site_id) "
-            "DO UPDATE SET round = ?2, digest = ?3, body = ?4 WHERE round <= ?2",
-            ((blend.site_id, blend.round, compute_digest(body), body) for blend, body in encoded),
+            "DO UPDATE SET round = ?2, digest = ?3, body = ?4 "
+            "WHERE round <= ?2 OR NOT is_round_known(round)",
+            (
+                (site, number, self._hash_blend(number, body), body)
+                for site, number, body in encoded
+            ),
         )
 
     def delete_below(self, oldest_round: int) -> None:
         self._execute_statement("DELETE FROM blends_1 WHERE round < ?", [(oldest_round,)])
+
+    def _is_round_known(self, round_number: int) -> bool:
+        return self._get_round_identity(round_number) is not None
+
+    def _hash_blend(self, round_number: int, body: bytes) -> bytes:
+        return compute_digest(f"{self._get_round_identity(round_number)}\0".encode() + body)
 
     def _execute_statement(
         self, statement: str, parameter_rows: Iterable[tuple[object, ...]]
@@ -54,6 +70,7 @@ class BlendCache:
         with self._lock:
             try:
                 with closing(sqlite3.connect(self._path)) as connection, connection:
+                    connection.create_function("is_round_known", 1, self._is_round_known)
                     connection.executescript(_SCHEMA)
                     cursors = (connection.execute(statement, values) for values in parameter_rows)
                     return [row for cursor in cursors for row in cursor]

@@ -31,21 +31,24 @@ PRAGMA user_version = 1;
 async def crashed_directory(tmp_path):
     """The files after a crash, with half of the entries only in the write-ahead log."""
     (directory := tmp_path / "live").mkdir()
-    log = SqliteLog(directory / NAME)
+    log = SqliteLog(directory / NAME, "cluster")
     await log.set_checkpoint(CHECKPOINT)
     for index, entry in ENTRIES.items():
         await log.append(entry, index - 1)
         if index == len(ENTRIES) // 2:
             log.close()
-            log = SqliteLog(directory / NAME)
+            log = SqliteLog(directory / NAME, "cluster")
     shutil.copytree(directory, tmp_path / "crashed")
     log.close()
     return tmp_path / "crashed"
 
 
 async def read_log(directory):
-    with contextlib.closing(SqliteLog(directory / NAME)) as log:
-        return await log.get_checkpoint(), (await log.read(0)).entries
+    with contextlib.closing(SqliteLog(directory / NAME, "cluster")) as log:
+        entries = {}
+        while (page := await log.read(len(entries))).entries:
+            entries |= page.entries
+        return await log.get_checkpoint(), entries
 
 
 def iterate_damaged_contents(content):
@@ -85,7 +88,7 @@ async def test_a_refusal_keeps_the_files_for_their_repair(crashed_directory):
 
 
 async def test_no_entry_is_returned_before_the_head_file_has_its_index(tmp_path, monkeypatch):
-    with contextlib.closing(SqliteLog(tmp_path / NAME)) as log:
+    with contextlib.closing(SqliteLog(tmp_path / NAME, "cluster")) as log:
         with monkeypatch.context() as patch:
             patch.setattr(os, "fdatasync", Mock(side_effect=OSError(errno.EIO, "injected")))
             for call in (log.append(b"entry", 0), log.read(0)):
@@ -101,5 +104,19 @@ async def test_a_log_of_format_version_1_is_migrated(tmp_path):
         connection.executemany("INSERT INTO entries VALUES (?, ?)", ENTRIES.items())
     for _ in range(2):
         assert await read_log(tmp_path) == (CHECKPOINT, ENTRIES)
-    with contextlib.closing(SqliteLog(tmp_path / NAME)) as log:
+    with contextlib.closing(SqliteLog(tmp_path / NAME, "cluster")) as log:
         assert (await log.append(b"new", 30)).entries == {31: b"new"}
+
+
+async def test_the_log_of_another_cluster_is_refused(crashed_directory):
+    with pytest.raises(ConfigError, match="belongs to cluster 'cluster'"):
+        SqliteLog(crashed_directory / NAME, "other")
+
+
+async def test_the_entries_before_a_damaged_one_are_returned(tmp_path, crashed_directory):
+    path = tmp_path / "live" / NAME
+    path.write_bytes(path.read_bytes().replace(b"entry 20;", b"Entry 20;"))
+    with contextlib.closing(SqliteLog(path, "cluster")) as log:
+        assert (await log.read(0))[1:] == (19, 30)
+        with pytest.raises(UnavailableError, match="entry 20 is absent or fails its checksum"):
+            await log.read(19)

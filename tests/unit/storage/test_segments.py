@@ -112,7 +112,7 @@ def test_deletion_keeps_other_kinds_and_later_rounds(tmp_path):
 
 def test_the_blend_cache_keeps_the_newest_round_and_survives_damage(tmp_path):
     old, new = (Blend("s", number, "x", "d", (1,), bytes(8), (3.0,)) for number in (1, 2))
-    cache = BlendCache(tmp_path / "cache")
+    cache = BlendCache(tmp_path / "cache", str)
     cache.put_blends([new, old])
     assert (cache.get_blend("s", 1), cache.get_blend("s", 2)) == (None, new)
     (tmp_path / "cache").write_bytes(b"junk" * 1000)
@@ -123,7 +123,7 @@ def test_the_blend_cache_keeps_the_newest_round_and_survives_damage(tmp_path):
 
 def test_a_blend_cache_whose_schema_is_not_utf_8_is_discarded(tmp_path):
     blend, path = Blend("s", 1, "x", "d", (1,), bytes(8), (3.0,)), tmp_path / "cache"
-    cache = BlendCache(path)
+    cache = BlendCache(path, str)
     cache.put_blends([blend])
     path.write_bytes(path.read_bytes().replace(b"CREATE TABLE", b"CREATE \xffABLE"))
     assert cache.get_blend("s", 1) is None
@@ -171,3 +171,13 @@ def test_an_append_during_a_scrub_is_indexed_without_another_scrub(tmp_path, mon
     monkeypatch.setattr(segments, "scan_records", scan_records)
     store.verify_segment(KEY, True)
     assert (store.read(KEY, early | late), scan_offsets.count(0)) == (early | late, 1)
+
+
+def test_the_blend_cache_serves_no_blend_of_another_cluster(tmp_path):
+    first, second = (Blend("s", number, "x", "d", (1,), bytes(8), (3.0,)) for number in (1, 2))
+    BlendCache(tmp_path / "cache", {2: "old"}.get).put_blends([second])
+    assert BlendCache(tmp_path / "cache", {2: "new"}.get).get_blend("s", 2) is None
+    cache = BlendCache(tmp_path / "cache", {1: "new"}.get)
+    assert cache.get_blend("s", 2) is None
+    cache.put_blends([first, second])
+    assert cache.get_blend("s", 1) == first

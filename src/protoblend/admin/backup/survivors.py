@@ -82,7 +82,8 @@ def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory:
             for path in newest_store.directory.parent.glob(f"{_LOG_FILE}*"):
                 with contextlib.suppress(OSError):
                     shutil.copyfile(path, Path(directory, path.name))
-            asyncio.run(_apply_log(Path(directory, _LOG_FILE), state, log_index))
+            path = Path(directory, _LOG_FILE)
+            asyncio.run(_apply_log(path, cluster.config.cluster_id, state, log_index))
     intact_count = sum(
         index == store.list_numbers("checkpoint")[-1] for store, (index, _) in found.items()
     )
@@ -108,11 +109,11 @@ def _open_stores(cluster: Cluster, directories: Sequence[Path]) -> list[SegmentS
     return stores
 
 
-async def _apply_log(path: Path, state: ClusterState, log_index: int) -> None:
+async def _apply_log(path: Path, cluster_id: str, state: ClusterState, log_index: int) -> None:
     """Apply the entries after `log_index`, up to the first one that is lost or damaged."""
     with (
         contextlib.suppress(ConfigError, UnavailableError, CompactedError, msgspec.DecodeError),
-        contextlib.closing(SqliteLog(path)) as log,
+        contextlib.closing(SqliteLog(path, cluster_id)) as log,
     ):
         while (page := await log.read(log_index)).entries:
             for entry in page.entries.values():

@@ -18,6 +18,9 @@ from protoblend.replication.replica import Replica
 logger = logging.getLogger(__name__)
 
 _MAX_KERNEL_RETRY_SECONDS = 300
+# After this long, `/readyz` no longer waits for a repair, although the status does. The node serves
+# meanwhile, and a load balancer must not lose every node after a power failure.
+_MAX_REPAIR_WAIT_SECONDS = 5.0
 
 
 class KernelCheck:
@@ -62,17 +65,20 @@ class Readiness:
         self._kernel_check = kernel_check
         self._scheduler = scheduler
         self._front_ends = front_ends
+        self._repair_deadline: float | None = None
 
     def get_unready_reason(self) -> str | None:
         """Return why this node cannot vote, commit or compute, or None if it can."""
-        return (
-            self._get_serving_failure()
-            or self._role.get_commit_failure()
-            or self._get_repair_reason()
-        )
+        if reason := self._get_serving_failure() or self._role.get_commit_failure():
+            return reason
+        if (reason := self._get_repair_reason()) is None:
+            self._repair_deadline = None
+            return None
+        self._repair_deadline = self._repair_deadline or time.monotonic() + _MAX_REPAIR_WAIT_SECONDS
+        return reason if time.monotonic() < self._repair_deadline else None
 
     def create_heartbeat(self) -> Heartbeat:
-        reason = self.get_unready_reason()
+        reason = self.get_unready_reason() or self._get_repair_reason()
         disk_failure = self._replica.failure
         return Heartbeat(
             address=self._address,

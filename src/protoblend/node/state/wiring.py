@@ -180,7 +180,7 @@ def _create_replication(
     follower = LogFollower(
         EtcdLog(etcd, config.cluster_id, name, lambda: len(role.list_aggregators()))
         if config.commit_log == "etcd"
-        else SqliteLog(data_directory / "commit-log.sqlite"),
+        else SqliteLog(data_directory / "commit-log.sqlite", config.cluster_id),
         replicator,
         heartbeats.count_live_workers,
         functools.partial(announce_index, client, heartbeats.list_live_nodes),
@@ -232,7 +232,14 @@ def _create_rounds(
     thread_count = bundle.config.compute_thread_count or get_cpu_count()
     live_pool = ComputePool(thread_count, _LIVE_ROUND_NICENESS, kernel_check.is_verified)
     old_pool = ComputePool(thread_count, _OLD_ROUND_NICENESS, kernel_check.is_verified)
-    cache = BlendCache(bundle.data_directory / "blend-cache.sqlite")
+
+    def get_round_identity(round_number: int) -> str | None:
+        """A cluster that is founded again keeps its identifier, but not its closing times."""
+        state = follower.current_state
+        closed = None if state is None else state.closed_rounds.get(round_number)
+        return None if closed is None else f"{bundle.config.cluster_id} {closed.closed_at!r}"
+
+    cache = BlendCache(bundle.data_directory / "blend-cache.sqlite", get_round_identity)
     inputs = RoundInputs(
         follower,
         replication.archive,

@@ -180,7 +180,8 @@ def test_a_revocation_without_an_audit_entry_is_kept(machine, prod):
 
 def test_the_log_of_a_one_node_cluster_is_read_but_not_changed(machine, prod):
     async def append_entries(command):
-        with contextlib.closing(SqliteLog(prod.data_directory / "commit-log.sqlite")) as log:
+        path = prod.data_directory / "commit-log.sqlite"
+        with contextlib.closing(SqliteLog(path, prod.cluster.config.cluster_id)) as log:
             for index in range(prod.log_index + 1):
                 await log.append(commands.encode_command(command), index)
 

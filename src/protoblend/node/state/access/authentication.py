@@ -4,11 +4,13 @@ import asyncio
 import hmac
 import math
 import time
+import zlib
 from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
 
+from protoblend.commit_log.commands import Operator
 from protoblend.config.node import NodeBundle
 from protoblend.node.state.access.bundle_secrets import BundleSecrets
 from protoblend.protocol import tokens
@@ -45,6 +47,16 @@ class _KnownOperators(msgspec.Struct):
     revision: int
     by_verifier: dict[bytes, tuple[str, OperatorRole]]
     format_version: int = 1
+    # Both are absent from the files of release 0.3.0 and earlier.
+    cluster_id: str | None = None
+    checksum: int | None = None
+
+    def compute_checksum(self) -> int:
+        return zlib.crc32(msgspec.msgpack.encode(msgspec.structs.replace(self, checksum=None)))
+
+    def is_intact(self, cluster_id: str) -> bool:
+        actual = self.cluster_id, self.checksum
+        return actual in ((cluster_id, self.compute_checksum()), (None, None))
 
 
 class Authenticator:
@@ -60,13 +72,10 @@ class Authenticator:
         self._get_waiting_reason = get_waiting_reason
         self._rate_limiter = RateLimiter()
         self._path = bundle.data_directory / _OPERATORS_FILE
-        try:
-            self._operators = msgspec.msgpack.decode(self._path.read_bytes(), type=_KnownOperators)
-            self._saved_operators: _KnownOperators | None = self._operators
-        except (OSError, ValueError):
-            self._saved_operators = None
-            admin: tuple[str, OperatorRole] = (tokens.ADMIN_NAME, "admin")
-            self._operators = _KnownOperators(0, {bundle_secrets.admin_verifier: admin})
+        self._cluster_id = bundle.config.cluster_id
+        self._saved_operators = self._read_operators()
+        self._operators = self._saved_operators or self._create_operators(0, {})
+        self._has_read_log = False
         # The bundle's verifier may be that of a rotated token, until the commit log confirms it.
         self._has_confirmed_operators = self._saved_operators is not None
 
@@ -99,7 +108,8 @@ class Authenticator:
                 raise UnavailableError(reason) from None
             if not is_known or not self._has_confirmed_operators:
                 raise
-        self._has_confirmed_operators = True
+        else:
+            self._discard_saved_operators()
         credential = self.try_authenticate(authorization, is_counted=not is_known)
         if credential is None:
             raise create_token_error()
@@ -116,10 +126,33 @@ class Authenticator:
 
     async def save_operators(self) -> None:
         """Call this only while the node follows the commit log."""
-        operators, self._has_confirmed_operators = self._get_operators(), True
-        if operators is not self._saved_operators:
+        self._discard_saved_operators()
+        if (operators := self._get_operators()) is not self._saved_operators:
             await asyncio.to_thread(write_file, self._path, msgspec.msgpack.encode(operators))
             self._saved_operators = operators
+
+    def _read_operators(self) -> _KnownOperators | None:
+        try:
+            operators = msgspec.msgpack.decode(self._path.read_bytes(), type=_KnownOperators)
+        except (OSError, ValueError):
+            return None
+        return operators if operators.is_intact(self._cluster_id) else None
+
+    def _discard_saved_operators(self) -> None:
+        """Once the node has read the log to its head, the state alone decides."""
+        if not self._has_read_log:
+            state = self._follower.state
+            self._operators = self._create_operators(state.operators_revision, state.operators)
+            self._has_read_log = self._has_confirmed_operators = True
+
+    def _create_operators(self, revision: int, operators: dict[str, Operator]) -> _KnownOperators:
+        """At revision 0, the only operator is the admin of the bundle."""
+        by_verifier = {item.verifier: (name, item.role) for name, item in operators.items()}
+        if not revision:
+            by_verifier = {self._secrets.admin_verifier: (tokens.ADMIN_NAME, "admin")}
+        known = _KnownOperators(revision, by_verifier, cluster_id=self._cluster_id)
+        known.checksum = known.compute_checksum()
+        return known
 
     def _authenticate_site(self, token: bytes) -> SiteCredential | None:
         try:
@@ -149,10 +182,7 @@ class Authenticator:
         """While the node replays the log, the saved operators are newer than the state's."""
         state = self._follower.current_state
         if state is not None and state.operators_revision > self._operators.revision:
-            by_verifier = {
-                item.verifier: (name, item.role) for name, item in state.operators.items()
-            }
-            self._operators = _KnownOperators(state.operators_revision, by_verifier)
+            self._operators = self._create_operators(state.operators_revision, state.operators)
         return self._operators
 
 

@@ -1,6 +1,9 @@
 import contextlib
+import shutil
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 from cryptography.exceptions import InvalidTag
 
@@ -102,3 +105,42 @@ def test_the_rate_limit_holds_across_periods(monkeypatch):
             admitted_count += 1
     expected = SITE_REQUEST_BURST + 20 * SITE_REQUESTS_PER_SECOND
     assert admitted_count == pytest.approx(expected, abs=2)
+
+
+def create_state_with_admin(token, revision):
+    state = create_state()
+    state.operators = {"admin": sealing.create_operator(token, "admin", 0.0)}
+    state.operators_revision = revision
+    return state
+
+
+@pytest.mark.parametrize("revision", [0, 1, 9])
+async def test_the_state_overrides_the_saved_operators_once_the_log_is_read(bundle, revision):
+    await create_authenticator(bundle, create_state_with_admin(b"saved", 9)).save_operators()
+    authenticator = create_authenticator(bundle, create_state_with_admin(b"new", revision))
+    authenticator._follower.synchronize = AsyncMock()
+    with pytest.raises(ProblemError, match="invalid, revoked or replaced"):
+        await authenticator.authenticate("Bearer saved")
+    assert bool(authenticator.try_authenticate("Bearer new")) == bool(revision)
+
+
+async def test_damaged_saved_operators_are_not_used(bundle):
+    await create_authenticator(bundle, create_state_with_admin(b"saved", 9)).save_operators()
+    path = bundle.data_directory / "operators.msgpack"
+    content = path.read_bytes()
+    for offset, byte in enumerate(content):
+        path.write_bytes(content[:offset] + bytes([byte ^ 1]) + content[offset + 1 :])
+        authenticator = create_authenticator(bundle, create_state_with_admin(b"new", 10))
+        assert authenticator._saved_operators in (None, decode_operators(content))
+
+
+def decode_operators(content):
+    return msgspec.msgpack.decode(content, type=authentication._KnownOperators)
+
+
+async def test_the_saved_operators_of_another_cluster_are_not_used(bundle, tmp_path):
+    await create_authenticator(bundle, create_state_with_admin(b"saved", 9)).save_operators()
+    other_cluster = create_cluster(tmp_path / "other", ["host"])
+    other_bundle = load_node_bundle(other_cluster.get_bundle_directory("node1"))
+    shutil.copytree(bundle.data_directory, other_bundle.data_directory, dirs_exist_ok=True)
+    assert create_authenticator(other_bundle, None).try_authenticate("Bearer saved") is None

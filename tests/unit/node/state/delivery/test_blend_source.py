@@ -40,7 +40,7 @@ class Node:
         self.state = SimpleNamespace(newest_closed_round=1, oldest_upload_round=1, latest_rounds={})
         self.owner = SimpleNamespace(address=OWNER, computed_round=1)
         self.owner_blends, self.sent_blends = {}, []
-        cache = BlendCache(directory / "cache")
+        cache = BlendCache(directory / "cache", str)
         self.source = blend_source.BlendSource("node", self, self, self, self, cache, self)
 
     def close_round(self):
