@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from protoblend.commit_log.commands import MAX_ENTRY_SIZE_BYTES
 from protoblend.commit_log.etcd_client import EtcdClient
 from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.http_client import HttpClient
@@ -13,7 +14,7 @@ from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.config.node import load_node_bundle
 from protoblend.config.tls import NodeTls
 from protoblend.membership.etcd.process import EtcdProcess
-from protoblend.protocol.errors import UnavailableError
+from protoblend.protocol.errors import ProblemError, UnavailableError
 
 
 @pytest.fixture
@@ -176,3 +177,12 @@ async def test_a_revision_that_one_member_lacks_is_not_skipped(etcd_client, etcd
     await etcd_client.call("kv/put", {"key": b"a damaged key", "value": b"entry"}, dict)
     with pytest.raises(UnavailableError, match="lacks revision"):
         await etcd_log.read(0)
+
+
+@pytest.mark.parametrize("size_bytes", [1_600_000, 3_000_000])
+async def test_an_entry_above_etcd_s_limit_is_refused_and_not_retried(etcd_log, size_bytes):
+    await etcd_log.set_checkpoint(Checkpoint(0, b"initial"))
+    with pytest.raises(ProblemError, match="size limit"):
+        await etcd_log.append(bytes(size_bytes), 0)
+    page = await etcd_log.append(bytes(MAX_ENTRY_SIZE_BYTES), 0)
+    assert bytes(MAX_ENTRY_SIZE_BYTES) in page.entries.values()

@@ -11,7 +11,7 @@ import pytest
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.client.settings import update_settings
 from protoblend.admin.client.transport import AdminTransport
-from protoblend.cli import sites
+from protoblend.cli import operators, sites
 from protoblend.cli.options import call_cluster
 from protoblend.protocol.errors import ProblemError
 from tests.support.api_client import ApiClient, create_upload_body
@@ -117,3 +117,17 @@ async def test_a_request_that_a_node_reads_late_undoes_no_later_change(api):
         with pytest.raises(ProblemError, match="have changed since"):
             await send_request(*revocation.args)
     assert get_statuses(api, api.tokens) == [200] * len(SITE_IDS)
+
+
+def test_a_repeated_removal_of_an_admin_names_its_tokens(api, capsys):
+    for request_count in itertools.count(1):
+        operator = {"name": (name := f"leaver-{request_count}"), "role": "admin"}
+        token = api.call_admin("POST", "/v1/admin/operators", operator)["token"]
+        api.send_request("POST", "/v1/admin/sites", {"site_ids": SITE_IDS}, token=token)
+        with contextlib.suppress(InterruptError), interrupt_after(request_count):
+            operators.remove_operator(name, api.cluster.directory, as_json=True)
+            break
+        operators.remove_operator(name, api.cluster.directory, as_json=True)
+        assert json.loads(capsys.readouterr().out)["site_ids"] == SITE_IDS
+    with pytest.raises(ProblemError, match="there is no operator"):
+        operators.remove_operator("typo", api.cluster.directory)

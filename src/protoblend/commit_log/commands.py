@@ -81,6 +81,8 @@ class Operator(msgspec.Struct, frozen=True):
     issued_by: str | None = None
     # Level 3: that operator, and all who may have had its token then, without `admin`.
     known_to: tuple[str, ...] = ()
+    # Level 4, only for `admin`. If set, each `sealed_site_keys` has just the key to this list.
+    encrypted_site_keys: bytes = b""
 
 
 Sequence = Annotated[int, msgspec.Meta(ge=0, le=MAX_INTEGER)]
@@ -151,6 +153,14 @@ class CloseRound(AdminCommand, frozen=True, tag="close/1"):
     closed_at: float
     # A scheduled close keeps later deadlines on the same grid.
     is_scheduled: bool
+
+
+class ConfirmRound(_Command, frozen=True, tag="confirm/1"):
+    """An aggregator has seen `round` open. The first such entry moves a missed deadline."""
+
+    feature_level: ClassVar[int] = FEATURE_LEVEL_0_3_1
+    round: int
+    confirmed_at: float
 
 
 class SealRound(_Command, frozen=True, tag="seal/1"):
@@ -313,6 +323,7 @@ Command = (
     CommitUploads
     | CommitReceipts
     | CloseRound
+    | ConfirmRound
     | SealRound
     | RecordCheckpoint
     | AdminChange

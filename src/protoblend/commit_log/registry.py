@@ -22,6 +22,8 @@ MAX_OPERATOR_COUNT = 1000
 # In a set of recipients, this and an operator's name mark a token from an unfinished rotation. No
 # operator's name has a slash.
 _ROTATION_PREFIX = "rotation/"
+# The audited actions that add a site key.
+KEY_ACTIONS = {"operators remove", "secrets rotate admin", "secrets rotate sites"}
 
 
 class Refusal(NamedTuple):
@@ -205,6 +207,26 @@ class Registry(msgspec.Struct, kw_only=True):
 
     def _disclose_site_keys(self, operator_names: Iterable[str]) -> None:
         self.disclosed_key_counts |= dict.fromkeys(operator_names, self.site_key_count)
+
+    def _disclose_keys_to_former_admins(self) -> None:
+        """Assume the worst case for the admins that were removed below feature level 3.
+
+        The upgrade to that level recorded its number of site keys for `admin`. Each later removal
+        of an admin, and each later rotation, has added one key.
+        """
+        key_count = self.disclosed_key_counts.get(ADMIN_NAME, 0)
+        viewer_names, key_changes = set(), []
+        for entry in self.audit_log:
+            name, _, role = entry.detail.partition(" ")
+            if entry.action == "operators add" and role == "(viewer)":
+                viewer_names.add(name)
+            elif entry.action == "operators remove" and name in viewer_names:
+                viewer_names.remove(name)
+            elif entry.action in KEY_ACTIONS:
+                key_changes.append(name)
+        earlier_count = max(len(key_changes) - (self.site_key_count - key_count), 0)
+        for name in filter(None, key_changes[:earlier_count] if key_count else ()):
+            self.disclosed_key_counts.setdefault(name, key_count)
 
     def _import_tokens(self, command: commands.ImportTokens) -> None:
         for token in command.tokens:

@@ -87,6 +87,8 @@ class ClusterState(Registry, kw_only=True):
     space_definitions: SpaceDefinitions = msgspec.field(default_factory=SpaceDefinitions)
     # Level 4.
     change_revisions: ChangeRevisions = msgspec.field(default_factory=ChangeRevisions)
+    # False from a close until `ConfirmRound`, because the close may have been committed late.
+    is_deadline_confirmed: bool = True
 
     @property
     def round(self) -> int:
@@ -164,6 +166,9 @@ class ClusterState(Registry, kw_only=True):
                 if command.round == self.round:
                     self._close_round(command)
                     self._audit_change(command.audit)
+            case commands.ConfirmRound():
+                if command.round == self.round and not self.is_deadline_confirmed:
+                    self._confirm_deadline(command.confirmed_at)
             case _ if isinstance(command, commands.AdminChange):
                 return self._apply_once(command)
             case commands.DefineSpace():
@@ -199,6 +204,8 @@ class ClusterState(Registry, kw_only=True):
             self.has_algorithm_pin = next((pin for pin in pins if pin is not None), False)
         if self.feature_level < 3 <= versions.feature_level:
             self._upgrade_registry()
+        if self.feature_level < commands.FEATURE_LEVEL_0_3_1 <= versions.feature_level:
+            self._disclose_keys_to_former_admins()
         level = min(versions.feature_level, commands.FEATURE_LEVEL)
         self.feature_level = max(self.feature_level, level)
         if (
@@ -232,6 +239,7 @@ class ClusterState(Registry, kw_only=True):
             self.latest_uploads = LatestUploads()
         # The `settings_digest` of algorithm version 2 is a hash of every excluded site.
         excluded_sites = self.excluded_sites if version < 3 else ()
+        self.is_deadline_confirmed = True
         self.open_round = RoundReceipts(
             RoundRecord(
                 round=round_number,
@@ -327,10 +335,24 @@ class ClusterState(Registry, kw_only=True):
         deleted_ids = (site_id for site_id in record.excluded_sites if site_id not in self.sites)
         self.latest_rounds.remove_sites(deleted_ids)
         self._apply_retention()
-        interval = self.settings.round_interval_seconds
         origin = record.closes_at if command.is_scheduled else command.closed_at
-        step_count = math.floor((command.closed_at - origin) / interval + _MIN_ROUND_FRACTION) + 1
-        self.start_round(record.round + 1, command.closed_at, origin + step_count * interval)
+        closes_at = self._get_next_deadline(origin, command.closed_at)
+        self.start_round(record.round + 1, command.closed_at, closes_at)
+        self.is_deadline_confirmed = self.feature_level < commands.ConfirmRound.feature_level
+
+    def _confirm_deadline(self, now: float) -> None:
+        self.is_deadline_confirmed, record = True, self.open_round.record
+        # Half the fraction, so that the usual delay of a commit moves no deadline.
+        if record.closes_at - now < record.duration_seconds * _MIN_ROUND_FRACTION / 2:
+            closes_at = self._get_next_deadline(record.closes_at, now)
+            self.open_round.record = msgspec.structs.replace(
+                record, closes_at=closes_at, duration_seconds=closes_at - now
+            )
+
+    def _get_next_deadline(self, origin: float, now: float) -> float:
+        """Return the first time on the grid through `origin` that is not too soon after `now`."""
+        interval = self.settings.round_interval_seconds
+        return origin + (math.floor((now - origin) / interval + _MIN_ROUND_FRACTION) + 1) * interval
 
     def _apply_retention(self) -> None:
         rounds = list(self.closed_rounds)
@@ -456,6 +478,9 @@ class ClusterState(Registry, kw_only=True):
         excluded_ids = self.excluded_sites.union(record.excluded_sites)
         if record.algorithm_version >= 3:
             excluded_ids = {site_id for site_id in excluded_ids if site_id in site_ids}
+        elif self.first_valid_round and self.feature_level >= commands.FEATURE_LEVEL_0_3_1:
+            # The `settings_digest` of version 2 hashes only this list. No site has such an id.
+            excluded_ids.add(f"/first-valid-round/{self.first_valid_round}")
         self.open_round.record = msgspec.structs.replace(
             record,
             excluded_sites=tuple(sorted(excluded_ids)),
@@ -482,8 +507,11 @@ class ClusterState(Registry, kw_only=True):
         name = command.name
         if name not in self.membership.all_voters:
             return Refusal(f"node {name!r} is not an aggregator")
-        if len(self.membership.voters.keys() - {name}) < MIN_VOTER_COUNT:
+        leaving_names = tuple(dict.fromkeys((*self.membership.leaving_names, name)))
+        if len(self.membership.voters.keys() - leaving_names) < MIN_VOTER_COUNT:
             return Refusal(f"at least {MIN_VOTER_COUNT} aggregators must remain")
+        if self.feature_level >= commands.FEATURE_LEVEL_0_3_1:
+            self.membership = msgspec.structs.replace(self.membership, leaving_names=leaving_names)
         self.membership = self.membership.remove_voter(name)
         self._audit_change(command.audit)
         return None

@@ -36,6 +36,8 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True):
     backfilled_disk_ids: tuple[str, ...] = ()
     # A removed node may not join again under its name.
     removed_names: tuple[str, ...] = ()
+    # Level 4: the aggregators whose removal is accepted and unfinished, also a superseded one.
+    leaving_names: tuple[str, ...] = ()
 
     @property
     def all_voters(self) -> dict[str, Voter]:
@@ -67,9 +69,14 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True):
             removed_names += (self.changing_name,)
         if not is_complete:
             return msgspec.structs.replace(self, backfilled_disk_ids=disk_ids)
-        return Membership(
-            epoch=self.epoch + 1, voters=self.next_voters, removed_names=removed_names
+        leaving_names = tuple(name for name in self.leaving_names if name not in removed_names)
+        membership = Membership(
+            epoch=self.epoch + 1,
+            voters=self.next_voters,
+            removed_names=removed_names,
+            leaving_names=leaving_names,
         )
+        return membership.remove_voter(leaving_names[0]) if leaving_names else membership
 
     def _begin_change(self, name: str, next_voters: dict[str, Voter]) -> "Membership":
         return Membership(
@@ -78,4 +85,5 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True):
             next_voters=next_voters,
             changing_name=name,
             removed_names=self.removed_names,
+            leaving_names=self.leaving_names,
         )

@@ -50,9 +50,14 @@ async def rotate_site_key(client: AdminClient) -> None:
 
 async def remove_operator(client: AdminClient, name: str) -> OperatorRemoval:
     """An admin who removes itself cannot ask afterwards, so the tokens are also listed before."""
-    is_admin = any(
-        (item.name, item.role) == (name, "admin") for item in await client.list_operators()
-    )
+    roles = {item.name: item.role for item in await client.list_operators()}
+    if name not in roles:
+        # An interrupted run may have removed the operator without naming the tokens.
+        changes = [(entry.action, entry.detail) for entry in await client.list_audit_entries()]
+        if ("operators remove", name) in changes:
+            await client.save_registry()
+            return await _find_known_tokens(client, name)
+    is_admin = roles.get(name) == "admin"
     removal = await _find_known_tokens(client, name) if is_admin else OperatorRemoval(name)
     await client.remove_operator(name)
     try:

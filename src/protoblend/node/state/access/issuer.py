@@ -216,14 +216,16 @@ class Issuer:
 
     def _get_site_keys(self, caller: OperatorCredential) -> list[bytes]:
         self._authenticator.require_current(caller)
-        operator = self._follower.state.operators[caller.name]
+        operators = self._follower.state.operators
+        operator = operators[caller.name]
         if not operator.sealed_site_keys:
             raise ProblemError(
                 ErrorCode.CHANGE_REFUSED,
                 f"operator {caller.name!r} was restored without the site keys; run `protoblend "
                 "secrets rotate sites` with admin.token",
             )
-        return sealing.unseal_site_keys(operator, caller.token)
+        encrypted_keys = operators[tokens.ADMIN_NAME].encrypted_site_keys
+        return sealing.unseal_site_keys(operator, caller.token, encrypted_keys)
 
     def _get_level_1_key(self) -> bytes:
         if self._secrets.site_key is None:
@@ -259,9 +261,10 @@ def _create_operator_change(
     keys: list[bytes],
     audit: AuditRecord | None,
 ) -> commands.ChangeOperators:
+    has_level = state.feature_level >= commands.FEATURE_LEVEL_0_3_1
     return commands.ChangeOperators(
         previous_revision=state.operators_revision,
-        operators={name: sealing.seal_site_keys(item, keys) for name, item in operators.items()},
+        operators=sealing.seal_for_admins(operators, keys, may_share_list=has_level),
         site_key_count=len(keys),
         audit=audit,
     )

@@ -7,7 +7,7 @@ failover stands between a deadline and its close.
 import math
 import time
 
-from protoblend.commit_log.commands import AuditRecord, CloseRound
+from protoblend.commit_log.commands import AuditRecord, CloseRound, ConfirmRound
 from protoblend.membership.heartbeats import FailureDetector
 from protoblend.protocol.messages import CurrentRound
 from protoblend.replication.follower import LogFollower
@@ -22,14 +22,14 @@ class RoundClock:
         self.delivery_seconds = 0.0
         self._follower = follower
         self._heartbeats = heartbeats
-        self._timed_round = 0
+        self._timed_deadline = 0, 0.0
         self._monotonic_deadline = 0.0
 
     def get_seconds_until_close(self) -> float:
         """The round is due by a majority's wall clocks, or else by this node's monotonic one."""
         record = self._follower.state.open_round.record
-        if record.round != self._timed_round:
-            self._timed_round = record.round
+        if (record.round, record.closes_at) != self._timed_deadline:
+            self._timed_deadline = record.round, record.closes_at
             self._monotonic_deadline = time.monotonic() + record.duration_seconds
         wall_seconds = record.closes_at - self._heartbeats.get_cluster_time()
         return max(0.0, min(wall_seconds, self._monotonic_deadline - time.monotonic()))
@@ -50,9 +50,13 @@ class RoundClock:
         )
 
     async def close_round_when_due(self) -> None:
+        if not (state := self._follower.state).is_deadline_confirmed:
+            now = self._heartbeats.get_cluster_time()
+            await self._follower.submit(ConfirmRound(round=state.round, confirmed_at=now))
+            return
         if (remaining_seconds := self.get_seconds_until_close()) > 0:
             await self._follower.round_signal.wait(min(remaining_seconds, _MAX_WAIT_SECONDS))
-        if self.get_seconds_until_close() == 0:
+        if self._follower.state.is_deadline_confirmed and self.get_seconds_until_close() == 0:
             record, heartbeats = self._follower.state.open_round.record, self._heartbeats
             # Later deadlines move back only if a majority of clocks requires it.
             due_time = min(record.closes_at, heartbeats.get_cluster_time(is_upper_bound=True))

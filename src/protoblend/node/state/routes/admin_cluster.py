@@ -16,7 +16,7 @@ from protoblend.commit_log.commands import (
     create_request_id,
 )
 from protoblend.commit_log.state import ClusterState, merge_settings
-from protoblend.commit_log.voters import get_majority_size
+from protoblend.commit_log.voters import Membership, get_majority_size
 from protoblend.membership.upgrades import Upgrader
 from protoblend.node.http.operations import Operation
 from protoblend.node.state.access.changes import ChangeCommitter
@@ -127,18 +127,30 @@ class ClusterRoutes:
                 return None, None
             if name not in membership.all_voters:
                 return RemoveWorker(name=name, audit=audit), None
-            remaining = membership.voters.keys() - {name}
-            nodes = self._status.read_status().nodes
-            ready_count = sum(node.ready and node.name in remaining for node in nodes)
-            if remaining and ready_count < get_majority_size(len(remaining)):
-                raise ProblemError(
-                    ErrorCode.CHANGE_REFUSED,
-                    f"only {ready_count} of the {len(remaining)} remaining aggregators are ready",
-                )
+            ready_names = {node.name for node in self._status.read_status().nodes if node.ready}
+            _require_safe_removal(membership, name, ready_names)
             return RemoveVoter(epoch=membership.epoch, name=name, audit=audit), None
 
         await self._committer.commit_change(request[context.CHANGE], prepare_change)
         return web.Response(status=202)
+
+
+def _require_safe_removal(membership: Membership, name: str, ready_names: set[str]) -> None:
+    other_name, next_voters = membership.changing_name, membership.next_voters or {}
+    # Only a removal that cannot finish may be superseded.
+    can_finish = len(ready_names & next_voters.keys()) >= get_majority_size(len(next_voters))
+    if can_finish and other_name != name and other_name not in next_voters:
+        raise ProblemError(
+            ErrorCode.CHANGE_REFUSED,
+            f"node {other_name} is still being removed; remove {name} after that",
+        )
+    remaining = membership.voters.keys() - {name}
+    ready_count = len(ready_names & remaining)
+    if remaining and ready_count < get_majority_size(len(remaining)):
+        raise ProblemError(
+            ErrorCode.CHANGE_REFUSED,
+            f"only {ready_count} of the {len(remaining)} remaining aggregators are ready",
+        )
 
 
 def _validate_changes(current: RoundSettings, changes: dict[str, Any]) -> RoundSettings:

@@ -74,15 +74,20 @@ def _is_silent(state: ClusterState, site_id: str) -> bool:
     return not is_in_closed_round and not state.open_round.get_site_receipts(site_id)
 
 
+def _may_be_in_open_round(state: ClusterState, site_id: str) -> bool:
+    """A deletion erases the site's latest round, so any round is possible after one."""
+    if (site := state.sites.get(site_id)) is None or state.open_round.get_site_receipts(site_id):
+        return True
+    may_be_enrolled_again = min(site.token_generation, state.min_token_generation) > 1
+    return may_be_enrolled_again and not state.latest_rounds.get(site_id)
+
+
 def get_last_round(state: ClusterState, site_ids: list[str]) -> int:
     """Return the last round that may hold an upload of one of the sites, or 0."""
-    # The state does not know when a deleted site took part.
-    if state.refuse_unknown_sites(site_ids) or any(
-        map(state.open_round.get_site_receipts, site_ids)
-    ):
+    if any(_may_be_in_open_round(state, site_id) for site_id in site_ids):
         return state.round
     # A restore keeps the uploads before its gap in the round numbers, but not `latest_rounds`.
-    rounds = [*state.closed_rounds, state.round]
+    rounds = [*state.referenced_rounds, *state.closed_rounds, state.round]
     restored_rounds = [old for old, new in itertools.pairwise(rounds) if new > old + 1]
     latest_rounds = [state.latest_rounds.get(site_id, 0) for site_id in site_ids]
     return max([0, *restored_rounds, *latest_rounds])
@@ -90,10 +95,12 @@ def get_last_round(state: ClusterState, site_ids: list[str]) -> int:
 
 def forecast_expiry(state: ClusterState, last_round: int) -> SiteDeletion:
     """Return by when retention ends the data of `last_round`, if rounds keep to their schedule."""
-    rounds = [*state.closed_rounds, state.round]
-    if last_round not in rounds:
+    stored_rounds = state.list_stored_rounds()
+    rounds = [*(number for number, _ in stored_rounds), state.round]
+    bases = [closed.manifest_base.number for _, closed in stored_rounds if closed.manifest_base]
+    if last_round < min(rounds + bases):
         return SiteDeletion()
-    later_count = len(rounds) - 1 - rounds.index(last_round)
+    later_count = sum(number > last_round for number in rounds)
     settings = state.settings
 
     def get_expiry_time(retention_rounds: int) -> float:
@@ -105,6 +112,6 @@ def forecast_expiry(state: ClusterState, last_round: int) -> SiteDeletion:
     upload_rounds += min(upload_rounds, MAX_PAYLOAD_AGE_ROUNDS)
     receipt_rounds = max(settings.receipt_retention_rounds, upload_rounds) + ROUNDS_PER_DELTA_BASE
     deletion = SiteDeletion(receipts_expire_at=get_expiry_time(receipt_rounds))
-    if last_round >= state.oldest_upload_round:
+    if last_round >= state.oldest_payload_round:
         deletion.uploads_expire_at = get_expiry_time(upload_rounds)
     return deletion

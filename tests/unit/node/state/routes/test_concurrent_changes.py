@@ -7,12 +7,14 @@ import random
 from types import SimpleNamespace
 from unittest import mock
 
+import msgspec
 import pytest
 from aiohttp import StreamReader
 from aiohttp.test_utils import make_mocked_request
 
 from protoblend.commit_log import commands
 from protoblend.commit_log.snapshots import decode_state, encode_state
+from protoblend.node.state.access import sealing
 from protoblend.node.state.access.authentication import Authenticator
 from protoblend.node.state.access.issuer import Issuer
 from protoblend.node.state.rounds.clock import RoundClock
@@ -81,7 +83,9 @@ class AdminApi:
         self._handlers = {f"{route.method} {route.path}": route.handler for route in routes}
 
     def read_status(self):
-        nodes = [SimpleNamespace(name=name, ready=name not in self.unready_names) for name in "abc"]
+        nodes = [
+            SimpleNamespace(name=name, ready=name not in self.unready_names) for name in "abcde"
+        ]
         return SimpleNamespace(nodes=nodes)
 
     async def send_request(self, route, body, match_info=None, *, token=ADMIN_TOKEN, query=""):
@@ -257,3 +261,30 @@ async def test_the_largest_enrollment_fits_into_etcd_s_requests(reset_nodes):
     state = api.follower.state
     assert {state.get_cohort(site_id).hardware for site_id in site_ids} == {"h" * 21}
     assert all(state.is_token_known_to(site_id, "ana") for site_id in site_ids)
+
+
+async def test_a_second_removal_waits_unless_the_first_cannot_finish(reset_nodes):
+    api, _ = await reset_nodes()
+    state, route = api.follower.state, REQUESTS["remove voter"][0]
+    voters = dict.fromkeys("de", state.membership.voters["c"]) | state.membership.voters
+    state.membership = msgspec.structs.replace(state.membership, voters=voters)
+    assert await api.send_request(route, None, {"name": "d"}) == 202
+    assert await api.send_request(route, None, {"name": "e"}) == "change_refused"
+    api.unready_names = "ce"
+    assert await api.send_request(route, None, {"name": "e"}) == 202
+
+
+async def test_many_admins_and_site_keys_fit_into_etcd_s_requests(reset_nodes):
+    api, _ = await reset_nodes()
+    site_tokens = await api.send_request(*REQUESTS["enroll"])
+    state = api.follower.state
+    keys = sealing.unseal_site_keys(state.operators["admin"], ADMIN_TOKEN.encode())
+    keys += [bytes([index]) * 32 for index in range(200)]
+    state.operators["admin"] = sealing.seal_site_keys(state.operators["admin"], keys)
+    state.operators |= {f"op{index}": state.operators["ana"] for index in range(300)}
+    state.site_key_count = len(keys)
+    assert await api.send_request(REQUESTS["remove"][0], None, {"name": "op0"}) == 204
+    assert await api.send_request(*REQUESTS["admin token"]) == 204
+    assert max(map(len, reset_nodes.log.entries)) < ETCD_LIMIT_BYTES // 4
+    for token in (ANA_TOKEN, "c" * 32):
+        assert await api.send_request(*REQUESTS["enroll"], token=token) == site_tokens
