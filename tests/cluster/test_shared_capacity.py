@@ -50,12 +50,6 @@ def test_delta_against_other_content_does_not_commit_a_third_content(api):
         )
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="revoked_sites_keep_definitions: 16 sites can fill all space definitions, and nothing "
-    "removes one",
-)
 def test_revoking_the_sites_that_take_every_definition_frees_one(api):
     def define_space(site_id, space):
         path, body = (
@@ -75,8 +69,7 @@ def test_revoking_the_sites_that_take_every_definition_frees_one(api):
     api.change_sites(faulty_ids, "revoke")
     api.close_round()
     value = define_space(api.enroll_site(), "healthy")
-    with check_promise():
-        assert value == "a"
+    assert value == "a"
 
 
 @pytest.mark.xfail(

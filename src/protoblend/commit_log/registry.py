@@ -22,7 +22,7 @@ MAX_OPERATOR_COUNT = 1000
 # In a set of recipients, this and an operator's name mark a token from an unfinished rotation. No
 # operator's name has a slash.
 _ROTATION_PREFIX = "rotation/"
-# The audited actions that add a site key.
+# The audited actions that may add a site key.
 KEY_ACTIONS = {"operators remove", "secrets rotate admin", "secrets rotate sites"}
 
 

@@ -1,5 +1,7 @@
 """The definitions of spaces. The first one for each space and subject is final."""
 
+from collections.abc import Callable
+
 import msgspec
 
 from protoblend.protocol.spaces import SpaceDefinition
@@ -16,14 +18,14 @@ class SpaceDefinitions(msgspec.Struct):
     def get_value(self, key: str) -> str:
         return self.entries[key][0] if key in self.entries else ""
 
-    def can_add(self, site_id: str, definition: SpaceDefinition) -> bool:
+    def can_add(
+        self, site_id: str, definition: SpaceDefinition, is_counted: Callable[[str], bool]
+    ) -> bool:
+        """`is_counted` says whether a site's definitions count toward the cluster's limit."""
+        site_ids = [site for _, site in self.entries.values()]
         return (
             definition.key not in self.entries
             and definition.value != ""
-            and len(self.entries) < MAX_DEFINITION_COUNT
-            and sum(site == site_id for _, site in self.entries.values()) < MAX_DEFINITIONS_PER_SITE
+            and sum(map(is_counted, site_ids)) < MAX_DEFINITION_COUNT
+            and site_ids.count(site_id) < MAX_DEFINITIONS_PER_SITE
         )
-
-    def add_definition(self, site_id: str, definition: SpaceDefinition) -> None:
-        if self.can_add(site_id, definition):
-            self.entries[definition.key] = definition.value, site_id

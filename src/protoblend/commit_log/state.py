@@ -28,6 +28,7 @@ from protoblend.protocol.rounds import (
     RoundSettings,
     Strategy,
 )
+from protoblend.protocol.spaces import SpaceDefinition
 
 MIN_VOTER_COUNT = 2
 MAX_VOTER_COUNT = 7
@@ -148,6 +149,15 @@ class ClusterState(Registry, kw_only=True):
         rules = self._get_limit_rules()._replace(counts_reordered_uploads=True)
         return self.open_round.classify_upload(site_id, sequence, digest, space_key, rules)
 
+    def can_define_space(self, site_id: str, definition: SpaceDefinition) -> bool:
+        """From level 4 on, the definitions of withdrawn sites leave room for other sites'."""
+        counts_all = self.feature_level < commands.FEATURE_LEVEL_0_3_1 or not self.is_shared(
+            site_id
+        )
+        return self.space_definitions.can_add(
+            site_id, definition, lambda other_id: counts_all or self.is_shared(other_id)
+        )
+
     def _get_limit_rules(self) -> LimitRules:
         if self.feature_level < commands.FEATURE_LEVEL_0_3_1:
             # The more lenient of the two counts of 0.3.0, so that every acknowledged upload stays.
@@ -172,7 +182,11 @@ class ClusterState(Registry, kw_only=True):
             case _ if isinstance(command, commands.AdminChange):
                 return self._apply_once(command)
             case commands.DefineSpace():
-                self.space_definitions.add_definition(command.site_id, command.definition)
+                if self.can_define_space(command.site_id, definition := command.definition):
+                    self.space_definitions.entries[definition.key] = (
+                        definition.value,
+                        command.site_id,
+                    )
             case commands.RecordOutcomes():
                 self.outcomes.add_round(command.period, command.visits)
             case commands.RecordReport():

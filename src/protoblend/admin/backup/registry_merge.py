@@ -11,15 +11,13 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from protoblend.commit_log.commands import AuditRecord
-from protoblend.commit_log.registry import Registry
+from protoblend.commit_log.registry import KEY_ACTIONS, Registry
 
 _Item = TypeVar("_Item")
 
 _TOKEN_WITHDRAWALS = {"sites revoke", "sites rotate", "sites delete"}
 _SITE_ACTIONS = {*_TOKEN_WITHDRAWALS, "sites enroll", "sites exclude", "sites include"}
-# Each of these may add a site key.
-_KEY_ACTIONS = {"operators remove", "secrets rotate admin", "secrets rotate sites"}
-_OPERATOR_ACTIONS = {*_KEY_ACTIONS, "operators add"}
+_OPERATOR_ACTIONS = {*KEY_ACTIONS, "operators add"}
 
 
 def copy_registry(registry: Registry) -> Registry:
@@ -49,7 +47,7 @@ def merge_registry(registry: Registry, other: Registry) -> list[str]:
     elif other_changes:
         lost_commands = _merge_operators(registry, other, own_changes, other_changes)
         has_other_keys = registry.operators is other.operators or not any(
-            entry.action in _KEY_ACTIONS for entry in other_changes
+            entry.action in KEY_ACTIONS for entry in other_changes
         )
         lost_commands += _merge_sites(registry, other, own_changes, other_changes, has_other_keys)
         registry.operators = dict(registry.operators)

@@ -59,7 +59,7 @@ class SpaceRoutes:
         site_id = request.match_info["site_id"]
         proposal = await context.read_message(request, SpaceDefinition)
         # Definitions are only ever added, so a state that lags gives no wrong answer.
-        if self._follower.state.space_definitions.can_add(site_id, proposal):
+        if self._follower.state.can_define_space(site_id, proposal):
             await self._follower.submit(DefineSpace(site_id=site_id, definition=proposal))
         value = self._follower.state.space_definitions.get_value(proposal.key)
         is_legacy = not proposal.value and await self._has_legacy_sites(site_id, proposal.space)
