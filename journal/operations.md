@@ -28,7 +28,7 @@ A paused node accepts TCP connections and reads the request when it wakes. On a 
 it could apply a `revoke` minutes after the operator had enrolled the site again. So each admin
 request has its own connection: a paused node fails the TLS handshake, and never gets the request.
 This costs a handshake for each request, and enrolling 100,000 sites is 20 requests (4.7 s in all).
-A pause after the handshake can still delay a request; only an expiry in the request would end that.
+A pause after the handshake can still delay a request; see [preconditions](admin-preconditions.md).
 
 `rounds close` reads the open round once and names it in every retry. `sites rotate` is not
 idempotent, so it is resent only if no connection was made.

@@ -30,7 +30,7 @@ round if the registry shows an earlier withdrawal.
 **Cost.** One withdrawal makes every site drop its retained blend, and not only those that had the site
 as a peer. Each continues with its newest blend, so only a site without labels whose peers are all
 offline notices. Algorithm version 2 keeps its bytes, so a cluster that pins it gets the exclusion from
-the open round, but no voiding after `revoke` or `rotate`.
+the open round, and [voiding only from feature level 4 on](bug-pinned-version-keeps-withdrawn-site.md).
 
 **Checked** by `tests/cluster/test_site_corrections.py`, which repeats the first trial on three nodes
 for all four commands, also for a site that is offline in the round of the withdrawal. After `revoke`
