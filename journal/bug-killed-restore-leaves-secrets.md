@@ -1,12 +1,12 @@
 # A killed restore left copies of the CA key
 
-**Found.** An independent test of backups found it. It left a `.restore-*` directory beside the new
-one, and `ca.key` in the temporary directory of the system.
+**Found.** An independent test of the operator's tools found it. It left a `.restore-*` directory
+beside the new one, and `ca.key` with mode 0644 in the temporary directory of the system.
 
-**Cause.** Only the process that had created them deleted them.
+**Cause.** Only the process that had created them deleted them, and not after SIGTERM.
 
 **Fix.** A restore keeps all of its temporary files in one locked directory beside the new one, and
-first deletes those that no process has locked.
+first deletes those that no process has locked. SIGTERM interrupts it as Ctrl-C does.
 
 **Cost.** None.
 

@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from protoblend import AsyncSiteClient, BlendExpiredError, create_upload
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.commit_log.snapshots import decode_state
 from protoblend.config.cluster import load_cluster
@@ -236,3 +237,66 @@ def test_restore_reads_the_directory_in_the_cluster_variable(
     assert "are current" in run_cli("restore", path, new_directory, env=variables).stdout
     statuses = get_token_statuses(load_cluster(new_directory), tokens["bus-0"], tokens["bus-1"])
     assert statuses == [401, 200]
+
+
+def test_a_majority_of_disks_has_each_change_when_it_is_confirmed(start_cluster):
+    local = start_cluster()
+    cluster = local.cluster
+    # With this many sites, the periodic checkpoints are seconds apart.
+    site_ids = [f"bus-{index}" for index in range(20_000)]
+    changes = [
+        ("sites", {"action": "enroll", "site_ids": site_ids[start : start + 5000]})
+        for start in range(0, len(site_ids), 5000)
+    ]
+    changes += [
+        ("sites", {"action": action, "site_ids": ["room-1"]})
+        for action in ("enroll", "exclude", "include")
+    ]
+    changes += [("operators", {"name": "ana", "role": "viewer"}), ("secrets/sites", None)]
+    for revision, (path, body) in enumerate(changes, 1):
+        assert call_node(cluster, cluster.admin_token, "POST", f"/v1/admin/{path}", body)[0] < 300
+        states = [read_checkpoint(local.directory / name) for name in local.node_names]
+        assert sum(state is not None and state.revision >= revision for state in states) >= 2
+
+
+async def test_a_poll_for_a_round_that_a_restore_has_lost_ends_at_once(
+    start_cluster, new_directory, tmp_path
+):
+    local = start_cluster(1)
+    tokens, path = enroll_sites(local.cluster), tmp_path / "backup.zip"
+    run_round(local.cluster, tokens)
+    run_cli("backup", path, "--cluster", local.directory)
+    async with AsyncSiteClient(
+        "bus-0", tokens["bus-0"], local.cluster.urls, ca=local.cluster.ca_path, state_path=None
+    ) as client:
+        await client.send_upload(create_upload("test", [0], [30], [[1.0, 2.0]]))
+        local.stop()
+        run_cli("restore", path, new_directory)
+        with pytest.raises(BlendExpiredError):
+            await client.wait_for_blend(60)
+    restored = load_cluster(new_directory)
+
+    def poll_blend():
+        return call_node(restored, tokens["bus-0"], "GET", "/v1/sites/bus-0/blend?after=1&wait=1")
+
+    status, problem = poll_blend()
+    assert (status, problem and problem["code"]) == (410, "blend_expired")
+    send_uploads(restored, tokens)
+    assert poll_blend()[0] == 204
+
+
+def test_a_backup_leaves_out_what_only_a_stopped_aggregator_may_hold(
+    start_cluster, new_directory, tmp_path
+):
+    local = start_cluster()
+    tokens, path = enroll_sites(local.cluster), tmp_path / "backup.zip"
+    run_round(local.cluster, tokens)
+    receipts = run_round(local.cluster, tokens)
+    local.kill_node("node3")
+    for name in ("node1", "node2"):
+        (local.directory / name / "data" / SEGMENT_DIRECTORY / "1.uploads").write_bytes(b"damaged")
+    result = run_cli("backup", path, "--cluster", local.directory, expected_status=1)
+    assert "in round 1" in result.stdout
+    assert "make another backup" in result.stderr
+    run_cli("restore", path, new_directory, "--nodes", 1)
+    assert_receipts_exist(load_cluster(new_directory), tokens, receipts)

@@ -14,7 +14,7 @@ from protoblend.admin.provisioning import bundles
 from protoblend.commit_log import commands
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.snapshots import encode_state
-from protoblend.commit_log.voters import Membership
+from protoblend.commit_log.voters import Membership, Voter
 from protoblend.config.cluster import load_cluster
 from protoblend.membership.disk.history import read_restore_snapshot
 from protoblend.protocol.rounds import RoundSettings
@@ -33,7 +33,7 @@ class OfflineCluster:
         self.is_running = True
         self.log_index = 0
         snapshot = read_restore_snapshot(self.data_directory)
-        membership = Membership(voters={})
+        membership = Membership(voters={"node1": Voter(self.cluster.nodes[0], "disk")})
         self.state = create_initial_state(
             RoundSettings(), membership, machine.read_time(), snapshot
         )
@@ -48,6 +48,7 @@ class OfflineCluster:
     def apply_command(self, command_type, audit_action, detail="", **fields):
         audit = commands.AuditRecord(self.machine.read_time(), "admin", audit_action, detail)
         assert self.state.apply(command_type(audit=audit, **fields)) is None
+        self.state.checkpoint_digests = {self.log_index: bytes(32)}
         self.log_index += 1
         self._store_checkpoint()
 

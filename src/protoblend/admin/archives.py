@@ -16,14 +16,14 @@ import re
 import time
 import zipfile
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Literal, get_args
 
 import msgspec
 
-from protoblend.admin.client.api import AdminClient, split_batches
+from protoblend.admin.client.api import split_batches
 from protoblend.admin.errors import AdminError
 from protoblend.config.cluster import Cluster
 from protoblend.protocol.rounds import Manifest, PayloadKey
@@ -140,13 +140,15 @@ def list_record_members(archive: zipfile.ZipFile) -> Iterator[tuple[SegmentKey, 
 
 
 async def download_uploads(
-    client: AdminClient, archive: zipfile.ZipFile, keys: Iterable[PayloadKey]
+    get_records: Callable[[SegmentKey, list[bytes]], Awaitable[list[bytes]]],
+    archive: zipfile.ZipFile,
+    keys: Iterable[PayloadKey],
 ) -> set[PayloadKey]:
     """Copy the payloads of `keys` into `archive`, and return the keys of those that are lost."""
     lost_keys: set[PayloadKey] = set()
     members = split_by_segment(keys, _UPLOADS_PER_MEMBER)
     for batch in split_batches(members, _CONCURRENT_REQUEST_COUNT):
-        requests = (client.get_records(key, digests) for key, digests in batch)
+        requests = (get_records(key, digests) for key, digests in batch)
         for (key, digests), payloads in zip(batch, await asyncio.gather(*requests), strict=True):
             lost_digests = set(digests).difference(map(compute_digest, payloads))
             lost_keys.update((key.number, digest) for digest in lost_digests)

@@ -61,7 +61,7 @@ async def export_round(client: AdminClient, round_number: int, path: Path) -> Ma
     with archives.create_archive(path, "round export", client.cluster) as archive:
         archives.write_manifest(archive, manifest)
         keys = manifest.iterate_payload_keys()
-        if lost_keys := await archives.download_uploads(client, archive, keys):
+        if lost_keys := await archives.download_uploads(client.get_records, archive, keys):
             raise AdminError(
                 f"{len(lost_keys)} uploads of round {round_number} are lost or have expired"
             )

@@ -1,5 +1,6 @@
 """`protoblend backup`, `restore` and `recover`."""
 
+import signal
 from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -42,14 +43,20 @@ def back_up_cluster(file: FileArgument, cluster: ClusterOption) -> None:
 
     backup = call_cluster(cluster, lambda client: create_backup(client, file))
     print_line(f"Wrote {file} with {format_count(backup.closed_round_count, 'closed round')}.")
+    holder = "reachable aggregator" if backup.has_unreachable_records else "aggregator"
     for round_number in backup.lost_rounds:
-        print_line(f"Missing: round {round_number}. No aggregator holds its receipts intact.")
+        print_line(f"Missing: round {round_number}. No {holder} holds its receipts intact.")
     for round_number, site_ids in backup.lost_uploads.items():
         print_line(
             f"Missing: uploads of {format_count(len(site_ids), 'site')} in round {round_number} "
-            f"({_format_items(site_ids)}). No aggregator holds an intact copy."
+            f"({_format_items(site_ids)}). No {holder} holds an intact copy."
         )
     print_line("It holds the CA key and the admin token, so keep it private.")
+    if backup.has_unreachable_records:
+        raise AdminError(
+            f"{file} can be restored, but an aggregator that is down may hold the missing "
+            "records; make another backup once every aggregator answers"
+        )
 
 
 def restore_cluster(
@@ -86,6 +93,7 @@ def restore_cluster(
     from protoblend.admin.backup.backups import RestoreOptions, restore_backup
 
     config = _plan_addresses(node_count, hosts, workers, public_urls)
+    _interrupt_on_termination()
     options = RestoreOptions(config, cluster, trusts_backup_tokens, skips_damage)
     _finish_restore(restore_backup(file, directory, options))
 
@@ -128,11 +136,17 @@ def recover_cluster(
             "`protoblend nodes replace`"
         )
     old_cluster = load_cluster(cluster)
+    _interrupt_on_termination()
     _finish_restore(
         recovery.recover_cluster(
             old_cluster, survivors or [], directory, config, trusts_tokens=trusts_tokens
         )
     )
+
+
+def _interrupt_on_termination() -> None:
+    """Let the command delete its temporary copies of the secrets."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
 def _plan_addresses(
@@ -159,11 +173,15 @@ def _format_items(items: Sequence[object]) -> str:
 
 
 def _describe_credentials(later: "LaterRegistry") -> list[str]:
+    from protoblend.admin.backup.survivors import get_change_time
+
     if not later.is_complete or later.omissions:
         return [*(f"Warning: {item}." for item in later.omissions), _UNKNOWN_CHANGES_NOTE]
     sources = [
-        f"the {'running cluster' if history.source == 'running' else 'disks'} in "
-        f"{history.cluster.directory}"
+        f"the running cluster in {history.cluster.directory}"
+        if history.source == "running"
+        else f"the disks in {history.cluster.directory} (last changed at "
+        f"{format_time(get_change_time(history.registry))})"
         for history in later.merged
         if history.source is not None
     ]

@@ -30,6 +30,7 @@ def reserve_first_round(snapshot: ClusterState, round_number: int) -> None:
     snapshot.open_round = RoundReceipts(RoundRecord(round=round_number))
     snapshot.latest_uploads = LatestUploads()
     snapshot.min_token_generation = round_number
+    snapshot.checkpoint_digests, snapshot.checkpoint_bases = {}, {}
 
 
 def get_min_first_round(snapshot: ClusterState | None) -> int:

@@ -84,16 +84,21 @@ class RecordReader:
         return await self._classify_failure(key, self._replicator.read_payload(key, digest))
 
     async def read_intact_records(
-        self, key: SegmentKey, digests: list[bytes]
+        self, key: SegmentKey, digests: list[bytes], *, skips_unreachable: bool = False
     ) -> dict[bytes, bytes]:
-        """Return those of `digests` that are not lost. Raises `UnavailableError`."""
+        """Return those of `digests` that are not lost. Raises `UnavailableError`.
+
+        With `skips_unreachable`, also leave out those that no reachable node holds.
+        """
         records: dict[bytes, bytes] = {}
         for batch in map(set, split_digests(digests)):
             while batch:
                 try:
                     records |= await self.read_records(key, batch)
                     break
-                except LostRecordsError as error:
+                except (LostRecordsError, MissingRecordsError) as error:
+                    if isinstance(error, MissingRecordsError) and not skips_unreachable:
+                        raise
                     batch.difference_update(error.digests)
         return records
 

@@ -42,6 +42,7 @@ from protoblend.config.cluster import (
 )
 from protoblend.config.node import NODE_CONFIG_FILE, ConfigError
 from protoblend.protocol.uploads import compute_digest
+from protoblend.runtime.files import SECRET_MODE
 from protoblend.storage.parts import split_payload
 from protoblend.storage.segments import SegmentKey
 
@@ -57,6 +58,8 @@ class Backup(NamedTuple):
     lost_rounds: list[int]
     # The sites with an upload that no aggregator holds, by round.
     lost_uploads: dict[int, list[str]]
+    # Whether an aggregator that did not answer may hold some of those.
+    has_unreachable_records: bool
 
 
 class RestoreOptions(NamedTuple):
@@ -91,6 +94,7 @@ async def create_backup(client: AdminClient, path: Path) -> Backup:
         len(state.closed_rounds.keys() - download.lost_rounds),
         [number for number in download.lost_rounds if number in states],
         lost_uploads,
+        download.has_unreachable_records,
     )
 
 
@@ -108,7 +112,7 @@ def restore_backup(path: Path, directory: Path, options: RestoreOptions) -> Rest
                 with _handle_damage(archive, options.skips_damage):
                     # `extract` would leave a damaged file behind.
                     archive.read(name)
-                    archive.extract(name, scratch_directory)
+                    os.chmod(archive.extract(name, scratch_directory), SECRET_MODE)
         backup_directory = scratch_directory / _CLUSTER_PREFIX
         state = decode_saved_state(archive.read(_SNAPSHOT_MEMBER))
         reader = HistoryReader(

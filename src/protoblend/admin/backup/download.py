@@ -1,5 +1,6 @@
 """Copies the rounds of a running cluster into a backup, one manifest at a time."""
 
+import contextlib
 import zipfile
 
 import msgspec
@@ -7,6 +8,7 @@ import msgspec
 from protoblend.admin import archives
 from protoblend.admin.client.api import AdminClient
 from protoblend.commit_log.state import ClosedRound, ClusterState
+from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import Manifest, PayloadKey
 from protoblend.replication.retention import list_payload_segments
 from protoblend.storage.parts import list_part_digests, read_stored_payload
@@ -21,6 +23,8 @@ class RoundDownload:
         self.lost_rounds: list[int] = []
         # The sites with an upload that no aggregator holds, by round.
         self.lost_uploads: dict[int, list[str]] = {}
+        # Whether an aggregator that did not answer may hold some of those.
+        self.has_unreachable_records = False
         self._client = client
         self._archive = archive
         self._state = state
@@ -39,10 +43,19 @@ class RoundDownload:
             elif number >= oldest_payload_round:
                 keys = [(number, digest) for digest in manifest.list_stored_digests()]
                 keys += self._list_unlisted_payloads(manifest)
-                lost_keys |= await archives.download_uploads(self._client, self._archive, keys)
+                lost_keys |= await archives.download_uploads(self._get_records, self._archive, keys)
                 pairs = zip(manifest.site_ids, manifest.iterate_payload_keys(), strict=True)
                 if lost_keys and (site_ids := {site for site, key in pairs if key in lost_keys}):
                     self.lost_uploads[number] = sorted(site_ids)
+
+    async def _get_records(self, key: SegmentKey, digests: list[bytes]) -> list[bytes]:
+        """Only the first unreachable record waits for the client's retries."""
+        if not self.has_unreachable_records:
+            with contextlib.suppress(UnavailableError):
+                return await self._client.get_records(key, digests)
+        records = await self._client.get_records(key, digests, skips_unreachable=True)
+        self.has_unreachable_records |= len(records) < len(digests)
+        return records
 
     def _list_unlisted_payloads(self, manifest: Manifest) -> list[PayloadKey]:
         """Return the uncopied payloads in the segments of rounds whose manifests are lost."""
@@ -70,7 +83,7 @@ class RoundDownload:
     async def _copy_segment(self, key: SegmentKey, root_digest: bytes) -> dict[bytes, bytes]:
         records, digests = {}, [root_digest]
         for digest in digests:
-            for record in await self._client.get_records(key, [digest]):
+            for record in await self._get_records(key, [digest]):
                 records[digest] = record
                 digests += list_part_digests(record)
                 if key not in self._copied_keys:

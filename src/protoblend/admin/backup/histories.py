@@ -20,7 +20,7 @@ from protoblend.admin.backup.survivors import (
     read_disks,
 )
 from protoblend.admin.client.api import AdminClient
-from protoblend.admin.client.saved_registry import load_saved_registry, save_registry
+from protoblend.admin.client.saved_registry import SavedRegistry, load_saved_registry, save_registry
 from protoblend.admin.client.status import collect_status
 from protoblend.commit_log.registry import Registry
 from protoblend.commit_log.state import ClusterState
@@ -133,7 +133,7 @@ class HistoryReader:
         backup = self.backup
         if backup is not None and backup.cluster_id != cluster.config.cluster_id:
             backup = None
-        registries: list[Registry] = [backup.state] if backup else []
+        registries: list[ClusterState | SavedRegistry] = [backup.state] if backup else []
         source: Literal["running", "disks"] | None = None
         try:
             if disks is None and (snapshot := asyncio.run(_request_snapshot(cluster))) is not None:
@@ -156,9 +156,10 @@ class HistoryReader:
         registry = max(
             registries,
             key=lambda item: (item.get_age_order(), item.operators_revision),
-            default=Registry(),
+            default=SavedRegistry(),
         )
-        if disks is not None and disks.has_every_revocation(registry):
+        recorded_index = max((i for item in registries for i in item.checkpoint_digests), default=0)
+        if disks is not None and disks.has_every_revocation(registry, recorded_index):
             source = "disks"
         self.highest_round = max([self.highest_round, *map(get_highest_round, registries)])
         active_at = max([backup.created_at if backup else 0.0, *map(get_change_time, registries)])

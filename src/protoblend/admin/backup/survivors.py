@@ -37,14 +37,17 @@ class Disks(NamedTuple):
     # From the newest intact checkpoint and, on a one-node cluster, the log entries after it.
     state: ClusterState | None
     # Whether a majority of the aggregators has an intact last checkpoint.
-    is_majority: bool
+    is_majority: bool = False
+    # The log index of that checkpoint.
+    checkpoint_index: int = 0
 
-    def has_every_revocation(self, newest: Registry) -> bool:
+    def has_every_revocation(self, newest: Registry, recorded_index: int) -> bool:
         """Return whether the disks are sure to hold every confirmed revocation.
 
-        Disks that lack one of `newest`, the cluster's newest known registry, are old copies.
+        They are old copies if they lack a revocation of `newest`, the cluster's newest known
+        registry, or the checkpoint at `recorded_index`, which a majority has stored.
         """
-        if self.state is None or not self.is_majority:
+        if self.state is None or not self.is_majority or self.checkpoint_index < recorded_index:
             return False
         later_entries = newest.audit_log[::-1][: newest.revision - self.state.revision]
         return not any(entry.action in _CHECKPOINTED_ACTIONS for entry in later_entries)
@@ -71,30 +74,33 @@ def get_change_time(registry: Registry) -> float:
 def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory: Path) -> Disks:
     """`directories` are bundles with their data, by default those in `cluster`."""
     stores = _open_stores(cluster, directories)
-    found = {store: item for store in stores if (item := find_newest_checkpoint(store))}
+    found = {name: item for name in stores if (item := find_newest_checkpoint(stores[name]))}
     if not found:
-        return Disks(stores, None, is_majority=False)
-    newest_store, (log_index, payload) = max(found.items(), key=lambda pair: pair[1][0])
+        return Disks(list(stores.values()), None)
+    newest_name, (log_index, payload) = max(found.items(), key=lambda pair: pair[1][0])
     state = decode_saved_state(payload)
     if cluster.config.commit_log == "sqlite":
         # SQLite writes to a database that it opens after a crash, so it gets a copy.
         with tempfile.TemporaryDirectory(dir=scratch_directory) as directory:
-            for path in newest_store.directory.parent.glob(f"{_LOG_FILE}*"):
+            for path in stores[newest_name].directory.parent.glob(f"{_LOG_FILE}*"):
                 with contextlib.suppress(OSError):
                     shutil.copyfile(path, Path(directory, path.name))
             path = Path(directory, _LOG_FILE)
             asyncio.run(_apply_log(path, cluster.config.cluster_id, state, log_index))
-    intact_count = sum(
-        index == store.list_numbers("checkpoint")[-1] for store, (index, _) in found.items()
+    intact_names = {
+        name for name in found if found[name][0] == stores[name].list_numbers("checkpoint")[-1]
+    }
+    # Either list of aggregators may be out of date. A worker's disk counts in neither.
+    is_majority = all(
+        len(intact_names & names) >= get_majority_size(len(names))
+        for names in ({node.name for node in cluster.aggregators}, set(state.membership.voters))
     )
-    # Aggregators may have been added from another copy of the cluster directory.
-    aggregator_count = max(len(cluster.aggregators), len(state.membership.voters))
-    return Disks(stores, state, intact_count >= get_majority_size(aggregator_count))
+    return Disks(list(stores.values()), state, is_majority, log_index)
 
 
-def _open_stores(cluster: Cluster, directories: Sequence[Path]) -> list[SegmentStore]:
+def _open_stores(cluster: Cluster, directories: Sequence[Path]) -> dict[str, SegmentStore]:
     own_directories = (cluster.get_bundle_directory(node.name) for node in cluster.aggregators)
-    stores, names = [], set()
+    stores, names = {}, set()
     for directory in directories or [d for d in own_directories if (d / NODE_CONFIG_FILE).exists()]:
         bundle = load_node_bundle(directory)
         if bundle.config.cluster_id != cluster.config.cluster_id:
@@ -103,7 +109,9 @@ def _open_stores(cluster: Cluster, directories: Sequence[Path]) -> list[SegmentS
             raise AdminError(f"{directory} is a second bundle of {bundle.config.node.name}")
         names.add(bundle.config.node.name)
         if (bundle.data_directory / SEGMENT_DIRECTORY).is_dir():
-            stores.append(SegmentStore(bundle.data_directory / SEGMENT_DIRECTORY))
+            stores[bundle.config.node.name] = SegmentStore(
+                bundle.data_directory / SEGMENT_DIRECTORY
+            )
         elif directories:
             raise AdminError(f"{bundle.data_directory} holds no {SEGMENT_DIRECTORY} directory")
     return stores

@@ -334,10 +334,13 @@ class AdminClient:
         """Return the sites, settings and list of retained rounds, in an opaque format."""
         return await self._transport.request("GET", f"/v1/admin/snapshot?site_keys={site_keys}")
 
-    async def get_records(self, segment: tuple[str, int], digests: list[bytes]) -> list[bytes]:
+    async def get_records(
+        self, segment: tuple[str, int], digests: list[bytes], *, skips_unreachable: bool = False
+    ) -> list[bytes]:
         """Return those records of a segment, given by its kind and number, that are not lost."""
         message = {"key": segment, "digests": digests}
-        body = await self._transport.request("POST", "/v1/admin/records?format_version=2", message)
+        query = "format_version=2" + "&skip_unreachable=1" * skips_unreachable
+        body = await self._transport.request("POST", f"/v1/admin/records?{query}", message)
         return msgspec.msgpack.decode(body, type=list[bytes])
 
     async def remove_node(self, name: str) -> None:

@@ -11,22 +11,24 @@ from protoblend.runtime.files import write_file
 REGISTRY_FILE = "registry.snapshot"
 
 
-class _SavedRegistry(Registry):
+class SavedRegistry(Registry):
     format_version: int = 1
+    # By log index. Disks without the newest of them are old copies.
+    checkpoint_digests: dict[int, bytes] = msgspec.field(default_factory=dict)
 
 
 def save_registry(directory: Path, snapshot: bytes) -> None:
     """Save the registry of the encoded `ClusterState`, whose format version it keeps."""
-    registry = msgspec.msgpack.decode(snapshot, type=_SavedRegistry)
+    registry = msgspec.msgpack.decode(snapshot, type=SavedRegistry)
     write_file(directory / REGISTRY_FILE, msgspec.msgpack.encode(registry))
 
 
-def load_saved_registry(directory: Path) -> Registry | None:
+def load_saved_registry(directory: Path) -> SavedRegistry | None:
     """Return the registry as of the last change of credentials that was made from `directory`."""
     path = directory / REGISTRY_FILE
     if not path.exists():
         return None
     try:
-        return msgspec.msgpack.decode(path.read_bytes(), type=_SavedRegistry)
+        return msgspec.msgpack.decode(path.read_bytes(), type=SavedRegistry)
     except ValueError as error:
         raise AdminError(f"cannot read {path}: {error}") from None

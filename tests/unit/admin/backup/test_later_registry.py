@@ -10,10 +10,15 @@ from types import SimpleNamespace
 import pytest
 
 from protoblend.admin.backup import lineage
+from protoblend.admin.backup.recovery import recover_cluster
+from protoblend.admin.client.saved_registry import save_registry
 from protoblend.admin.errors import AdminError
+from protoblend.admin.provisioning.bundles import create_cluster
 from protoblend.commit_log import commands
 from protoblend.commit_log.registry import SiteRecord
+from protoblend.commit_log.snapshots import encode_state
 from protoblend.commit_log.sqlite_log import SqliteLog
+from protoblend.commit_log.voters import Membership, Voter
 from protoblend.config.cutoffs import read_cutoff_times
 
 
@@ -230,4 +235,47 @@ def test_a_restore_that_stops_before_its_last_step_can_be_repeated(machine, prod
         patch.setattr(lineage, "record_successor", record_and_stop)
         with pytest.raises(KeyboardInterrupt):
             machine.restore_backup(backup, prod)
+    assert machine.restore_backup(backup, prod).list_tokens() == prod.list_tokens()
+
+
+@pytest.mark.parametrize("evidence", ["backup", "saved registry"])
+def test_an_old_copy_of_the_disks_is_no_proof(machine, prod, evidence):
+    backup = prod.create_backup()
+    old_copy = shutil.copytree(prod.data_directory, machine.create_path("data"))
+    for _ in range(2):
+        prod.close_round()
+    if evidence == "backup":
+        backup = prod.create_backup()
+    else:
+        save_registry(prod.directory, encode_state(prod.state))
+    prod.change_site("revoke", "a")
+    prod.lose_disk()
+    old_copy.rename(prod.data_directory)
+    with pytest.raises(AdminError, match="cannot find every revocation"):
+        machine.restore_backup(backup, prod)
+
+
+def test_a_workers_disk_does_not_count_toward_the_majority(machine, prod):
+    hosts = [f"127.0.0.1:{port}" for port in range(9000, 9040, 10)]
+    cluster = create_cluster(machine.create_path("cluster"), hosts[:3], hosts[3:])
+    voters = {node.name: Voter(node, "disk") for node in cluster.aggregators}
+    prod.state.membership = Membership(voters=voters)
+    prod.close_round()
+
+    def recover_from(*names):
+        directories = [cluster.directory / name for name in names]
+        for directory in directories:
+            shutil.copytree(prod.data_directory, directory / "data", dirs_exist_ok=True)
+        recover_cluster(cluster, directories, machine.create_path("new"), None, trusts_tokens=False)
+
+    with pytest.raises(AdminError, match="--trust-survivor-tokens"):
+        recover_from("node3", "worker1")
+    recover_from("node2", "node3")
+
+
+def test_a_cluster_that_release_0_3_0_recorded_as_its_own_successor_is_restored(machine, prod):
+    backup = prod.create_backup()
+    prod.stop()
+    links = [{"directory": str(prod.directory), "age_order": [3, 4], "format_version": 1}]
+    (prod.directory / "successors.json").write_text(json.dumps(links))
     assert machine.restore_backup(backup, prod).list_tokens() == prod.list_tokens()

@@ -1,36 +1,18 @@
-"""A client is back in service soon after a restore or a second failure, and with a slow clock."""
+"""A client is back in service soon after a second failure, and with a slow clock."""
 
 import asyncio
-import contextlib
 import time
 from datetime import timedelta
 
 import pytest
 
-from protoblend import ClusterUnavailableError, SiteError
+from protoblend import ClusterUnavailableError
 from protoblend.admin.provisioning import certificates
 from tests.support.mock_cluster import (
     MockCluster,
     never_answer,
 )
 from tests.support.promises import BrokenPromiseError, check_promise
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="restore_stalls_waiting_site: the client waits for the lost round's blend until 120 s "
-    "after its close",
-)
-async def test_wait_for_a_round_that_a_restore_has_lost_ends(cluster, client, uploads):
-    cluster.close_time = time.monotonic() + 0.5
-    await client.get_current_round()
-    await client.send_upload(uploads[0])
-    cluster.uploads.clear()
-    cluster.round += 2**20
-    cluster.close_round()
-    with check_promise(TimeoutError), contextlib.suppress(SiteError):
-        await asyncio.wait_for(client.wait_for_blend(), 6)
 
 
 @pytest.mark.xfail(

@@ -182,6 +182,17 @@ class Delivery:
             raise lost_error or create_blend_expired_error(latest_round)
         elif remaining_seconds <= 0:
             self._send_reply(poll.call, None)
+        # Only a restore or a deletion leaves a site that has held a blend without a closed round.
+        elif (
+            not latest_round
+            and 0 < poll.after < state.first_valid_round - 1
+            and not state.open_round.get_site_receipts(site_id)
+        ):
+            raise ProblemError(
+                ErrorCode.BLEND_EXPIRED,
+                f"the site has no upload after round {poll.after}; the cluster may have been "
+                "restored, so upload again",
+            )
         else:
             self._waiting[poll] = None
             self._start_timer(poll, poll.deadline)

@@ -62,7 +62,7 @@ class BackupRoutes:
         "Get uploads and manifests by digest, for a backup; lost ones are left out",
         {200: list[bytes]},
         request=ReadRequest,
-        query=("format_version",),
+        query=("format_version", "skip_unreachable"),
         media_types=MSGPACK_ONLY,
     )
     async def read_records(self, request: web.Request) -> web.Response:
@@ -77,7 +77,10 @@ class BackupRoutes:
             # A checkpoint holds the sealed site keys, and only `get_snapshot` records who got them.
             detail = f"the segment kind is {message.key.kind!r}; use GET /v1/admin/snapshot"
             raise ProblemError(ErrorCode.INVALID_PARAMETER, detail)
-        records = await self._reader.read_intact_records(message.key, message.digests)
+        skips_unreachable = request.query.get("skip_unreachable") == "1"
+        records = await self._reader.read_intact_records(
+            message.key, message.digests, skips_unreachable=skips_unreachable
+        )
         return context.create_msgpack_response(
             [records[key] for key in message.digests if key in records]
         )
