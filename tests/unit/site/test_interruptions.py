@@ -54,11 +54,6 @@ async def count_published_samples(cluster, site):
     return sum(cluster.uploads[max(cluster.uploads)].sample_counts)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="token_error_ends_rounds: run_rounds reads the token outside its try block",
-)
 async def test_error_in_the_token_function_does_not_end_the_rounds(cluster, tmp_path):
     errors = []
 

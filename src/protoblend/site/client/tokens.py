@@ -21,7 +21,8 @@ def read_token(source: TokenSource) -> str:
     """Return the current token. Raises `AuthenticationError` if `source` yields none."""
     try:
         return parse_token(source() if callable(source) else source)
-    except (OSError, ValueError) as error:
+    # The user's function may raise anything, such as the error of a secret store.
+    except Exception as error:
         code = ErrorCode.UNAUTHORIZED
         problem = Problem("Unauthorized", code.status, code, f"cannot read the token: {error}")
         raise AuthenticationError(problem) from None
