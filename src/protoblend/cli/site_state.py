@@ -80,6 +80,8 @@ def label_rows(
         labels,
         source=source,
         replaces_source=replace,
+        # Two inputs of a pipe need not be versions of one file.
+        clears_gaps=input_path != "-",
         has_local_times=(has_local_time or is_device_local) and not row_zone,
         is_wall_clock=row_zone not in (None, UTC),
     )

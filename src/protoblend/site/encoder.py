@@ -1,5 +1,6 @@
 """The encoder: a versioned affine map from feature rows to the embeddings that sites share."""
 
+import dataclasses
 import functools
 import hashlib
 import re
@@ -37,6 +38,24 @@ class FeatureEncoder(Protocol):
 
     def encode(self, features: ArrayLike) -> NDArray[np.float64]:
         """Return the `[row_count, dimension]` embeddings of `[row_count, feature_count]` rows."""
+
+
+@dataclasses.dataclass(frozen=True)
+class MissingEncoder:
+    """Stands in for a saved model's encoder that the state does not hold, or that cannot run."""
+
+    space: str
+    feature_count: int
+    reason: str = "it is an object of the program that saved it"
+    # The ONNX model, if it is one.
+    content: bytes | None = dataclasses.field(default=None, repr=False)
+    dimension: int = 0
+
+    def create_error(self) -> ValueError:
+        return ValueError(f"the saved encoder of space {self.space} is unusable: {self.reason}")
+
+    def encode(self, features: ArrayLike) -> NDArray[np.float64]:
+        raise self.create_error()
 
 
 class Encoder:

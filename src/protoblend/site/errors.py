@@ -11,6 +11,7 @@ An invalid argument raises `ValueError` before anything is stored or sent.
 """
 
 import contextlib
+import os
 from collections.abc import Iterator
 
 from protoblend.errors import ExpectedError
@@ -48,6 +49,15 @@ class BlendExpiredError(RequestRefusedError):
 
 class StateError(SiteError):
     """The site's saved state cannot be read or written, or belongs to another site."""
+
+
+def validate_process(process_id: int, subject: str) -> None:
+    """Raise `StateError` in a process that was forked from `process_id`, which opened `subject`."""
+    if process_id != os.getpid():
+        raise StateError(
+            f"{subject} was opened by process {process_id}, so the forked process {os.getpid()} "
+            "can neither save nor send through it. Open it after the fork, or use a thread"
+        )
 
 
 @contextlib.contextmanager

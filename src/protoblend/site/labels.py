@@ -1,5 +1,6 @@
 """Labels that hold for periods of time, and the rows that they select. No I/O."""
 
+import os
 from typing import Annotated, Literal, NamedTuple
 
 import msgspec
@@ -12,8 +13,6 @@ DEFAULT_MAX_HOLD_SECONDS = 900.0
 NO_LABEL = -1
 # More rows of one label add little, and a door counter labels every row, day after day.
 SAMPLES_PER_LABEL_AND_HOUR = 15
-# A new version of a shorter import may have only its first time in common with the previous one.
-_MIN_LONG_IMPORT_SIZE = 10
 
 # Disjoint periods in ascending order, as (start, end) in Unix seconds. The end is excluded.
 Coverage = list[tuple[float, float]]
@@ -42,50 +41,22 @@ class LabelPeriods(msgspec.Struct, frozen=True):
     # Whether the periods are in local time, like rows whose times have no offset.
     is_wall_clock: bool = False
     format_version: Literal[1] = 1
+    # Whether a gap between two periods takes back the source's labels, as a deleted line does.
+    clears_gaps: bool = True
 
     def __post_init__(self) -> None:
         if len(self.periods) != len(self.labels):
             raise ValueError(f"{len(self.periods)} periods have {len(self.labels)} labels")
 
-
-class LabelSource(msgspec.Struct, frozen=True):
-    """The periods that a source has labelled, and the span of its latest import."""
-
-    coverage: Coverage = []
-    latest_span: tuple[float, float] = (np.inf, -np.inf)
-
-    def add_import(self, labels: LabelPeriods, oldest_time: float) -> "LabelSource":
-        """Within its span, an import replaces earlier ones. So it does in the rest of a latest
-        import that it overlaps, but not before its start, where a rolling export has dropped lines.
-        """
-        if not labels.replaces_source:
-            self._validate_start(labels.periods)
-        span = start, end = labels.periods[0][0], labels.periods[-1][1]
-        if labels.replaces_source:
-            start, end = -np.inf, np.inf
-        elif start < self.latest_span[1] and self.latest_span[0] <= labels.periods[-1][0]:
-            end = max(end, self.latest_span[1])
-        periods = [(low, min(high, start)) for low, high in self.coverage if low < start]
-        periods += [(max(low, end), high) for low, high in self.coverage if high > end]
-        pairs = zip(labels.periods, labels.labels, strict=True)
-        periods += [period for period, label in pairs if label != NO_LABEL]
-        return LabelSource([item for item in merge_periods(periods) if item[1] > oldest_time], span)
-
-    def _validate_start(self, periods: Coverage) -> None:
-        """One time that is too early must not remove the labels of earlier imports."""
-        if len(periods) < 2:
-            return
-        (start, gap_start), (gap_end, _) = periods[:2]
-        is_new_version = self.latest_span[0] <= start and gap_end < self.latest_span[1]
-        is_new_version |= self.latest_span[0] == start and len(periods) < _MIN_LONG_IMPORT_SIZE
-        if not is_new_version and any(
-            max(low, gap_start) < min(high, gap_end) for low, high in self.coverage
-        ):
-            raise ValueError(
-                f"the earliest label is {(gap_end - start) / 3600:,.1f} hours before the next, so "
-                "the labels that earlier imports gave between them would be removed. Correct its "
-                "time, import it by itself, or replace all earlier labels (--replace)"
-            )
+    def list_cleared_periods(self, week_start: float) -> Coverage:
+        """Return the periods in which this import takes back its source's earlier labels."""
+        periods = self.periods
+        if periods and (self.clears_gaps or self.replaces_source):
+            periods = [(periods[0][0], periods[-1][1])]
+        if not self.replaces_source:
+            return periods
+        older = [(start, min(end, week_start)) for start, end in periods if start < week_start]
+        return [*older, (week_start, np.inf)]
 
 
 class PeriodError(ValueError):
@@ -101,7 +72,7 @@ def create_periods(
     labels: ArrayLike,
     end_times: ArrayLike | None,
     max_hold_seconds: float,
-    source: str | None = None,
+    source: str | os.PathLike[str] | None = None,
     replaces_source: bool = False,
 ) -> LabelPeriods:
     """Return the periods in order of time. Raises `ValueError`. See `Site.add_labels`."""
@@ -133,7 +104,9 @@ def create_periods(
         _require_all(is_valid, "its period overlaps an earlier one that has another label")
         ends = np.minimum(ends, next_starts)
     periods = list(zip(starts[order].tolist(), ends.tolist(), strict=True))
-    return LabelPeriods(periods, values[order].astype(int).tolist(), source, replaces_source)
+    return LabelPeriods(
+        periods, values[order].astype(int).tolist(), _convert_source(source), bool(replaces_source)
+    )
 
 
 def convert_times(name: str, times: ArrayLike, count: int) -> NDArray[np.float64]:
@@ -154,24 +127,25 @@ def find_periods(periods: Coverage, times: NDArray[np.float64]) -> NDArray[np.in
     return np.where(times < ends[indices], indices, -1)
 
 
-def merge_periods(periods: Coverage) -> Coverage:
-    merged: Coverage = []
-    for start, end in sorted(periods):
-        if merged and start <= merged[-1][1]:
-            merged[-1] = merged[-1][0], max(merged[-1][1], end)
-        else:
-            merged.append((start, end))
-    return merged
-
-
-def select_samples(times: NDArray[np.float64], labels: NDArray[np.int64]) -> NDArray[np.bool_]:
+def select_samples(
+    times: NDArray[np.float64], labels: NDArray[np.int64], is_preferred: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
     """Mark `SAMPLES_PER_LABEL_AND_HOUR` rows of each label and hour, by a hash of their times."""
     groups = times // 3600 * CLASS_COUNT + labels
     # Multiples of the golden ratio are spread evenly.
-    order = np.lexsort((times % 3600 * 0.6180339887 % 1, groups))
+    order = np.lexsort((times % 3600 * 0.6180339887 % 1, ~is_preferred, groups))
     ranks = np.empty(len(times), np.intp)
     ranks[order] = np.arange(len(times)) - np.searchsorted(groups[order], groups[order])
     return ranks < SAMPLES_PER_LABEL_AND_HOUR
+
+
+def _convert_source(source: object) -> str | None:
+    """Return text that the state can store, or raise `ValueError`."""
+    if source is None:
+        return None
+    if not isinstance(source, str | os.PathLike):
+        raise ValueError(f"source is {source!r}; expected a string or a path")
+    return os.fsdecode(source).encode(errors="backslashreplace").decode()
 
 
 def _require_all(is_valid: NDArray[np.bool_], reason: str) -> None:

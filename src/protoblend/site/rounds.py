@@ -109,7 +109,7 @@ class RoundRunner:
         if self._has_definitions and self._find_unconfirmed_definition():
             # The features have changed since `_confirm_space`, or the cluster was restored.
             return create_upload(upload.space, [], [], [], upload.tags)
-        if is_periodic:
+        if is_periodic and not self._state.has_unsent_corrections:
             upload = defer_minor_changes(upload, self._state.comparable_upload)
         if self._client.schedule.has_conflicting_upload:
             upload = msgspec.structs.replace(upload, tags=upload.tags | {MODE_TAG: "duplicate"})

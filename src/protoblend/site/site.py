@@ -45,6 +45,8 @@ _logger = logging.getLogger("protoblend.site")
 class Site:
     """Counts people, learns from labelled samples and takes part in rounds. Thread-safe.
 
+    A forked process can count with the site that it inherits, but neither learn labels nor send.
+
     `encoder` may be the path of an encoder file or an ONNX model. `state_directory` keeps the
     model, the outbox and the last blend; one `Site` at a time may use it. In `mode` "shadow" the
     site receives blends and reports their gain, but counts without them. No count exceeds
@@ -83,7 +85,8 @@ class Site:
             and not len({*feature_names}) == len(feature_names) == encoder.feature_count
         ):
             raise ValueError(f"feature_names must be {encoder.feature_count} distinct names")
-        tags = dict(tags or {})
+        site_id = _convert_text(site_id)
+        tags = {_convert_text(key): _convert_text(value) for key, value in dict(tags or {}).items()}
         with raise_problems_as_value_errors():
             SiteModel(encoder, capacity=capacity).build_upload(tags)
         self._store = (
@@ -141,7 +144,9 @@ class Site:
 
     @property
     def last_blend(self) -> Blend | None:
-        return self._client.last_blend
+        """The newest blend, unless a restart would return to an older one that is on disk."""
+        blend = self._client.last_blend
+        return self._state.saved_blend if self._is_ahead_of_disk(blend) else blend
 
     def add_samples(
         self,
@@ -151,11 +156,12 @@ class Site:
         *,
         save: bool = True,
     ) -> int:
-        """Learn from ground-truth samples, and return how many were new.
+        """Learn from ground-truth samples, and return how many were new or corrected.
 
         With `save=False`, call `save` after the last batch. After a `StateError` the samples are in
         use, and the next save that succeeds includes them.
         """
+        self._store.validate_process()
         with self._state.lock_model() as model:
             new_sample_count = model.add_samples(features, labels, times)
         if save:
@@ -169,7 +175,7 @@ class Site:
         end_times: ArrayLike | None = None,
         *,
         max_hold_seconds: float = DEFAULT_MAX_HOLD_SECONDS,
-        source: str | None = None,
+        source: str | PathLike[str] | None = None,
         replace: bool = False,
     ) -> LabelResult:
         """Learn from the true counts of periods in the last 7 days, and save.
@@ -177,7 +183,7 @@ class Site:
         Without `end_times`, a label holds until the next, for at most `max_hold_seconds`. A label
         of None only ends the previous one. Repeating a call changes nothing, and another label for
         a row corrects it. A call with a `source` also removes that source's earlier labels within
-        its span, or all of them with `replace`.
+        its span, or all of them with `replace`. Their rows return to any label of another source.
         """
         periods = create_periods(times, labels, end_times, max_hold_seconds, source, replace)
         return self._state.add_labels(periods)
@@ -233,12 +239,18 @@ class Site:
 
     def save_checkpoint(self) -> None:
         """Also write the recent rows, as `close` does. A failure is logged."""
-        if not self._store.is_closed:
+        if not (self._store.is_closed or self._store.is_inherited):
             self._state.save_checkpoint()
 
     def fetch_blend(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> Blend | None:
-        """Learn from the site's newest blend, without waiting for a close."""
-        return self._loop.run(self._client.fetch_blend(timeout_seconds))
+        """Learn from the site's newest blend, without waiting for a close.
+
+        Like `run_round`, raises `StateError` if the blend cannot replace an older one on disk.
+        """
+        blend = self._loop.run(self._client.fetch_blend(timeout_seconds))
+        if self._is_ahead_of_disk(blend):
+            self.save()
+        return blend
 
     def send_upload(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> Receipt:
         """Send the current prototypes, without waiting for their blend."""
@@ -246,29 +258,39 @@ class Site:
 
     def run_round(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> RoundResult:
         """Send the current prototypes, wait for the round to close and learn from the blend."""
-        return self._loop.run(self._rounds.run_round(timeout_seconds))
+        result = self._loop.run(self._rounds.run_round(timeout_seconds))
+        if self._is_ahead_of_disk(result.blend):
+            self.save()
+        return result
 
     def start(self) -> None:
         """Take part in every round from a background thread. Failures are logged and retried."""
-        if self._background_rounds is None:
+        self._store.validate_process()
+        if self._background_rounds is None or self._background_rounds.done():
             self._background_rounds = self._loop.submit(self._rounds.run_rounds())
 
     def stop(self) -> None:
         """End the background rounds."""
-        if self._background_rounds:
+        if self._background_rounds and not self._store.is_inherited:
             self._background_rounds.cancel()
             self._background_rounds = None
 
     def close(self) -> None:
-        self._loop.close(self._client)
-        self.save_checkpoint()
-        self._store.close()
+        try:
+            self._loop.close(self._client)
+            self.save_checkpoint()
+        finally:
+            self._store.close()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+    def _is_ahead_of_disk(self, blend: Blend | None) -> bool:
+        saved_blend = self._state.saved_blend
+        return bool(blend and saved_blend and saved_blend.round < blend.round)
 
     def _count_rows(
         self, features: ArrayLike, times: ArrayLike | None, *, in_order: bool
@@ -290,7 +312,8 @@ class Site:
         is_faulty: NDArray[np.bool_],
     ) -> None:
         assert self._store.row_history
-        self._store.row_history.add_rows(rows, np.where(is_faulty, np.nan, times))
+        if not self._store.is_inherited:
+            self._store.row_history.add_rows(rows, np.where(is_faulty, np.nan, times))
         self._set_warning(_SENSOR_WARNING, bool(is_faulty.any()))
         self._set_warning(_MOVED_WARNING, model.is_moved)
 
@@ -309,6 +332,11 @@ def _convert_rows(
     rows = convert_features(features, model.encoder.feature_count)
     times = np.full(len(rows), time.time()) if times is None else times
     return rows, convert_times("times", times, len(rows))
+
+
+def _convert_text(value: str) -> str:
+    """The state cannot store a subclass of `str`, such as NumPy's. Other types fail later."""
+    return "".join(value) if isinstance(value, str) else value
 
 
 def _require_counter(model: SiteModel) -> None:

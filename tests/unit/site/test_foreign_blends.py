@@ -44,12 +44,6 @@ async def run_round(cluster, site):
     return await asyncio.to_thread(site.fetch_blend)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="renamed_feature_misaligns_samples: the column order is checked only if both sets of "
-    "names are equal",
-)
 async def test_renamed_feature_does_not_move_the_columns_of_saved_samples(create_site):
     with create_site(feature_names=NAMES) as site:
         site.add_samples(FEATURES, LABELS)
@@ -128,11 +122,6 @@ async def test_corrected_tags_drop_a_deferred_blend_across_a_restart(cluster, cr
             assert not site.can_predict
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="full_disk_blend_goes_backward: a blend that could not be saved is returned and used",
-)
 async def test_last_blend_is_no_older_after_a_restart_with_a_full_disk(
     cluster, create_site, monkeypatch
 ):

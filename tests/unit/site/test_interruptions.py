@@ -8,10 +8,10 @@ import sys
 import numpy as np
 import pytest
 
-from protoblend import Site, SiteClient, create_encoder
+from protoblend import Site, create_encoder
 from protoblend.protocol.errors import ProblemError
 from tests.support.agent_rows import FEATURE_COUNT, draw_features, format_rows
-from tests.support.cluster import run_cli, wait_until
+from tests.support.cluster import wait_until
 from tests.support.mock_cluster import SITE_ID, TOKEN
 from tests.support.onnx_models import build_model
 from tests.support.promises import BrokenPromiseError, check_promise
@@ -72,12 +72,6 @@ async def test_error_in_the_token_function_does_not_end_the_rounds(cluster, tmp_
         assert cluster.uploads
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="new_encoder_stops_uploads: a saved sample whose new embedding is not finite enters a "
-    "prototype",
-)
 async def test_sample_that_a_new_encoder_cannot_encode_does_not_stop_uploads(
     cluster, create_site, logarithm_encoder
 ):
@@ -89,12 +83,6 @@ async def test_sample_that_a_new_encoder_cannot_encode_does_not_stop_uploads(
         assert await count_published_samples(cluster, site) >= 24
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="new_encoder_refuses_labels: one recorded row whose new embedding is not finite "
-    "refuses its whole batch",
-)
 async def test_row_that_a_new_encoder_cannot_encode_does_not_refuse_other_labels(
     cluster, create_site, logarithm_encoder
 ):
@@ -123,33 +111,6 @@ async def test_rows_from_before_a_power_loss_take_labels(cluster, create_site, t
     assert sample_counts["closed"] == 27
     with check_promise():
         assert sample_counts["interrupted"] == 27
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="blocking_client_sends_deltas: SiteClient lacks the documented parameter",
-)
-async def test_blocking_client_takes_sends_deltas(cluster):
-    options = {"ca": cluster.ca_path, "state_path": None}
-    SiteClient(SITE_ID, TOKEN, cluster.urls, **options).close()
-    with check_promise(TypeError):
-        SiteClient(SITE_ID, TOKEN, cluster.urls, sends_deltas=True, **options).close()
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="reset_needs_onnxruntime: site reset loads the saved ONNX encoder",
-)
-async def test_reset_of_an_onnx_state_needs_no_onnxruntime(
-    create_site, logarithm_encoder, tmp_path
-):
-    create_site(encoder=logarithm_encoder, state_directory=tmp_path / "state").close()
-    run_cli("site", "reset", "--state", tmp_path / "state")
-    (tmp_path / "onnxruntime.py").write_text("raise ModuleNotFoundError(name='onnxruntime')")
-    with check_promise():
-        run_cli("site", "reset", "--state", tmp_path / "state", cwd=tmp_path)
 
 
 @pytest.mark.xfail(

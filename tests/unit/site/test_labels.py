@@ -1,6 +1,7 @@
 """Labels that arrive after their rows."""
 
 import asyncio
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -9,7 +10,7 @@ from protoblend import create_encoder
 from protoblend.site.labels import SAMPLES_PER_LABEL_AND_HOUR, create_periods
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features, format_rows, parse_counts
-from tests.support.cluster import run_cli
+from tests.support.cluster import run_cli, wait_until
 
 START = 1_800_000_000
 # Six rows of each count, a minute apart.
@@ -54,10 +55,11 @@ async def test_new_version_of_a_source_removes_only_its_own_labels(site):
     # The first line has left a rolling export, the third is deleted, and the last is shortened.
     new_version = STARTS[[1, 3]], [1, 3], STARTS[[1, 3]] + [360, 60]
     site.add_labels(*new_version, source="door")
-    expected = 6 * [1] + [None, None, 2, None, None, None] + [3] + 5 * [None]
-    assert get_labels(site) == 6 * [0] + expected
+    expected = 6 * [1] + [None, None, 2, None, None, None] + [3]
+    # The rest of the last line is outside the time that the new version covers.
+    assert get_labels(site) == 6 * [0] + expected + 5 * [3]
     site.add_labels(*new_version, source="door", replace=True)
-    assert get_labels(site) == 6 * [None] + expected
+    assert get_labels(site) == 6 * [None] + expected + 5 * [None]
 
 
 async def test_other_days_of_a_source_are_kept(site):
@@ -173,3 +175,42 @@ async def test_reset_forgets_the_rows_and_the_command_says_so(call_agent, tmp_pa
     assert parse_counts(await call_agent(format_rows(FEATURES))) == 24 * [None]
     error = run_cli("site", "label", "-", "--state", tmp_path / "state", **options).stderr
     assert "recorded no row" in error
+
+
+async def test_piped_spot_counts_remove_no_labels_between_them(site, create_site, tmp_path):
+    site.close()
+    for periods in (
+        zip(STARTS, STARTS + 360, range(4), strict=True),
+        [
+            (TIMES[1], TIMES[2], 7),
+            (TIMES[20], TIMES[21], 8),
+        ],
+    ):
+        text = "start,end,label\n" + "".join("{},{},{}\n".format(*period) for period in periods)
+        await asyncio.to_thread(run_cli, "site", "label", "-", "--state", tmp_path, input=text)
+    expected = COUNTS.copy()
+    expected[[1, 20]] = 7, 8
+    assert get_labels(create_site()) == expected.tolist()
+
+
+async def test_no_argument_makes_the_state_unwritable_or_unreadable(site, create_site):
+    site.close()
+    with create_site(tags={np.str_("room_type"): np.str_("bus")}) as site:
+        with pytest.raises(ValueError, match="source is 1; expected a string"):
+            site.add_labels(STARTS, [0, 1, 2, 3], source=1)
+        for source in Path("door.csv"), np.str_("door.csv"), "\udcff.csv":
+            site.add_labels(STARTS, [0, 1, 2, 3], source=source)
+        await asyncio.to_thread(site.send_upload)
+    assert get_labels(create_site()) == COUNTS.tolist()
+
+
+async def test_background_round_defers_no_correction(cluster, create_site):
+    labels = np.repeat([0, 1, 2], 60)
+    site, features = create_site(encoder=create_encoder(512)), draw_features(labels, 0, 512)
+    site.add_samples(features, labels)
+    await asyncio.to_thread(site.send_upload)
+    cluster.close_round()
+    site.add_samples(features[::60], [1, 2, 0])
+    site.start()
+    await wait_until(lambda: (2, 1) in cluster.uploads)
+    assert cluster.uploads[2, 1].sample_counts == (57, 57, 57)

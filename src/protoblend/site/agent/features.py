@@ -5,7 +5,7 @@ import logging
 from protoblend.runtime.csv_records import normalize_name
 from protoblend.site.agent.columns import ColumnOptions, format_names
 from protoblend.site.agent.rows import RowReader
-from protoblend.site.encoder import FeatureEncoder, create_encoder
+from protoblend.site.encoder import FeatureEncoder, MissingEncoder, create_encoder
 from protoblend.site.state.store import SiteStore
 
 _logger = logging.getLogger("protoblend.site")
@@ -22,6 +22,8 @@ def match_features(
     model = store.model if store.model and store.model.can_predict else None
     if encoder is None and store.model and store.has_own_encoder:
         encoder = store.encoder
+    if isinstance(encoder, MissingEncoder):
+        raise ValueError(f"{encoder.create_error()}. To switch to another, pass --encoder")
     # Waiting for the first row delays the first round, so do it only if the header does not fit.
     consumer = encoder or (model and model.encoder)
     if (
@@ -42,21 +44,37 @@ def match_features(
             f"the header names {len(names)} features; the encoder takes {encoder.feature_count}. "
             "Select them with --feature-columns or --ignore-column"
         )
-    if model and model.encoder.feature_count != len(names):
-        if model.encoder.feature_count != len(saved_names) or not set(names) <= set(saved_names):
-            raise ValueError(
-                f"the header names {len(names)} features; the saved samples have "
-                f"{model.encoder.feature_count}. After a change of hardware, run "
-                "`protoblend site reset`"
-            )
-        store.select_features([saved_names.index(name) for name in names])
-    store.settings.feature_names = names
+    if store.model:
+        _adapt_store(store, names, saved_names, is_rename=options.features is not None)
+    store.set_feature_names(names)
     reader.select_features(names)
     used_names = {*names, *(reader.header.names[index] for index in reader.header.time_indices)}
     used_names |= {"", normalize_name(options.label), *map(normalize_name, options.ignored)}
     if unused_names := [name for name in reader.header.names if name not in used_names]:
         _logger.info("ignoring the column %s", format_names(unused_names))
     return encoder or create_encoder(len(names))
+
+
+def _adapt_store(
+    store: SiteStore, names: list[str], saved_names: list[str], *, is_rename: bool
+) -> None:
+    """Give the saved samples and rows the features `names`. Only the next save changes files."""
+    assert store.model
+    saved_count, has_names = store.model.encoder.feature_count, bool(store.settings.feature_names)
+    if saved_count == len(names) and (names == saved_names or is_rename or not has_names):
+        return
+    is_subset = saved_count == len(saved_names) and set(names) <= set(saved_names)
+    if is_subset and (has_names or store.model.can_predict):
+        store.select_features([saved_names.index(name) for name in names])
+    elif store.model.can_predict:
+        raise ValueError(
+            f"the header names {len(names)} features; the saved samples have {saved_count}. "
+            "After a change of hardware, run `protoblend site reset`"
+        )
+    else:
+        # The recorded rows have other features, so later labels must not match them.
+        store.replace_model(store.model.create_successor(create_encoder(len(names))))
+        store.settings.feature_names = None
 
 
 def _choose_names(

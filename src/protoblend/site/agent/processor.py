@@ -1,5 +1,6 @@
 """Feeds rows to a `Site` in their order, so that no count depends on where a batch ends."""
 
+import contextlib
 import hashlib
 import itertools
 import logging
@@ -22,11 +23,17 @@ _NO_MODEL_STATUS = "no_model"
 # A larger step between the times of two rows is reported.
 _MAX_BACKWARD_STEP_SECONDS, _MAX_FORWARD_STEP_SECONDS = 3600, 7 * 86400
 
+# In the saved rows, a counter increases in this share of the steps. It may restart with the sensor.
+_MIN_INCREASING_SHARE = 0.9
+_EVIDENCE_ROW_COUNT = 256
+
 _logger = logging.getLogger("protoblend.site")
 
 
 class RowProcessor:
-    """With `drops_columns`, a feature that turns out to be text or a counter leaves the site."""
+    """With `drops_columns`, a feature that turns out to be text or a counter leaves the site,
+    unless the site's saved samples or rows show otherwise.
+    """
 
     def __init__(
         self,
@@ -41,17 +48,19 @@ class RowProcessor:
         self.invalid_row_count = 0
         self._site = site
         self._reader = reader
-        self._settings = store.settings
+        self._store = store
         self._legacy_row_digests = np.frombuffer(store.legacy_row_digests or b"", "S8")
         self._reports_arrival_times = reports_arrival_times and not reader.is_file
         self._last_time: float | None = None
         self._feature_indices: slice | list[int] = slice(None)
         # None once counters are no longer looked for.
         self._first_rows: list[Row] | None = [] if drops_columns else None
+        # Marks the features that the saved data allow to be counters. None without saved data.
+        self._may_be_counter = _find_increasing_features(store) if drops_columns else None
 
     def drop_text_columns(self) -> None:
-        """Call this before the first row is read. A site that counts has already found them."""
-        if self._first_rows is not None and not self._site.can_predict:
+        """Call this before the first row is read. A site with data has already found them."""
+        if self._first_rows is not None and self._may_be_counter is None:
             names = self._reader.feature_names
             self._reader.drop_text_columns()
             if text_names := sorted(set(names).difference(self._reader.feature_names)):
@@ -60,6 +69,8 @@ class RowProcessor:
 
     def process_rows(self, rows: Sequence[Row]) -> list[Count]:
         """Learn from the labelled rows, without saving. Returns a count for each other row."""
+        # Only a restart counts with the labels of a state that has replaced this one.
+        self._store.validate_directory()
         self._report_time_jump(rows)
         if self._first_rows is None:
             return self._process_runs(rows)
@@ -84,6 +95,8 @@ class RowProcessor:
 
     def _drop_counters(self, rows: Sequence[Row]) -> None:
         is_counter = find_counter_columns(self._stack_features(rows))
+        if self._may_be_counter is not None:
+            is_counter &= self._may_be_counter
         if is_counter.any():
             _logger.warning(
                 "ignoring the column %s, which counts rows or time",
@@ -94,7 +107,7 @@ class RowProcessor:
 
     def _process_runs(self, rows: Sequence[Row]) -> list[Count]:
         if len(self._legacy_row_digests):
-            rows = [row for row in rows if row.label is None or not self._is_legacy_row(row)]
+            rows = self._remove_evicted_rows(rows)
         counts = []
         for is_labelled, group in itertools.groupby(rows, lambda row: row.label is not None):
             if is_labelled:
@@ -121,7 +134,7 @@ class RowProcessor:
 
     def _count_rows(self, rows: Sequence[Row]) -> list[Count]:
         features = self._stack_features(rows)
-        self._settings.has_naive_times = self._reader.has_naive_times
+        self._store.settings.has_naive_times = self._reader.has_naive_times
         # The rows of a file were measured at an unknown time.
         arrival_time = math.nan if self._reader.is_file else round(time.time(), 3)
         times = [arrival_time if row.time is None else row.time for row in rows]
@@ -140,9 +153,41 @@ class RowProcessor:
     def _stack_features(self, rows: Sequence[Row]) -> NDArray[np.float64]:
         return np.array([row.features for row in rows])[:, self._feature_indices]
 
+    def _remove_evicted_rows(self, rows: Sequence[Row]) -> Sequence[Row]:
+        """Leave out the rows that version 0.1 learned, unless they may correct a sample."""
+        is_legacy = [row.label is not None and self._is_legacy_row(row) for row in rows]
+        if not any(is_legacy):
+            return rows
+        assert self._store.model
+        times = [math.nan if row.time is None else row.time for row in rows]
+        samples = self._store.model.find_samples(self._stack_features(rows), times)
+        return [
+            row
+            for index, row in enumerate(rows)
+            if samples[index] is not None or not is_legacy[index]
+        ]
+
     def _is_legacy_row(self, row: Row) -> bool:
         content = f"{row.label} {row.time} ".encode() + row.features.astype(np.float32).tobytes()
         digest = hashlib.blake2b(content, digest_size=8).digest()
         digests = self._legacy_row_digests
         index = np.searchsorted(digests, np.frombuffer(digest, digests.dtype))[0]
         return bool(digests[index : index + 1].tobytes() == digest)
+
+
+def _find_increasing_features(store: SiteStore) -> NDArray[np.bool_] | None:
+    """Mark the features that increase in the saved data. Returns None if the site has none."""
+    assert store.model
+    assert store.row_history
+    rows = store.model.get_samples()[0]
+    if len(rows) < _EVIDENCE_ROW_COUNT:
+        recorded = []
+        with contextlib.suppress(OSError):
+            first_rows = itertools.islice(store.row_history.list_rows(), _EVIDENCE_ROW_COUNT)
+            recorded = [row for _, row in first_rows]
+        rows = np.array(recorded) if len(recorded) > len(rows) else rows
+    if not len(rows):
+        return np.zeros(rows.shape[1], bool) if store.model.can_predict else None
+    # float32 may not resolve a step of a large counter, such as a Unix time.
+    is_increasing = (rows[1:] > rows[:-1]) | ((rows[1:] == rows[:-1]) & (rows[1:] >= 2**24))
+    return np.asarray(is_increasing.sum(axis=0) >= _MIN_INCREASING_SHARE * (len(rows) - 1))

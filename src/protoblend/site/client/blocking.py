@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import os
 import threading
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import Future
@@ -14,6 +15,7 @@ from protoblend.site.client.asynchronous import AsyncSiteClient
 from protoblend.site.client.tls import CertificateAuthority
 from protoblend.site.client.tokens import TokenSource
 from protoblend.site.client.transport import Observer
+from protoblend.site.errors import validate_process
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -23,13 +25,16 @@ class BackgroundLoop:
     """Runs coroutines for blocking callers, including callers inside another event loop."""
 
     def __init__(self) -> None:
+        # A forked process has the loop and its sockets, but not its thread.
+        self._process_id = os.getpid()
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
 
     def submit(self, coroutine: Coroutine[Any, Any, _Result]) -> Future[_Result]:
-        if self._loop.is_closed():
+        if self._loop.is_closed() or self._process_id != os.getpid():
             coroutine.close()
+            validate_process(self._process_id, "the client")
             raise ValueError("the client is closed")
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
 
@@ -43,7 +48,7 @@ class BackgroundLoop:
 
     def close(self, client: AsyncSiteClient) -> None:
         """Cancel every call, close `client` and stop the thread."""
-        if not self._loop.is_closed():
+        if not self._loop.is_closed() and self._process_id == os.getpid():
             self.run(self._shut_down(client))
             self._loop.call_soon_threadsafe(self._loop.stop)
             self._thread.join()
@@ -83,10 +88,18 @@ class SiteClient:
         state_path: str | PathLike[str] | None,
         observer: Observer | None = None,
         proxy: str | None = None,
+        sends_deltas: bool = False,
     ) -> None:
         self.site_id = site_id
         self._client = AsyncSiteClient(
-            site_id, token, urls, ca=ca, state_path=state_path, observer=observer, proxy=proxy
+            site_id,
+            token,
+            urls,
+            ca=ca,
+            state_path=state_path,
+            observer=observer,
+            proxy=proxy,
+            sends_deltas=sends_deltas,
         )
         self._loop = BackgroundLoop()
 

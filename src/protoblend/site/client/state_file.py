@@ -26,7 +26,8 @@ CREATE TABLE site (
 class StateFile:
     def __init__(self, site_id: str, path: Path) -> None:
         self._site_id = site_id
-        self._path = path
+        # The program may change its working directory later.
+        self._path = path.absolute()
 
     def read_state(self) -> tuple[Outbox, Blend | None]:
         with self._open_transaction():

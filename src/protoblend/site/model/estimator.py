@@ -3,7 +3,7 @@
 import hashlib
 import operator
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import get_args
 
@@ -24,6 +24,7 @@ from protoblend.site.archive import read_archive, write_archive
 from protoblend.site.encoder import (
     Encoder,
     FeatureEncoder,
+    MissingEncoder,
     convert_features,
     create_encoder,
     encode_mean,
@@ -144,28 +145,32 @@ class SiteModel:
     def add_samples(
         self, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None = None
     ) -> int:
-        """Add ground-truth samples, and return how many were new. `times` is in seconds.
+        """Add ground-truth samples, and return how many were new or corrected.
 
-        A row that was ever added with the same label changes nothing. With another label, it
-        corrects the earlier sample. Invalid input raises `ValueError` and adds nothing.
+        `times` is in seconds. The latest label of a row holds. A row that has left the window no
+        longer affects the model, and is ignored. Invalid input raises `ValueError` and changes
+        nothing.
         """
-        old = self._state.window
-        window = old.add_samples(self._validate_samples(features), labels, times)
-        self._state = self._state._replace(window=window)
-        return window.log.length - old.log.length
+        rows = convert_features(features, self.encoder.feature_count)
+        if not (is_finite := self._find_encodable(rows)).all():
+            raise ValueError(
+                f"the encoder's output for features[{is_finite.argmin()}] is not finite"
+            )
+        return self._set_labels(rows, labels, times, 0)
 
     def set_labels(
         self, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None = None
     ) -> int:
-        """Add, correct or withdraw samples, and return how many changed. Label -1 withdraws one.
+        """Like `add_samples`, but label -1 withdraws a sample, and the encoder checks no row."""
+        rows = convert_features(features, self.encoder.feature_count)
+        return self._set_labels(rows, labels, times, NO_LABEL)
 
-        Unlike in `add_samples`, the latest label of a row always holds. A row that has left the
-        window no longer affects the model, and is ignored.
-        """
-        rows = self._validate_samples(features)
-        window, change_count = self._state.window.set_labels(rows, labels, times)
-        self._state = self._state._replace(window=window)
-        return change_count
+    def can_encode(self, row: NDArray[np.float32]) -> bool:
+        """Return whether `add_samples` would accept this row."""
+        try:
+            return bool(self._find_encodable(row[None])[0])
+        except ValueError:
+            return False
 
     def forget_blends(self) -> None:
         """Drop the blends and the published unlabelled mean, as when a space changes meaning."""
@@ -173,10 +178,22 @@ class SiteModel:
 
     def get_samples(self) -> tuple[NDArray[np.float32], Integers, Floats | None]:
         """Return the retained samples' features, labels and, if all have one, times."""
-        samples = self._state.window.samples
-        samples = samples[samples["label"] != NO_LABEL]
+        samples = self.get_current_samples()
         times = None if np.isnan(samples["time"]).any() else samples["time"]
         return samples["features"], samples["label"], times
+
+    def get_current_samples(self) -> NDArray[np.void]:
+        """Return the retained samples, with the fields `features`, `label` and `time` (or NaN)."""
+        return self._state.window.select_current()
+
+    def find_samples(self, features: ArrayLike, times: ArrayLike) -> list[np.void | None]:
+        """Return each row's sample among `get_current_samples`, or None. A time may be NaN."""
+        rows = convert_features(features, self.encoder.feature_count)
+        return self._state.window.find_samples(rows, np.asarray(times, np.float64))
+
+    def list_corrections(self) -> list[tuple[int, int]]:
+        """Return a value that changes whenever a sample's label does."""
+        return self._state.window.list_corrections()
 
     def add_unlabelled_rows(self, features: ArrayLike) -> None:
         """Let the classifier adapt to rows without ground truth. They never become samples.
@@ -209,14 +226,24 @@ class SiteModel:
             encoder=encoder, history=history, shared_mean=None, training_round_count=0
         )
 
-    def select_features(self, indices: ArrayLike) -> "SiteModel":
-        """Return a model of the feature columns `indices`, with the default encoder."""
+    def restore_encoder(self, encoder: FeatureEncoder) -> None:
+        """Replace a `MissingEncoder` with the encoder that it stands for. The blends stay."""
+        self._state = self._state._replace(encoder=encoder)
+
+    def select_features(
+        self, indices: ArrayLike, other_rows: Iterable[tuple[float, NDArray[np.float32]]] = ()
+    ) -> "SiteModel":
+        """Return a model of the feature columns `indices`, with the default encoder.
+
+        It still recognizes each (time, row) of `other_rows` that was a sample, so that none enters
+        a second block.
+        """
         columns = np.asarray(indices, np.int64)
         model, state = SiteModel(create_encoder(len(columns))), self._state
         rows = state.unlabelled.sample["features"][:, columns]
         model._state = state._replace(
             encoder=model.encoder,
-            window=state.window.select_features(columns),
+            window=state.window.select_features(columns, other_rows),
             unlabelled=model._state.unlabelled.add_rows(rows),
             history=None,
         )
@@ -241,6 +268,9 @@ class SiteModel:
             fit = self._get_near_fit(self._latest_fit)
             tags |= _build_status_tags(state, fit, MAX_TAG_COUNT - 1 - len(tags))
             samples = samples if fit.is_moved else state.window.select_published()
+            # A sample may be older than the encoder.
+            if len(samples) and not (is_finite := self._find_encodable(samples["features"])).all():
+                samples = state.window.select_published(samples["index"][~is_finite])
             if state.shares_unlabelled_mean:
                 mean = update_shared_mean(
                     state.shared_mean, state.unlabelled, self.encoder, time.time()
@@ -361,13 +391,27 @@ class SiteModel:
 
     @classmethod
     def from_records(
-        cls, records: Mapping[str, bytes], encoder: FeatureEncoder | None = None
+        cls,
+        records: Mapping[str, bytes],
+        encoder: FeatureEncoder | None = None,
+        *,
+        requires_encoder: bool = True,
     ) -> "SiteModel":
-        """Invert `export_records`. See `load` for `encoder`. Raises `ValueError`."""
-        return cls._restore_state(import_records(records, encoder), encoder)
+        """Invert `export_records`. See `load` for `encoder`. Raises `ValueError`.
+
+        Without `requires_encoder`, the model may have a `MissingEncoder`.
+        """
+        return cls._restore_state(import_records(records, encoder), encoder, requires_encoder)
 
     @classmethod
-    def _restore_state(cls, state: ModelState, encoder: FeatureEncoder | None) -> "SiteModel":
+    def _restore_state(
+        cls, state: ModelState, encoder: FeatureEncoder | None, requires_encoder: bool = True
+    ) -> "SiteModel":
+        if requires_encoder and encoder is None and isinstance(state.encoder, MissingEncoder):
+            raise ValueError(
+                f"the model needs its encoder, of space {state.encoder.space}, "
+                "which it does not hold"
+            )
         model = cls(state.encoder, mode=state.mode)
         model._state = state
         describe = operator.attrgetter("space", "feature_count")
@@ -423,14 +467,18 @@ class SiteModel:
         self._state = self._state._replace(unlabelled=unlabelled)
         return is_dead | is_stuck
 
-    def _validate_samples(self, features: ArrayLike) -> NDArray[np.float32]:
-        rows = convert_features(features, self.encoder.feature_count)
-        is_finite = find_finite_rows(convert_rows(rows, self.encoder))
-        if not is_finite.all():
-            raise ValueError(
-                f"the encoder's output for features[{is_finite.argmin()}] is not finite"
-            )
-        return rows
+    def _set_labels(
+        self, rows: NDArray[np.float32], labels: ArrayLike, times: ArrayLike | None, min_label: int
+    ) -> int:
+        window, change_count = self._state.window.set_labels(rows, labels, times, min_label)
+        self._state = self._state._replace(window=window)
+        return change_count
+
+    def _find_encodable(self, rows: NDArray[np.float32]) -> Booleans:
+        """Mark the rows whose embedding is finite. Without the encoder, later fits check that."""
+        if isinstance(self.encoder, MissingEncoder):
+            return np.ones(len(rows), bool)
+        return find_finite_rows(convert_rows(rows, self.encoder))
 
 
 def _make_finite(rows: Rows) -> Rows:

@@ -6,11 +6,14 @@ linear combination of uploads therefore weighs the samples of a block equally, a
 sample. The state depends only on the sequence of samples, not on how calls split it, so this also
 holds when a site restores an older state and reads the same samples again. A reset keeps the
 digests of the blocks: a row that is added again is published only in the block that it had before.
-`set_labels` never moves a sample to another block.
+A correction never moves a sample to another block.
 """
 
 import hashlib
 import heapq
+import itertools
+import struct
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any
@@ -33,12 +36,19 @@ WINDOW_SIZE = 2048
 # A block's life is extended by a pseudorandom number of samples, up to this many windows. The
 # window thus spans more days, whose differences a single day does not show.
 _MAX_EXTENSION_RATIO = 4
-# A sample's status. A correction repeats an earlier row with another label, and supersedes it.
+# A sample's status. Versions up to 0.3.0 stored a correction as a sample that supersedes its row's
+# earlier one.
 _ORIGINAL, _CORRECTION, _SUPERSEDED = range(3)
 # In `set_labels`, this label withdraws a sample.
 NO_LABEL = -1
 # A value is corrupt beyond this multiple of its feature's robust range.
 _CORRUPTION_RATIO = 12.0
+_BATCH_SIZE = 512
+# By number of decimals: up to this many features, two measurements can be equal by chance. Such a
+# row is coarse, and its time is part of its identity. See journal/bug-equal-rows-lose-labels.md.
+_MAX_COARSE_FEATURE_COUNTS = (32, 8, 3, 2)
+# Larger values have few decimals only because they are float32.
+_MAX_COARSE_VALUE = 1e5
 
 
 def create_sample_dtype(feature_count: int) -> np.dtype[np.void]:
@@ -72,41 +82,41 @@ class SampleWindow:
         digests = np.append(self.retired_digests, digests)
         return replace(self.create_empty(feature_count), retired_digests=digests)
 
-    def add_samples(
-        self, rows: NDArray[np.float32], labels: ArrayLike, times: ArrayLike | None
-    ) -> "SampleWindow":
-        """Return the window with those samples that are new, or `self` if none is."""
-        new = _create_samples(rows, labels, times)
-        digests = _compute_digests(new)
-        related = self.log.find_same_rows(digests)
-        is_new = _mark_first_occurrences(digests, related)
-        if not is_new.any():
-            return self
-        new, digests = new[is_new], digests[is_new]
-        is_original = _mark_first_occurrences(digests >> LABEL_BITS, related >> LABEL_BITS)
-        new["status"] = np.where(is_original, _ORIGINAL, _CORRECTION)
-        return self._append_samples(new, digests)
-
     def set_labels(
-        self, rows: NDArray[np.float32], labels: ArrayLike, times: ArrayLike | None
+        self, rows: NDArray[np.float32], labels: ArrayLike, times: ArrayLike | None, min_label: int
     ) -> "tuple[SampleWindow, int]":
-        """Return the window in which these rows have `labels`, and how many samples changed."""
-        new = _create_samples(rows, labels, times, NO_LABEL)
-        digests = _compute_digests(new)
-        is_last = _mark_first_occurrences(digests[::-1] >> LABEL_BITS, digests[:0])[::-1]
-        new, digests = new[is_last], digests[is_last]
-        current = np.flatnonzero(self.samples["status"] != _SUPERSEDED)
+        """Return the window in which each row has its last label, and how many samples changed."""
+        new = _create_samples(rows, labels, times, min_label)
+        digests = self._identify_rows(rows, new["time"]) | new["label"] & LABEL_MASK
+        hashes, labelled = digests >> LABEL_BITS, np.flatnonzero(new["label"] != NO_LABEL)
+        known_hashes = self.log.find_same_rows(digests) >> LABEL_BITS
+        added = labelled[_mark_first_occurrences(hashes[labelled], known_hashes)]
+        window = self._append_samples(new[added], digests[added]) if len(added) else self
+        if len(added) == len(new):
+            return window, len(added)
+        last = np.flatnonzero(_mark_first_occurrences(hashes[::-1], hashes[:0])[::-1])
+        current = np.flatnonzero(window.samples["status"] != _SUPERSEDED)
         _, old_indices, new_indices = np.intersect1d(
-            self.digests[current] >> LABEL_BITS, digests >> LABEL_BITS, return_indices=True
+            window.digests[current] >> LABEL_BITS, hashes[last], return_indices=True
         )
-        window, indices, corrected = self, current[old_indices], new["label"][new_indices]
-        if change_count := int((self.samples["label"][indices] != corrected).sum()):
-            window = replace(self, samples=self.samples.copy())
+        indices, corrected = current[old_indices], new["label"][last[new_indices]]
+        is_changed = window.samples["label"][indices] != corrected
+        if is_changed.any():
+            window = replace(window, samples=window.samples.copy())
             window.samples["label"][indices] = corrected
-        is_known = np.isin(digests >> LABEL_BITS, self.log.find_same_rows(digests) >> LABEL_BITS)
-        if (is_new := ~is_known & (new["label"] != NO_LABEL)).any():
-            window = window._append_samples(new[is_new], digests[is_new])
-        return window, change_count + int(is_new.sum())
+        is_changed &= window.samples["index"][indices] < self.log.length
+        return window, len(added) + int(is_changed.sum())
+
+    def find_samples(self, rows: NDArray[np.float32], times: Floats) -> list[np.void | None]:
+        """Return the sample of each row, unless it has none or that is withdrawn."""
+        indices = np.flatnonzero(self._is_current)
+        known = dict(zip((self.digests[indices] & ~LABEL_MASK).tolist(), indices, strict=True))
+        hashes = self._identify_rows(rows, times).tolist()
+        return [self.samples[known[value]] if value in known else None for value in hashes]
+
+    def select_current(self) -> NDArray[np.void]:
+        """Return each row's one sample, unless it is withdrawn."""
+        return np.asarray(self.samples[self._is_current])
 
     @classmethod
     def import_samples(
@@ -114,25 +124,41 @@ class SampleWindow:
     ) -> "SampleWindow":
         """Return a window with exactly these blocks, which may have been published already."""
         samples = _create_samples(features, labels, times)
-        digests = _compute_digests(samples)
+        digests = _hash_rows(samples["features"]) | samples["label"] & LABEL_MASK
         # A repeat keeps its position, so that later blocks stay the same, but is not published.
         is_original = _mark_first_occurrences(digests >> LABEL_BITS, digests[:0])
         samples["status"] = np.where(is_original, _ORIGINAL, _CORRECTION)
         return cls.create_empty(features.shape[1])._append_samples(samples, digests)
 
-    def select_features(self, indices: Integers) -> "SampleWindow":
-        """Return the same blocks with only the feature columns `indices`."""
+    def select_features(
+        self, indices: Integers, other_rows: Iterable[tuple[float, NDArray[np.float32]]]
+    ) -> "SampleWindow":
+        """Return the same blocks with only the feature columns `indices`.
+
+        An evicted sample is still recognized afterwards if `other_rows` has its time and row.
+        """
         samples = np.empty(len(self.samples), create_sample_dtype(len(indices)))
         for name in ("index", "label", "status", "time"):
             samples[name] = self.samples[name]
         samples["features"] = self.samples["features"][:, indices]
-        digests = _compute_digests(samples) & ~LABEL_MASK | self.digests & LABEL_MASK
-        logged = self.log.to_array()
-        logged[samples["index"]] = digests
-        renamed = dict(zip(self.digests.tolist(), digests.tolist(), strict=True))
-        retired = [renamed.get(digest, digest) for digest in self.retired_digests.tolist()]
-        log = DigestLog().append_digests(logged)
-        return SampleWindow(samples, digests, log, np.array(retired, np.int64))
+        logged, renamed = self.log.to_array(), dict[int, int]()
+        known_hashes = np.append(logged, self.retired_digests) & ~LABEL_MASK
+        own_rows = zip(self.samples["time"], self.samples["features"], strict=True)
+        timed_rows = itertools.chain(own_rows, other_rows)
+        while batch := list(itertools.islice(timed_rows, _BATCH_SIZE)):
+            times, rows = map(np.array, zip(*batch, strict=True))
+            new_hashes = _hash_rows(rows[:, indices], times)
+            for hashes in _hash_rows(rows, times), _hash_rows(rows):
+                for index in np.flatnonzero(np.isin(hashes, known_hashes)):
+                    renamed.setdefault(int(hashes[index]), int(new_hashes[index]))
+        log = DigestLog().append_digests(_rename_digests(logged, renamed))
+        retired = _rename_digests(self.retired_digests, renamed)
+        return SampleWindow(samples, _rename_digests(self.digests, renamed), log, retired)
+
+    def list_corrections(self) -> list[tuple[int, int]]:
+        """Return the index and the label of each sample that had another label when it arrived."""
+        is_corrected = self.samples["label"] != self.digests & LABEL_MASK
+        return list(self.samples[["index", "label"]][is_corrected].tolist())
 
     def find_valid_indices(self) -> Integers:
         """Index the samples that have a label and are not corrupt, in time order if known."""
@@ -142,9 +168,13 @@ class SampleWindow:
             indices = indices[np.argsort(times, kind="stable")]
         return indices
 
-    def select_published(self) -> NDArray[np.void]:
-        """Return the complete blocks of valid original samples that have one label."""
+    def select_published(self, excluded_indices: ArrayLike = ()) -> NDArray[np.void]:
+        """Return the complete blocks of valid original samples that have one label.
+
+        A block is left out if the `index` of one of its samples is in `excluded_indices`.
+        """
         is_valid = (self.samples["status"] == _ORIGINAL) & ~self._is_unusable
+        is_valid &= ~np.isin(self.samples["index"], excluded_indices)
         labels, retired = self.samples["label"], self.retired_digests.reshape(-1, BLOCK_SIZE)
         is_unchanged = is_valid & (labels == self.digests & LABEL_MASK)
         is_restored = np.isin(retired, self.digests[is_unchanged]).all(axis=1)
@@ -153,6 +183,23 @@ class SampleWindow:
         is_agreed = is_valid[blocks] & (labels[blocks] == labels[blocks[:, :1]])
         is_published[blocks[is_agreed.all(axis=1)]] = True
         return self.samples[is_published]
+
+    def _identify_rows(self, rows: NDArray[np.float32], times: Floats) -> Integers:
+        """Return the digests without labels. Versions up to 0.3.0 left the time out of each."""
+        hashes = _hash_rows(rows, times)
+        if _find_coarse_rows(rows).any():
+            is_kept = self.samples["status"] != _SUPERSEDED
+            is_kept &= np.isin(self.samples["time"], times)
+            samples = self.samples[is_kept]
+            timed_hashes = _hash_rows(samples["features"], samples["time"]).tolist()
+            stored_hashes = (self.digests[is_kept] & ~LABEL_MASK).tolist()
+            hashes = _rename_digests(hashes, dict(zip(timed_hashes, stored_hashes, strict=True)))
+        return hashes
+
+    @property
+    def _is_current(self) -> Booleans:
+        statuses, labels = self.samples["status"], self.samples["label"]
+        return np.asarray((statuses != _SUPERSEDED) & (labels != NO_LABEL))
 
     def _compute_queues(self, digests: Integers) -> Integers:
         """Return each sample's label, plus `CLASS_COUNT` if its row is in a retired block."""
@@ -235,11 +282,28 @@ def _select_retained(queues: Integers, expiries: Integers) -> Booleans:
     return is_retained
 
 
-def _compute_digests(samples: NDArray[np.void]) -> Integers:
+def _hash_rows(rows: NDArray[np.float32], times: Floats | None = None) -> Integers:
+    """Return digests whose label bits are 0. That of a coarse row also covers its time, if any."""
     # Adding zero turns -0.0 into 0.0.
-    rows = samples["features"] + np.float32(0)
-    hashes = b"".join(hashlib.blake2b(row.tobytes(), digest_size=8).digest() for row in rows)
-    return np.asarray(np.frombuffer(hashes, "<i8") & ~LABEL_MASK | samples["label"] & LABEL_MASK)
+    contents = [row.tobytes() for row in rows + np.float32(0)]
+    if times is not None:
+        for index in np.flatnonzero(_find_coarse_rows(rows) & ~np.isnan(times)):
+            contents[index] += struct.pack("<d", times[index])
+    hashes = b"".join(hashlib.blake2b(content, digest_size=8).digest() for content in contents)
+    return np.asarray(np.frombuffer(hashes, "<i8") & ~LABEL_MASK)
+
+
+def _find_coarse_rows(rows: NDArray[np.float32]) -> Booleans:
+    decimal_count = sum(rows.shape[1] <= count for count in _MAX_COARSE_FEATURE_COUNTS) - 1
+    if decimal_count < 0:
+        return np.zeros(len(rows), bool)
+    is_rounded = rows.astype(np.float64).round(decimal_count).astype(np.float32) == rows
+    return np.asarray((is_rounded & (np.abs(rows) < _MAX_COARSE_VALUE)).all(axis=1))
+
+
+def _rename_digests(digests: Integers, new_hashes: dict[int, int]) -> Integers:
+    hashes = [new_hashes.get(value, value) for value in (digests & ~LABEL_MASK).tolist()]
+    return np.asarray(np.array(hashes, np.int64) | digests & LABEL_MASK)
 
 
 def _mark_first_occurrences(values: Integers, earlier_values: Integers) -> Booleans:

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.site.archive import Arrays, add_prefix, select_prefix
-from protoblend.site.encoder import Encoder, FeatureEncoder
+from protoblend.site.encoder import Encoder, FeatureEncoder, MissingEncoder
 from protoblend.site.model.arrays import ClassMeans, Floats
 from protoblend.site.model.digests import DigestChunk, DigestLog
 from protoblend.site.model.history import BlendHistory
@@ -62,14 +62,6 @@ class ModelState(NamedTuple):
         return state
 
 
-class _OpaqueEncoder(NamedTuple):
-    """Stands in for an encoder whose parameters the state does not hold."""
-
-    space: str
-    feature_count: int
-    dimension: int
-
-
 def export_arrays(state: ModelState) -> Arrays:
     """Return the arrays of a model file."""
     encoder = state.encoder.to_arrays() if isinstance(state.encoder, Encoder) else {}
@@ -97,11 +89,8 @@ def import_arrays(arrays: Arrays, encoder: FeatureEncoder | None) -> ModelState:
     space, feature_count = str(arrays["space"]), int(arrays["feature_count"])
     if stored := select_prefix("encoder", arrays):
         encoder = Encoder.from_arrays(stored)
-    elif encoder is None:
-        raise ValueError(f"it needs its encoder, of space {space}, which it does not hold")
-    elif (encoder.space, encoder.feature_count) != (space, feature_count):
-        # The caller switches to `encoder` at once, which never encodes with the old one.
-        encoder = cast(FeatureEncoder, _OpaqueEncoder(space, feature_count, 0))
+    elif encoder is None or (encoder.space, encoder.feature_count) != (space, feature_count):
+        encoder = MissingEncoder(space, feature_count)
     history, mean = select_prefix("history", arrays), select_prefix("mean", arrays)
     scalars = {name: array.item() for name, array in mean.items() if array.ndim == 0}
     return ModelState(

@@ -4,9 +4,10 @@ To spare the flash, what the model derives from unlabelled rows and earlier blen
 at a checkpoint. After a crash, the last blend is applied again. See journal/flash-writes.md.
 """
 
+import dataclasses
 import hashlib
 from collections.abc import Iterator, Mapping
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -14,16 +15,18 @@ from protoblend.protocol.blends import Blend, FleetDeviations
 from protoblend.protocol.uploads import Upload
 from protoblend.site import spaces
 from protoblend.site.client.state import Outbox
-from protoblend.site.encoder import Encoder, FeatureEncoder
-from protoblend.site.labels import LabelSource
+from protoblend.site.encoder import Encoder, FeatureEncoder, MissingEncoder
 from protoblend.site.model import SiteModel
 from protoblend.site.onnx_encoder import OnnxEncoder
+from protoblend.site.state.label_ledger import LabelLedger, Layer, ReleasedSource
+from protoblend.site.state.row_history import RowLayout
 
 _Value = TypeVar("_Value")
 
 # The store's own records are named `site/NAME/HASH`. All others are the model's.
 _KEY_PREFIX = "site/"
 _HISTORY_PREFIX = "history/"
+_LABEL_HOUR_PREFIX = "label_hour_"
 _CHECKPOINT_PREFIXES = ("unlabelled/", _HISTORY_PREFIX)
 
 
@@ -42,6 +45,8 @@ class SiteSettings(msgspec.Struct):
     # The space in which the site keeps its own columns, whatever the definitions say, because its
     # peers send none. Empty if it follows them, and None until it has received one.
     legacy_space: str | None = None
+    # None if the recorded rows have exactly the model's features.
+    row_layout: RowLayout | None = None
 
 
 class SiteContent:
@@ -56,7 +61,9 @@ class SiteContent:
         self.blend: Blend | None = None
         # Sorted 8-byte digests of the rows that the agent of version 0.1 learned.
         self.legacy_row_digests: bytes | None = None
-        self.label_sources: dict[str, LabelSource] = {}
+        self.label_ledger = LabelLedger()
+        # The sources of version 0.3.0, until the next import of labels moves them to the ledger.
+        self.released_label_sources: dict[str, ReleasedSource] = {}
         # The records of each prefix at its last checkpoint. The next save renews an absent one.
         self._checkpoints: dict[str, dict[str, bytes]] = {}
         self._encoded_values: dict[str, tuple[object, str, bytes]] = {}
@@ -66,6 +73,8 @@ class SiteContent:
         """The user's encoder. The model's may have another space and order of inputs."""
         assert self.model
         plan = self.settings.applied_plan
+        if plan and isinstance(self.model.encoder, MissingEncoder):
+            return dataclasses.replace(self.model.encoder, space=plan[1])
         return spaces.revert_plan(self.model.encoder, *plan) if plan else self.model.encoder
 
     def set_blend(self, blend: Blend | None) -> None:
@@ -73,8 +82,19 @@ class SiteContent:
             # After a crash, an empty blend could not restore the previous one.
             self._checkpoints.pop(_HISTORY_PREFIX, None)
         self.blend = blend
-        if self.model and blend and blend.round >= self.settings.min_blend_round:
+        # Without its encoder, a model gets the blend from `restore_encoder`.
+        is_ready = self.model and not isinstance(self.model.encoder, MissingEncoder)
+        if self.model and is_ready and blend and blend.round >= self.settings.min_blend_round:
             self.model.apply_blend(blend)
+
+    def restore_encoder(self, encoder: FeatureEncoder) -> None:
+        """Give the model `encoder`, if that is the one that it lacks."""
+        if not (self.model and isinstance(missing := self.encoder, MissingEncoder)):
+            return
+        if (missing.space, missing.feature_count) == (encoder.space, encoder.feature_count):
+            plan = self.settings.applied_plan
+            self.model.restore_encoder(spaces.apply_plan(encoder, plan[0]) if plan else encoder)
+            self.set_blend(self.blend)
 
     def require_checkpoint(self) -> None:
         self._checkpoints = {}
@@ -91,7 +111,8 @@ class SiteContent:
             "space": SiteSettings(
                 definitions=self.settings.definitions, applied_plan=self.settings.applied_plan
             ),
-            "label_sources": self.label_sources,
+            "label_sources": self.released_label_sources or None,
+            "label_spans": self.label_ledger.latest_spans or None,
             "feature_names": self.settings.feature_names,
             "outbox": (
                 msgspec.structs.replace(self.outbox, pending=None),
@@ -99,7 +120,7 @@ class SiteContent:
             ),
             "blend": self.blend and msgspec.structs.replace(self.blend, fleet_deviations=None),
             "deviations": self.blend and self.blend.fleet_deviations,
-            "onnx": encoder.content if isinstance(encoder, OnnxEncoder) else None,
+            "onnx": encoder.content if isinstance(encoder, OnnxEncoder | MissingEncoder) else None,
             "released_row_digests": self.legacy_row_digests,
         }
         if upload := self.upload:
@@ -107,6 +128,12 @@ class SiteContent:
             values["upload_fields"] = msgspec.structs.replace(upload, prototypes=b"")
             rows = zip(upload.classes, upload.get_prototypes(), strict=True)
             values |= {f"prototype_{label}": row.tobytes() for label, row in rows}
+        values |= {
+            f"{_LABEL_HOUR_PREFIX}{hour}": layers
+            for hour, layers in self.label_ledger.hours.items()
+        }
+        for name in self._encoded_values.keys() - values.keys():
+            del self._encoded_values[name]
         records = dict(self._encode_value(*item) for item in values.items() if item[1] is not None)
         model_records = self.model.export_records() if self.model else {}
         for prefix in _CHECKPOINT_PREFIXES:
@@ -128,7 +155,17 @@ class SiteContent:
         if space := decode_value("space", SiteSettings):
             self.settings.definitions = space.definitions
             self.settings.applied_plan = space.applied_plan
-        self.label_sources = decode_value("label_sources", dict[str, LabelSource]) or {}
+        # Version 0.3.0 also stored a source that is no string.
+        sources = decode_value("label_sources", dict[Any, ReleasedSource]) or {}
+        self.released_label_sources = {str(name): source for name, source in sources.items()}
+        self.label_ledger = LabelLedger(
+            {
+                int(name.removeprefix(_LABEL_HOUR_PREFIX)): decode_value(name, list[Layer]) or []
+                for name in values
+                if name.startswith(_LABEL_HOUR_PREFIX)
+            },
+            decode_value("label_spans", dict[str, tuple[float, float]]) or {},
+        )
         # Version 0.2 stored the upload whole.
         self.upload = decode_value("upload", Upload)
         if fields := decode_value("upload_fields", Upload):
@@ -137,16 +174,27 @@ class SiteContent:
         outbox, is_pending = decode_value("outbox", tuple[Outbox, bool]) or (Outbox(), False)
         self.outbox = msgspec.structs.replace(outbox, pending=self.upload if is_pending else None)
         self.legacy_row_digests = values.get("released_row_digests")
-        encoder: FeatureEncoder | None = OnnxEncoder(values["onnx"]) if "onnx" in values else None
-        if encoder and self.settings.applied_plan:
-            encoder = spaces.apply_plan(encoder, self.settings.applied_plan[0])
-        self.model = SiteModel.from_records(records, encoder) if records else None
+        self.model = self._import_model(records, values.get("onnx")) if records else None
         prefixes = _CHECKPOINT_PREFIXES if space else ()
         self._checkpoints = {prefix: _select_records(records, prefix) for prefix in prefixes}
         blend = decode_value("blend", Blend)
         if blend and (deviations := decode_value("deviations", FleetDeviations)):
             blend = msgspec.structs.replace(blend, fleet_deviations=deviations)
         self.set_blend(blend)
+
+    def _import_model(self, records: dict[str, bytes], onnx_content: bytes | None) -> SiteModel:
+        """A model opens without its encoder, so that it can be labelled, reset or given another."""
+        encoder: FeatureEncoder | None = None
+        try:
+            encoder = OnnxEncoder(onnx_content) if onnx_content else None
+        except ValueError as error:
+            model = SiteModel.from_records(records, requires_encoder=False)
+            space, feature_count = model.encoder.space, model.encoder.feature_count
+            model.restore_encoder(MissingEncoder(space, feature_count, str(error), onnx_content))
+            return model
+        if encoder and self.settings.applied_plan:
+            encoder = spaces.apply_plan(encoder, self.settings.applied_plan[0])
+        return SiteModel.from_records(records, encoder, requires_encoder=False)
 
     def _encode_value(self, name: str, value: object) -> tuple[str, bytes]:
         """Return the record of `value`, which must not be modified afterwards."""

@@ -7,10 +7,12 @@ file, which the holder replaces with a result file.
 import contextlib
 import glob
 import itertools
+import math
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -18,22 +20,24 @@ from numpy.typing import NDArray
 
 from protoblend.runtime.files import write_file
 from protoblend.site.errors import StateError
-from protoblend.site.labels import (
-    NO_LABEL,
-    LabelPeriods,
-    LabelResult,
-    LabelSource,
-    find_periods,
-    merge_periods,
-    select_samples,
-)
-from protoblend.site.state.row_history import RETENTION_SECONDS
-from protoblend.site.state.store import DirectoryLockedError, SiteStore
+from protoblend.site.labels import NO_LABEL, LabelPeriods, LabelResult, find_periods, select_samples
+from protoblend.site.model import SiteModel
+from protoblend.site.state.directory_lock import DirectoryLockedError
+from protoblend.site.state.label_ledger import LabelLedger, Period
+from protoblend.site.state.row_history import RETENTION_SECONDS, RowHistory
+from protoblend.site.state.store import SiteStore
 
 RESULT_TIMEOUT_SECONDS = 60.0
 _RESULT_POLL_SECONDS = 0.1
 _BATCH_SIZE = 512
-_MAX_SOURCE_COUNT = 64
+
+
+class _Sample(NamedTuple):
+    """A recorded row's sample."""
+
+    label: int
+    # Of the recorded row that it came from, which may be an equal one at another time.
+    origin_index: int
 
 
 def import_labels(store: SiteStore, labels: LabelPeriods) -> LabelResult:
@@ -45,54 +49,140 @@ def import_labels(store: SiteStore, labels: LabelPeriods) -> LabelResult:
         )
     if labels.is_wall_clock and not store.settings.has_naive_times:
         raise ValueError("the times of the sensor's rows need no zone; leave out --row-time-zone")
+    label_count = len(labels.labels) - labels.labels.count(NO_LABEL)
     try:
         times = store.row_history.read_times() if store.row_history else np.empty(0)
-        indices = find_periods(labels.periods, times)
-        row_labels = np.array([*labels.labels, NO_LABEL])[indices]
-        is_matched = row_labels != NO_LABEL
-        is_affected = is_matched | _update_sources(store, labels, times)
-        changed_count = _set_labels(store, times[is_affected], row_labels[is_affected])
+        if not len(times):
+            return LabelResult(label_count, 0, 0, 0, None)
+        is_matched, changed_count = _apply_labels(store, labels, times)
     except OSError as error:
         raise StateError(f"cannot read the recorded rows in {store.directory}: {error}") from error
     return LabelResult(
-        len(labels.labels) - labels.labels.count(NO_LABEL),
-        len(np.unique(indices[is_matched])),
+        label_count,
+        len(np.unique(find_periods(labels.periods, times[is_matched]))),
         int(is_matched.sum()),
         changed_count,
-        (float(times[0]), float(times[-1])) if len(times) else None,
+        (float(times[0]), float(times[-1])),
     )
 
 
-def _update_sources(
+def _apply_labels(
     store: SiteStore, labels: LabelPeriods, times: NDArray[np.float64]
-) -> NDArray[np.bool_]:
-    """Record the import. Marks the rows at `times` that no source labels any longer."""
-    if labels.source is None or not labels.periods or not len(times):
-        return np.zeros(len(times), bool)
-    sources = dict(store.label_sources)
-    previous = sources.pop(labels.source, LabelSource())
-    sources[labels.source] = previous.add_import(labels, times[len(times) // 2] - RETENTION_SECONDS)
-    store.label_sources = dict(list(sources.items())[-_MAX_SOURCE_COUNT:])
-    coverage = merge_periods([period for item in sources.values() for period in item.coverage])
-    return (find_periods(previous.coverage, times) >= 0) & (find_periods(coverage, times) < 0)
+) -> tuple[NDArray[np.bool_], int]:
+    """Mark the rows at `times` that `labels` match, and count the changed samples."""
+    model, history, ledger = store.model, store.row_history, store.label_ledger
+    assert model
+    assert history
+    if store.released_label_sources:
+        ledger = LabelLedger.from_released(store.released_label_sources, times)
+    old_labels, old_sources = ledger.find_labels(times)
+    is_labelled = np.array([*labels.labels, NO_LABEL])[find_periods(labels.periods, times)] >= 0
+    cleared_periods = labels.list_cleared_periods(_find_week_start(labels, times))
+    is_cleared = find_periods(cleared_periods, times) >= 0
+    is_cleared &= [source is not None and source == labels.source for source in old_sources]
+    samples = _find_samples(model, history, times, is_labelled | is_cleared)
+    ledger = _add_sample_labels(ledger, times, samples, old_labels, old_sources)
+    ledger = ledger.add_import(labels, cleared_periods, times)
+    new_labels = ledger.find_labels(times)[0]
 
-
-def _set_labels(store: SiteStore, times: NDArray[np.float64], labels: NDArray[np.int64]) -> int:
-    """Label a selection of the rows at `times`, and each of them that is a sample already."""
-    if not (store.model and store.row_history):
-        return 0
-    is_selected = labels != NO_LABEL
-    is_selected[is_selected] = select_samples(times[is_selected], labels[is_selected])
-    sample_hashes = {hash(row.tobytes()) for row in store.model.get_samples()[0]}
-    samples = (
-        (row, labels[index], time)
-        for time, row in store.row_history.read_rows(times)
-        if is_selected[index := times.searchsorted(time)] or hash(row.tobytes()) in sample_hashes
+    is_matched = is_labelled.copy()
+    is_matched[is_labelled] = ~history.find_ambiguous_rows(times[is_labelled])
+    selected = _select_new_samples(model, times, new_labels, is_matched, samples)
+    row_labels = {int(index): int(new_labels[index]) for index in selected}
+    for index, sample in samples.items():
+        if is_matched[index]:
+            row_labels[index] = int(new_labels[index])
+        elif is_labelled[index] and sample.label != new_labels[index]:
+            # The time is ambiguous, so either label may be wrong.
+            row_labels[index] = NO_LABEL
+        elif sample.origin_index == index or sample.label == old_labels[index]:
+            row_labels[index] = int(new_labels[sample.origin_index])
+    history.sync_rows()
+    # Everything is read before the first change, so that a failed import changes nothing.
+    changes = [
+        (row, row_labels[index], times[index])
+        for index, row in _read_rows(history, times, np.array(sorted(row_labels), np.intp))
+        if index in row_labels and (index in samples or model.can_encode(row))
+    ]
+    store.label_ledger, store.released_label_sources = ledger, {}
+    batches = (
+        changes[start : start + _BATCH_SIZE] for start in range(0, len(changes), _BATCH_SIZE)
     )
-    changed_count = 0
-    while batch := list(itertools.islice(samples, _BATCH_SIZE)):
-        changed_count += store.model.set_labels(*zip(*batch, strict=True))
-    return changed_count
+    return is_matched, sum(model.set_labels(*zip(*batch, strict=True)) for batch in batches)
+
+
+def _find_week_start(labels: LabelPeriods, times: NDArray[np.float64]) -> float:
+    """Return the start of the last 7 days of rows. A device may have been off for weeks since."""
+    # A row that is far ahead of both the clock and the labels has a wrong time.
+    max_time = max([time.time(), *(end for _, end in labels.periods[-1:])]) + RETENTION_SECONDS
+    return float(times[times < max_time].max(initial=-math.inf)) - RETENTION_SECONDS
+
+
+def _select_new_samples(
+    model: SiteModel,
+    times: NDArray[np.float64],
+    labels: NDArray[np.int64],
+    is_matched: NDArray[np.bool_],
+    samples: dict[int, _Sample],
+) -> NDArray[np.intp]:
+    """Return the indices of the matched rows that join the samples of earlier imports."""
+    is_sample = np.isin(times, model.get_current_samples()["time"])
+    is_candidate = is_matched.copy()
+    is_candidate[list(samples)] = False
+    indices = np.flatnonzero(is_candidate | is_sample & (labels != NO_LABEL))
+    is_selected = select_samples(times[indices], labels[indices], ~is_candidate[indices])
+    return indices[is_selected & is_candidate[indices]]
+
+
+def _read_rows(
+    history: RowHistory, times: NDArray[np.float64], indices: NDArray[np.intp]
+) -> Iterator[tuple[int, NDArray[np.float32]]]:
+    for seconds, row in history.read_rows(times[indices]):
+        # The slot may have been overwritten since its time was read.
+        if (index := _find_time(times, seconds)) is not None:
+            yield index, row
+
+
+def _find_samples(
+    model: SiteModel,
+    history: RowHistory,
+    times: NDArray[np.float64],
+    is_selected: NDArray[np.bool_],
+) -> dict[int, _Sample]:
+    """Return the samples among the selected rows, by their index in `times`."""
+    samples, rows = {}, _read_rows(history, times, np.flatnonzero(is_selected))
+    while batch := dict(itertools.islice(rows, _BATCH_SIZE)):
+        found = model.find_samples(list(batch.values()), times[list(batch)])
+        for index, sample in zip(batch, found, strict=True):
+            if sample is not None:
+                origin_index = _find_time(times, sample["time"])
+                origin_index = index if origin_index is None else origin_index
+                samples[index] = _Sample(int(sample["label"]), origin_index)
+    return samples
+
+
+def _find_time(times: NDArray[np.float64], seconds: float) -> int | None:
+    index = int(times.searchsorted(seconds))
+    return index if index < len(times) and times[index] == seconds else None
+
+
+def _add_sample_labels(
+    ledger: LabelLedger,
+    times: NDArray[np.float64],
+    samples: dict[int, _Sample],
+    labels: NDArray[np.int64],
+    sources: list[str | None],
+) -> LabelLedger:
+    """Enter the labels that only the samples know: those of `add_samples` and of version 0.3.0."""
+    layers: dict[str | None, list[Period]] = {}
+    for index, (label, origin_index) in samples.items():
+        if origin_index == index and label != labels[index]:
+            start = float(times[index])
+            periods = layers.setdefault(sources[index] if labels[index] == NO_LABEL else None, [])
+            periods.append(Period(start, math.nextafter(start, math.inf), label))
+    for source, periods in layers.items():
+        ledger = ledger.add_layer(source, periods, times)
+    return ledger
 
 
 def submit_request(directory: Path, labels: LabelPeriods) -> LabelResult | None:
@@ -145,6 +235,6 @@ def _answer_without_site(directory: Path) -> None:
         store.save()
         return result
 
-    with SiteStore(directory) as store:
+    with SiteStore(directory, is_temporary=True) as store:
         for path in list_requests(directory):
             answer_request(path, add_labels)

@@ -20,7 +20,7 @@ _logger = logging.getLogger("protoblend.site")
 async def run_maintenance(state: SavedModel, store: SiteStore) -> None:
     """Run until cancelled."""
     await asyncio.gather(
-        _write_checkpoints(state), _write_rows(store), _answer_requests(state, store.directory)
+        _write_checkpoints(state), _write_rows(store), _poll_directory(state, store)
     )
 
 
@@ -39,10 +39,15 @@ async def _write_rows(store: SiteStore) -> None:
             await asyncio.to_thread(store.row_history.write_rows)
 
 
-async def _answer_requests(state: SavedModel, directory: Path) -> None:
+async def _poll_directory(state: SavedModel, store: SiteStore) -> None:
+    def find_requests() -> list[Path]:
+        state.detect_replacement()
+        # Requests for the other state are answered by their senders.
+        return [] if store.is_replaced else list_requests(store.directory)
+
     failed_paths: set[Path] = set()
-    while True:
-        for path in await asyncio.to_thread(list_requests, directory):
+    while not store.is_replaced:
+        for path in await asyncio.to_thread(find_requests):
             try:
                 if path not in failed_paths:
                     await asyncio.to_thread(answer_request, path, state.add_labels)

@@ -1,6 +1,7 @@
 """Reads the three state files of version 0.1, and renames them once their content is stored."""
 
 import logging
+import os
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
@@ -27,6 +28,8 @@ class LegacyStateFiles:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._damaged_names: set[str] = set()
+        # A file that appears later, as on a disk that is mounted late, is left for the next start.
+        self._names = [name for name in _FILE_NAMES if os.path.lexists(directory / name)]
 
     def read_model(self) -> SiteModel | None:
         return self._read_file("model.npz", SiteModel.load)
@@ -45,7 +48,7 @@ class LegacyStateFiles:
         return self._read_file("learned-rows.sqlite", _read_row_digests)
 
     def archive_files(self) -> None:
-        for name in _FILE_NAMES:
+        for name in self._names:
             suffix = "damaged" if name in self._damaged_names else "migrated"
             archive_file(self._directory / name, suffix)
         # The temporary files of killed saves.
@@ -55,7 +58,7 @@ class LegacyStateFiles:
     def _read_file(self, name: str, read: Callable[[Path], _Content]) -> _Content | None:
         path = self._directory / name
         try:
-            if not path.exists():
+            if name not in self._names:
                 return None
             path.open("rb").close()
             return read(path)

@@ -1,7 +1,7 @@
 """A thinned history of the last 7 days of counted rows, for labels that arrive later.
 
 Time is divided into intervals, and the first row of each is kept. The interval decides the row's
-slot in the file, so each row is written once, and a wrong time overwrites only one slot. Writes are
+slot in the file, so each row is written once, and a wrong time affects only one slot. Writes are
 not synced: a slot that fails its checksum is empty. See journal/late-labels.md.
 """
 
@@ -11,14 +11,17 @@ import math
 import os
 import struct
 import threading
+import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.runtime.files import SECRET_MODE
+from protoblend.runtime.files import SECRET_MODE, sync_path
+from protoblend.site.state.record_log import archive_file
 
 FILE_NAME = "rows.bin"
 FORMAT_VERSION = 1
@@ -26,102 +29,260 @@ RETENTION_SECONDS = 7 * 86400
 MAX_SIZE_BYTES = 32_000_000
 # The magic, the format version and the feature count.
 _HEADER = struct.Struct("<6sHI")
-_MAX_PENDING_SIZE_BYTES = 1 << 20
+_MAX_PENDING_SIZE_BYTES = _SCAN_SIZE_BYTES = 1 << 20
+# A row's time may be local time, which is less than this ahead of UTC.
+_MAX_ZONE_OFFSET_SECONDS = 86400
+# A row is live if its time is this near to the device's clock.
+_MAX_LIVE_DELAY_SECONDS = 60.0
+# Live rows may be out of order by this much, although the clock has not been set back.
+_MAX_JITTER_SECONDS = 5.0
+# After a longer gap between two live rows, the clock may have skipped the time between them.
+_MAX_LIVE_GAP_SECONDS = 900.0
+# XORed into the checksum of an ambiguous row.
+_AMBIGUOUS_MASK = 0xFFFFFFFF
 
 _logger = logging.getLogger("protoblend.site")
 
 
-class RowHistory:
-    """Thread-safe. A file of another format or feature count reads as empty, and is replaced."""
+class RowLayout(NamedTuple):
+    """The file keeps its columns when the site drops a feature. New rows have NaN in its column."""
 
-    def __init__(self, directory: Path, feature_count: int) -> None:
-        self._path = directory / FILE_NAME
-        self._header = _HEADER.pack(b"PBROWS", FORMAT_VERSION, feature_count)
-        # The CRC-32 of the rest, the Unix time and the features.
-        self._slot_format = struct.Struct(f"<Id{4 * feature_count}s")
-        max_slot_count = (MAX_SIZE_BYTES - _HEADER.size) // self._slot_format.size
-        self.interval_seconds = math.ceil(RETENTION_SECONDS / max_slot_count)
-        self._slot_count = math.ceil(RETENTION_SECONDS / self.interval_seconds)
+    column_count: int
+    # The column of each of the site's features.
+    indices: tuple[int, ...]
+
+
+class _Row(NamedTuple):
+    time: float
+    features: NDArray[np.float32]
+    is_ambiguous: bool = False
+
+
+class RowHistory:
+    """Thread-safe. A file of another format or layout reads as empty, and is renamed at a write.
+
+    `is_writable` returns whether the directory still belongs to this history's site.
+    """
+
+    def __init__(
+        self,
+        directory: Path,
+        feature_count: int,
+        layout: RowLayout | None = None,
+        is_writable: Callable[[], bool] = lambda: True,
+    ) -> None:
+        self._path, self._is_writable = directory / FILE_NAME, is_writable
+        self._set_layout(layout or RowLayout(feature_count, tuple(range(feature_count))))
+        # Whether the file has the rows of an earlier model, whose successor is not saved yet.
+        self._is_file_obsolete = False
         self._last_interval: int | None = None
-        self._pending_slots: dict[int, bytes] = {}
+        self._last_live_time = math.nan
+        # Each row and, if it is live, the time from which the clock has advanced to it.
+        self._pending_rows: list[tuple[_Row, float | None]] = []
         self._lock, self._write_lock = threading.Lock(), threading.Lock()
         self._has_failed = False
 
     def add_rows(self, rows: NDArray[np.float32], times: NDArray[np.float64]) -> None:
         """Keep the first row of each interval. A row whose time is NaN is left out."""
-        with self._lock:
-            for row, time in zip(rows, times.tolist(), strict=True):
-                if math.isfinite(time) and self._get_interval(time) != self._last_interval:
-                    self._last_interval = self._get_interval(time)
-                    content = struct.pack("<d", time) + row.astype("<f4").tobytes()
-                    slot = zlib.crc32(content).to_bytes(4, "little") + content
-                    self._pending_slots.setdefault(self._last_interval, slot)
-        if len(self._pending_slots) * self._slot_format.size > _MAX_PENDING_SIZE_BYTES:
-            self.write_rows()
+        now = time.time()
+        for features, seconds in zip(rows, times.tolist(), strict=True):
+            with self._lock:
+                if not math.isfinite(seconds) or self._get_interval(seconds) == self._last_interval:
+                    continue
+                self._last_interval = self._get_interval(seconds)
+                row = _Row(seconds, features.astype("<f4"))
+                self._pending_rows.append((row, self._advance_live_time(seconds, now)))
+            # A small row's Python objects take far more memory than its slot.
+            if len(self._pending_rows) * (self._slot_format.size + 256) > _MAX_PENDING_SIZE_BYTES:
+                self.write_rows()
 
     def write_rows(self) -> None:
         """Write the added rows. A failure is logged, and loses them."""
         with self._write_lock:
             with self._lock:
-                slots, self._pending_slots = self._pending_slots, {}
+                rows, self._pending_rows = self._pending_rows, []
             try:
-                if slots:
-                    self._write_slots(slots)
+                if rows:
+                    self._write_slots(rows)
                     self._has_failed = False
             except OSError as error:
                 if not self._has_failed:
                     _logger.error("later labels will not match these rows: %s", error)
                 self._has_failed = True
 
+    def sync_rows(self) -> None:
+        """Make the rows outlast a power loss, so that their labels can be corrected."""
+        self.write_rows()
+        with contextlib.suppress(OSError):
+            sync_path(self._path)
+
     def read_times(self) -> NDArray[np.float64]:
         """Return the times of all rows, in ascending order."""
         self.write_rows()
-        rows = self._read_slots(None)
-        return np.sort(np.fromiter((time for time, _ in rows), np.float64))
+        return np.sort(np.fromiter((row.time for row in self._read_slots(None)), np.float64))
 
     def read_rows(self, times: NDArray[np.float64]) -> Iterator[tuple[float, NDArray[np.float32]]]:
         """Yield the time and the features of the rows at `times`, which `read_times` returned."""
-        for time, features in self._read_slots(map(self._get_interval, times)):
-            yield time, np.frombuffer(features, "<f4")
+        return self._select_columns(self._read_slots(map(self._get_interval, times)))
 
-    def delete_rows(self) -> None:
-        with self._write_lock, contextlib.suppress(OSError):
-            self._pending_slots = {}
-            self._path.unlink()
+    def find_ambiguous_rows(self, times: NDArray[np.float64]) -> NDArray[np.bool_]:
+        """Mark those of `times` that the clock has passed twice. Their labels fit no known row."""
+        rows = self._read_slots(map(self._get_interval, times))
+        return np.isin(times, [row.time for row in rows if row.is_ambiguous])
 
-    def _get_interval(self, time: float) -> int:
-        return int(time // self.interval_seconds)
+    def list_rows(self) -> Iterator[tuple[float, NDArray[np.float32]]]:
+        """Yield every time and row in order of the slots, without writing. Raises `OSError`."""
+        yield from self._select_columns(self._read_slots(None))
+        yield from [(row.time, row.features) for row, _ in self._pending_rows]
+
+    def select_features(self, indices: Sequence[int]) -> RowLayout:
+        """Keep only these features, without writing. Returns the layout to open the file with."""
+        with self._write_lock, self._lock:
+            layout = RowLayout(len(indices), tuple(range(len(indices))))
+            if os.path.lexists(self._path) and not self._is_file_obsolete:
+                columns = tuple(self._layout.indices[index] for index in indices)
+                layout = self._layout._replace(indices=columns)
+            self._set_layout(layout)
+            self._pending_rows = [
+                (row._replace(features=row.features[list(indices)]), start_time)
+                for row, start_time in self._pending_rows
+            ]
+        return layout
+
+    def mark_file_obsolete(self) -> None:
+        """Neither read nor write the present file. `archive_obsolete_file` renames it."""
+        self._is_file_obsolete = os.path.lexists(self._path)
+
+    @contextlib.contextmanager
+    def archive_obsolete_file(self) -> Iterator[None]:
+        """Rename an obsolete file for good only if the block, which saves the state, succeeds."""
+        archive_path = archive_file(self._path, "replaced") if self._is_file_obsolete else None
+        try:
+            yield
+        except BaseException:
+            if archive_path:
+                archive_path.rename(self._path)
+            raise
+        self._is_file_obsolete = False
+
+    def _set_layout(self, layout: RowLayout) -> None:
+        self._layout = layout
+        self._header = _HEADER.pack(b"PBROWS", FORMAT_VERSION, layout.column_count)
+        # The CRC-32 of the rest, the Unix time and the features.
+        self._slot_format = struct.Struct(f"<Id{4 * layout.column_count}s")
+        max_slot_count = (MAX_SIZE_BYTES - _HEADER.size) // self._slot_format.size
+        self.interval_seconds = math.ceil(RETENTION_SECONDS / max_slot_count)
+        self._slot_count = math.ceil(RETENTION_SECONDS / self.interval_seconds)
+
+    def _advance_live_time(self, seconds: float, now: float) -> float | None:
+        """Return the time from which the clock has advanced to a live row, or else None."""
+        step_seconds = seconds - self._last_live_time
+        if abs(seconds - now) > _MAX_LIVE_DELAY_SECONDS or -_MAX_JITTER_SECONDS < step_seconds <= 0:
+            return None
+        previous_time, self._last_live_time = self._last_live_time, seconds
+        return previous_time if 0 < step_seconds <= _MAX_LIVE_GAP_SECONDS else seconds
+
+    def _get_interval(self, seconds: float) -> int:
+        return int(seconds // self.interval_seconds)
 
     def _get_offset(self, interval: int) -> int:
         return _HEADER.size + interval % self._slot_count * self._slot_format.size
 
-    def _parse_slot(self, slot: bytes) -> tuple[float, bytes] | None:
+    def _read_slot(self, descriptor: int, interval: int) -> _Row | None:
+        """Return the row in the slot of `interval`, with all columns. It may be another week's."""
+        slot = os.pread(descriptor, self._slot_format.size, self._get_offset(interval))
         if len(slot) != self._slot_format.size:
             return None
-        checksum, time, features = self._slot_format.unpack(slot)
-        return (time, features) if checksum == zlib.crc32(slot[4:]) else None
+        checksum, seconds, features = self._slot_format.unpack(slot)
+        if (mask := checksum ^ zlib.crc32(slot[4:])) not in (0, _AMBIGUOUS_MASK):
+            return None
+        if not math.isfinite(seconds):
+            # Erased flash reads as 0xff, which can have a valid checksum.
+            return None
+        return _Row(seconds, np.frombuffer(features, "<f4"), bool(mask))
 
-    def _read_slots(self, intervals: Iterator[int] | None) -> Iterator[tuple[float, bytes]]:
+    def _write_slot(self, descriptor: int, row: _Row) -> None:
+        content = struct.pack("<d", row.time) + row.features.tobytes()
+        checksum = zlib.crc32(content) ^ _AMBIGUOUS_MASK * row.is_ambiguous
+        offset = self._get_offset(self._get_interval(row.time))
+        os.pwrite(descriptor, checksum.to_bytes(4, "little") + content, offset)
+
+    def _read_slots(self, intervals: Iterable[int] | None) -> Iterator[_Row]:
         """Yield the intact slots of `intervals`, or of the whole file."""
         with contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
-            if file.read(_HEADER.size) == self._header:
-                slot_count = file.seek(0, os.SEEK_END) // self._slot_format.size
-                for interval in intervals or range(min(slot_count, self._slot_count)):
-                    file.seek(self._get_offset(interval))
-                    if row := self._parse_slot(file.read(self._slot_format.size)):
+            if not self._is_file_obsolete and file.read(_HEADER.size) == self._header:
+                for interval in intervals or self._list_written_slots(file.fileno()):
+                    if row := self._read_slot(file.fileno(), interval):
                         yield row
 
-    def _write_slots(self, slots: dict[int, bytes]) -> None:
-        descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, SECRET_MODE)
+    def _list_written_slots(self, descriptor: int) -> Iterator[int]:
+        """Yield the index of each slot that is not all zeros. Most are, unless rows are dense."""
+        size_bytes = self._slot_format.size
+        batch_size = _SCAN_SIZE_BYTES // size_bytes
+        for start in range(0, self._slot_count, batch_size):
+            count = min(batch_size, self._slot_count - start)
+            content = os.pread(descriptor, count * size_bytes, self._get_offset(start))
+            slots = np.frombuffer(content, f"S{size_bytes}", len(content) // size_bytes)
+            yield from (start + np.flatnonzero(slots != b"")).tolist()
+
+    def _select_columns(self, rows: Iterable[_Row]) -> Iterator[tuple[float, NDArray[np.float32]]]:
+        indices = np.array(self._layout.indices)
+        for row in rows:
+            # A restored state may have a feature that later rows lack.
+            if np.isfinite(features := row.features[indices]).all():
+                yield row.time, features
+
+    def _open_file(self) -> int:
+        if self._is_file_obsolete or not self._is_writable():
+            raise OSError(f"the site's state is not saved in {self._path.parent}")
+        with contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
+            if not self._header.startswith(file.read(_HEADER.size)):
+                archive_file(self._path, "replaced")
+        return os.open(self._path, os.O_RDWR | os.O_CREAT, SECRET_MODE)
+
+    def _write_slots(self, rows: list[tuple[_Row, float | None]]) -> None:
+        descriptor, now, indices = self._open_file(), time.time(), np.array(self._layout.indices)
         try:
-            if os.pread(descriptor, _HEADER.size, 0) != self._header:
-                os.ftruncate(descriptor, 0)
+            if os.fstat(descriptor).st_size < _HEADER.size:
                 os.pwrite(descriptor, self._header, 0)
-            for interval, slot in slots.items():
-                offset = self._get_offset(interval)
-                stored = self._parse_slot(os.pread(descriptor, len(slot), offset))
-                # A stored row may have a label by now, which a later file must be able to correct.
-                if stored is None or self._get_interval(stored[0]) != interval:
-                    os.pwrite(descriptor, slot, offset)
+            for row, start_time in rows:
+                stored = self._read_slot(descriptor, self._get_interval(row.time))
+                if stored and stored.time == row.time and (stored[1][indices] == row[1]).all():
+                    continue
+                if start_time is not None and self._mark_ambiguous(
+                    descriptor, start_time, row.time
+                ):
+                    continue
+                if stored is None or self._can_replace(stored.time, row.time, now):
+                    columns = np.full(self._layout.column_count, np.nan, "<f4")
+                    columns[indices] = row.features
+                    self._write_slot(descriptor, _Row(row.time, columns))
         finally:
             os.close(descriptor)
+
+    def _can_replace(self, stored_time: float, new_time: float, now: float) -> bool:
+        """Of two rows for one slot, keep the one of the last 7 days, or else the later one."""
+        cycle_count = (
+            self._get_interval(new_time) - self._get_interval(stored_time)
+        ) // self._slot_count
+        is_stored_recent, is_new_recent = (
+            -RETENTION_SECONDS < seconds - now < _MAX_ZONE_OFFSET_SECONDS
+            for seconds in (stored_time, new_time)
+        )
+        if cycle_count in (0, 1):
+            # A stored row may have a label by now, which a later file must be able to correct. But
+            # recording goes on after a week, however slow the device's clock is.
+            return cycle_count == 1
+        return cycle_count > 0 if is_stored_recent == is_new_recent else is_new_recent
+
+    def _mark_ambiguous(self, descriptor: int, start_time: float, end_time: float) -> bool:
+        """Mark the rows of a period that the clock has just passed, if it has done so before."""
+        low, high = start_time - _MAX_JITTER_SECONDS, end_time + _MAX_JITTER_SECONDS
+        intervals = range(self._get_interval(low), self._get_interval(high) + 1)
+        slots = (self._read_slot(descriptor, interval) for interval in intervals)
+        rows = [row for row in slots if row and low <= row.time <= high]
+        if not any(row.time > start_time for row in rows):
+            return False
+        for row in rows:
+            self._write_slot(descriptor, row._replace(is_ambiguous=True))
+        return True

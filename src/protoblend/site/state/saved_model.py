@@ -14,6 +14,7 @@ import msgspec
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import Upload, create_upload, downgrade_upload
+from protoblend.runtime.forks import register_fork_handler
 from protoblend.runtime.memory import release_free_memory
 from protoblend.site.client.state import Outbox
 from protoblend.site.errors import StateError
@@ -30,10 +31,20 @@ class SavedModel:
 
     def __init__(self, store: SiteStore) -> None:
         self._store = store
+        self._has_failed = False
+        # The blend that a restart would find.
+        self.saved_blend = store.blend
+        # The model's corrections at the last upload that was built, and that entered the outbox.
+        self._built_corrections: object = None
+        self._sent_corrections: object = None
+        self._create_locks()
+        # A thread that held a lock does not exist in a forked process, which may still count.
+        register_fork_handler(self, SavedModel._create_locks)
+
+    def _create_locks(self) -> None:
         # Counting takes only the first lock, so it never waits for the disk.
         self._model_lock = threading.RLock()
         self._disk_lock = threading.RLock()
-        self._has_failed = False
 
     @contextlib.contextmanager
     def lock_model(self) -> Iterator[SiteModel]:
@@ -44,6 +55,7 @@ class SavedModel:
     @contextlib.contextmanager
     def change_store(self) -> Iterator[SiteStore]:
         """Save when the block ends. A failure is logged, and the next save catches up."""
+        self._store.validate_process()
         with self._disk_lock:
             with self._model_lock:
                 # The block's arrays may not fit into the free blocks of the last fit.
@@ -57,17 +69,28 @@ class SavedModel:
         """Raises `StateError`."""
         with self._disk_lock:
             with self._model_lock:
-                records = self._store.export_records()
+                records, blend = self._store.export_records(), self._store.blend
             try:
                 self._store.save(records)
             except StateError as error:
-                if not self._has_failed:
+                if not self._has_failed and self._store.is_replaced:
+                    _logger.error("%s", error)
+                elif not self._has_failed:
                     _logger.error("counting goes on, but a restart loses new labels: %s", error)
                 self._has_failed = True
                 raise
             if self._has_failed:
                 _logger.info("the state is saved again")
-            self._has_failed = False
+            self._has_failed, self.saved_blend = False, blend
+
+    def detect_replacement(self) -> None:
+        """If the directory now holds another state, report it and save beside it."""
+        with self._disk_lock, contextlib.suppress(StateError):
+            if not self._store.is_replaced:
+                self._store.detect_replacement()
+                if self._store.is_replaced:
+                    self._has_failed = False
+                    self.save()
 
     def save_checkpoint(self) -> None:
         """Save everything, also what can be learned again. A failure is logged."""
@@ -79,6 +102,11 @@ class SavedModel:
     @property
     def comparable_upload(self) -> Upload | None:
         return self._store.comparable_upload
+
+    @property
+    def has_unsent_corrections(self) -> bool:
+        """Whether a label may have changed between `comparable_upload` and the last built one."""
+        return self._built_corrections != self._sent_corrections
 
     def list_definitions(self) -> list[SpaceDefinition]:
         with self._model_lock:
@@ -98,7 +126,10 @@ class SavedModel:
 
     def add_labels(self, labels: LabelPeriods) -> LabelResult:
         """Raises `StateError`."""
+        self._store.validate_process()
         with self._disk_lock:
+            self.detect_replacement()
+            self._store.validate_directory()
             with self.lock_model() as model:
                 result = import_labels(self._store, labels)
                 model.fit()
@@ -110,7 +141,9 @@ class SavedModel:
         with self._disk_lock:
             with self.change_store(), self.lock_model() as model:
                 upload, shares_mean = model.build_upload(tags), model.shares_unlabelled_mean
+                corrections = model.list_corrections()
             if not self._has_failed:
+                self._built_corrections = corrections
                 return upload
             previous = self._store.comparable_upload
         if previous is None or previous.space != upload.space or not upload.classes:
@@ -122,9 +155,12 @@ class SavedModel:
         return self._store.outbox, self._store.blend
 
     def write_outbox(self, outbox: Outbox) -> None:
+        previous_upload = self._store.upload
         # An outcome can wait for the next save: after a crash, the client looks it up again.
         with self.change_store() if outbox.pending else self._model_lock:
             self._store.set_outbox(outbox)
+            if outbox.pending is not None and outbox.pending is not previous_upload:
+                self._sent_corrections = self._built_corrections
 
     def write_blend(self, blend: Blend) -> None:
         with self.change_store() as store:

@@ -4,7 +4,6 @@ Every save is one transaction over all of it.
 """
 
 import contextlib
-import fcntl
 import os
 from collections.abc import Mapping, Sequence
 from os import PathLike
@@ -14,43 +13,47 @@ from typing import Self
 from protoblend.protocol.limits import MAX_INTEGER
 from protoblend.protocol.spaces import SpaceDefinition
 from protoblend.protocol.uploads import Upload
-from protoblend.runtime.files import create_directory, remove_abandoned_files
 from protoblend.site import spaces
 from protoblend.site.client.state import Outbox
 from protoblend.site.encoder import Encoder, FeatureEncoder, is_default_encoder
-from protoblend.site.errors import StateError
+from protoblend.site.errors import StateError, validate_process
 from protoblend.site.model import SiteModel
 from protoblend.site.state.content import SiteContent, SiteSettings
+from protoblend.site.state.directory_lock import DirectoryLock
+from protoblend.site.state.label_ledger import LabelLedger
 from protoblend.site.state.migration import LegacyStateFiles
-from protoblend.site.state.record_log import RecordLog
+from protoblend.site.state.record_log import RecordLog, archive_file
 from protoblend.site.state.row_history import RowHistory
-
-
-class DirectoryLockedError(StateError):
-    """Another process uses the state directory."""
+from protoblend.site.state.unmerged import create_unmerged_log, merge_unmerged_logs
 
 
 class SiteStore(SiteContent):
     """Holds the directory's lock. Change the attributes, then call `save`. Not thread-safe.
 
-    Opening writes nothing but the lock file, and succeeds without it on a read-only disk.
+    Opening writes nothing but the lock file, and succeeds without it on a read-only disk. It waits
+    for a store that `is_temporary`, such as that of an import of labels.
     """
 
-    def __init__(self, directory: str | PathLike[str]) -> None:
+    def __init__(self, directory: str | PathLike[str], *, is_temporary: bool = False) -> None:
         super().__init__()
-        self.directory = Path(directory)
+        # The program may change its working directory later.
+        self.directory = Path(directory).absolute()
         # Present with the model.
         self.row_history: RowHistory | None = None
         self._log = RecordLog(self.directory)
         self._legacy_files: LegacyStateFiles | None = LegacyStateFiles(self.directory)
-        self._lock_descriptor: int | None = None
+        self._lock = DirectoryLock(self.directory, is_temporary=is_temporary)
+        self._process_id = os.getpid()
+        # Set once the directory holds another state than this one.
+        self._unmerged_log: RecordLog | None = None
         self.is_closed = False
         try:
             with contextlib.suppress(OSError):
-                self._lock_directory()
+                self._lock.acquire()
             self._load_state(self._legacy_files)
+            self._merged_paths = merge_unmerged_logs(self.directory, self)
             if self.model:
-                self.row_history = RowHistory(self.directory, self.model.encoder.feature_count)
+                self._open_row_history(self.model)
         except BaseException:
             self.close()
             raise
@@ -64,12 +67,18 @@ class SiteStore(SiteContent):
         self.settings.site_id = site_id
 
     def set_feature_names(self, names: list[str]) -> None:
-        """Other names take the saved ones' positions, as after a rename."""
+        """New names take the saved ones' positions, as after a rename. The others must not move."""
         saved_names = self.settings.feature_names or names
-        if names != saved_names and sorted(names) == sorted(saved_names):
+        indices = {name: index for index, name in enumerate(saved_names)}
+        moved_names = [
+            name for index, name in enumerate(names) if indices.get(name, index) != index
+        ]
+        if moved_names and len(names) == len(saved_names):
             raise StateError(
                 f"the samples in {self.directory} have their features in another order, which "
-                f"starts with {saved_names[:5]}; pass feature_names and the rows in that order"
+                f"starts with {saved_names[:5]}, and has {moved_names[0]!r} at index "
+                f"{indices[moved_names[0]]}; pass the features in that order, with a renamed one "
+                "at its old index"
             )
         self.settings.feature_names = names
 
@@ -86,6 +95,7 @@ class SiteStore(SiteContent):
 
     def set_encoder(self, encoder: FeatureEncoder) -> None:
         """Create the model, or switch it to `encoder`. Raises `StateError`."""
+        self.restore_encoder(encoder)
         if self.model is None:
             self.replace_model(SiteModel(encoder))
         elif self.encoder.feature_count != encoder.feature_count and not self.model.can_predict:
@@ -135,20 +145,23 @@ class SiteStore(SiteContent):
             self._update_space_plan(keeps_blends=bool(is_matching) and not has_legacy_sites)
 
     def replace_model(self, model: SiteModel) -> None:
-        """The next save keeps the previous state in a renamed file."""
-        self._log.require_rewrite()
-        self.require_checkpoint()
-        if self.model and self.model.can_predict:
-            self._log.archive_records("replaced")
-        self.model, self.settings.applied_plan, self.label_sources = model, None, {}
-        self.settings.legacy_space = self.settings.legacy_space and ""
-        self.row_history = RowHistory(self.directory, model.encoder.feature_count)
-        self.row_history.delete_rows()
+        """The next save keeps the previous state and its recorded rows in renamed files."""
+        self._switch_model(model)
+        self.label_ledger, self.released_label_sources = LabelLedger(), {}
+        self.settings.row_layout = None
+        self._open_row_history(model).mark_file_obsolete()
 
     def select_features(self, indices: Sequence[int]) -> None:
-        """Keep only these columns of every sample, and switch to their default encoder."""
+        """Keep only these columns of every sample and row, and switch to their default encoder."""
         assert self.model
-        self.replace_model(self.model.select_features(indices))
+        assert self.row_history
+        try:
+            self._switch_model(self.model.select_features(indices, self.row_history.list_rows()))
+        except OSError as error:
+            raise StateError(
+                f"cannot read the recorded rows in {self.directory}: {error}"
+            ) from error
+        self.settings.row_layout = self.row_history.select_features(indices)
         if names := self.settings.feature_names:
             self.settings.feature_names = [names[index] for index in indices]
         self._apply_space_plan(self.model.encoder)
@@ -170,30 +183,78 @@ class SiteStore(SiteContent):
         """Whether the model has another encoder than the default one."""
         return self.model is not None and not is_default_encoder(self.encoder)
 
+    @property
+    def is_inherited(self) -> bool:
+        """Whether this process was forked from the one that opened the store."""
+        return self._process_id != os.getpid()
+
+    @property
+    def is_replaced(self) -> bool:
+        """Whether `detect_replacement` has found another state in the directory."""
+        return self._unmerged_log is not None
+
+    def detect_replacement(self) -> None:
+        """Raises `StateError` if a file cannot be read."""
+        if not (self.is_closed or self.is_replaced) and self._log.detect_replacement():
+            self._unmerged_log = create_unmerged_log(self.directory)
+            self._lock.release()
+
+    def validate_process(self) -> None:
+        validate_process(self._process_id, f"the site in {self.directory}")
+
+    def validate_directory(self) -> None:
+        if self.is_replaced:
+            raise StateError(
+                f"the state files in {self.directory} were replaced while the site was open, as by "
+                "a late mount. Restart the site, which adds its new samples to that state"
+            )
+
     def save(self, records: Mapping[str, bytes] | None = None) -> None:
         """Raises `StateError`. A later save still writes everything that is not on disk."""
+        self.validate_process()
         if self.is_closed:
             raise StateError(f"the site in {self.directory} is closed")
+        records = self.export_records() if records is None else records
+        self.detect_replacement()
+        if self._unmerged_log and self.model and len(self.model.get_samples()[1]):
+            self._unmerged_log.save(records)
+        self.validate_directory()
         try:
-            self._lock_directory()
-            self._log.save(self.export_records() if records is None else records)
+            self._lock.acquire()
+            rows = self.row_history
+            with rows.archive_obsolete_file() if rows else contextlib.nullcontext():
+                self._log.save(records)
             if self._legacy_files:
                 self._legacy_files.archive_files()
                 self._legacy_files = None
+            while self._merged_paths:
+                archive_file(self._merged_paths[-1], "replaced")
+                self._merged_paths.pop()
         except OSError as error:
             raise StateError(f"cannot use state directory {self.directory}: {error}") from error
 
     def close(self) -> None:
         self.is_closed = True
-        if self._lock_descriptor is not None:
-            os.close(self._lock_descriptor)
-            self._lock_descriptor = None
+        self._lock.release()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+    def _open_row_history(self, model: SiteModel) -> RowHistory:
+        feature_count, layout = model.encoder.feature_count, self.settings.row_layout
+        self.row_history = RowHistory(self.directory, feature_count, layout, self._lock.is_held)
+        return self.row_history
+
+    def _switch_model(self, model: SiteModel) -> None:
+        self._log.require_rewrite()
+        self.require_checkpoint()
+        if self.model and self.model.can_predict:
+            self._log.archive_records("replaced")
+        self.model, self.settings.applied_plan = model, None
+        self.settings.legacy_space = self.settings.legacy_space and ""
 
     def _plan_space(
         self, encoder: FeatureEncoder
@@ -224,21 +285,6 @@ class SiteStore(SiteContent):
             self.model.set_encoder(spaces.apply_plan(encoder, plan))
             self.require_checkpoint()
         self.settings.applied_plan = plan, encoder.space
-
-    def _lock_directory(self) -> None:
-        if self._lock_descriptor is not None:
-            return
-        create_directory(self.directory)
-        descriptor = os.open(self.directory / "lock", os.O_RDONLY | os.O_CREAT, 0o600)
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            os.close(descriptor)
-            raise DirectoryLockedError(
-                f"state directory {self.directory} is in use by another site"
-            ) from None
-        self._lock_descriptor = descriptor
-        remove_abandoned_files(self.directory)
 
     def _load_state(self, legacy_files: LegacyStateFiles) -> None:
         records = self._log.load()

@@ -1,5 +1,6 @@
 """Which columns decide a count, across restarts."""
 
+import contextlib
 import io
 
 import numpy as np
@@ -7,8 +8,10 @@ import pytest
 
 from protoblend import create_encoder
 from protoblend.cli.main import create_app
+from protoblend.errors import ExpectedError
 from protoblend.protocol.uploads import MODE_TAG
 from protoblend.site.agent import runner
+from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import FEATURE_COUNT, draw_features, format_rows, parse_counts
 
 LABELS = np.repeat(np.arange(5), 9).tolist()
@@ -142,3 +145,57 @@ async def test_moved_device_warns_and_stops_publishing(cluster, call_agent, capl
     assert caplog.text.count("run `protoblend site reset`") == 1
     upload = get_latest_upload(cluster)
     assert (upload.classes, upload.tags[MODE_TAG]) == ((), "moved")
+
+
+def read_recorded_rows(directory):
+    with SiteStore(directory) as store:
+        return np.array([row for _, row in store.row_history.list_rows()])
+
+
+@pytest.mark.parametrize("has_labels", [False, True])
+@pytest.mark.parametrize("values", [range(45), 45 * ["starting"]], ids=["rising", "text"])
+async def test_first_rows_after_a_restart_drop_no_feature(call_agent, tmp_path, has_labels, values):
+    packets = np.random.default_rng(0).integers(20, 25, 45)
+    labels = LABELS if has_labels else None
+    await call_agent(format_rows(TRAINING_FEATURES, labels, time=range(45), packets=packets))
+    rows = read_recorded_rows(tmp_path / "state")
+    text = format_rows(TRAINING_FEATURES + 0.01, time=range(100, 145), packets=values)
+    await call_agent(text, expected_error=contextlib.suppress(ExpectedError))
+    with SiteStore(tmp_path / "state") as store:
+        assert "packets" in store.settings.feature_names
+    assert read_recorded_rows(tmp_path / "state")[: len(rows)].tolist() == rows.tolist()
+
+
+async def test_counter_is_found_after_a_short_first_run(call_agent, tmp_path):
+    await call_agent(format_rows(TRAINING_FEATURES[:9], LABELS[:9], ticks=range(9)))
+    await call_agent(format_rows(TRAINING_FEATURES, LABELS, ticks=range(45)))
+    with SiteStore(tmp_path / "state") as store:
+        assert "ticks" not in store.settings.feature_names
+
+
+@pytest.mark.parametrize("has_labels", [False, True])
+async def test_dropped_feature_keeps_the_recorded_rows(call_agent, tmp_path, has_labels):
+    if has_labels:
+        await call_agent(TRAINING_TEXT)
+    await call_agent(format_rows(FEATURES[:2], time=[0, 10]))
+    await call_agent(format_rows(FEATURES[2:4], time=[20, 30]), "--ignore-column", "f3")
+    await call_agent(format_rows(FEATURES[4:], time=[40, 50]), "--ignore-column", "f0")
+    expected = np.delete(FEATURES, [0, 3], axis=1)
+    np.testing.assert_allclose(read_recorded_rows(tmp_path / "state"), expected, 1e-4)
+
+
+@pytest.mark.parametrize("options", [["--ignore-column", "f3"], ["--feature-columns", "other"]])
+async def test_failed_start_changes_no_file(call_agent, tmp_path, options):
+    await call_agent(text := format_rows(FEATURES, time=range(6)))
+    files = {path: path.read_bytes() for path in (tmp_path / "state").iterdir()}
+    text = text.replace("f0", "other" if "other" in options else "f0")
+    await call_agent(text, *options, "--proxy", "ftp://invalid", expected_error="proxy")
+    assert {path: path.read_bytes() for path in (tmp_path / "state").iterdir()} == files
+
+
+async def test_rows_with_other_features_are_kept_but_get_no_labels(call_agent, tmp_path):
+    await call_agent(format_rows(FEATURES, time=range(6)))
+    content = (tmp_path / "state/rows.bin").read_bytes()
+    await call_agent(format_rows(FEATURES[:1], time=[9]).replace("f", "csi"))
+    assert len(read_recorded_rows(tmp_path / "state")) == 1
+    assert (tmp_path / "state/rows.bin.replaced-1").read_bytes() == content

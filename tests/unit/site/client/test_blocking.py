@@ -1,9 +1,12 @@
 import asyncio
 import concurrent.futures
+import inspect
 
+import numpy as np
 import pytest
 
-from protoblend import SiteClient
+from protoblend import AsyncSiteClient, SiteClient, create_upload
+from protoblend.protocol.deltas import DELTA_UPLOADS_HEADER
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import SITE_ID, TOKEN
 
@@ -32,3 +35,21 @@ async def test_close_ends_a_call_in_another_thread(cluster, blocking_client, upl
     await task
     with pytest.raises(ValueError, match="the client is closed"):
         blocking_client.fetch_blend()
+
+
+def test_blocking_client_takes_every_option_of_the_asynchronous_one():
+    assert list(inspect.signature(SiteClient).parameters) == list(
+        inspect.signature(AsyncSiteClient).parameters
+    )
+
+
+async def test_blocking_client_sends_deltas(cluster):
+    cluster.extra_round_headers = {DELTA_UPLOADS_HEADER: "1"}
+    upload = create_upload("space", [0], [3], np.random.default_rng(0).normal(size=(1, 256)))
+    options = {"ca": cluster.ca_path, "state_path": None, "sends_deltas": True}
+    with SiteClient(SITE_ID, TOKEN, cluster.urls, **options) as client:
+        for _ in range(2):
+            await asyncio.to_thread(client.send_upload, upload)
+            cluster.close_round()
+    assert cluster.uploads[2, 1] == upload
+    assert len(cluster.bodies[-1]) < 200

@@ -103,14 +103,35 @@ def test_evicted_sample_is_still_recognized_after_a_restart(monkeypatch):
     assert restored.add_samples(ONE_HOT, np.zeros(SAMPLE_COUNT)) == 0
 
 
-def test_corrected_label_replaces_the_sample_and_is_never_published():
+def test_block_whose_labels_differ_after_a_correction_is_not_published():
     model = SiteModel(create_encoder(SAMPLE_COUNT))
     model.add_samples(ONE_HOT[:8], [1, 1, 1, 1, 1, 1, 4, 4])
     assert model.add_samples(ONE_HOT[:1], [4]) == 1
     upload = model.build_upload()
     assert (upload.classes, upload.sample_counts) == ((1,), (3,))
     assert not upload.get_prototypes()[0, :3].any()
-    assert model.add_samples(ONE_HOT[:1], [1]) == 0
+
+
+@pytest.mark.parametrize("call_count", [1, 3])
+def test_label_that_is_corrected_back_holds_and_is_published(call_count):
+    model, labels = SiteModel(create_encoder(SAMPLE_COUNT)), np.repeat([3, 9, 3], 3)
+    for indices in np.split(np.arange(9), call_count):
+        assert model.add_samples(ONE_HOT[indices % 3], labels[indices]) == 3
+        assert model.get_samples()[1].tolist() == 3 * [labels[indices[-1]]]
+        assert model.build_upload().classes == (labels[indices[-1]],)
+    assert model.add_samples(ONE_HOT[:3], [3, 3, 3]) == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_corrections_do_not_depend_on_the_batch_size(seed, monkeypatch):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 20)
+    random = np.random.default_rng(seed)
+    rows, labels = ONE_HOT[random.integers(60, size=200)], random.integers(3, size=200)
+    whole, split = (SiteModel(create_encoder(SAMPLE_COUNT)) for _ in range(2))
+    whole.add_samples(rows, labels)
+    for indices in np.array_split(np.arange(200), 70):
+        split.add_samples(rows[indices], labels[indices])
+    assert dict(whole.export_records()) == dict(split.export_records())
 
 
 @pytest.mark.parametrize("sample_count", [3, 6, 60])
@@ -186,3 +207,14 @@ def test_records_load_with_older_unlabelled_rows_or_none():
         restored = SiteModel.from_records(records)
         assert len(restored.get_samples()[1]) == 3
         assert restored.count_rows_until_adaptation() == row_count
+
+
+def test_equal_coarse_rows_at_other_times_are_other_samples():
+    model, labels, times = SiteModel(create_encoder(3)), np.repeat([0, 1], 30), np.arange(60)
+    rows = np.random.default_rng(0).integers(-52, -50, (60, 3))
+    assert [model.add_samples(rows, labels, times) for _ in range(2)] == [60, 0]
+    assert model.build_upload().sample_counts == (30, 30)
+    model = model.select_features([0, 1])
+    assert model.add_samples(rows[:, :2], labels, times) == 0
+    assert model.add_samples(rows[:1, :2], [1], times[:1]) == 1
+    assert model.get_samples()[1].tolist() == [1, *labels[1:]]

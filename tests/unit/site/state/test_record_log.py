@@ -141,3 +141,49 @@ def test_a_copy_without_its_first_transaction_is_damaged(tmp_path):
     log.save({"a": b"1", "b": b"2"})
     path.write_bytes(path.read_bytes()[first_size_bytes:])
     assert RecordLog(tmp_path).load() == {"a": b"1", "b": b"2"}
+
+
+def write_other_log(directory, value_size_bytes):
+    """Return the content of a file with a record that `paths` has never had."""
+    directory.mkdir()
+    RecordLog(directory).save({"other": bytes(value_size_bytes)})
+    return (directory / FILE_NAMES[0]).read_bytes()
+
+
+@pytest.mark.parametrize("value_size_bytes", [1, 10_000])
+@pytest.mark.parametrize("is_rewrite", [False, True])
+@pytest.mark.parametrize("is_open", [False, True])
+def test_other_log_that_is_copied_over_a_file_is_kept(
+    paths, tmp_path, value_size_bytes, is_rewrite, is_open
+):
+    log = is_open and open_log(tmp_path)[0]
+    paths[0].write_bytes(content := write_other_log(tmp_path / "other", value_size_bytes))
+    log = log or open_log(tmp_path)[0]
+    assert not log.detect_replacement()
+    if is_rewrite:
+        log.require_rewrite()
+    log.save(STATES[0])
+    assert (tmp_path / f"{FILE_NAMES[0]}.replaced-1").read_bytes() == content
+    assert open_log(tmp_path)[1] == STATES[0]
+
+
+def test_touched_or_truncated_files_are_no_replacement(paths, tmp_path):
+    log, _ = open_log(tmp_path)
+    os.utime(paths[0], (0, 0))
+    paths[1].write_bytes(paths[1].read_bytes()[:-1])
+    assert not log.detect_replacement()
+    log.save(STATES[0])
+    assert sorted(tmp_path.iterdir()) == paths
+    paths[0].unlink()
+    assert open_log(tmp_path)[1] == STATES[0]
+
+
+@pytest.mark.parametrize("index", [0, 1])
+def test_archive_holds_the_newest_state_if_a_copy_is_missing(paths, tmp_path, index):
+    content = paths[1 - index].read_bytes()
+    paths[index].unlink()
+    log, _ = open_log(tmp_path)
+    log.require_rewrite()
+    log.archive_records("replaced")
+    log.save({"new": b""})
+    assert [path.read_bytes() for path in tmp_path.glob("*.replaced-*")] == [content]

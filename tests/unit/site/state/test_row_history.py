@@ -1,3 +1,5 @@
+import time
+
 import numpy as np
 import pytest
 
@@ -24,7 +26,7 @@ def test_last_seven_days_fit_into_the_limit(tmp_path, feature_count):
     times = RowHistory(tmp_path, feature_count).read_times()
     assert np.ptp(times) == pytest.approx(RETENTION_SECONDS, abs=history.interval_seconds)
     assert times[-1] >= 9 * 86400 - history.interval_seconds
-    assert all(row[-1] == time for time, row in history.read_rows(times))
+    assert all(row[-1] == seconds for seconds, row in history.read_rows(times))
     assert 0.9 * MAX_SIZE_BYTES < (tmp_path / FILE_NAME).stat().st_size <= MAX_SIZE_BYTES
     assert (tmp_path / FILE_NAME).stat().st_mode & 0o777 == 0o600
 
@@ -41,3 +43,32 @@ def test_damage_loses_only_its_row(tmp_path):
     (tmp_path / FILE_NAME).write_bytes(content[:50] + b"\xff" + content[51:])
     assert history.read_times().tolist() == [0, 2]
     assert RowHistory(tmp_path, 5).read_times().tolist() == []
+
+
+@pytest.mark.parametrize("week_count", [-1, -2, 2, 500])
+def test_rows_of_another_week_displace_no_recent_row(tmp_path, week_count):
+    times = int(time.time()) - 600 + np.arange(10)
+    add_rows(history := RowHistory(tmp_path, 4), times)
+    add_rows(history, times + week_count * RETENTION_SECONDS)
+    assert history.read_times().tolist() == times.tolist()
+
+
+@pytest.mark.parametrize("week_count", [-1, -2, 1, 500])
+def test_recent_row_displaces_one_of_another_week(tmp_path, week_count):
+    times = int(time.time()) - 600 + np.arange(10)
+    add_rows(history := RowHistory(tmp_path, 4), times + week_count * RETENTION_SECONDS)
+    add_rows(history, times)
+    assert history.read_times().tolist() == times.tolist()
+
+
+def test_older_row_displaces_no_later_one_whatever_the_clock_says(tmp_path):
+    add_rows(history := RowHistory(tmp_path, 4), [2 * RETENTION_SECONDS, 5, 0])
+    assert history.read_times().tolist() == [5, 2 * RETENTION_SECONDS]
+
+
+def test_file_of_another_layout_is_kept(tmp_path):
+    add_rows(RowHistory(tmp_path, 4), [0, 1, 2])
+    content = (tmp_path / FILE_NAME).read_bytes()
+    add_rows(history := RowHistory(tmp_path, 5), [7], 5)
+    assert history.read_times().tolist() == [7]
+    assert (tmp_path / f"{FILE_NAME}.replaced-1").read_bytes() == content

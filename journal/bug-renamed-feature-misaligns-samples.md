@@ -1,0 +1,11 @@
+# One renamed feature turned off the check of the column order
+
+**Found by** an independent test of the SDK. A program sorted its columns, so a rename moved the
+other seven. The mean absolute error rose from 0.01 to 5.15.
+
+**Cause.** The order was checked only if both sets of names were equal.
+
+**Fix.** Every name that remains must keep its index.
+
+**Tests.** `test_renamed_feature_must_not_move_the_others` in
+`tests/unit/site/state/test_saved_encoders.py`.

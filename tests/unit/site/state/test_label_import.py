@@ -1,0 +1,252 @@
+"""Imports of labels, against a reference model of the rule in docs/agent.md."""
+
+import itertools
+import random
+import time
+
+import numpy as np
+import pytest
+
+from protoblend import create_encoder
+from protoblend.site.labels import SAMPLES_PER_LABEL_AND_HOUR, create_periods
+from protoblend.site.model import samples
+from protoblend.site.state.label_import import import_labels
+from protoblend.site.state.store import SiteStore
+
+START = 1_800_000_000
+# So few rows in an hour that each labelled one becomes a sample.
+STEP_SECONDS = 300
+WEEK_SECONDS = 7 * 86400
+
+
+class ReferenceModel:
+    """Each row has a list of (source, label). The last one holds."""
+
+    def __init__(self):
+        self.entries = {}
+
+    def add_row(self, seconds):
+        self.entries[seconds] = []
+
+    def import_labels(self, periods, source, replace):
+        for seconds, entries in self.entries.items():
+            new = [
+                (source, label)
+                for start, end, label in periods
+                if start <= seconds < end and label is not None
+            ]
+            if source is not None and not replace and new and new[0] in entries:
+                continue
+            if source is not None and (replace or periods[0][0] <= seconds < periods[-1][1]):
+                entries[:] = [entry for entry in entries if entry[0] != source]
+            entries += new
+
+    def get_labels(self):
+        return {seconds: entries[-1][1] for seconds, entries in self.entries.items() if entries}
+
+
+def open_store(directory):
+    store = SiteStore(directory)
+    if not store.model:
+        store.set_encoder(create_encoder(8))
+        store.save()
+    return store
+
+
+def create_rows(store, times):
+    """The first feature of a row is its time after `START`."""
+    rows = np.full((len(times), store.model.encoder.feature_count), np.pi, np.float32)
+    rows[:, 0] = np.subtract(times, START)
+    return rows
+
+
+def record_rows(store, times):
+    store.row_history.add_rows(create_rows(store, times), np.array(times, np.float64))
+    store.row_history.write_rows()
+
+
+def add_labels(store, periods, source, replace=False):
+    starts, ends, labels = zip(*periods, strict=True)
+    result = import_labels(store, create_periods(starts, labels, ends, 900, source, replace))
+    store.save()
+    return result
+
+
+def get_labels(store):
+    features, labels, _ = store.model.get_samples()
+    return {
+        START + int(row[0]): label for row, label in zip(features, labels.tolist(), strict=True)
+    }
+
+
+def draw_periods(generator, end_time):
+    bounds = sorted(generator.sample(range(START, end_time, 100), generator.randint(2, 7)))
+    periods = [
+        (start, end, generator.choice([None, *range(3)]))
+        for start, end in itertools.pairwise(bounds)
+    ]
+    return [period for period in periods if generator.random() < 0.7] or periods
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_labels_follow_the_reference_model(tmp_path, monkeypatch, seed):
+    generator, reference, store = random.Random(seed), ReferenceModel(), open_store(tmp_path)
+    end_time, imports = START, []
+    for step in range(60):
+        event = generator.choice(
+            ["rows", "clock", "restart", "sample", "column", *6 * ["import"]] if step else ["rows"]
+        )
+        if event == "rows":
+            times = range(end_time, end_time := end_time + 12 * STEP_SECONDS, STEP_SECONDS)
+            record_rows(store, times)
+            for seconds in times:
+                reference.add_row(seconds)
+        elif event == "clock":
+            # The sensor's clock is wrong by whole weeks, so its rows compete for the same slots.
+            offset_seconds = generator.choice([-2000, -2, -1, 2, 2000]) * WEEK_SECONDS
+            with monkeypatch.context() as patch:
+                patch.setattr(time, "time", lambda now=end_time: now)
+                record_rows(store, [seconds + offset_seconds for seconds in reference.entries])
+        elif event == "restart":
+            store.close()
+            store = open_store(tmp_path)
+        elif event == "sample":
+            seconds, label = generator.choice(list(reference.entries)), 5 + step % 15
+            store.model.add_samples(create_rows(store, [seconds]), [label])
+            store.save()
+            reference.entries[seconds].append((None, label))
+        elif event == "column":
+            store.select_features(range(max(store.model.encoder.feature_count - 1, 2)))
+            store.save()
+        else:
+            arguments = (
+                draw_periods(generator, end_time),
+                generator.choice([None, "a", "a", "b", "b", "c"]),
+                generator.random() < 0.25,
+            )
+            imports.append(arguments)
+            arguments = generator.choice(imports) if generator.random() < 0.3 else arguments
+            try:
+                add_labels(store, *arguments)
+                reference.import_labels(*arguments)
+            except ValueError as error:
+                if "the earliest label is" not in str(error):
+                    raise
+        assert get_labels(store) == reference.get_labels(), (step, event)
+    store.close()
+
+
+@pytest.fixture
+def store(tmp_path):
+    with open_store(tmp_path) as store:
+        record_rows(store, range(START, START + 200 * 3600, 3600)[-160:])
+        record_rows(store, [START + 199 * 3600 + 1])
+        yield store
+
+
+def create_hour(hour, label):
+    return [(START + 3600 * hour, START + 3600 * hour + 1, label)]
+
+
+def test_replace_reaches_the_oldest_of_many_sources(store):
+    for hour in range(40, 110):
+        add_labels(store, create_hour(hour, 9), f"door-{hour}.csv")
+    add_labels(store, create_hour(41, 2), "door-40.csv", replace=True)
+    assert START + 40 * 3600 not in get_labels(store)
+
+
+def test_replace_restores_the_label_of_add_samples(store):
+    store.model.add_samples(create_rows(store, [START + 50 * 3600]), [2])
+    add_labels(store, create_hour(50, 9), "door.csv")
+    assert get_labels(store) == {START + 50 * 3600: 9}
+    add_labels(store, create_hour(51, 9), "door.csv", replace=True)
+    assert get_labels(store) == {START + 50 * 3600: 2, START + 51 * 3600: 9}
+
+
+def test_replace_reaches_a_sample_from_an_equal_row_at_another_time(tmp_path):
+    with open_store(tmp_path) as store:
+        rows = create_rows(store, [START, START])
+        store.row_history.add_rows(rows, START + np.array([0.0, 3600]))
+        add_labels(store, create_hour(0, 2), "staff.csv")
+        add_labels(store, create_hour(1, 9), "door.csv")
+        add_labels(store, create_hour(2, 9), "door.csv", replace=True)
+        assert get_labels(store) == {START: 2}
+
+
+def test_unchanged_import_writes_nothing(store, tmp_path):
+    periods = [create_hour(hour, hour % 5)[0] for hour in range(40, 200)]
+    add_labels(store, periods, "door.csv")
+    content = (tmp_path / "state-a.log").read_bytes()
+    add_labels(store, periods, "door.csv")
+    assert (tmp_path / "state-a.log").read_bytes() == content
+
+
+def test_evicted_row_is_not_learned_again_after_a_feature_is_dropped(store, monkeypatch):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 30)
+    periods = [(START, START + 200 * 3600, 1)]
+    assert add_labels(store, periods, "door.csv").changed_sample_count == 161
+    store.select_features([0, 1])
+    assert add_labels(store, periods, "door.csv")[2:4] == (161, 0)
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+@pytest.mark.parametrize("period_seconds", [0.5, 7])
+def test_time_that_the_clock_passes_twice_gives_no_sample(
+    tmp_path, monkeypatch, has_restart, period_seconds
+):
+    store = open_store(tmp_path)
+    for true_count, times in enumerate(
+        [np.arange(0, 200, period_seconds), np.arange(103, 300, period_seconds)]
+    ):
+        for seconds in START + times:
+            monkeypatch.setattr(time, "time", lambda now=seconds: now)
+            row = np.float32([[seconds - START, true_count, *range(6)]])
+            store.row_history.add_rows(row, np.array([seconds]))
+        if has_restart:
+            store.row_history.write_rows()
+            store.close()
+            store = open_store(tmp_path)
+    add_labels(store, [(START, START + 100, 0), (START + 103, START + 300, 1)], "door.csv")
+    features, labels, _ = store.model.get_samples()
+    assert set(labels) == {0, 1}
+    assert features[:, 1].tolist() == labels.tolist()
+    store.close()
+
+
+@pytest.mark.parametrize("replace", [False, True])
+def test_import_removes_no_label_from_before_the_last_seven_days(tmp_path, replace):
+    with open_store(tmp_path) as store:
+        for hour in 0, 22 * 24, 22 * 24 + 1:
+            record_rows(store, [START + 3600 * hour])
+            add_labels(store, create_hour(hour, 5), "door.csv", replace)
+        assert (START in get_labels(store), len(get_labels(store))) == (True, 3 - replace)
+
+
+def test_repeated_import_reverts_no_correction(store):
+    for label, source in (7, "door.csv"), (3, "staff.csv"), (7, "door.csv"):
+        add_labels(store, create_hour(50, label), source)
+    assert get_labels(store) == {START + 50 * 3600: 3}
+
+
+def test_frequent_imports_stay_within_the_hourly_limit(tmp_path):
+    with open_store(tmp_path) as store:
+        record_rows(store, range(START, START + 3600, 30))
+        for start in range(START, START + 3600, 300):
+            add_labels(store, [(start, start + 300, 3)], "door.csv")
+        assert len(get_labels(store)) == SAMPLES_PER_LABEL_AND_HOUR
+
+
+def test_equal_coarse_rows_get_their_own_labels(tmp_path):
+    with open_store(tmp_path) as store:
+        store.row_history.add_rows(np.ones((2, 8), np.float32), START + np.array([0.0, 3600]))
+        for labels in [2, 9], [3, 9]:
+            add_labels(store, create_hour(0, labels[0]) + create_hour(1, labels[1]), "door.csv")
+            assert store.model.get_samples()[1].tolist() == labels
+
+
+def test_site_waits_for_an_import_that_holds_the_directory(tmp_path, monkeypatch):
+    importer = SiteStore(tmp_path, is_temporary=True)
+    # The import ends once the site waits for it.
+    monkeypatch.setattr(time, "sleep", lambda _: importer.close())
+    SiteStore(tmp_path).close()
+    assert importer.is_closed
