@@ -1,10 +1,16 @@
 """CSV input for the site agent, and the parsing of its output."""
 
 import csv
+import io
 
 import numpy as np
 
 FEATURE_COUNT = 12
+
+
+class PipeInput(io.StringIO):
+    def seekable(self):
+        return False
 
 
 def draw_features(labels, seed, feature_count=FEATURE_COUNT, slope=1.0):

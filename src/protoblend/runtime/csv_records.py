@@ -5,10 +5,13 @@ It reads one line at a time, so that it works on a pipe and an invalid line affe
 
 import collections
 import csv
+import io
+import itertools
+import select
 import unicodedata
 from collections.abc import Iterable, Iterator, Sequence
-from os import PathLike
-from typing import NamedTuple, Self, TextIO
+from os import PathLike, fspath
+from typing import Any, NamedTuple, Self, TextIO
 
 MAX_RECORD_LENGTH = 1 << 20
 DELIMITERS = ",;\t|"
@@ -24,6 +27,8 @@ class Record(NamedTuple):
     line_number: int
     # Cut off at `MAX_RECORD_LENGTH` characters.
     text: str
+    # False if the input ends within the line.
+    has_line_end: bool = True
 
 
 class RecordReader:
@@ -49,11 +54,18 @@ class RecordReader:
     def __next__(self) -> Record:
         if self._unread_records:
             return self._unread_records.popleft()
-        while line := self._read_line():
-            record = self._join_lines(line) if '"' in line.text else line
-            if record.text.strip(_BLANK_CHARACTERS):
-                return record
+        if record := self._read_record():
+            return record
         raise StopIteration
+
+    def peek_records(self) -> Iterator[Record]:
+        """Yield the next records without consuming them."""
+        for index in itertools.count():
+            if index == len(self._unread_records):
+                if not (record := self._read_record()):
+                    return
+                self._unread_records.append(record)
+            yield self._unread_records[index]
 
     def unread_records(self, records: Sequence[Record]) -> None:
         self._unread_records.extendleft(reversed(records))
@@ -102,14 +114,22 @@ class RecordReader:
         if len(text) >= MAX_RECORD_LENGTH:
             raise ValueError(f"more than {MAX_RECORD_LENGTH} characters")
         cells, named_count = split_cells(text, self.delimiter), self._named_column_count
-        self._has_padded_rows |= len(cells) == self._column_count
-        if len(cells) != (self._column_count if self._has_padded_rows else named_count):
+        is_padded = self._has_padded_rows or len(cells) == self._column_count
+        if len(cells) != (self._column_count if is_padded else named_count):
             raise ValueError(f"{len(cells)} columns; the header has {self._column_count}")
         if "".join(cells[named_count:]).strip():
             raise ValueError(f"{len(cells)} columns; the header names {named_count}")
         if '"' in text and _has_open_quote(text, self.delimiter):
             raise ValueError("a quoted cell has no closing quote")
+        self._has_padded_rows = is_padded
         return cells
+
+    def _read_record(self) -> Record | None:
+        while line := self._read_line():
+            record = self._join_lines(line) if '"' in line.text else line
+            if record.text.strip(_BLANK_CHARACTERS):
+                return record
+        return None
 
     def _read_line(self) -> Record | None:
         return self._unread_lines.popleft() if self._unread_lines else next(self._lines, None)
@@ -132,14 +152,24 @@ class RecordReader:
             ):
                 break
         if lines and not is_open and _has_valid_quotes(text, delimiter):
-            return first_line._replace(text=text)
+            return Record(first_line.line_number, text, lines[-1].has_line_end)
         self._unread_lines.extendleft(reversed(lines))
         return first_line
 
 
+class _BlockingFile(io.FileIO):
+    """Waits for data despite `O_NONBLOCK`, a flag that other processes share and may rely on."""
+
+    def readinto(self, buffer: Any, /) -> int:
+        while (byte_count := super().readinto(buffer)) is None:
+            select.select([self], [], [])
+        return byte_count
+
+
 def open_csv(source: str | PathLike[str] | int) -> TextIO:
     """Bytes that are not UTF-8 matter only in a cell that is used: see `parse_text`."""
-    return open(source, encoding="utf-8-sig", errors="replace")
+    file = _BlockingFile(source if isinstance(source, int) else fspath(source))
+    return io.TextIOWrapper(io.BufferedReader(file), "utf-8-sig", "replace")
 
 
 def parse_text(column_name: str, text: str) -> str:
@@ -185,6 +215,6 @@ def _read_lines(stream: TextIO) -> Iterator[Record]:
     line_number = 0
     while text := stream.readline(MAX_RECORD_LENGTH):
         line_number += 1
-        yield Record(line_number, text.rstrip("\r\n"))
+        yield Record(line_number, text.rstrip("\r\n"), text.endswith(("\r", "\n")))
         while len(text) == MAX_RECORD_LENGTH and not text.endswith("\n"):
             text = stream.readline(MAX_RECORD_LENGTH)

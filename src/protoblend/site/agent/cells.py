@@ -1,6 +1,7 @@
 """Reads a number or a label from one CSV cell."""
 
 import math
+import re
 
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -8,6 +9,12 @@ from protoblend.protocol.limits import CLASS_COUNT
 _MISSING_VALUES = frozenset(
     ["", "na", "n/a", "<na>", "#n/a", "#div/0!", "nan", "-nan", "null", "none", "-"]
 )
+# A spreadsheet's error value, or its `###` for a narrow column, as the first cell of a row.
+_ERROR_CELL = re.compile(r"#(n/a|n/?[vd]|div/0!|[a-z]+[!?]|##+) *[,;\t|].*\d", re.IGNORECASE)
+
+
+def has_comment_marker(line: str) -> bool:
+    return line.startswith("#") and not _ERROR_CELL.match(line)
 
 
 def is_missing(text: str) -> bool:

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
 from protoblend.runtime.csv_records import normalize_name, split_cells
-from protoblend.site.agent.cells import is_missing, is_number
+from protoblend.site.agent.cells import has_comment_marker, is_missing, is_number
 
 # Noise is strictly increasing over this many rows with a probability of 1 / 32!.
 COUNTER_ROW_COUNT = 32
@@ -99,6 +99,10 @@ class Header:
             and not is_identifier_name(cells[index])
         ]
 
+    @property
+    def time_names(self) -> list[str]:
+        return [self.names[index] for index in self.time_indices]
+
     def get_indices(self, names: Sequence[str]) -> list[int]:
         keys = [normalize_name(name) for name in names]
         if missing := [key for key in keys if key not in self._indices]:
@@ -107,7 +111,7 @@ class Header:
 
     def is_comment(self, text: str, delimiter: str, feature_indices: Sequence[int] = ()) -> bool:
         """If the first column holds names, one such as `#4 bus` starts a row."""
-        if not text.startswith("#"):
+        if not has_comment_marker(text):
             return False
         if 0 in (self.label_index, *self.time_indices):
             return True

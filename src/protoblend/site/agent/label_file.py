@@ -14,6 +14,7 @@ from protoblend.site.agent.times import (
     find_misplaced_times,
     format_time,
 )
+from protoblend.site.agent.truncation import TruncationDetector
 from protoblend.site.labels import LabelPeriods, PeriodError, create_periods
 
 # A label every 10 s for 7 days fits. The agent holds all of them in memory.
@@ -52,7 +53,11 @@ def read_label_file(
     ]
     sites = {i: "" for i, x in enumerate(header_cells) if " ".join(split_name(x)) in _SITE_NAMES}
     line_numbers, labels, times = list[int](), [], []
-    for line_number, text in records:
+    last_index = len(header.names) - 1
+    is_label_last = last_index == header.label_index
+    detector = TruncationDetector(records.delimiter, is_label=is_label_last, is_file=True)
+    for record in records:
+        line_number, text, _ = record
         if header.is_comment(text, records.delimiter):
             continue
         if len(line_numbers) == MAX_LABEL_COUNT:
@@ -68,6 +73,8 @@ def read_label_file(
                         f"{header.names[index]} is {cells[index][:40]!r}, but {site[:40]!r} in "
                         "earlier rows; keep only the rows of this site"
                     )
+            if is_label_last or any(last_index in indices for indices in time_columns):
+                detector.check_record(record)
             labels.append(parse_label(cells[header.label_index], records.delimiter))
             texts = (" ".join(cells[index] for index in indices) for indices in time_columns)
             times.append(list(map(TimeParser.parse_time, parsers, texts)))

@@ -75,7 +75,9 @@ class CountFormatter:
 
     def _add_count(self, count: Count, period_seconds: float) -> list[Count]:
         """A period ends with a row of the next one. After a jump in time, it takes two rows."""
-        assert count.time is not None
+        if count.time is None:
+            # A later header of a file has no time column.
+            return [count]
         start_time = count.time // period_seconds * period_seconds
         self._open_periods[start_time].add_count(count)
         ended_times = [

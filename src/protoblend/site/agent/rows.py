@@ -12,21 +12,21 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.runtime.csv_records import (
-    DELIMITERS,
     MAX_RECORD_LENGTH,
     Record,
     RecordReader,
     normalize_name,
-    split_cells,
 )
 from protoblend.site.agent.cells import is_missing, is_number, parse_label, parse_number
 from protoblend.site.agent.columns import ColumnOptions, ColumnTypes, Header, format_names
+from protoblend.site.agent.headers import HeaderLine, find_first_header, match_later_header
 from protoblend.site.agent.times import AmbiguousTimeError, TimeParser
+from protoblend.site.agent.truncation import TruncationDetector
 from protoblend.site.encoder import MAX_FEATURE_COUNT
 
 _MAX_FEATURE_VALUE = float(np.finfo(np.float32).max)
-# After this many lines of numbers, the input evidently has no header.
-_MAX_ROWS_BEFORE_HEADER = 20
+# A pipe is unusable if this many rows under a header are invalid, and none is valid.
+_MAX_UNUSABLE_ROW_COUNT = 1000
 # How far to read ahead for the first value of a column. On a pipe, the first counts wait for it.
 _MAX_LOOKAHEAD_LENGTH = 16 << 20
 _MAX_PIPE_LOOKAHEAD_ROW_COUNT = 1000
@@ -55,6 +55,10 @@ class InvalidRow(NamedTuple):
     is_warm_up: bool = False
 
 
+class UnusableInputError(ValueError):
+    """Skipping more rows does not help."""
+
+
 class _MissingValueError(ValueError):
     """Every feature of the row is either valid or missing."""
 
@@ -69,7 +73,7 @@ class RowReader:
     Lines before the header are skipped. A later header, as after a restart of the sensor, replaces
     it. Features are always returned in the order of `feature_names`. Without `reads_ahead`, these
     include columns of text until `drop_text_columns` is called. Iterating raises only
-    `AmbiguousTimeError`.
+    `AmbiguousTimeError` and, on a pipe, `UnusableInputError`.
     """
 
     def __init__(
@@ -83,14 +87,15 @@ class RowReader:
         # By site. A site leaves the second with its first complete row.
         self._warm_sites: set[str | None] = set()
         self._warm_up_counts = collections.Counter[str | None]()
-        self.header = self._find_header()
+        # None once a row under the latest header has been valid.
+        self._unusable_row_count: int | None = 0
+        self.header = find_first_header(self._records, options, is_file=self.is_file)
         self._has_valid_header = True
         names = options.features or [self.header.names[i] for i in self.header.candidate_indices]
         self.select_features([normalize_name(name) for name in names])
         if reads_ahead:
             self.drop_text_columns()
-        time_name = "".join(self.header.names[index] for index in self.header.time_indices[-1:])
-        self._time_parser = TimeParser(time_name, options.time_format, is_file=self.is_file)
+        self._time_parser = self._create_time_parser()
 
     @property
     def invalid_row_count(self) -> int:
@@ -115,6 +120,12 @@ class RowReader:
         is_adjacent = self._feature_offsets.max() < len(indices)
         self._feature_span = range(min(indices), max(indices) + 1) if is_adjacent else None
         self.feature_names = list(names)
+        last_index, label_index = len(self.header.names) - 1, self.header.label_index
+        self._truncation_detector = None
+        if last_index in (label_index, *self.header.time_indices, *indices):
+            self._truncation_detector = TruncationDetector(
+                self._records.delimiter, is_label=last_index == label_index, is_file=self.is_file
+            )
 
     def drop_text_columns(self) -> None:
         """Remove the features that hold text or nothing. Waits for as many rows as that takes."""
@@ -149,12 +160,15 @@ class RowReader:
 
     def __iter__(self) -> Iterator[Row | InvalidRow]:
         row_number = 0
-        for line_number, text in self._records:
+        for record in self._records:
+            line_number, text, _ = record
             if self.header.is_comment(text, self._records.delimiter, self._feature_indices):
                 self._replace_header(text.lstrip("# "), is_comment=True)
                 continue
             try:
                 row = self._parse_row(row_number + 1, text)
+                if self._truncation_detector:
+                    self._truncation_detector.check_record(record)
             except AmbiguousTimeError as error:
                 raise AmbiguousTimeError(f"line {line_number}: {error}") from None
             except ValueError as error:
@@ -163,6 +177,7 @@ class RowReader:
                     yield self._reject_row(line_number, error)
             else:
                 row_number += 1
+                self._unusable_row_count = None
                 self._warm_sites.add(row.site)
                 self._warm_up_counts.pop(row.site, None)
                 yield row
@@ -173,58 +188,58 @@ class RowReader:
             self._warm_up_counts[error.site] += 1
             return InvalidRow(message, is_warm_up=True)
         self._error_count += 1
+        if self._unusable_row_count is not None and not self.is_file:
+            self._unusable_row_count += 1
+            if self._unusable_row_count > _MAX_UNUSABLE_ROW_COUNT:
+                raise UnusableInputError(
+                    f"none of {_MAX_UNUSABLE_ROW_COUNT:,} rows under the header is valid; {message}"
+                )
         return InvalidRow(message)
 
     def _format_columns(self, indices: Sequence[int]) -> str:
         return format_names([self.header.names[index] for index in indices])
 
-    def _find_header(self) -> Header:
-        # NumPy's `savetxt` writes the header as a comment. A comment counts only if rows follow.
-        header_cells: list[str] | None = None
-        first_text, row_count = None, 0
-        for record in self._records:
-            text, is_comment = record.text.lstrip("# "), record.text.startswith("#")
-            cells = split_cells(text, max(DELIMITERS, key=text.count))
-            number_count = sum(map(is_number, cells)) if len(cells) > 1 else 0
-            if len(cells) > 1 and (names := self._records.match_header(text, [self._label_name])):
-                header_cells = names
-                if not is_comment:
-                    break
-            elif header_cells and number_count and not is_comment:
-                self._records.unread_records([record])
-                break
-            elif number_count > len(cells) / 2 and not is_comment:
-                _logger.warning("skipped line %d, which precedes the header", record.line_number)
-                if (row_count := row_count + 1) == _MAX_ROWS_BEFORE_HEADER:
-                    break
-            elif len(cells) > 1 and not row_count:
-                first_text = text
-        if header_cells:
-            self._records.set_header(header_cells)
-            return Header(header_cells, self._options)
-        found = f"; the last line of names was {first_text.strip()[:80]!r}" if first_text else ""
-        raise self._records.create_header_error(
-            f"the input has no header that names the column {self._options.label!r} and the "
-            f"features{found}. If the label column has another name, pass --label-column"
-        )
+    def _create_time_parser(self) -> TimeParser:
+        name = "".join(self.header.names[index] for index in self.header.time_indices[-1:])
+        return TimeParser(name, self._options.time_format, is_file=self.is_file)
 
     def _replace_header(self, text: str, *, is_comment: bool) -> bool:
-        """Return whether `text` is a header with every column in use, and adopt it if so."""
-        cells = split_cells(text, self._records.delimiter)
-        is_header = self._label_name in map(normalize_name, cells)
-        if not is_header or len(cells) < self.header.named_column_count:
+        """Adopt a header in `text` that has every column in use. Returns whether that is all."""
+        used_names = {self._label_name, *self.feature_names}
+        if not (line := match_later_header(self._records, text, self.header.names, used_names)):
             return False
+        names = set(map(normalize_name, line.cells))
+        ignored = [name for name in self._options.ignored if normalize_name(name) in names]
         try:
-            header = Header(cells, self._options._replace(features=self.feature_names))
+            header = Header(
+                line.cells, self._options._replace(features=self.feature_names, ignored=ignored)
+            )
         except ValueError:
-            # The columns of the next rows are unknown, so none may be read by position.
-            self._has_valid_header &= is_comment
+            if not is_comment and self._has_other_features(line):
+                # With another number of columns, rows of the two headers cannot be confused.
+                column_counts = len(self.header.names), self.header.named_column_count
+                self._has_valid_header &= len(line.cells) not in column_counts
+                self._unusable_row_count = self._unusable_row_count or 0
             return False
-        self.header, self._has_valid_header = header, True
-        self._records.set_header(cells)
+        previous_header, self.header, self._has_valid_header = self.header, header, True
+        if header.time_names != previous_header.time_names:
+            self._time_parser = self._create_time_parser()
+        self._records.delimiter = line.delimiter
+        self._records.set_header(line.cells)
         self._warm_sites.clear()
+        self._unusable_row_count = self._unusable_row_count or 0
         self.select_features(self.feature_names)
-        return True
+        return not line.is_torn
+
+    def _has_other_features(self, line: HeaderLine) -> bool:
+        """Whether `line` holds only names, and the rows under it cannot be read by position."""
+        names = list(map(normalize_name, line.cells))
+        if any(map(is_number, set(names).difference(self.header.names))):
+            return False
+        return len(names) != len(self.header.names) or any(
+            names[index] != name and "\N{REPLACEMENT CHARACTER}" not in names[index]
+            for index, name in zip(self._feature_indices, self.feature_names, strict=True)
+        )
 
     def _parse_row(self, row_number: int, text: str) -> Row:
         if not self._has_valid_header:

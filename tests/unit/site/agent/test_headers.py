@@ -1,0 +1,128 @@
+"""No single line decides how the later ones are read."""
+
+import io
+import itertools
+import os
+import select
+
+import pytest
+
+from protoblend.runtime.csv_records import open_csv
+from protoblend.site.agent.columns import ColumnOptions
+from protoblend.site.agent.rows import Row, RowReader
+from tests.support.agent_rows import PipeInput
+
+VALUES = {"time": "1800000060", "label": "12", "a": "-13.5", "b": "2e3", "note": "ok", "seq": "7"}
+EXPECTED_ROW = ({"a": -13.5, "b": 2000}, 12, 1800000060)
+
+
+def format_run(names, delimiter=",", quote=""):
+    header = delimiter.join(quote + name + quote for name in names)
+    return header + "\n" + 3 * (delimiter.join(map(VALUES.get, names)) + "\n")
+
+
+def read_rows(text, **options):
+    reader = RowReader(io.StringIO(text), ColumnOptions(**options))
+    rows = [
+        (dict(zip(reader.feature_names, row.features, strict=True)), row.label, row.time)
+        for row in reader
+        if isinstance(row, Row)
+    ]
+    return rows, reader.invalid_row_count
+
+
+@pytest.mark.parametrize("first_name", ["time", "label", "a", "note"])
+@pytest.mark.parametrize(("delimiter", "quote"), [(",", ""), (";", ""), (",", '"')])
+def test_restart_at_any_character_of_a_row_costs_only_that_row(first_name, delimiter, quote):
+    names = list(dict.fromkeys([first_name, "time", "label", "a", "note", "b"]))
+    first_run = format_run(names)
+    row = first_run.splitlines()[1]
+    shorter_names = [name for name in names if name != "note"]
+    for later_names in names, names[::-1], ["seq", *names], shorter_names:
+        for length in range(len(row) + 1):
+            text = first_run + row[:length] + format_run(later_names, delimiter, quote)
+            # `ok` and `b` give `okb`, which may be the name of another feature.
+            if first_name == "note" and length in (1, 2) and later_names != names:
+                continue
+            rows, invalid_count = read_rows(text)
+            assert rows == 6 * [EXPECTED_ROW], text
+            assert invalid_count <= bool(length), text
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "label",
+        "warning,label,missing",
+        "1800000060,3,oops,1,label",
+        "time,label,a,b",
+        "time,label,time,label,a,b,note",
+        "time,label,a,b,note1800000060,3,1,2,ok",
+        "time,label,\N{REPLACEMENT CHARACTER},b,note",
+    ],
+)
+def test_line_that_resembles_a_header_is_one_invalid_row(line):
+    header, rows = format_run(["time", "label", "a", "b", "note"]).split("\n", 1)
+    assert read_rows(f"{header}\n{rows}{line}\n{rows}") == (6 * [EXPECTED_ROW], 1)
+
+
+def test_short_first_row_does_not_shorten_a_new_header():
+    header, rows = format_run(["seq", "time", "a", "b", "label"]).split("\n", 1)
+    text = format_run(["time", "a", "b", "label"]) + f"{header}\n7,1800000060,1,3\n{rows}"
+    assert read_rows(text) == (6 * [EXPECTED_ROW], 1)
+
+
+def test_later_header_may_lack_an_ignored_column():
+    names = ["time", "label", "a", "b"]
+    text = format_run([*names, "seq"]) + format_run(names)
+    assert read_rows(text, ignored=["seq"]) == (6 * [EXPECTED_ROW], 0)
+
+
+def test_moved_features_are_not_read_by_position_without_a_label_column():
+    text = format_run(["time", "label", "a", "b"]) + "time,people,b,a\n1,2,3,4\n"
+    assert read_rows(text) == (3 * [EXPECTED_ROW], 2)
+
+
+def test_first_header_may_continue_a_torn_line():
+    text = "1800000000,,13.03,1" + format_run(["time", "label", "a", "b"])
+    assert read_rows(text)[0] == 3 * [EXPECTED_ROW]
+
+
+@pytest.mark.parametrize("header", ["label,a,b", "# label,a,b"])
+def test_spreadsheet_error_in_the_first_cell_is_no_comment(header):
+    text = f"{header}\n#N/A,1,2\n#REF!,1,2\n#3,1,2\n####\n"
+    assert read_rows(text) == ([({"a": 1, "b": 2}, None, None)], 1)
+
+
+@pytest.mark.parametrize(
+    ("line", "max_line_count"),
+    [("60 nan 0.5 2", 20), ('{"time": 60, "label": null, "a": 0.5}', 20), ("QUJD", 1000)],
+)
+def test_pipe_in_another_format_is_refused(line, max_line_count, caplog):
+    stream = PipeInput((max_line_count + 1) * f"{line}\n")
+    with pytest.raises(ValueError, match=r"no header .* separated by commas"):
+        RowReader(stream)
+    assert stream.read() == f"{line}\n"
+    assert "header" in caplog.text
+
+
+@pytest.mark.parametrize("start", ["", "1,2\nlabel,b,c\n"])
+def test_pipe_without_a_valid_row_under_its_header_is_refused(start):
+    reader = RowReader(PipeInput(f"label,a\n{start}" + 2000 * "1,2,3\n"), reads_ahead=False)
+    with pytest.raises(ValueError, match=r"none of 1,000 rows .* 3 columns; the header has 2"):
+        list(reader)
+
+
+def test_pipe_outlasts_a_long_fault_of_its_sensor():
+    rows = list(RowReader(PipeInput("label,a\n1,2\n" + 2000 * "1,inf\n" + "3,4\n")))
+    assert rows[-1].label == 3
+
+
+def test_pause_of_a_nonblocking_input_is_not_its_end(monkeypatch):
+    read_descriptor, write_descriptor = os.pipe()
+    os.set_blocking(read_descriptor, False)
+    # Each part arrives only once the reader waits for it.
+    parts = iter([b"a,label\n0.5,1", b"2\n", b"0.5,3\n"])
+    monkeypatch.setattr(select, "select", lambda *_: os.write(write_descriptor, next(parts)))
+    with open_csv(read_descriptor) as stream, open(write_descriptor, "wb"):
+        assert [row.label for row in itertools.islice(RowReader(stream), 2)] == [12, 3]
