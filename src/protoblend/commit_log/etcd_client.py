@@ -47,6 +47,10 @@ class EtcdClient:
         self._mean_latency_seconds = 0.0
         self._logged_causes: list[str] = []
 
+    def select_members(self, get_urls: Callable[[], list[str]]) -> "EtcdClient":
+        """Return a client for other members, on the same connections."""
+        return EtcdClient(self._client, get_urls)
+
     async def call(
         self,
         path: str,
@@ -114,6 +118,9 @@ class EtcdClient:
             if url not in responses:
                 try:
                     response = await call_url(url)
+                    # The member may have restarted since the call began.
+                    if url not in self._get_urls():
+                        raise UnavailableError(f"etcd at {url} is no longer in use")
                     validate(response)
                 except UnavailableError as error:
                     failures[url] = error.detail

@@ -65,9 +65,14 @@ class Admission:
 
     async def reconcile(self, disk_id: str) -> None:
         """Take the next step, if any, while the member runs on the trusted disk `disk_id`."""
-        if self._follower.failure is not None or self.is_removed() or self._is_settled(disk_id):
+        if self._follower.failure is not None or self._is_settled(disk_id):
             return
         status = await self._members.get_own_status()
+        if self.is_removed():
+            # Only the leader removes members, and a removed node may be the leader.
+            if status.is_leader:
+                await self._members.remove_members(self._follower.state.membership.removed_names)
+            return
         if status.is_learner:
             await self._members.promote_member(status)
         membership = self._follower.state.membership

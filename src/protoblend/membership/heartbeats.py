@@ -34,6 +34,8 @@ class Heartbeat(msgspec.Struct, kw_only=True):
     # The newest round whose blends the node has computed for all of its own shards.
     computed_round: int = 0
     is_etcd_leader: bool = False
+    # Whether its etcd member has yet to be compared with the others since it started.
+    is_member_unverified: bool = False
     disk: DiskReport | None = None
     # Why the node cannot store uploads.
     disk_failure: str | None = None
@@ -49,6 +51,8 @@ class RemoteNode:
     discovered_time: float
     request_time: float = float("-inf")
     response_time: float = float("-inf")
+    # Of this node's last answer to that node's heartbeat.
+    answer_time: float = float("-inf")
     heartbeat: Heartbeat | None = None
     is_exchanging: bool = False
 
@@ -90,6 +94,7 @@ class FailureDetector:
         self._discover_nodes([sender])
         if sender.name in self.nodes:
             self.nodes[sender.name].address = sender
+            self.nodes[sender.name].answer_time = time.monotonic()
         heartbeat = self._create_heartbeat()
         heartbeat.live_nodes = self.list_live_nodes()
         return heartbeat
@@ -127,6 +132,15 @@ class FailureDetector:
             for name, heartbeat in self.get_live_heartbeats().items()
             if heartbeat.disk is not None and self.nodes[name].request_time > since_time
         }
+
+    def has_answered_live_nodes(self, since_time: float) -> bool:
+        """Whether every live node has had a heartbeat of this one after monotonic `since_time`."""
+        return all(node.answer_time > since_time for node in self.nodes.values() if node.is_live)
+
+    def is_member_unverified(self, name: str) -> bool:
+        """By the node's last heartbeat, also if it has since fallen silent."""
+        heartbeat = self.nodes[name].heartbeat if name in self.nodes else None
+        return heartbeat is not None and heartbeat.is_member_unverified
 
     def list_last_disk_reports(self) -> list[DiskReport]:
         """Return the last report of each aggregator, also if it has since fallen silent."""

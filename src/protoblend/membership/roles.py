@@ -24,6 +24,7 @@ from protoblend.membership.disk.history import (
 from protoblend.membership.disk.identity import Disk, DiskRecord
 from protoblend.membership.disk.probe import PROBE_INTERVAL_SECONDS, DiskProbe
 from protoblend.membership.disk_recorder import DiskStateRecorder
+from protoblend.membership.etcd.comparison import MemberComparator
 from protoblend.membership.etcd.members import EtcdMembers
 from protoblend.membership.etcd.monitor import (
     MemberMonitor,
@@ -44,6 +45,7 @@ from protoblend.storage.segments import SegmentKey
 Loop = Coroutine[Any, Any, NoReturn]
 
 _EMBEDDED_DISK_ID = "embedded"
+_UNVERIFIED_REASON = "waiting for a majority to confirm the data of this node's etcd member"
 _PROGRESS_INTERVAL_SECONDS = 1.0
 _SUPERVISION_INTERVAL_SECONDS = 0.2
 _RECONCILE_INTERVAL_SECONDS = 0.5
@@ -111,6 +113,16 @@ class Role(abc.ABC):
         """This node comes first. Live nodes cover a changed membership."""
         live_nodes = self._heartbeats.list_live_nodes()
         return [self._bundle.config.node, *live_nodes, *self.list_aggregators()]
+
+    def list_verified_etcd_nodes(self) -> list[NodeAddress]:
+        """Return those whose members may answer for the commit log."""
+        own, *others = self.list_etcd_nodes()
+        is_unverified = self._heartbeats.is_member_unverified
+        others = [node for node in others if node.name != own.name and not is_unverified(node.name)]
+        return others if self.is_member_unverified() else [own, *others]
+
+    def is_member_unverified(self) -> bool:
+        return False
 
     def _list_disk_records(self) -> list[DiskRecord]:
         return []
@@ -227,7 +239,14 @@ class AggregatorRole(Role):
         log = follower.log
         assert isinstance(log, EtcdLog)
         self._supervisor = Supervisor(
-            bundle, self._recorder, heartbeats, log, members, self._admission, self.list_aggregators
+            bundle,
+            self._recorder,
+            heartbeats,
+            log,
+            members,
+            self._admission,
+            self.list_aggregators,
+            MemberComparator(etcd, address, self.list_aggregators),
         )
         self._monitor = MemberMonitor(members, log, checkpointer)
         self._probe = DiskProbe(bundle.data_directory, bundle.config.min_free_disk_bytes)
@@ -256,7 +275,11 @@ class AggregatorRole(Role):
             self.get_disk_failure()
             or self._monitor.get_failure()
             or self._heartbeats.get_majority_failure()
+            or (_UNVERIFIED_REASON if self.is_member_unverified() else None)
         )
+
+    def is_member_unverified(self) -> bool:
+        return not self._supervisor.is_member_verified
 
     def get_disk_failure(self) -> str | None:
         return self._probe.get_failure()

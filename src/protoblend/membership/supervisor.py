@@ -12,6 +12,7 @@ from protoblend.membership.admission import Admission
 from protoblend.membership.disk.guard import Action, Decision, decide_start
 from protoblend.membership.disk.identity import Progress, create_disk_id
 from protoblend.membership.disk_recorder import DiskStateRecorder
+from protoblend.membership.etcd.comparison import MemberComparator, Verdict
 from protoblend.membership.etcd.exits import is_damage_message
 from protoblend.membership.etcd.members import EtcdMembers
 from protoblend.membership.etcd.process import EtcdProcess, find_etcd_program
@@ -32,6 +33,9 @@ _ADMISSION_INTERVAL_SECONDS = 5.0
 # A member that fails this many status checks in a row is restarted.
 _MAX_FAILED_CHECK_COUNT = 5
 _CHECK_INTERVAL_SECONDS = 1.0
+_COMPARISON_INTERVAL_SECONDS = 60.0
+# One stale read of a deposed leader must not cost a rejoin.
+_MAX_DIFFERENCE_COUNT = 3
 
 
 class Supervisor:
@@ -44,10 +48,14 @@ class Supervisor:
         members: EtcdMembers,
         admission: Admission,
         list_aggregators: Callable[[], list[NodeAddress]],
+        comparator: MemberComparator,
     ) -> None:
         # What the node waits for, or None while its member runs on a trusted disk.
         self.waiting_reason: str | None = "reading the disk"
+        # Until then, no node uses the member for the commit log.
+        self.is_member_verified = False
         self._bundle = bundle
+        self._comparator = comparator
         self._recorder = recorder
         self._heartbeats = heartbeats
         self._log = log
@@ -97,12 +105,16 @@ class Supervisor:
         self._recorder.etcd_cluster_version = await self._members.get_cluster_version()
 
     async def _wait_for_reports(self) -> None:
-        """Let every reachable aggregator answer, not only the quickest majority."""
+        """Let every reachable aggregator answer, not only the quickest majority.
+
+        Every live node also hears that the member is unverified, before it starts.
+        """
         loaded_time = self._recorder.loaded_time
         names = {address.name for address in self._list_aggregators()}
         names.discard(self._bundle.config.node.name)
         while time.monotonic() < loaded_time + 2 * HEARTBEAT_INTERVAL_SECONDS:
-            if names <= self._heartbeats.get_disk_reports(loaded_time).keys():
+            has_reports = names <= self._heartbeats.get_disk_reports(loaded_time).keys()
+            if has_reports and self._heartbeats.has_answered_live_nodes(loaded_time):
                 return
             await self._heartbeats.send_heartbeats()
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
@@ -138,7 +150,7 @@ class Supervisor:
         decision = decide_start(name, own, sorted(names), reports)
         is_crashing = self._crash_count >= _MAX_CRASH_COUNT
         if decision.action is Action.START and is_crashing and self._admission.has_quorum():
-            return Decision(Action.INVALIDATE, "the etcd member crashes on these files")
+            return Decision(Action.INVALIDATE, "the etcd member crashes on these files, or differs")
         return decision
 
     async def _rejoin(self, reason: str) -> None:
@@ -176,12 +188,13 @@ class Supervisor:
         start_time = time.monotonic()
         process = EtcdProcess(self._bundle, recorder.disk.etcd_directory, peer_urls, is_new=is_new)
         watchdog = asyncio.create_task(self._wait_until_member_hangs())
+        comparison = asyncio.create_task(self._wait_until_member_differs())
         filler = asyncio.create_task(self._write_while_learner(learner_id))
         try:
             while (exit_status := process.get_exit_status()) is None:
                 if recorder.status is None or watchdog.done() or process.is_outdated():
                     break
-                if recorder.find_fork():
+                if recorder.find_fork() or comparison.done():
                     break
                 if learner_id is not None and learner_id == await self._get_member_id():
                     learner_id = None
@@ -194,12 +207,18 @@ class Supervisor:
                 )
             self.waiting_reason = self.waiting_reason or "the etcd member is restarting"
         finally:
+            self.is_member_verified = False
+            is_different = comparison.done() and comparison.exception() is None
+            comparison.cancel()
             watchdog.cancel()
             filler.cancel()
             recorder.distrust_disk()
             await process.stop()
+        if is_different:
+            self._crash_count = _MAX_CRASH_COUNT
+            self._set_waiting_reason("the etcd member's data differs from that of the majority")
         # A negative status means an external signal, which does not indicate damaged files.
-        if exit_status is None or exit_status < 0:
+        elif exit_status is None or exit_status < 0:
             self._crash_count = 0
             self._set_waiting_reason(f"the etcd member stopped (exit status {exit_status})")
         else:
@@ -235,6 +254,21 @@ class Supervisor:
             return (await self._members.get_own_status()).header.member_id
         except ProblemError:
             return None
+
+    async def _wait_until_member_differs(self) -> None:
+        """Keep `is_member_verified` current, and return once the others can replace the member."""
+        difference_count = 0
+        while difference_count < _MAX_DIFFERENCE_COUNT or not self._admission.has_quorum():
+            # An unanswered call would be retried only after a longer delay.
+            is_started = await self._get_member_id() is not None
+            verdict = await self._comparator.compare_members() if is_started else Verdict.UNKNOWN
+            if verdict is Verdict.EQUAL:
+                self.is_member_verified, difference_count = True, 0
+            elif verdict is Verdict.DIFFERENT:
+                self.is_member_verified, difference_count = False, difference_count + 1
+            await asyncio.sleep(
+                _COMPARISON_INTERVAL_SECONDS if self.is_member_verified else _WATCH_INTERVAL_SECONDS
+            )
 
     async def _wait_until_member_hangs(self) -> None:
         # A starting member is silent until it has a quorum, and may replay its WAL for a while.

@@ -14,6 +14,7 @@ from protoblend.membership.disk.founding import Founding
 from protoblend.membership.disk.guard import DiskReport
 from protoblend.membership.disk.identity import Disk, Progress
 from protoblend.membership.disk_recorder import DiskStateRecorder
+from protoblend.membership.etcd.comparison import Verdict
 from protoblend.membership.etcd.process import EtcdProgram
 from protoblend.protocol.errors import UnavailableError
 from tests.support.cluster import create_test_cluster, wait_until
@@ -39,7 +40,9 @@ class Aggregator:
         self.processes = []
         report = DiskReport("intact", Progress("other"), {}, etcd_program_version=(3, 5))
         self.reports = {"node2": report, "node3": report}
-        heartbeats = AsyncMock(get_disk_reports=lambda since_time: self.reports)
+        heartbeats = AsyncMock(
+            get_disk_reports=lambda since_time: self.reports, has_answered_live_nodes=Mock()
+        )
         self.recorder = DiskStateRecorder(
             self.disk, Founding(bundle), "node1", heartbeats, Mock(current_state=None)
         )
@@ -49,7 +52,8 @@ class Aggregator:
         self.set_member_id(7)
         self.admission = AsyncMock(has_quorum=Mock(return_value=True), is_removed=lambda: False)
         self.admission.begin_admission.return_value = 1
-        self.log = AsyncMock()
+        self.log, self.comparator = AsyncMock(), AsyncMock()
+        self.comparator.compare_members.return_value = Verdict.EQUAL
         self.supervisor = supervisor.Supervisor(
             bundle,
             self.recorder,
@@ -58,6 +62,7 @@ class Aggregator:
             self.members,
             self.admission,
             lambda: bundle.config.aggregators,
+            self.comparator,
         )
         monkeypatch.setattr(supervisor, "EtcdProcess", self._start_process)
         monkeypatch.setattr(

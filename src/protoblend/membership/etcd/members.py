@@ -114,7 +114,9 @@ class EtcdMembers:
         await self._change_members("promote", {"ID": status.header.member_id})
 
     async def remove_members(self, names: Collection[str]) -> None:
-        for member in await self._list_members():
+        """This node's own member goes last, because it may be the one that answers."""
+        own_name = self._own_address.name
+        for member in sorted(await self._list_members(), key=lambda item: item.name == own_name):
             if member.name in names:
                 await self._change_members("remove", {"ID": member.member_id})
 

@@ -90,6 +90,7 @@ class Readiness:
             unix_time=time.time(),
             computed_round=self._scheduler.computed_round,
             is_etcd_leader=self._role.is_etcd_leader(),
+            is_member_unverified=self._role.is_member_unverified(),
             disk=self._role.get_disk_report(),
             versions=NEWEST_VERSIONS,
         )

@@ -158,8 +158,8 @@ def _create_replication(
     # Assigned last. The callbacks below read it only after this function has returned.
     role: Role
 
-    def list_etcd_urls() -> list[str]:
-        nodes = role.list_etcd_nodes()
+    def list_etcd_urls(*, is_verified: bool = False) -> list[str]:
+        nodes = role.list_verified_etcd_nodes() if is_verified else role.list_etcd_nodes()
         urls = (node.format_url(node.etcd_client_port) for node in nodes if node.etcd_client_port)
         return list(dict.fromkeys(urls))
 
@@ -177,8 +177,9 @@ def _create_replication(
     )
     replicator = Replicator(replica, client, heartbeats.list_live_nodes)
     etcd = EtcdClient(http_client, list_etcd_urls)
+    verified_etcd = etcd.select_members(functools.partial(list_etcd_urls, is_verified=True))
     follower = LogFollower(
-        EtcdLog(etcd, config.cluster_id, name, lambda: len(role.list_aggregators()))
+        EtcdLog(verified_etcd, config.cluster_id, name, lambda: len(role.list_aggregators()))
         if config.commit_log == "etcd"
         else SqliteLog(data_directory / "commit-log.sqlite", config.cluster_id),
         replicator,

@@ -11,7 +11,7 @@ import msgspec
 from protoblend.aggregation import PreparedRound
 from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.interface import LogPage
-from protoblend.membership import supervisor
+from protoblend.membership import disk_recorder, supervisor
 from protoblend.membership.disk import guard
 from protoblend.node.ipc.messages import ContentRequest, ReceiptReply
 from protoblend.node.state.calls import SiteCall
@@ -126,6 +126,8 @@ def install_empty_disk_vote(is_active):
         return guard.decide_start(*arguments)
 
     supervisor.decide_start = decide_without_guard
+    # A disk that votes without an admission also looks like one of another founding.
+    disk_recorder.find_fork_observer = lambda *arguments: None
 
 
 def install_kernel_memory_error(is_active):

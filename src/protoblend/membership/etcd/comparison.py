@@ -1,0 +1,102 @@
+"""Compares this node's etcd member with the others, because etcd's database has no checksums.
+
+A log index is an etcd revision. One damaged bit can make a member skip or repeat entries, and so
+number all later ones differently. See journal/bug-etcd-revision-shift.md.
+"""
+
+import asyncio
+import contextlib
+import enum
+from collections.abc import Callable
+
+import msgspec
+
+from protoblend.commit_log.etcd_client import EtcdClient
+from protoblend.commit_log.interface import CompactedError
+from protoblend.commit_log.voters import get_majority_size
+from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.errors import UnavailableError
+
+_KEY_RANGE = {"key": b"protoblend/", "range_end": b"protoblend0"}
+# Outside `_KEY_RANGE`, and never written.
+_ABSENT_KEY = b"protoblend"
+
+
+class _Item(msgspec.Struct):
+    key: bytes
+    mod_revision: int = 0
+    version: int = 0
+    value: bytes = b""
+
+
+class _Header(msgspec.Struct):
+    revision: int
+
+
+class _Range(msgspec.Struct):
+    header: _Header
+    kvs: list[_Item] = []
+
+
+class Verdict(enum.Enum):
+    EQUAL = enum.auto()
+    DIFFERENT = enum.auto()
+    UNKNOWN = enum.auto()
+
+
+class MemberComparator:
+    def __init__(
+        self,
+        client: EtcdClient,
+        own_address: NodeAddress,
+        list_aggregators: Callable[[], list[NodeAddress]],
+    ) -> None:
+        self._client = client
+        self._own_address = own_address
+        self._list_aggregators = list_aggregators
+
+    async def compare_members(self) -> Verdict:
+        """Return whether a majority of the members holds what this node's member holds."""
+        own = self._connect_member(self._own_address)
+        others = [node for node in self._list_aggregators() if node.name != self._own_address.name]
+        majority_size = get_majority_size(len(others) + 1)
+        try:
+            # This goes through Raft without making a revision, also while the quota is exceeded. A
+            # member answers it only once it has stopped skipping entries.
+            await own.call("kv/deleterange", {"key": _ABSENT_KEY}, dict)
+            is_applying = True
+        except UnavailableError:
+            is_applying = False
+        verdicts = [Verdict.EQUAL]
+        tasks = [
+            asyncio.create_task(_compare_pair(own, self._connect_member(node))) for node in others
+        ]
+        try:
+            for task in asyncio.as_completed(tasks):
+                verdicts.append(await task)
+                if verdicts.count(Verdict.EQUAL) >= majority_size:
+                    break
+        finally:
+            for pending in tasks:
+                pending.cancel()
+        if is_applying and verdicts.count(Verdict.EQUAL) >= majority_size:
+            return Verdict.EQUAL
+        is_outvoted = verdicts.count(Verdict.DIFFERENT) >= majority_size
+        return Verdict.DIFFERENT if is_outvoted else Verdict.UNKNOWN
+
+    def _connect_member(self, node: NodeAddress) -> EtcdClient:
+        return self._client.select_members(lambda: [node.format_url(node.etcd_client_port)])
+
+
+async def _compare_pair(own: EtcdClient, other: EtcdClient) -> Verdict:
+    """Each read is linearizable, so equal members report revisions that never fall."""
+    with contextlib.suppress(UnavailableError, CompactedError):
+        earlier = await other.call("kv/range", {"key": _ABSENT_KEY}, _Range)
+        actual = await own.call("kv/range", _KEY_RANGE, _Range)
+        later = await other.call("kv/range", {"key": _ABSENT_KEY}, _Range)
+        revision = actual.header.revision
+        if not earlier.header.revision <= revision <= later.header.revision:
+            return Verdict.DIFFERENT
+        expected = await other.call("kv/range", {**_KEY_RANGE, "revision": revision}, _Range)
+        return Verdict.EQUAL if actual.kvs == expected.kvs else Verdict.DIFFERENT
+    return Verdict.UNKNOWN
