@@ -27,7 +27,7 @@ _TIME_WORDS = _create_word_set(
 )
 _TIME_QUALIFIERS = _create_word_set(
     "at unix stamp local real iso s sec secs seconds ms us ns nanos "
-    "sample capture event device host"
+    "sample capture event device host gmt"
 )
 _IDENTIFIER_SUFFIXES = _create_word_set("id uid uuid mac seq seqno sequence serial counter uptime")
 # A name of only these words identifies a row or a device. `doppler_index` is a feature.
@@ -85,12 +85,12 @@ class Header:
         reserved.update(self.tag_indices.values())
         others = [index for index in self._indices.values() if index not in reserved]
         time_indices = [index for index in others if is_time_name(cells[index])]
-        # Two indices are a date and a time of day.
-        self.time_indices = time_indices[:1]
+        # Two indices are a date and a time, which may lack the date.
+        self.time_indices = select_time_columns(cells, time_indices)
         if options.time:
-            self.time_indices = self.get_indices([options.time])
-        elif "time" in (time_names := [self.names[index] for index in time_indices]):
-            self.time_indices = self.get_indices([n for n in ("date", "time") if n in time_names])
+            (index,) = self.get_indices([options.time])
+            date_indices = [i for i in time_indices if is_date_name(cells[i]) and i != index]
+            self.time_indices = [*date_indices[:1], index]
         # The columns that are features if they hold numbers.
         self.candidate_indices = [
             index
@@ -165,6 +165,21 @@ def split_name(name: str) -> list[str]:
 def is_time_name(name: str) -> bool:
     words = set(split_name(name))
     return bool(words & _TIME_WORDS) and words <= _TIME_WORDS | _TIME_QUALIFIERS
+
+
+def is_date_name(name: str) -> bool:
+    words = set(split_name(name))
+    return "date" in words and words.isdisjoint(["time", "timestamp"])
+
+
+def select_time_columns(names: Sequence[str], indices: Sequence[int]) -> list[int]:
+    """Return the first of `indices` that names a date, and the one that best names a time."""
+    date_indices = [index for index in indices if is_date_name(names[index])]
+    time_indices = sorted(
+        (index for index in indices if index not in date_indices),
+        key=lambda index: normalize_name(names[index]) != "time",
+    )
+    return date_indices[:1] + time_indices[:1]
 
 
 def is_identifier_name(name: str) -> bool:

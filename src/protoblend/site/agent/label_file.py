@@ -1,16 +1,26 @@
 """Reads labels from a CSV file of `time,label` or of `start,end,label`."""
 
+import itertools
+import re
 from datetime import UTC, tzinfo
 from typing import NamedTuple, TextIO
 
+import msgspec
 import numpy as np
 
-from protoblend.runtime.csv_records import RecordReader, normalize_name
+from protoblend.runtime.csv_records import RecordReader, normalize_name, split_cells
 from protoblend.site.agent.cells import parse_label
-from protoblend.site.agent.columns import ColumnOptions, Header, is_time_name, split_name
+from protoblend.site.agent.columns import (
+    ColumnOptions,
+    Header,
+    is_date_name,
+    is_time_name,
+    select_time_columns,
+    split_name,
+)
+from protoblend.site.agent.repeated_hours import convert_to_wall_clock, resolve_repeated_times
 from protoblend.site.agent.times import (
     TimeParser,
-    convert_to_wall_clock,
     find_misplaced_times,
     format_time,
 )
@@ -22,6 +32,9 @@ MAX_LABEL_COUNT = 65_536
 # A room may be empty for a week. A longer period, or a day with one count, has a wrong date.
 _MAX_EMPTY_SECONDS, _MAX_OCCUPIED_SECONDS = 7 * 86400, 86400
 _START_WORDS, _END_WORDS = {"start", "from", "begin"}, {"end", "to", "until", "stop"}
+# Beside a time column, these may name a bus's stops. Their first values tell.
+_STOP_NAMES, _STOP_ROW_COUNT = {"stop", "from", "to", "from stop", "to stop"}, 100
+_TIME_VALUE = re.compile(r"\b\d\d?:\d\d\b|^[12]\d{9}|\d[-/.]\w+[-/.]\d|^\d+[.,]\d\d")
 _SITE_NAMES = {"site", "site id", "siteid", "room", "room id", "location", "zone"}
 
 
@@ -46,13 +59,19 @@ def read_label_file(
     records = RecordReader(stream, isolates_rows=True)
     header_cells = records.find_header([normalize_name(options.label)], "pass --label-column")
     header = Header(header_cells, options)
-    time_columns = _find_time_columns(header, header_cells)
+    time_columns = _find_time_columns(header, header_cells, options, records)
     parsers = [
-        TimeParser(header.names[indices[-1]], options.time_format, time_zone, is_file=True)
+        TimeParser(
+            header.names[indices[-1]],
+            options.time_format,
+            time_zone,
+            is_file=True,
+            is_explicit=bool(options.time),
+        )
         for indices in time_columns
     ]
     sites = {i: "" for i, x in enumerate(header_cells) if " ".join(split_name(x)) in _SITE_NAMES}
-    line_numbers, labels, times = list[int](), [], []
+    line_numbers, labels, times, fold_seconds = list[int](), [], [], []
     last_index = len(header.names) - 1
     is_label_last = last_index == header.label_index
     detector = TruncationDetector(records.delimiter, is_label=is_label_last, is_file=True)
@@ -76,20 +95,26 @@ def read_label_file(
             if is_label_last or any(last_index in indices for indices in time_columns):
                 detector.check_record(record)
             labels.append(parse_label(cells[header.label_index], records.delimiter))
-            texts = (" ".join(cells[index] for index in indices) for indices in time_columns)
-            times.append(list(map(TimeParser.parse_time, parsers, texts)))
-            if row_time_zone:
-                times[-1] = [convert_to_wall_clock(time, row_time_zone) for time in times[-1]]
-            limit_seconds = _MAX_OCCUPIED_SECONDS if labels[-1] else _MAX_EMPTY_SECONDS
-            if times[-1][-1] - times[-1][0] > limit_seconds:
-                raise ValueError(f"the period is longer than {limit_seconds // 3600} hours")
+            times.append(
+                [p.parse_cells(cells, i) for p, i in zip(parsers, time_columns, strict=True)]
+            )
+            fold_seconds.append([parser.fold_seconds for parser in parsers])
         except ValueError as error:
             raise ValueError(f"line {line_number}: {error}") from None
         line_numbers.append(line_number)
     if not labels:
         raise ValueError("it has no row under its header")
-    starts, *ends = np.transpose(times)
+    if len(parsers) == 1 and parsers[0].has_only_dates:
+        name = header.names[time_columns[0][-1]]
+        raise ValueError(
+            f"line {line_numbers[0]}: {name[:40]} has no time of day; pass --time-column"
+        )
     try:
+        starts, *ends = resolve_repeated_times(np.array(times), np.array(fold_seconds)).T
+        for index, seconds in enumerate(ends[0] - starts if ends else ()):
+            limit_seconds = _MAX_OCCUPIED_SECONDS if labels[index] else _MAX_EMPTY_SECONDS
+            if seconds > limit_seconds:
+                raise PeriodError(index, f"the period is longer than {limit_seconds // 3600} hours")
         for index in np.flatnonzero(find_misplaced_times(starts)).tolist():
             raise PeriodError(index, f"{format_time(starts[index])} is far from the adjacent rows")
         periods = create_periods(
@@ -97,6 +122,9 @@ def read_label_file(
         )
     except PeriodError as error:
         raise ValueError(f"line {line_numbers[error.index]}: {error.reason}") from None
+    if row_time_zone:
+        wall_clock_periods = convert_to_wall_clock(periods.periods, row_time_zone)
+        periods = msgspec.structs.replace(periods, periods=wall_clock_periods)
     return LabelFile(
         periods,
         any(parser.has_used_time_zone for parser in parsers),
@@ -104,8 +132,20 @@ def read_label_file(
     )
 
 
-def _find_time_columns(header: Header, cells: list[str]) -> list[list[int]]:
+def _find_time_columns(
+    header: Header, cells: list[str], options: ColumnOptions, records: RecordReader
+) -> list[list[int]]:
     """Return the columns that make up the time, or those of the start and those of the end."""
+    time_indices = header.time_indices
+    date_indices = [index for index in time_indices if is_date_name(cells[index])]
+    has_time_column = time_indices != date_indices
+
+    def is_stop_column(index: int) -> bool:
+        if not has_time_column or " ".join(split_name(cells[index])) not in _STOP_NAMES:
+            return False
+        first_records = itertools.islice(records.peek_records(), _STOP_ROW_COUNT)
+        rows = (split_cells(record.text, records.delimiter) for record in first_records)
+        return not any(_TIME_VALUE.search(row[index].strip()) for row in rows if index < len(row))
 
     def find_columns(words: set[str]) -> list[int]:
         indices = []
@@ -113,10 +153,30 @@ def _find_time_columns(header: Header, cells: list[str]) -> list[list[int]]:
             others = [word for word in split_name(cell) if word not in words]
             if others != split_name(cell) and is_time_name(" ".join(["time", *others])):
                 indices.append(index)
-        has_date_column = len(indices) == 1 and "date" in header.names
-        return [header.names.index("date"), *indices] if has_date_column else indices
+        return list(itertools.filterfalse(is_stop_column, indices))
 
     start_indices, end_indices = find_columns(_START_WORDS), find_columns(_END_WORDS)
-    if not (start_indices := start_indices or header.time_indices):
+    if options.time and time_indices[-1] not in start_indices:
+        # Another start and its end describe something else, such as a trip.
+        if time_indices[-1] in end_indices:
+            dates = [i for i in end_indices if is_date_name(cells[i]) and i not in time_indices]
+            return [[*dates, *time_indices[:-1]][:1] + time_indices[-1:]]
+        end_indices = [] if start_indices else end_indices
+        start_indices = time_indices
+    elif start_indices:
+        if (
+            has_time_column
+            and not end_indices
+            and not options.time
+            and not all(is_date_name(cells[index]) for index in start_indices)
+        ):
+            names = header.names[start_indices[-1]][:40], header.time_names[-1][:40]
+            raise ValueError(f"{names[0]!r} or {names[1]!r} may be the time; pass --time-column")
+        indices = time_indices[-1:] if options.time else []
+        indices += start_indices + (date_indices if end_indices or options.time else time_indices)
+        start_indices = select_time_columns(cells, indices)
+    elif not (start_indices := time_indices):
         raise ValueError("the header has neither `time` nor `start` and `end`; pass --time-column")
-    return [start_indices, end_indices] if end_indices else [start_indices]
+    if not end_indices:
+        return [start_indices]
+    return [start_indices, select_time_columns(cells, end_indices + start_indices[:-1])]

@@ -200,8 +200,10 @@ class RowReader:
         return format_names([self.header.names[index] for index in indices])
 
     def _create_time_parser(self) -> TimeParser:
-        name = "".join(self.header.names[index] for index in self.header.time_indices[-1:])
-        return TimeParser(name, self._options.time_format, is_file=self.is_file)
+        name, options = "".join(self.header.time_names[-1:]), self._options
+        return TimeParser(
+            name, options.time_format, is_file=self.is_file, is_explicit=bool(options.time)
+        )
 
     def _replace_header(self, text: str, *, is_comment: bool) -> bool:
         """Adopt a header in `text` that has every column in use. Returns whether that is all."""
@@ -246,12 +248,12 @@ class RowReader:
             raise ValueError("the latest header lacks a feature column")
         header = self.header
         cells, features = self._parse_plain_row(text) or self._parse_any_row(text)
-        time_text = " ".join(cells[index].strip() for index in header.time_indices)
+        time_indices = header.time_indices
         return Row(
             row_number,
             features,
             parse_label(cells[header.label_index], self._records.delimiter),
-            self._time_parser.parse_time(time_text) if header.time_indices else None,
+            self._time_parser.parse_cells(cells, time_indices) if time_indices else None,
             self._get_site(cells),
             tuple(
                 (name, value)

@@ -1,33 +1,42 @@
 """Converts the text of a time column to Unix seconds, and finds times that cannot be right."""
 
 import contextlib
+import math
 import re
+from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta, tzinfo
 
 import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.site.agent.columns import split_name
+from protoblend.site.agent.dates import may_be_range, parse_datetime, starts_with_date
+from protoblend.site.agent.repeated_hours import compute_fold_seconds
 
 _UNITS_PER_SECOND = {"ms": 1e3, "millis": 1e3, "us": 1e6, "micros": 1e6, "ns": 1e9, "nanos": 1e9}
 _SECOND_UNITS = {"s", "sec", "secs", "seconds"}
 # The year 5138. A larger value has a smaller unit.
 _MAX_UNIX_SECONDS = 1e11
+# The year 2001. A smaller value is no Unix time.
+_MIN_UNIX_SECONDS = 1e9
+# Spreadsheets round a Unix time to 10,000 s. A program's shortest notation is rarely that short.
+_MAX_RESOLUTION_SECONDS = 900
 _SPREADSHEET_EPOCH = datetime(1899, 12, 30)
 # The years 2020 to 2049.
 _SPREADSHEET_DAYS = 43831, 54789
 # A smaller step is over 100 rows a second, or under 15 minutes in day numbers.
 _MIN_UPTIME_STEP = 0.01
+# Values are day numbers if an uptime would have their decimals with a lower probability.
+_MIN_UPTIME_PROBABILITY = 1e-6
 # YYYYMMDD, YYYYMMDDhhmm or YYYYMMDDhhmmss.
-_COMPACT_TIME = re.compile(r"(20\d\d)(0[1-9]|1[0-2])([0-3]\d)(?:(\d\d)(\d\d)(\d\d(?:\.\d+)?)?)?")
-_YEAR_FIRST_DATE = re.compile(r"(?P<year>\d{4})[-/.](?P<month>\d\d?)[-/.](?P<day>\d\d?)")
-# With dots, the day comes first in every locale.
-_DOTTED_DATE = re.compile(r"(?P<day>\d\d?)\.(?P<month>\d\d?)\.(?P<year>\d{4})")
-_MONTH_NAME_DATES = (
-    re.compile(r"(?P<day>\d\d?)[- ](?P<month>[A-Za-z]{3})[a-z]*[- ](?P<year>\d{4})"),
-    re.compile(r"(?P<month>[A-Za-z]{3})[a-z]* (?P<day>\d\d?),? (?P<year>\d{4})"),
+_COMPACT_TIME = re.compile(r"(20\d{6})(\d{4}|\d{6}(?:\.\d+)?)?")
+_COMPACT_DATE_LENGTH = 8
+# Unlike `float`, this excludes `20270108_1325`.
+_NUMBER = re.compile(
+    r"[-+]?(?=[.,]?\d)\d*(?:[.,](?P<decimals>\d*))?(?:[eE](?P<exponent>[-+]?\d+))?"
 )
-_CLOCK = re.compile(r"[T ,]+(\d\d?)(:[\d:.,]+) ?([AP]M)? ?(?:UTC|GMT)?(Z|[-+][\d:]+)?", re.I)
+_UTC_SUFFIX = re.compile(r"(\dZ|UTC|GMT)\b")
+_CLOCK_CELL = re.compile(r"\d\d?:\d\d(:\d\d([.,]\d+)?)?( ?[AP]M)?", re.IGNORECASE)
 # An outlier is this far from the other times, and at most this share of them are outliers.
 _OUTLIER_GAP_SECONDS = 6 * 3600
 _MAX_OUTLIER_SHARE = 0.01
@@ -39,16 +48,21 @@ class AmbiguousTimeError(ValueError):
     """The unit of a whole column is unknown, so skipping one row does not help."""
 
 
+class _UnusableTimeError(Exception):
+    """The text has a known format, but no single meaning. The argument says why."""
+
+
 class TimeParser:
     """Parses the values of the column `name`, in `time_format` (of `strptime`) if it is given.
 
     The format "excel" means a spreadsheet's day numbers. A time without an offset is in
-    `time_zone`. A number is in seconds with the format "seconds", in the unit that `name` ends
-    with, or else in the largest of seconds, milliseconds, microseconds and nanoseconds that gives a
-    year before 5138.
+    `time_zone`, unless `name` says UTC. A number is in seconds with the format "seconds", in the
+    unit that `name` ends with, or else in the largest of seconds, milliseconds, microseconds and
+    nanoseconds that gives a year before 5138.
 
     A column that starts with a possible day number is ambiguous if `is_file`. Otherwise it is a
-    sensor's uptime, unless its first step is too small for that.
+    sensor's uptime, unless its first step is too small for that or its decimals are times of day.
+    With `is_explicit`, the user named the column, so no date column changes a number in it.
     """
 
     def __init__(
@@ -58,82 +72,190 @@ class TimeParser:
         time_zone: tzinfo = UTC,
         *,
         is_file: bool = False,
+        is_explicit: bool = False,
     ) -> None:
         # Whether a time without an offset has been parsed.
         self.has_used_time_zone = False
         # Whether a time with another offset than that of UTC has been parsed.
         self.has_local_time = False
+        self.has_only_dates = True
+        # How much later the clock shows the last parsed time again, or 0.
+        self.fold_seconds = 0.0
         self._time_zone = time_zone
         self._name = name
-        self._is_file = is_file
+        self._is_file, self._is_explicit = is_file, is_explicit
         self._time_format = None if time_format == "seconds" else time_format
-        unit = "".join(split_name(name)[-1:])
+        words = split_name(name)
+        unit = "".join(words[-1:])
+        self._is_utc = bool({"utc", "gmt"} & set(words)) and not any(map(str.isdecimal, words))
         self._units_per_second = 1.0 if time_format == "seconds" else _UNITS_PER_SECOND.get(unit)
         self._may_be_days = not self._units_per_second and unit not in _SECOND_UNITS
-        self._has_compact_time = False
+        # Beside a date, `1430` is a time of day in `time`, but may be an uptime in `timestamp`.
+        self._may_be_clock = self._may_be_days and "time" in words
+        self._uptime_probability = 1.0
+        # Of the distinct numbers since the last compact time, and of the recent compact times.
+        self._number_count = self._compact_time_count = 0
         self._last_number: float | None = None
+        self._last_offset: timedelta | None = None
 
-    def parse_time(self, text: str) -> float:
-        """Raises `ValueError` if `text` is no time, or an ambiguous one such as 01/02/2027."""
-        previous_number = self._last_number
-        seconds = self._parse_text(text)
-        if self._may_be_days and self._last_number != previous_number:
-            self._may_be_days = _SPREADSHEET_DAYS[0] <= seconds < _SPREADSHEET_DAYS[1] and (
-                previous_number is None or abs(seconds - previous_number) < _MIN_UPTIME_STEP
-            )
-            if self._may_be_days and (self._is_file or previous_number is not None):
-                raise AmbiguousTimeError(
-                    f"{self._name[:40]} is {text[:40]!r}, which may be a spreadsheet's day number "
-                    "or seconds; pass --time-format excel or --time-format seconds"
+    def parse_cells(self, cells: Sequence[str], indices: Sequence[int]) -> float:
+        """Parse the time of a row. Two `indices` are those of a date and a time."""
+        seconds = self.parse_time(*(cells[index].strip() for index in reversed(indices)))
+        if self.has_only_dates and not self._is_explicit:
+            for cell in filter(_CLOCK_CELL.fullmatch, map(str.strip, cells)):
+                raise ValueError(
+                    f"{self._name[:40]} has no time of day, and another column has {cell!r}; "
+                    "pass --time-column"
                 )
         return seconds
 
-    def _parse_text(self, text: str) -> float:
-        try:
-            if self._time_format == "excel":
-                days = float(text.replace(",", "."))
-                return float(round(self._convert_time(_SPREADSHEET_EPOCH + timedelta(days))))
-            if self._time_format:
-                return self._convert_time(datetime.strptime(text, self._time_format))
-            with contextlib.suppress(ValueError):
-                return self._parse_number(text.replace(",", "."))
-            if text.isdecimal():
-                raise ValueError
-            return self._convert_time(datetime.fromisoformat(_convert_to_iso(text)))
-        except (ValueError, OverflowError):
-            expected = (
-                f"the format {self._time_format!r}"
-                if self._time_format
-                else "Unix time or a date that starts with the year, or pass --time-format"
-            )
-            raise ValueError(f"{self._name[:40]} is {text[:40]!r}; expected {expected}") from None
+    def parse_time(self, text: str, date_text: str = "") -> float:
+        """Raises `ValueError` if `text` is no time, or an ambiguous one such as 01/02/2027.
 
-    def _parse_number(self, text: str) -> float:
-        value = float(text)
-        # An uptime must not turn into a date as it grows.
-        is_continued = value / 2 < (self._last_number or 0) < 2 * value
-        match = None if self._units_per_second or is_continued else _COMPACT_TIME.fullmatch(text)
-        if match:
-            self._has_compact_time = True
-            year, month, day, hour, minute, second = match.groups("00")
-            iso_text = f"{year}-{month}-{day}T{hour}:{minute}:{second}"
-            return self._convert_time(datetime.fromisoformat(iso_text))
-        for divisor in [self._units_per_second] if self._units_per_second else [1, 1e3, 1e6, 1e9]:
-            if abs(value / divisor) <= _MAX_UNIX_SECONDS and not self._has_compact_time:
-                self._last_number = value
-                return value / divisor
+        `date_text` is the cell of a date column, which completes a `text` without a date.
+        """
+        previous_number, self.fold_seconds = self._last_number, 0.0
+        try:
+            if self._time_format:
+                seconds = self._parse_formatted(text, date_text, self._time_format)
+            else:
+                seconds = self._parse_text(self._join_texts(text, date_text))
+        except (ValueError, OverflowError, _UnusableTimeError) as error:
+            reason = (
+                "; expected Unix time or a date that starts with the year, or pass --time-format"
+            )
+            if isinstance(error, _UnusableTimeError):
+                reason = f", which {error}"
+            elif self._time_format:
+                reason = f"; expected the format {self._time_format!r}"
+            text = f"{date_text} {text}".strip()
+            raise ValueError(f"{self._name[:40]} is {text[:40]!r}{reason}") from None
+        is_new_number = self._last_number != previous_number
+        if self._may_be_days and is_new_number and self._is_day_number(seconds, previous_number):
+            raise AmbiguousTimeError(
+                f"{self._name[:40]} is {text[:40]!r}, which may be a spreadsheet's day number "
+                "or seconds; pass --time-format excel or --time-format seconds"
+            )
+        return seconds
+
+    def _is_day_number(self, value: float, previous_value: float | None) -> bool:
+        self._may_be_days = _SPREADSHEET_DAYS[0] <= value < _SPREADSHEET_DAYS[1]
+        step = math.inf if previous_value is None else abs(value - previous_value)
+        self._uptime_probability *= _compute_uptime_probability(value)
+        return self._may_be_days and (
+            self._is_file
+            or (self._number_count == 2 and step < _MIN_UPTIME_STEP)
+            or (self._number_count > 1 and self._uptime_probability < _MIN_UPTIME_PROBABILITY)
+        )
+
+    def _join_texts(self, text: str, date_text: str) -> str:
+        """Return the one of the two cells that is a complete time, or else both together."""
+        if not date_text:
+            return text
+        if number := _NUMBER.fullmatch(text):
+            seconds = float(text.replace(",", ".")) / (self._units_per_second or 1)
+            if self._is_explicit or seconds >= _MIN_UNIX_SECONDS:
+                return text
+        elif starts_with_date(text):
+            return text
+        is_clock = bool(text) and not number
+        if _NUMBER.fullmatch(date_text) and len(date_text) > _COMPACT_DATE_LENGTH:
+            return date_text
+        day = parse_datetime(date_text)
+        if _has_time_of_day(date_text, day) and not is_clock:
+            return date_text
+        if not text or (number and not self._may_be_clock):
+            raise _UnusableTimeError("has no time of day; check the row, or pass --time-column")
+        # Exports write a date as its midnight.
+        time = parse_datetime(text := f"{day.date()} {text}")
+        return text if time.tzinfo else time.replace(tzinfo=day.tzinfo).isoformat()
+
+    def _parse_formatted(self, text: str, date_text: str, time_format: str) -> float:
+        if time_format == "excel":
+            if (days := float(text.replace(",", "."))) < 1 and date_text:
+                days += int(date_text)
+            time = _SPREADSHEET_EPOCH + timedelta(seconds=round(86400 * days))
+            return self._convert_time(time, text)
+        for candidate in f"{date_text} {text}".strip(), text, date_text:
+            with contextlib.suppress(ValueError, re.error):
+                time = datetime.strptime(candidate, time_format)
+                # The default of `strptime`, for a format without a year.
+                if time.year == 1900 and date_text:
+                    time = datetime.combine(parse_datetime(date_text), time.timetz())
+                if _UTC_SUFFIX.search(candidate):
+                    time = time.replace(tzinfo=time.tzinfo or UTC)
+                if candidate != date_text or _has_time_of_day(candidate, time):
+                    return self._convert_time(time, candidate)
         raise ValueError
 
-    def _convert_time(self, time: datetime) -> float:
-        self.has_used_time_zone |= time.tzinfo is None
-        time = time.replace(tzinfo=time.tzinfo or self._time_zone)
+    def _parse_text(self, text: str) -> float:
+        if number := _NUMBER.fullmatch(text.replace(",", ".")):
+            if time := self._match_compact_time(number[0]):
+                has_clock = len(text) > _COMPACT_DATE_LENGTH
+                self._compact_time_count = min(self._compact_time_count + has_clock, 3)
+                self._number_count = 0
+                return self._convert_time(time, text)
+            return self._parse_number(number)
+        time = parse_datetime(text)
+        offset = time.utcoffset()
+        is_zone_offset = offset and offset == time.replace(tzinfo=self._time_zone).utcoffset()
+        if (
+            offset is not None
+            and not is_zone_offset
+            and may_be_range(text, time, self._last_offset)
+        ):
+            raise _UnusableTimeError(
+                "may be a range or have an offset; use the columns `start` and `end` for a range, "
+                "or pass --time-format with %z"
+            )
+        self._last_offset = offset
+        return self._convert_time(time, text)
+
+    def _match_compact_time(self, text: str) -> datetime | None:
+        if self._units_per_second or not (match := _COMPACT_TIME.fullmatch(text)):
+            return None
+        day, clock = match.groups()
+        # An uptime must not turn into a date as it grows. One number may be a garbled time.
+        is_continued = float(text) / 2 < (self._last_number or 0) < 2 * float(text)
+        if is_continued and self._number_count > bool(clock):
+            return None
+        # Eight digits are also 5.6 hours in milliseconds. The device may not know the date.
+        if not clock and int(day[:4]) > max(datetime.now(UTC).year, 2027) + 1:
+            return None
+        try:
+            return parse_datetime(f"{day}T{clock}" if clock else day)
+        except ValueError:
+            return None
+
+    def _parse_number(self, number: re.Match[str]) -> float:
+        # Among compact times, a number is garbled. Several in a row are an uptime.
+        self._compact_time_count = max(self._compact_time_count - 1, 0)
+        value = float(number[0])
+        divisors = [self._units_per_second] if self._units_per_second else [1, 1e3, 1e6, 1e9]
+        divisor = next((n for n in divisors if abs(value / n) <= _MAX_UNIX_SECONDS), None)
+        if divisor is None or self._compact_time_count:
+            raise ValueError
+        if number["exponent"] and value / divisor >= _MIN_UNIX_SECONDS:
+            resolution = 10.0 ** (int(number["exponent"]) - len(number["decimals"] or ""))
+            step = abs(value - (self._last_number or 0))
+            if min(resolution, step) / divisor > _MAX_RESOLUTION_SECONDS:
+                raise _UnusableTimeError("is rounded; export it with all of its digits")
+        self._number_count += value != self._last_number
+        self._last_number, self.has_only_dates = value, False
+        return value / divisor
+
+    def _convert_time(self, time: datetime, text: str) -> float:
+        self.has_only_dates &= not _has_time_of_day(text, time)
+        if time.tzinfo is None:
+            self.has_used_time_zone |= not self._is_utc
+            time = time.replace(tzinfo=UTC if self._is_utc else self._time_zone)
+            fold_seconds = compute_fold_seconds(time)
+            # A period may end at the time from which the clock jumps.
+            if fold_seconds < 0 and compute_fold_seconds(time - timedelta(seconds=1)) < 0:
+                raise _UnusableTimeError(f"the clocks of {self._time_zone} skip; check --time-zone")
+            self.fold_seconds = max(fold_seconds, 0)
         self.has_local_time |= bool(time.utcoffset())
         return time.timestamp()
-
-
-def convert_to_wall_clock(seconds: float, time_zone: tzinfo) -> float:
-    """Return what a clock in `time_zone` shows at Unix time `seconds`, read as UTC."""
-    return datetime.fromtimestamp(seconds, time_zone).replace(tzinfo=UTC).timestamp()
 
 
 def format_time(seconds: float) -> str:
@@ -167,18 +289,22 @@ def _is_rare(flags: NDArray[np.bool_]) -> bool:
     return bool(flags.sum() <= max(1, _MAX_OUTLIER_SHARE * len(flags)))
 
 
-def _convert_to_iso(text: str) -> str:
-    """Return `text` in ISO 8601, or unchanged if its format is unknown."""
-    for pattern in (_YEAR_FIRST_DATE, _DOTTED_DATE, *_MONTH_NAME_DATES):
-        if date := pattern.match(text):
-            break
-    else:
-        return text
-    month = date["month"]
-    month_number = int(month) if month.isdecimal() else datetime.strptime(month, "%b").month
-    rest = text[date.end() :]
-    if clock := _CLOCK.fullmatch(rest):
-        hour_text, minutes, half_day, offset = clock.groups("")
-        hour = int(hour_text) % 12 + 12 * (half_day.upper() == "PM") if half_day else int(hour_text)
-        rest = f"T{hour:02}{minutes}{offset.upper()}"
-    return f"{date['year']}-{month_number:02}-{int(date['day']):02}{rest}"
+def _has_time_of_day(text: str, time: datetime) -> bool:
+    return time.time() != datetime.min.time() or ":" in text or text.endswith(("00", "Z"))
+
+
+def _compute_uptime_probability(value: float) -> float:
+    """Return how often a number with the decimals of `value` is as round a time of day.
+
+    That is a whole minute, second or hundredth. The result is infinite if `value` is none of them.
+    """
+    decimal_count = min(len(repr(value).partition(".")[2]), 10)
+    resolution_days = 10.0**-decimal_count
+    # Any three decimals are a whole minute. A binary clock, or float32, gives round times too.
+    if decimal_count <= 3 or abs(math.remainder(value, 1 / 256)) <= resolution_days:
+        return 1.0
+    for unit_days in 60 / 86400, 1 / 86400, 0.01 / 86400:
+        is_round = abs(math.remainder(value % 1, unit_days)) <= 0.6 * resolution_days
+        if is_round and (probability := 1.2 * resolution_days / unit_days) < 1:
+            return probability
+    return math.inf

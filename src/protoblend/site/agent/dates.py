@@ -1,0 +1,79 @@
+"""Parses the spellings of a date and a time of day that have only one meaning.
+
+`datetime.fromisoformat` gets only normalized text. It reads `14.30` as 0.3 s after 14:00, and
+`14-05` as 14:00 with an offset.
+"""
+
+import re
+from datetime import date, datetime, timedelta
+
+_DATE_PATTERNS = [
+    re.compile(pattern + r"(?!\d)")
+    for pattern in (
+        r"(?P<year>\d{4})[-/._](?P<month>\d\d?)[-/._](?P<day>\d\d?)",
+        r"(?P<year>\d{4})(?P<month>\d\d)(?P<day>\d\d)",
+        # With dots, the day comes first in every locale.
+        r"(?P<day>\d\d?)\.(?P<month>\d\d?)\.(?P<year>\d{4})",
+        r"(?P<day>\d\d?)[- ](?P<month>[A-Za-z]{3})[a-z]*[- ](?P<year>\d{4})",
+        r"(?P<month>[A-Za-z]{3})[a-z]* (?P<day>\d\d?),? (?P<year>\d{4})",
+        r"\d{4}-?W\d\d-?\d",
+    )
+]
+_CLOCK = re.compile(
+    r"""(?P<prefix>[T ,]+|[_-]) (?P<hour>\d\d|\d(?!\d))
+    (?: (?P<separator>[-:._h]?) (?P<minute>\d\d)
+        (?: (?P=separator) (?P<second>\d\d) (?:[.,:_](?P<fraction>\d+))? )? )?
+    \s? (?P<half_day>[AP]M)? \s? (?P<utc>UTC|GMT|Z)? (?P<offset>[-+]\d\d(?::?\d\d)?)?""",
+    re.IGNORECASE | re.VERBOSE,
+)
+_MIN_OFFSET, _MAX_RANGE = timedelta(hours=-12), timedelta(hours=12)
+
+
+def starts_with_date(text: str) -> bool:
+    return any(pattern.match(text) for pattern in _DATE_PATTERNS)
+
+
+def parse_datetime(text: str) -> datetime:
+    """Raises `ValueError` unless all of `text` is a date, optionally with a clock and an offset."""
+    day, rest = _split_date(text)
+    if not (clock := _CLOCK.fullmatch(rest or "T00")):
+        raise ValueError(f"{rest!r} is no time of day")
+    if clock["separator"] == "-" and not clock["second"] and clock["prefix"] not in "_-":
+        raise ValueError(f"{rest!r} may be a range of hours")
+    fields = clock.groupdict("00")
+    hour, half_day = int(fields["hour"]), fields["half_day"].upper()
+    if half_day == "PM" or (half_day == "AM" and hour == 12):
+        hour = hour % 12 + 12 * (half_day == "PM")
+    offset = clock["offset"] or ("Z" if clock["utc"] else "")
+    return datetime.fromisoformat(
+        f"{day}T{hour:02}:{fields['minute']}:{fields['second']}.{fields['fraction']}{offset}"
+    )
+
+
+def may_be_range(text: str, time: datetime, previous_offset: timedelta | None) -> bool:
+    """Whether the offset of `time` may be the end of a range, as in `2027-01-08 09:00-10:00`."""
+    clock, offset = _CLOCK.fullmatch(_split_date(text)[1]), time.utcoffset()
+    if not clock or offset is None or not (clock["offset"] or "").startswith("-"):
+        return False
+    if offset < _MIN_OFFSET:
+        return True
+    has_same_format = (":" in clock["offset"]) == bool(clock["separator"])
+    if clock["second"] or clock["utc"] or not has_same_format or offset == previous_offset:
+        return False
+    start = timedelta(hours=time.hour, minutes=time.minute)
+    # After `T`, it is ISO 8601 unless it starts where the previous range would end.
+    if clock["prefix"].upper() == "T" and previous_offset != -start:
+        return False
+    return timedelta() < (-offset - start) % timedelta(1) <= _MAX_RANGE
+
+
+def _split_date(text: str) -> tuple[date, str]:
+    for pattern in _DATE_PATTERNS:
+        if match := pattern.match(text):
+            rest = text[match.end() :]
+            if not match.groups():
+                return date.fromisoformat(match[0]), rest
+            name = match["month"]
+            month = int(name) if name.isdecimal() else datetime.strptime(name, "%b").month
+            return date(int(match["year"]), month, int(match["day"])), rest
+    raise ValueError(f"{text!r} starts with no date")

@@ -1,0 +1,185 @@
+"""An option beats a guess, no part of a time is dropped, and an ambiguous one is refused."""
+
+import io
+from datetime import UTC, datetime
+from zoneinfo import ZoneInfo
+
+import numpy as np
+import pytest
+
+from protoblend.site.agent.columns import ColumnOptions
+from protoblend.site.agent.label_file import read_label_file
+from protoblend.site.agent.rows import RowReader
+from protoblend.site.agent.times import AmbiguousTimeError, TimeParser
+
+PARIS = ZoneInfo("Europe/Paris")
+TIME = int(datetime(2027, 1, 8, 14, 30, tzinfo=PARIS).timestamp())
+# The clocks of Paris show 02:00 one and two hours later.
+AUTUMN_TIME = int(datetime(2026, 10, 25, 1, tzinfo=PARIS).timestamp())
+
+
+def read_labels(text, zone=PARIS, row_zone=None, **options):
+    return read_label_file(io.StringIO(text), ColumnOptions(**options), 900, zone, row_zone).labels
+
+
+def format_local_time(seconds):
+    return f"{datetime.fromtimestamp(seconds, PARIS):%Y-%m-%d %H:%M}"
+
+
+@pytest.mark.parametrize(
+    ("names", "values", "options"),
+    [
+        ("time", "2027-01-08 13:30:00 UTC", {}),
+        ("time", "8 Jan 2027 1:30 PM GMT", {}),
+        ("time", "2027-01-08 15:30 UTC+02:00", {}),
+        ("time", "08/01/2027 13:30 UTC", {"time_format": "%d/%m/%Y %H:%M %Z"}),
+        ("time", "2027-01-08T13:30Z", {"time_format": "%Y-%m-%dT%H:%MZ"}),
+        ("time", "8.1.2027 14.30", {}),
+        ("time", "2027-01-08T14.30.00", {}),
+        ("date,time", "2027-01-08,14.30", {}),
+        ("time", "20270108_1430", {}),
+        ("time", "20270108_143000", {}),
+        ("time", "2027_01_08_14_30_00", {}),
+        ("time", "2027-01-08_14-30-00", {}),
+        ("time", "20270108T133000Z", {}),
+        ("time", "2027-W01-5T14:30", {}),
+        ("time", "2027-01-08T03:30-10:00", {}),
+        ("time", "2027-01-08 03:30:00-10:00", {}),
+        ("time", "2027-01-08 08:30-05:00", {}),
+        ("time", "2027-01-08 03:30-10:00", {"zone": ZoneInfo("Pacific/Honolulu")}),
+        ("Date,Time (UTC)", "2027-01-08,13:30", {}),
+        ("Local time,Local date", "14:30,2027-01-08", {}),
+        ("Date,Event time", "2027-01-08 00:00:00,14:30", {}),
+        ("date,timestamp", f"2027-01-08,{TIME}", {}),
+        ("date,datetime", "2027-01-08,2027-01-08 14:30", {}),
+        ("date,millis", "2027-01-08 14:30,1234", {}),
+        ("date,Uhrzeit", "2027-01-08,14:30", {"time": "uhrzeit"}),
+        ("date,time", "2027-01-08,14h30m", {"time_format": "%Hh%Mm"}),
+        ("date,local_time", "08/01/2027,14:30", {"time_format": "%d/%m/%Y %H:%M"}),
+        ("date,time", "46395,0.6041667", {"time_format": "excel"}),
+        ("start_time,timestamp", f"{TIME - 600},{TIME}", {"time": "timestamp"}),
+        ("start,end,seen", f"{TIME - 600},{TIME + 60},{TIME}", {"time": "seen"}),
+        ("start,end", f"{TIME - 600},{TIME}", {"time": "end"}),
+        ("Start time,Start date,End time", "14:30,2027-01-08,14:45", {}),
+        ("time,stop", f"{TIME},Central Station", {}),
+        ("time,stop", f"{TIME},12", {"time": "time"}),
+        ("time,from,to", f"{TIME},11,12", {}),
+    ],
+)
+def test_spellings_of_one_time(names, values, options):
+    assert read_labels(f"{names},label\n{values},3\n", **options).periods == [(TIME, TIME + 900)]
+
+
+@pytest.mark.parametrize(("name", "option"), [("time", None), ("start", None), ("start", "start")])
+def test_stop_column_with_times_is_the_end(name, option):
+    text = f"{name},stop,label\n{TIME},{TIME + 60},3\n"
+    assert read_labels(text, time=option).periods == [(TIME, TIME + 60)]
+
+
+@pytest.mark.parametrize(
+    ("names", "values", "message"),
+    [
+        ("time", "2027-01-08 09:00-10:00", "line 2: .* may be a range"),
+        ("date,time", "2027-01-08,23:00-00:00", "may be a range"),
+        ("date,time", "2027-01-08,08:00-21:00", "may be a range"),
+        ("date,time", "2027-01-08,0900-1000", "may be a range"),
+        ("time", "2027-01-08T09:00-10:00,3\n2027-01-08T10:00-11:00", "line 3: .* may be a range"),
+        ("time", "2027-01-08 09:00:00-10:00:00", "pass --time-format"),
+        ("date,time", "2027-01-08,09-10", "pass --time-format"),
+        ("date,time", "2027-01-08,14.3", "pass --time-format"),
+        ("date,time", "2027-01-08,", "no time of day"),
+        ("Date,Time (CET)", "2027-01-08,14:30", "another column has '14:30'"),
+        ("date,timestamp", "2027-01-08,1234", "no time of day"),
+        ("Date,Hour", "2027-01-08,14", "line 2: date has no time of day"),
+        ("time", "1.8E+09", "is rounded"),
+        ("time", "1.79941E+12", "is rounded"),
+        ("start_time,timestamp", f"{TIME - 600},{TIME}", "may be the time; pass --time-column"),
+        ("time", "2026-10-25 02:30", "line 2: its time occurs twice"),
+        ("time", "2026-10-25 01:30,1\n2026-10-25 02:30,2\n2026-10-25 03:30", "line 3: .* twice"),
+        ("time", "2027-03-28 02:30", "the clocks of Europe/Paris skip"),
+    ],
+)
+def test_ambiguous_time_is_refused(names, values, message):
+    with pytest.raises(ValueError, match=message):
+        read_labels(f"{names},label\n{values},3\n")
+
+
+def test_date_column_hides_no_time_of_a_row():
+    def read_row(name):
+        return next(iter(RowReader(io.StringIO(f"Date,{name},label,a\n2027-01-08,13:30,,1\n"))))
+
+    assert read_row("Time (UTC)").time == TIME
+    assert "pass --time-column" in read_row("Uhrzeit").message
+
+
+@pytest.mark.parametrize("interval_seconds", [300, 1800, 3600])
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize("names", [["time"], ["start", "end"]])
+def test_order_of_rows_resolves_the_repeated_hour(interval_seconds, step, names):
+    starts = range(AUTUMN_TIME, AUTUMN_TIME + 4 * 3600, interval_seconds)
+    rows = [
+        [*map(format_local_time, [start, start + interval_seconds][: len(names)]), str(index % 9)]
+        for index, start in enumerate(starts)
+    ]
+    labels = read_labels(
+        "".join(",".join(row) + "\n" for row in [[*names, "label"], *rows[::step]])
+    )
+    assert [start for start, _ in labels.periods] == list(starts)
+    assert labels.labels == [index % 9 for index in range(len(starts))]
+
+
+def test_hour_that_the_sensor_repeats_gets_no_label(caplog):
+    text = "time,label\n" + "".join(f"{AUTUMN_TIME + 900 * n},{n // 4}\n" for n in range(16))
+    labels = read_labels(text, row_zone=PARIS)
+    hours = {
+        (datetime.fromtimestamp(time, UTC).hour, label)
+        for (start, end), label in zip(labels.periods, labels.labels, strict=True)
+        for time in np.arange(start, end, 30)
+    }
+    assert hours == {(1, 0), (3, 3)}
+    assert "repeats on 2026-10-25" in caplog.text
+
+
+def test_shortest_notation_of_an_exact_time_is_not_rounded():
+    times = map(TimeParser("time").parse_time, ["1.79999994e+09", "1.8e+09"])
+    assert list(times) == [1_799_999_940, 1_800_000_000]
+
+
+@pytest.mark.parametrize(
+    ("start", "step", "max_wrong_count"),
+    [
+        (20450517, 1000, 0),
+        (20450517, 1, 0),
+        (20270230, 1000, 0),
+        (20270108, 1000, 2),
+        (20270108, 10, 5),
+    ],
+)
+def test_uptime_that_starts_like_a_date_stays_an_uptime(start, step, max_wrong_count):
+    values = range(start, start + 2000 * step, step)
+    reader = RowReader(io.StringIO("timestamp,label,a\n" + "".join(f"{n},,1\n" for n in values)))
+    assert [row.time for row in list(reader)[max_wrong_count:]] == list(values[max_wrong_count:])
+
+
+def test_garbled_compact_time_affects_no_other():
+    parser = TimeParser("time")
+    parser.parse_time("20271308133000")
+    assert parser.parse_time("20270108133000") == TIME
+
+
+@pytest.mark.parametrize("decimal_count", [5, 7, 10])
+@pytest.mark.parametrize("interval_minutes", [15, 20, 60, 480])
+def test_piped_day_numbers_with_long_steps_are_refused(interval_minutes, decimal_count):
+    texts = [f"{46395 + n * interval_minutes / 1440:.{decimal_count}f}" for n in range(6)]
+    with pytest.raises(AmbiguousTimeError, match="--time-format excel"):
+        list(map(TimeParser("time").parse_time, texts))
+
+
+@pytest.mark.parametrize("decimal_count", [0, 2, 3, 6, 9])
+@pytest.mark.parametrize("dtype", [np.float32, np.float64])
+def test_piped_uptimes_are_no_day_numbers(decimal_count, dtype):
+    random = np.random.default_rng(0)
+    for start in random.uniform(43831, 54000, 200):
+        values = dtype(start + np.cumsum(random.uniform(0.1, 2, 20)))
+        texts = [f"{value:.{decimal_count}f}" for value in values]
+        assert list(map(TimeParser("time").parse_time, texts)) == list(map(float, texts))
