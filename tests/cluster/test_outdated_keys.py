@@ -6,7 +6,12 @@ import shutil
 import pytest
 
 from protoblend import AsyncSiteClient, ClusterUnavailableError
+from protoblend.admin.client.api import AdminClient
+from protoblend.admin.provisioning.certificates import generate_key, load_authority
 from protoblend.admin.provisioning.launcher import LocalCluster
+from protoblend.config.ca_signatures import create_ca_signature
+from protoblend.config.cluster import load_cluster
+from protoblend.protocol.errors import ProblemError
 from tests.cluster.test_dashboard import wait_until_listening
 from tests.support.cluster import run_cli
 from tests.support.mock_cluster import SITE_ID, TOKEN, MockCluster
@@ -38,18 +43,24 @@ def local(start_module_cluster, machine_directory):
     LocalCluster(machine_directory).stop(["node3"])
 
 
-@pytest.mark.xfail(
+OLD_CA_FILE_FAILS = pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="new_site_trusts_replaced_key: a site learns of a rotation only from a node with a "
-    "new certificate",
+    reason="new_site_trusts_replaced_key: a site with an older ca.pem learns of a rotation only "
+    "from a node with a new certificate",
 )
+
+
+@pytest.mark.parametrize("is_ca_file_current", [True, pytest.param(False, marks=OLD_CA_FILE_FAILS)])
 async def test_new_site_sends_no_token_to_a_server_with_a_replaced_key(
-    local, machine_directory, tmp_path
+    local, machine_directory, tmp_path, is_ca_file_current
 ):
     for name in ("server.pem", "server.key"):
         shutil.copy(machine_directory / "node3" / name, tmp_path)
-    shutil.copy(local.cluster.ca_path, tmp_path / "ca.pem")
+    shutil.copy(
+        (local.directory if is_ca_file_current else machine_directory) / "ca.pem",
+        tmp_path / "ca.pem",
+    )
     async with (
         MockCluster(tmp_path, node_count=1) as outdated,
         AsyncSiteClient(
@@ -62,19 +73,35 @@ async def test_new_site_sends_no_token_to_a_server_with_a_replaced_key(
         assert outdated.nodes[0].requests == []
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="trust_outdated_fails_after_admin_rotation: a node without the log answers the new "
-    "admin token with 503",
-)
-def test_node_that_also_missed_the_admin_rotation_is_readmitted(local, machine_directory):
-    machine = LocalCluster(machine_directory)
+async def test_node_that_also_missed_the_admin_rotation_is_readmitted(local, machine_directory):
+    command = (
+        "secrets",
+        "rotate",
+        "nodes",
+        "--trust-outdated",
+        "node3",
+        "--cluster",
+        local.directory,
+    )
+    assert "does not answer" in run_cli(*command, expected_status=1).stderr
+    machine, node = LocalCluster(machine_directory), local.cluster.get_node("node3")
     machine.start_node("node3")
-    wait_until_listening(local.cluster.get_node("node3"))
+    wait_until_listening(node)
+    key, cluster_id = load_authority(local.directory).key, local.cluster.config.cluster_id
+    async with AdminClient(load_cluster(local.directory), outdated_names=["node3"]) as admin:
+        for signature in (
+            "",
+            "not hexadecimal",
+            create_ca_signature(key, cluster_id, "node2"),
+            create_ca_signature(key, "other", "node3"),
+            create_ca_signature(generate_key(), cluster_id, "node3"),
+        ):
+            admin.ca_signatures = {"node3": signature}
+            with pytest.raises(ProblemError):
+                await admin.get_node_key_state(node)
+        admin.ca_signatures = {"node3": create_ca_signature(key, cluster_id, "node3")}
+        assert (await admin.get_node_key_state(node)).name == "node3"
     old_key = (machine_directory / "node3/node.key").read_bytes()
-    run_cli("secrets", "rotate", "nodes", "--trust-outdated", "node3", "--cluster", local.directory)
-    has_new_key = (machine_directory / "node3/node.key").read_bytes() != old_key
-    with check_promise():
-        assert has_new_key
+    run_cli(*command)
+    assert (machine_directory / "node3/node.key").read_bytes() != old_key
     machine.wait_until_ready(["node3"])

@@ -5,7 +5,7 @@ import fcntl
 import os
 from pathlib import Path
 
-from protoblend.config.node import NODE_CONFIG_FILE, PID_FILE, load_node_bundle
+from protoblend.config.node import PID_FILE, ConfigError, NodeFiles, load_node_bundle
 
 
 def find_node_pid(bundle_directory: Path) -> int | None:
@@ -13,10 +13,13 @@ def find_node_pid(bundle_directory: Path) -> int | None:
 
     Only the lock proves that the pid is still the node's, and not a later process's.
     """
-    if not (bundle_directory / NODE_CONFIG_FILE).exists():
-        return None
     try:
-        with (load_node_bundle(bundle_directory).data_directory / PID_FILE).open("rb") as file:
+        data_directory = load_node_bundle(bundle_directory).data_directory
+    except ConfigError:
+        # One node's invalid `node.toml` must not prevent starting or stopping the others.
+        data_directory = bundle_directory / NodeFiles().data_directory
+    try:
+        with (data_directory / PID_FILE).open("rb") as file:
             pid = int(file.read())
             # A node that is starting needs the lock, so probe it only if the pid is in use.
             os.kill(pid, 0)

@@ -38,13 +38,15 @@ def list_certificates(cluster: ClusterOption, as_json: JsonOption = False) -> No
 @app.command("renew")
 def renew_certificates(cluster: ClusterOption, extra_names: ExtraNamesOption = None) -> None:
     """Reissue the generated certificates for two years. Sites need no change."""
+    from protoblend.admin.locks import lock_cluster
     from protoblend.admin.provisioning import renewal
     from protoblend.config.cluster import load_cluster
 
-    loaded_cluster = load_cluster(cluster)
-    if extra_names:
-        loaded_cluster = renewal.add_extra_names(loaded_cluster, extra_names)
-    print_changed_files(renewal.renew_certificates(loaded_cluster), loaded_cluster.config.is_local)
+    with lock_cluster(cluster) as loaded_cluster:
+        if extra_names:
+            renewal.add_extra_names(loaded_cluster, extra_names)
+        paths = renewal.renew_certificates(load_cluster(cluster))
+    print_changed_files(paths, loaded_cluster.config.is_local)
 
 
 @app.command("issue")
@@ -74,11 +76,12 @@ def install_certificate(
     ] = None,
 ) -> None:
     """Present your own certificate to sites. They must already trust its CA."""
+    from protoblend.admin.locks import lock_cluster
     from protoblend.admin.provisioning import renewal
     from protoblend.config.cluster import load_cluster
 
-    loaded_cluster = load_cluster(cluster)
-    paths = renewal.install_certificate(loaded_cluster, names or [], certificate, key, ca)
+    with lock_cluster(cluster) as loaded_cluster:
+        paths = renewal.install_certificate(loaded_cluster, names or [], certificate, key, ca)
     print_changed_files(paths, loaded_cluster.config.is_local)
     print_line(f"{load_cluster(cluster).ca_path} holds every CA that a site has to trust.")
 

@@ -69,14 +69,21 @@ def start_cluster(
             signal.signal(signal_number, signal.default_int_handler)
     names_to_stop = [name for name in local.node_names if local.get_pid(name) is None]
     try:
-        local.start()
         node_count = format_count(len(local.node_names), "node")
         print_notice(f"Waiting for {node_count}; the first start after an install is slower...")
-        local.wait_until_ready()
+        if failures := local.start_majority():
+            names_to_stop = []
         if is_restart and round_interval is not None:
             changes = {"round_interval_seconds": round_interval}
             call_cluster(directory, lambda client: client.update_settings(changes))
         _print_nodes(local)
+        if failures:
+            message = f"{'; '.join(failures)}; the other nodes keep running"
+            if detach:
+                raise AdminError(message)
+            print_notice(f"Warning: {message}.")
+        else:
+            _print_access(local)
         if detach:
             names_to_stop = []
             return
@@ -173,8 +180,6 @@ def _validate_restart(local: "LocalCluster", nodes: int | None, workers: int | N
 
 
 def _print_nodes(local: "LocalCluster") -> None:
-    from protoblend.config.cluster import DEFAULT_FILES
-
     print_table(
         ["NAME", "ROLE", "URL", "PID"],
         (
@@ -182,6 +187,11 @@ def _print_nodes(local: "LocalCluster") -> None:
             for node in local.cluster.nodes
         ),
     )
+
+
+def _print_access(local: "LocalCluster") -> None:
+    from protoblend.config.cluster import DEFAULT_FILES
+
     print_line(f"The cluster is ready. CA certificate: {local.cluster.ca_path}")
     token_path = local.directory / DEFAULT_FILES.admin_token
     print_line(f"Dashboard: {local.cluster.urls[0]} (its token is in {token_path})")

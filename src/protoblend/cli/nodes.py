@@ -28,16 +28,15 @@ def add_node(
     ] = None,
 ) -> None:
     """Write a new node's bundle. In a local cluster, also start it and wait until it has joined."""
-    from protoblend.admin.client.status import collect_status
+    from protoblend.admin.locks import lock_cluster
     from protoblend.admin.provisioning import nodes
-    from protoblend.config.cluster import load_cluster
 
-    loaded_cluster = load_cluster(cluster)
-    # The status also marks the existing bundles, whose lists of aggregators become stale.
-    is_local = loaded_cluster.config.is_local
-    call_cluster(cluster, nodes.require_quorum_without if is_local else collect_status)
-    node = nodes.add_node(loaded_cluster, "worker" if worker else "aggregator", host, public_url)
-    if is_local:
+    with lock_cluster(cluster):
+        loaded_cluster = call_cluster(cluster, nodes.prepare_addition)
+        node = nodes.add_node(
+            loaded_cluster, "worker" if worker else "aggregator", host, public_url
+        )
+    if loaded_cluster.config.is_local:
         print_notice(f"Waiting for {node.name} to join...")
         call_cluster(cluster, lambda client: nodes.start_local_node(client, node.name))
         print_line(f"{node.name} has joined at {node.url}.")
@@ -83,11 +82,11 @@ def set_public_url(
     ] = None,
 ) -> None:
     """Change where sites reach the nodes, and add that name to the generated certificates."""
+    from protoblend.admin.locks import lock_cluster
     from protoblend.admin.provisioning import nodes
-    from protoblend.config.cluster import load_cluster
 
-    loaded_cluster = load_cluster(cluster)
-    paths = nodes.change_public_url(loaded_cluster, names or [], url)
+    with lock_cluster(cluster) as loaded_cluster:
+        paths = nodes.change_public_url(loaded_cluster, names or [], url)
     print_changed_files(paths, loaded_cluster.config.is_local)
     print_line("Run `protoblend cluster restart`, after which the nodes announce the new URL.")
 

@@ -39,6 +39,7 @@ def call_cluster(
     import asyncio
 
     from protoblend.admin.client.api import AdminClient
+    from protoblend.admin.client.status import record_cluster_start
     from protoblend.config.cluster import load_cluster
 
     async def run_operation() -> _Result:
@@ -46,6 +47,7 @@ def call_cluster(
         async with AdminClient(
             cluster, outdated_names=outdated_names, uses_revisions=True
         ) as client:
+            await record_cluster_start(client)
             return await operation(client)
 
     return asyncio.run(run_operation())

@@ -15,9 +15,11 @@ app.add_typer(rotate_app, name="rotate")
 @rotate_app.command("admin")
 def rotate_admin_token(cluster: ClusterOption) -> None:
     """Replace DIR/admin.token. Other operators keep their tokens."""
+    from protoblend.admin.locks import lock_cluster
     from protoblend.admin.provisioning import rotation
 
-    call_cluster(cluster, rotation.rotate_admin_token)
+    with lock_cluster(cluster):
+        call_cluster(cluster, rotation.rotate_admin_token)
     print_line(f"{cluster / 'admin.token'} holds the new token, and the old one is refused.")
     print_line("Check `protoblend operators list` for operators that you did not add.")
     print_line("The old token gave access to every site's token. `protoblend audit` shows its use.")
@@ -46,17 +48,19 @@ def rotate_node_keys(
     ] = None,
 ) -> None:
     """Give every node new keys, and make nodes and sites refuse all earlier certificates."""
+    from protoblend.admin.locks import lock_cluster
     from protoblend.admin.provisioning import node_rotation
-    from protoblend.config.cluster import DEFAULT_FILES, load_cluster
+    from protoblend.config.cluster import DEFAULT_FILES
 
-    missed_names = call_cluster(
-        cluster,
-        lambda client: node_rotation.rotate_node_keys(client, print_notice),
-        outdated_names or (),
-    )
+    with lock_cluster(cluster) as loaded_cluster:
+        missed_names = call_cluster(
+            cluster,
+            lambda client: node_rotation.rotate_node_keys(client, print_notice),
+            outdated_names or (),
+        )
     print_line("The nodes have new keys, and refuse every earlier certificate.")
     print_line("Each site refuses them from its next round on.")
-    loaded_cluster = load_cluster(cluster)
+    print_line(f"Give new sites the updated {loaded_cluster.ca_path}. Earlier copies still work.")
     if missed_names and not loaded_cluster.config.is_local:
         print_line(
             f"No answer from {', '.join(missed_names)}. Such a node is refused too, until you copy "

@@ -8,10 +8,21 @@ from protoblend.config.node import ConfigError, NodeBundle
 
 class KeyPairContext:
     def __init__(
-        self, context: ssl.SSLContext, certificate_path: Path, key_path: Path, ca_path: Path
+        self,
+        context: ssl.SSLContext,
+        certificate_path: Path,
+        key_path: Path,
+        ca_path: Path,
+        *,
+        keeps_context: bool = False,
     ) -> None:
-        """Raises `ConfigError`."""
+        """Raises `ConfigError`.
+
+        A context keeps one certificate for each key type, so a reload replaces `context` by a new
+        server context. Pass `keeps_context` if others hold it, and the key type never changes.
+        """
         self.context = context
+        self._keeps_context = keeps_context
         self._paths = certificate_path, key_path, ca_path
         self._loaded_contents: list[bytes] = []
         self.reload_changed_files()
@@ -27,10 +38,13 @@ class KeyPairContext:
             contents = [path.read_bytes() for path in self._paths]
             if contents != self._loaded_contents:
                 # A failed load would leave the context without a matching key.
-                for target in (ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), self.context):
+                targets = [ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)]
+                targets += [self.context] * self._keeps_context
+                for target in targets:
+                    target.options = self.context.options
                     target.load_cert_chain(certificate_path, key_path, password="")
                     target.load_verify_locations(ca_path)
-                self._loaded_contents = contents
+                self.context, self._loaded_contents = targets[-1], contents
         except OSError as error:
             raise ConfigError(f"cannot load {', '.join(map(str, self._paths))}: {error}") from None
         return self._loaded_contents[1:2] != old_key

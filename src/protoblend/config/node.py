@@ -24,6 +24,8 @@ STARTED_FILE = "started"
 NEW_CLUSTER_FILE = "new-cluster"
 # In the bundle. It identifies the admin until the node has read the operators from the commit log.
 ADMIN_VERIFIER_FILE = "admin.verifier"
+# `cluster up` sets it to the file that is the node's standard error, and that the node rotates.
+LOG_FILE_VARIABLE = "PROTOBLEND_LOG_FILE"
 
 # Below the default timeouts of Debian's HAProxy (50 s) and of nginx (60 s).
 _BALANCED_POLL_SECONDS = 45.0

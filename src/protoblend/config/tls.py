@@ -17,8 +17,8 @@ class NodeTls:
         self._key_pairs = [
             # The front ends use this one. Loading it here reports an unusable file once.
             load_public_key_pair(bundle),
-            KeyPairContext(self.node_server, *map(bundle.resolve_path, names)),
-            KeyPairContext(self.node_client, *map(bundle.resolve_path, names)),
+            KeyPairContext(self.node_server, *map(bundle.resolve_path, names), keeps_context=True),
+            KeyPairContext(self.node_client, *map(bundle.resolve_path, names), keeps_context=True),
         ]
         self._bundle = bundle
         # The certificate generation that other nodes must present, or None for any.

@@ -26,6 +26,18 @@ class Upgrader:
         self._follower = follower
         self._heartbeats = heartbeats
         self._create_heartbeat = create_heartbeat
+        self._is_registered = False
+
+    async def register_worker(self) -> None:
+        """Make this worker one of the log's writers, so that upgrades wait while it is stopped."""
+        if self._is_registered:
+            return
+        if self._create_heartbeat().address.name not in await self._follower.log.list_writers():
+            # An entry that every release can apply, and that changes nothing.
+            epoch = self._follower.state.membership.epoch
+            await self._follower.submit(RaiseVersions(epoch=epoch, versions=Versions()))
+            logger.info("registered this worker in the commit log")
+        self._is_registered = True
 
     async def get_versions(self) -> ClusterVersions:
         """Return the versions in use, and those that each node supports."""

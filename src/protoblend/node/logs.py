@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import datetime
+import fcntl
 import logging
 import os
 import queue
@@ -13,8 +14,11 @@ from typing import Any
 
 import msgspec
 
+from protoblend.config.node import LOG_FILE_VARIABLE
+
 _MAX_QUEUED_LINE_COUNT = 10_000
 _FLUSH_TIMEOUT_SECONDS = 1.0
+_MAX_FILE_SIZE_BYTES = 32 << 20
 
 
 class _JsonFormatter(logging.Formatter):
@@ -72,11 +76,26 @@ class _NonBlockingHandler(logging.Handler):
         """Not through `sys.stderr`, whose lock the interpreter needs in order to exit."""
         while True:
             line = self._lines.get()
+            if path := os.environ.get(LOG_FILE_VARIABLE):
+                with contextlib.suppress(OSError):
+                    _rotate_file(path, self._descriptor)
             with contextlib.suppress(OSError):
                 while line:
                     select.select([], [self._descriptor], [])
                     line = line[os.write(self._descriptor, line) :]
             self._lines.task_done()
+
+
+def _rotate_file(path: str, descriptor: int) -> None:
+    """Point `descriptor` at a new `path` if its file is full. A node's processes share the file."""
+    if os.fstat(descriptor).st_size < _MAX_FILE_SIZE_BYTES:
+        return
+    with open(path, "ab") as file:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        if os.stat(path).st_size >= _MAX_FILE_SIZE_BYTES:
+            os.replace(path, f"{path}.1")
+    with open(path, "ab") as file:
+        os.dup2(file.fileno(), descriptor)
 
 
 def configure_logging(node_name: str, level: str) -> None:

@@ -10,6 +10,11 @@ from protoblend.protocol.messages import Receipt
 from protoblend.protocol.rounds import Strategy
 from protoblend.protocol.tokens import OPERATOR_TOKEN_PATTERN
 
+# A node refuses a request in which this header names another `cluster_id` than its own.
+CLUSTER_HEADER = "Protoblend-Cluster"
+# See config/ca_signatures.py.
+CA_SIGNATURE_HEADER = "Protoblend-CA-Signature"
+
 Role = Literal["aggregator", "worker"]
 OperatorRole = Literal["viewer", "admin"]
 _Tag = Annotated[str, msgspec.Meta(max_length=MAX_TAG_LENGTH)]
@@ -74,6 +79,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     nodes: list[NodeSummary]
     # When the node's process started, in Unix seconds by its own clock.
     started_at: float | None = None
+    removed_names: list[str] = []
 
 
 class Versions(msgspec.Struct, frozen=True):
@@ -185,6 +191,8 @@ class NodeKeyState(msgspec.Struct):
     feature_level: int | None
     # The generations that the node's etcd member admits. Absent below feature level 3.
     admitted_generations: list[str] | None = None
+    # Identifies the key of the node certificate. Absent before release 0.3.1.
+    key_id: str | None = None
 
 
 class AuditEntry(msgspec.Struct, frozen=True, gc=False):

@@ -37,6 +37,7 @@ class ErrorCode(enum.StrEnum):
     BLEND_EXPIRED = "blend_expired", 410
     BODY_TOO_LARGE = "body_too_large", 413
     UNSUPPORTED_MEDIA_TYPE = "unsupported_media_type", 415
+    WRONG_CLUSTER = "wrong_cluster", 421
     INVALID_UPLOAD = "invalid_upload", 422
     INVALID_PARAMETER = "invalid_parameter", 422
     RATE_LIMITED = "rate_limited", 429

@@ -10,6 +10,15 @@ from protoblend.runtime.files import PUBLIC_MODE, SECRET_MODE, sync_path, write_
 _PENDING_FILE = "pending-keys.json"
 
 
+def compute_key_id(certificate_pem: str) -> str:
+    key = x509.load_pem_x509_certificate(certificate_pem.encode()).public_key()
+    return x509.SubjectKeyIdentifier.from_public_key(key).digest.hex()
+
+
+def read_key_id(bundle: NodeBundle) -> str:
+    return compute_key_id(bundle.resolve_path(bundle.config.files.node_certificate).read_text())
+
+
 def install_keys(bundle: NodeBundle, keys: NodeKeys) -> None:
     """Write `keys` into the bundle. A server certificate from another CA stays."""
     certificate_path = bundle.resolve_path(bundle.config.files.node_certificate)

@@ -3,12 +3,10 @@
 import contextlib
 import ssl
 
-import pytest
 from cryptography.hazmat.primitives.asymmetric import rsa
 
 from protoblend.admin.provisioning import certificates
 from protoblend.config.key_pairs import KeyPairContext
-from tests.support.promises import BrokenPromiseError, check_promise
 
 
 def get_presented_name(server_context, ca_path):
@@ -22,12 +20,6 @@ def get_presented_name(server_context, ca_path):
     return dict(part[0] for part in client.getpeercert()["subject"])["commonName"]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="rsa_certificate_is_not_served: the live context keeps one certificate for each key "
-    "type",
-)
 def test_rsa_certificate_replaces_an_ecdsa_one(tmp_path):
     authority = certificates.create_authority(tmp_path)
     paths = tmp_path / "server.pem", tmp_path / "server.key", tmp_path / "ca.pem"
@@ -46,5 +38,4 @@ def test_rsa_certificate_replaces_an_ecdsa_one(tmp_path):
     key_pair = KeyPairContext(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), *paths)
     assert install_key_pair("ecdsa", certificates.generate_key()) == "ecdsa"
     name = install_key_pair("rsa", rsa.generate_private_key(65537, 2048))
-    with check_promise():
-        assert name == "rsa"
+    assert name == "rsa"

@@ -123,9 +123,8 @@ class HistoryReader:
             if successor_relation is Relation.CURRENT:
                 # Its restore has kept the changes of the earlier successors, or was told not to.
                 unknown_directories.clear()
-            is_idle = history.has_run_since(link) or (link.is_rehearsal and link.was_source_running)
             is_known = successor is not None and successor.source is not None
-            if relation is Relation.CURRENT and not is_idle and not is_known:
+            if relation is Relation.CURRENT and not is_known and _may_be_in_use(history, link):
                 unknown_directories.append(link.directory)
         self.unknown_directories += unknown_directories
 
@@ -170,6 +169,14 @@ def get_highest_round(registry: Registry) -> int:
     """A restored cluster's token generations start at its first round."""
     open_round = registry.round if isinstance(registry, ClusterState) else 0
     return max(open_round, registry.min_token_generation)
+
+
+def _may_be_in_use(source: History, link: Link) -> bool:
+    """Return whether sites may have left `source` for that successor."""
+    if link.is_rehearsal:
+        return not (link.was_source_running or source.has_run_since(link))
+    # During a move to other addresses, both clusters run.
+    return not source.has_run_since(link) if link.has_old_url else source.source != "running"
 
 
 def _classify_successor(source: History, link: Link, successor: History | None) -> Relation:

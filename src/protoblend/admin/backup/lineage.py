@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 
 from protoblend.admin.errors import AdminError
+from protoblend.admin.provisioning.certificates import load_certificates
 from protoblend.config.cluster import CA_KEY_FILE, DEFAULT_FILES, Cluster, load_cluster
 from protoblend.config.node import ConfigError
 from protoblend.runtime.files import write_file
@@ -38,9 +39,16 @@ class Link(msgspec.Struct, kw_only=True):
 
 def has_same_authority(directory: Path, other_directory: Path) -> bool:
     """A restored cluster has a new `cluster_id`, but the same CA."""
-    for name in (CA_KEY_FILE, DEFAULT_FILES.ca_certificate):
-        with contextlib.suppress(FileNotFoundError):
-            return (directory / name).read_bytes() == (other_directory / name).read_bytes()
+    directories = directory, other_directory
+    with contextlib.suppress(FileNotFoundError):
+        key, other_key = ((item / CA_KEY_FILE).read_bytes() for item in directories)
+        return key == other_key
+    with contextlib.suppress(FileNotFoundError):
+        # Each rotation of node keys reissues this certificate.
+        own, other = (
+            load_certificates(item / DEFAULT_FILES.ca_certificate) for item in directories
+        )
+        return own[0].public_key() == other[0].public_key()
     return False
 
 

@@ -2,11 +2,12 @@
 
 import contextlib
 import fcntl
-import os
 import shutil
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
+
+from protoblend.admin.locks import lock_directory
 
 _PREFIX = ".restore-"
 
@@ -17,26 +18,14 @@ def open_scratch_directory(parent: Path) -> Iterator[Path]:
     parent.mkdir(parents=True, exist_ok=True)
     with contextlib.ExitStack() as stack:
         # While `parent` is locked, every live process holds the lock of its directory.
-        with _lock_directory(parent, fcntl.LOCK_EX):
+        with lock_directory(parent, fcntl.LOCK_EX):
             for path in parent.glob(f"{_PREFIX}*"):
                 with (
                     contextlib.suppress(OSError),
-                    _lock_directory(path, fcntl.LOCK_EX | fcntl.LOCK_NB),
+                    lock_directory(path, fcntl.LOCK_EX | fcntl.LOCK_NB),
                 ):
                     shutil.rmtree(path)
             directory = Path(tempfile.mkdtemp(prefix=_PREFIX, dir=parent))
-            stack.enter_context(_lock_directory(directory, fcntl.LOCK_EX))
+            stack.enter_context(lock_directory(directory, fcntl.LOCK_EX))
         stack.callback(shutil.rmtree, directory)
         yield directory
-
-
-@contextlib.contextmanager
-def _lock_directory(path: Path, operation: int) -> Iterator[None]:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        # NFS cannot lock a directory.
-        with contextlib.suppress(*(() if operation & fcntl.LOCK_NB else (OSError,))):
-            fcntl.flock(descriptor, operation)
-        yield
-    finally:
-        os.close(descriptor)

@@ -15,6 +15,7 @@ from protoblend.admin.client.saved_registry import REGISTRY_FILE, save_registry
 from protoblend.admin.client.transport import AdminTransport
 from protoblend.config.cluster import Cluster
 from protoblend.protocol.admin import (
+    CA_SIGNATURE_HEADER,
     AuditEntry,
     ChangeRevision,
     ClusterVersions,
@@ -80,12 +81,15 @@ class AdminClient:
         A delayed copy of the change then cannot undo a later one.
         """
         self._uses_revisions = uses_revisions
-        self._outdated_names = outdated_names
+        self.outdated_names = outdated_names
+        # A rotation of node keys fills both, by node name.
+        self.ca_signatures: dict[str, str] = {}
+        self.expected_key_ids: dict[str, str] = {}
         self.cluster = cluster
         self._retry_seconds = retry_seconds
 
     async def __aenter__(self) -> Self:
-        self._transport = AdminTransport(self.cluster, self._retry_seconds, self._outdated_names)
+        self._transport = AdminTransport(self.cluster, self._retry_seconds, self.outdated_names)
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
@@ -243,11 +247,19 @@ class AdminClient:
         await self.save_registry()
 
     async def get_node_key_state(self, node: NodeAddress) -> NodeKeyState:
-        body = await self._transport.request_once(node, "GET", "/v1/admin/secrets/node")
+        path, headers = "/v1/admin/secrets/node", self._create_key_headers(node)
+        body = await self._transport.request_once(node, "GET", path, headers=headers)
         return msgspec.json.decode(body, type=NodeKeyState)
 
     async def set_node_keys(self, node: NodeAddress, keys: NodeKeys) -> None:
-        await self._transport.request("PUT", "/v1/admin/secrets/node", keys, nodes=[node])
+        """Refused if the node's key is not the one in `expected_key_ids`."""
+        path = _add_query("/v1/admin/secrets/node", key_id=self.expected_key_ids.get(node.name))
+        headers = self._create_key_headers(node)
+        await self._transport.request("PUT", path, keys, nodes=[node], headers=headers)
+
+    def _create_key_headers(self, node: NodeAddress) -> dict[str, str]:
+        signature = self.ca_signatures.get(node.name)
+        return {CA_SIGNATURE_HEADER: signature} if signature else {}
 
     async def list_audit_entries(self) -> list[AuditEntry]:
         body = await self._transport.request("GET", "/v1/admin/audit")
@@ -388,6 +400,15 @@ class AdminClient:
             body = await self._transport.request("GET", "/v1/admin/revision")
             return msgspec.json.decode(body, type=ChangeRevision).revision
         await self.get_settings()
+        # It also ignores `CLUSTER_HEADER`.
+        body = await self._transport.request("GET", "/v1/admin/status")
+        cluster_id = msgspec.json.decode(body, type=dict[str, object]).get("cluster_id")
+        if cluster_id not in (None, self.cluster.config.cluster_id):
+            raise ProblemError(
+                ErrorCode.WRONG_CLUSTER,
+                f"the node that answers belongs to cluster {cluster_id}, not to the one in "
+                f"{self.cluster.directory}",
+            )
         return None
 
     async def _list_unknown_sites(self, site_ids: list[str]) -> list[str]:

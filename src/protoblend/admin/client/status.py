@@ -2,15 +2,17 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from collections.abc import Callable, Sequence
+from pathlib import Path
 
 import msgspec
 
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
 from protoblend.admin.processes import find_node_pid
-from protoblend.config.cluster import Cluster
+from protoblend.config.cluster import CLUSTER_CONFIG_FILE, Cluster
 from protoblend.config.node import STARTED_FILE
 from protoblend.protocol.admin import NodeAddress, NodeStatus, NodeSummary
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
@@ -32,6 +34,8 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     silent_aggregators: list[str]
     silent_workers: list[str]
     nodes: list[NodeSummary]
+    # `cluster.toml` may still list them.
+    removed_names: list[str] = []
 
     def get_node(self, name: str) -> NodeSummary | None:
         return next((node for node in self.nodes if node.name == name), None)
@@ -78,9 +82,9 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
         _summarize_node(client, node, answer, reported.pop(node.name, None))
         for node, answer in zip(nodes, answers, strict=True)
     ]
-    removed_names = client.cluster.config.removed_node_names
+    hidden_names = {*best_view.removed_names, *client.cluster.config.removed_node_names}
     # Nodes that were added from another copy of the cluster directory.
-    summaries += [node for name, node in reported.items() if name not in removed_names]
+    summaries += [node for name, node in reported.items() if name not in hidden_names]
     silent = [
         node
         for node, answer in zip(nodes, answers, strict=True)
@@ -95,17 +99,38 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
         silent_aggregators=[node.name for node in silent if node.role == "aggregator"],
         silent_workers=[node.name for node in silent if node.role == "worker"],
         nodes=summaries,
+        removed_names=best_view.removed_names,
     )
+
+
+def require_listed_nodes(cluster: Cluster, status: ClusterStatus) -> None:
+    """Raise `AdminError` if a command that goes by `cluster.toml` would miss a node."""
+    listed_names = {node.name for node in cluster.nodes}
+    if names := [node.name for node in status.nodes if node.name not in listed_names]:
+        raise AdminError(
+            f"{cluster.directory / CLUSTER_CONFIG_FILE} does not list {', '.join(names)}; use "
+            "the cluster directory in which `protoblend nodes add` ran, or copy its cluster.toml"
+        )
+
+
+async def record_cluster_start(client: AdminClient) -> None:
+    """Mark the cluster directory's bundles if the cluster has run, unless that is done."""
+    if _list_missing_markers(client.cluster):
+        with contextlib.suppress(ProblemError):
+            await collect_status(client)
+
+
+def _list_missing_markers(cluster: Cluster) -> list[Path]:
+    """An operator's copy of the directory may be read-only, or lack the bundles."""
+    paths = (cluster.get_bundle_directory(node.name) / STARTED_FILE for node in cluster.aggregators)
+    return [path for path in paths if os.access(path.parent, os.W_OK) and not path.exists()]
 
 
 def _mark_bundles_started(cluster: Cluster) -> None:
     """Keep a bundle that is copied to a new machine from founding the cluster a second time."""
-    for node in cluster.aggregators:
-        path = cluster.get_bundle_directory(node.name) / STARTED_FILE
-        # An operator's copy of the directory may be read-only, or lack the bundles.
+    for path in _list_missing_markers(cluster):
         with contextlib.suppress(OSError):
-            if not path.exists():
-                write_file(path, cluster.config.cluster_id.encode(), PUBLIC_MODE)
+            write_file(path, cluster.config.cluster_id.encode(), PUBLIC_MODE)
 
 
 async def _request_status(client: AdminClient, node: NodeAddress) -> NodeStatus | ProblemError:

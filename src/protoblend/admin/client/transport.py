@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import aiohttp
 import msgspec
@@ -16,7 +16,7 @@ from protoblend.admin.client.tls import (
 )
 from protoblend.config.cluster import Cluster
 from protoblend.config.cutoffs import read_cutoff_times
-from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.admin import CLUSTER_HEADER, NodeAddress
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError, decode_problem
 from protoblend.protocol.limits import MAX_HANDSHAKE_DELAY_SECONDS
 from protoblend.protocol.messages import JSON_MEDIA_TYPE
@@ -30,7 +30,7 @@ Target = NodeAddress | str
 
 
 class NodeUnreachableError(UnavailableError):
-    """No connection was made, so the request had no effect."""
+    """No node of the cluster was reached, so the request had no effect."""
 
     def __init__(self, detail: str, *, is_timeout: bool) -> None:
         super().__init__(detail)
@@ -57,7 +57,10 @@ class AdminTransport:
                 ssl=create_client_context(cluster),
                 force_close=True,
             ),
-            headers={"Authorization": f"Bearer {cluster.admin_token}"},
+            headers={
+                "Authorization": f"Bearer {cluster.admin_token}",
+                CLUSTER_HEADER: cluster.config.cluster_id,
+            },
         )
 
     async def close(self) -> None:
@@ -75,6 +78,7 @@ class AdminTransport:
         nodes: Sequence[NodeAddress] | None = None,
         timeout_seconds: float = 20.0,
         is_idempotent: bool = True,
+        headers: Mapping[str, str] = {},
     ) -> bytes:
         """Return the first successful response body from `nodes` (default: every node).
 
@@ -88,7 +92,13 @@ class AdminTransport:
                 connect_timeout_seconds = pass_number * _CONNECT_TIMEOUT_SECONDS
                 try:
                     body = await self.request_once(
-                        node, method, path, message, timeout_seconds, connect_timeout_seconds
+                        node,
+                        method,
+                        path,
+                        message,
+                        timeout_seconds,
+                        connect_timeout_seconds,
+                        headers,
                     )
                 except ProblemError as error:
                     if error.code.status < 500 and error.code != ErrorCode.RATE_LIMITED:
@@ -121,6 +131,7 @@ class AdminTransport:
         message: object = None,
         timeout_seconds: float = 20.0,
         connect_timeout_seconds: float = _CONNECT_TIMEOUT_SECONDS,
+        headers: Mapping[str, str] = {},
     ) -> bytes:
         """Return one node's or balancer's response body. Raises `ProblemError`."""
         url = node if isinstance(node, str) else self._cluster.get_direct_url(node)
@@ -133,7 +144,9 @@ class AdminTransport:
                 if isinstance(node, NodeAddress)
                 else None,
                 data=None if message is None else msgspec.json.encode(message),
-                headers={} if message is None else {"Content-Type": JSON_MEDIA_TYPE},
+                headers=headers
+                if message is None
+                else {**headers, "Content-Type": JSON_MEDIA_TYPE},
                 timeout=aiohttp.ClientTimeout(
                     connect=connect_timeout_seconds, sock_read=timeout_seconds
                 ),
@@ -166,4 +179,7 @@ def _convert_refusal(status: int, body: bytes) -> ProblemError:
     problem = decode_problem(body)
     if problem is None or problem.code not in set(ErrorCode):
         return UnavailableError(f"HTTP {status} without a known problem document")
+    if problem.code == ErrorCode.WRONG_CLUSTER:
+        detail = f"{problem.detail}; after a restore, use the new cluster directory"
+        return NodeUnreachableError(detail, is_timeout=False)
     return ProblemError(ErrorCode(problem.code), problem.detail, open_round=problem.open_round)

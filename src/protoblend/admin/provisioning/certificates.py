@@ -140,6 +140,33 @@ def load_authority(directory: Path) -> CertificateAuthority:
     return replace(authority, cutoff_time=read_cutoff_times(directory).get(authority.name, 0))
 
 
+def publish_cutoff_time(authority: CertificateAuthority, paths: Iterable[Path]) -> None:
+    """Replace the CA's certificate in `paths` by an equivalent one that announces the cutoff time.
+
+    A site that is set up with such a file refuses replaced keys from its first connection on.
+    """
+    old = authority.certificate
+    builder = x509.CertificateBuilder(
+        issuer_name=old.issuer,
+        subject_name=old.subject,
+        public_key=authority.key.public_key(),
+        serial_number=x509.random_serial_number(),
+    )
+    builder = builder.not_valid_before(old.not_valid_before_utc).not_valid_after(
+        old.not_valid_after_utc
+    )
+    for extension in old.extensions:
+        if not isinstance(extension.value, x509.SubjectAlternativeName):
+            builder = builder.add_extension(extension.value, extension.critical)
+    names = x509.SubjectAlternativeName([x509.DNSName(format_cutoff_name(authority.cutoff_time))])
+    new = builder.add_extension(names, critical=False).sign(authority.key, hashes.SHA256())
+    for path in paths:
+        items = load_certificates(path)
+        write_certificates(
+            path, dict.fromkeys(new if item.subject == old.subject else item for item in items)
+        )
+
+
 def generate_key() -> ec.EllipticCurvePrivateKey:
     return ec.generate_private_key(ec.SECP256R1())
 

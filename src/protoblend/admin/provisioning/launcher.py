@@ -20,14 +20,24 @@ from protoblend.admin.processes import (
 )
 from protoblend.admin.provisioning.bundles import create_cluster
 from protoblend.admin.provisioning.ports import is_listening
+from protoblend.commit_log.voters import get_majority_size
 from protoblend.config.cluster import Cluster, load_cluster
+from protoblend.config.node import LOG_FILE_VARIABLE
 from protoblend.protocol.errors import decode_problem
 from protoblend.protocol.rounds import RoundSettings
 
 READY_TIMEOUT_SECONDS = 180.0
 STOP_TIMEOUT_SECONDS = 20.0
+# A new cluster is not ready until every aggregator has started once.
+_PARTIAL_READY_TIMEOUT_SECONDS = 30.0
 _PORT_RELEASE_SECONDS = 3.0
 _POLL_INTERVAL_SECONDS = 0.05
+
+
+class _NodeExitedError(AdminError):
+    def __init__(self, name: str, detail: str) -> None:
+        super().__init__(f"{name} is not running; {detail}")
+        self.name = name
 
 
 class LocalCluster:
@@ -89,6 +99,32 @@ class LocalCluster:
         """Start the nodes that are not running, and return their names."""
         return [name for name in self.node_names if self.start_node(name)]
 
+    def start_majority(self) -> list[str]:
+        """Start every node that can start, wait for them, and return what has failed.
+
+        Raises `AdminError` unless a majority of the aggregators runs.
+        """
+        names, failures = [], []
+        for name in self.node_names:
+            try:
+                self.start_node(name)
+                names.append(name)
+            except AdminError as error:
+                failures.append(str(error))
+        aggregator_names = {node.name for node in self.cluster.aggregators}
+        while len(aggregator_names.intersection(names)) >= get_majority_size(len(aggregator_names)):
+            timeout_seconds = _PARTIAL_READY_TIMEOUT_SECONDS if failures else READY_TIMEOUT_SECONDS
+            try:
+                self.wait_until_ready(names, timeout_seconds)
+            except _NodeExitedError as error:
+                failures.append(str(error))
+                names.remove(error.name)
+                continue
+            except AdminError as error:
+                failures.append(str(error))
+            return failures
+        raise AdminError("; ".join(failures))
+
     def start_node(self, name: str, environment: Mapping[str, str] | None = None) -> bool:
         """Start the node with extra `environment` variables. Return False if it already runs."""
         node, bundle_directory = (
@@ -112,7 +148,11 @@ class LocalCluster:
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,
-                env={**os.environ, **(environment or {})},
+                env={
+                    **os.environ,
+                    LOG_FILE_VARIABLE: str(self.get_log_path(name)),
+                    **(environment or {}),
+                },
                 start_new_session=True,
             )
         return True
@@ -128,7 +168,7 @@ class LocalCluster:
         while pending_names := [name for name in pending_names if not self.is_ready(name)]:
             for name in pending_names:
                 if self.get_pid(name) is None:
-                    raise AdminError(f"{name} is not running; {self._describe_log(name)}")
+                    raise _NodeExitedError(name, self._describe_log(name))
             if time.monotonic() > deadline:
                 name = pending_names[0]
                 raise AdminError(

@@ -1,5 +1,6 @@
 """Adds, removes and replaces the nodes of a running cluster."""
 
+import contextlib
 import shutil
 import tempfile
 from collections.abc import Sequence
@@ -8,8 +9,14 @@ from pathlib import Path
 import msgspec
 
 from protoblend.admin.client.api import AdminClient
-from protoblend.admin.client.status import ClusterStatus, collect_status, wait_for_status
+from protoblend.admin.client.status import (
+    ClusterStatus,
+    collect_status,
+    require_listed_nodes,
+    wait_for_status,
+)
 from protoblend.admin.errors import AdminError
+from protoblend.admin.locks import lock_cluster
 from protoblend.admin.provisioning.addresses import create_address, set_public_url
 from protoblend.admin.provisioning.bundles import (
     AGGREGATOR_COUNTS,
@@ -19,6 +26,7 @@ from protoblend.admin.provisioning.bundles import (
     read_node_options,
     update_cluster,
     write_bundle,
+    write_generation,
 )
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.admin.provisioning.renewal import renew_certificates
@@ -27,11 +35,27 @@ from protoblend.commit_log.state import MIN_VOTER_COUNT
 from protoblend.config.cluster import Cluster
 from protoblend.config.node import NODE_CONFIG_FILE, load_node_bundle
 from protoblend.protocol.admin import NodeAddress, Role
-from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 
 # A change of aggregators first copies every retained upload.
 CHANGE_TIMEOUT_SECONDS = 3600.0
 _REPLACED_PREFIX = "replaced-"
+
+
+async def prepare_addition(client: AdminClient) -> Cluster:
+    """Return the cluster, with the removals and the generation that other directories have made."""
+    cluster = client.cluster
+    read_status = require_quorum_without if cluster.config.is_local else collect_status
+    status = await read_status(client)
+    require_listed_nodes(cluster, status)
+    if ready_node := next((n for n in cluster.aggregators if status.is_ready(n.name)), None):
+        # An operator may reach the nodes only through a load balancer.
+        with contextlib.suppress(UnavailableError):
+            if generation := (await client.get_node_key_state(ready_node)).generation:
+                write_generation(cluster.directory, generation)
+    names = cluster.config.removed_node_names
+    missing_names = set(status.removed_names) - {*names, *(node.name for node in cluster.nodes)}
+    return update_cluster(cluster, removed_node_names=[*names, *sorted(missing_names)])
 
 
 def add_node(
@@ -133,23 +157,26 @@ async def remove_node(client: AdminClient, name: str) -> list[Path]:
         # A worker that was removed at feature level 1 is unknown to the log, and delays upgrades.
         await client.remove_node(name)
         return []
-    node = cluster.get_node(name)
-    if node.role == "aggregator":
+    # The status also has the nodes that were added from another copy of the cluster directory.
+    status = await collect_status(client)
+    node = status.get_node(name) or cluster.get_node(name)
+    if node.role == "aggregator" and name not in status.removed_names:
+        if sum(other.role == "aggregator" for other in status.nodes) <= MIN_VOTER_COUNT:
+            raise AdminError(f"at least {MIN_VOTER_COUNT} aggregators must remain, so {name} stays")
         await _remove_voter(client, name)
     LocalCluster(cluster.directory).stop([name])
     if node.role == "worker":
         await client.remove_node(name)
-    cluster = update_cluster(
-        cluster,
-        nodes=[other for other in cluster.nodes if other != node],
-        removed_node_names=[*cluster.config.removed_node_names, name],
-    )
-    return _update_worker_configs(cluster) if node.role == "aggregator" else []
+    with lock_cluster(cluster.directory) as cluster:
+        cluster = update_cluster(
+            cluster,
+            nodes=[other for other in cluster.nodes if other.name != name],
+            removed_node_names=[*cluster.config.removed_node_names, name],
+        )
+        return _update_worker_configs(cluster) if node.role == "aggregator" else []
 
 
 async def _remove_voter(client: AdminClient, name: str) -> None:
-    if len(client.cluster.aggregators) <= MIN_VOTER_COUNT:
-        raise AdminError(f"at least {MIN_VOTER_COUNT} aggregators must remain, so {name} stays")
     status = await require_quorum_without(client, name)
     try:
         await client.remove_node(name)

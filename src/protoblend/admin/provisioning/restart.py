@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 
 from protoblend.admin.client.api import AdminClient
-from protoblend.admin.client.status import collect_status
+from protoblend.admin.client.status import collect_status, require_listed_nodes
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.launcher import READY_TIMEOUT_SECONDS, LocalCluster
 from protoblend.protocol.admin import NodeAddress, NodeStatus
@@ -54,6 +54,9 @@ async def restart_nodes(
         else:
             await _run_command(client, command, node)
         await _wait_until_healthy(client, 0, READY_TIMEOUT_SECONDS)
+    # Release 0.1.0 removed a worker only from `cluster.toml`, so an upgrade would wait for it.
+    for name in (await client.get_versions()).nodes.keys() & cluster.config.removed_node_names:
+        await client.remove_node(name)
 
 
 async def _wait_for_early_round(client: AdminClient) -> None:
@@ -92,9 +95,8 @@ async def _wait_until_healthy(
 async def _find_problem(client: AdminClient) -> str | None:
     """Every node must be ready, and every aggregator must hear that from all the others."""
     status = await collect_status(client)
-    names = {node.name for node in client.cluster.nodes}
-    nodes = [node for node in status.nodes if node.name in names or node.is_voter]
-    if unready := [node for node in nodes if not status.is_ready(node.name)]:
+    require_listed_nodes(client.cluster, status)
+    if unready := [node for node in status.nodes if not status.is_ready(node.name)]:
         return " ".join(f"{node.name}: {node.detail}" for node in unready)
     for aggregator in client.cluster.aggregators:
         if (view := await _get_view(client, aggregator)) is None:

@@ -1,12 +1,13 @@
 """Replaces the admin token and the site key of a running cluster, and removes operators."""
 
 import dataclasses
+import secrets
 
 import msgspec
 
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.provisioning.bundles import delete_bundle_secrets
-from protoblend.config.cluster import DEFAULT_FILES, read_token
+from protoblend.config.cluster import DEFAULT_FILES, Cluster, read_token
 from protoblend.protocol.admin import SiteFilter
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.tokens import ADMIN_NAME, create_operator_token
@@ -23,24 +24,35 @@ class OperatorRemoval(msgspec.Struct):
 
 
 async def rotate_admin_token(client: AdminClient) -> None:
-    """Replace `admin.token`. The new token is saved first, so a retry resumes the rotation."""
-    cluster = client.cluster
+    """Replace `admin.token` by a token that no earlier copy of the cluster directory holds.
+
+    Each attempt saves its token first. Any of them may be committed, so all stay until a success.
+    """
+    cluster, token = client.cluster, create_operator_token()
     next_path = cluster.directory / _NEXT_TOKEN_FILE
-    if not next_path.exists():
-        write_file(next_path, create_operator_token().encode())
-    token = read_token(next_path)
-    async with AdminClient(dataclasses.replace(cluster, admin_token=token)) as new_client:
+    if next_path.exists():
+        next_path.rename(f"{next_path}.{secrets.token_hex(8)}")
+    write_file(next_path, token.encode())
+    saved_paths = sorted(cluster.directory.glob(f"{_NEXT_TOKEN_FILE}*"), reverse=True)
+    # The new token comes last. It is the valid one if a response was lost.
+    for current_token in [cluster.admin_token, *map(read_token, saved_paths)]:
         try:
-            await client.set_admin_token(token)
+            async with _create_client(cluster, current_token) as current_client:
+                await current_client.set_admin_token(token)
+            break
         except ProblemError as error:
-            # An earlier attempt may have been committed, in which case the new token works.
-            if error.code != ErrorCode.UNAUTHORIZED:
+            if error.code != ErrorCode.UNAUTHORIZED or current_token == token:
                 raise
-            await new_client.list_operators()
-        write_file(cluster.directory / DEFAULT_FILES.admin_token, token.encode())
-        next_path.unlink()
-        delete_bundle_secrets(cluster)
+    write_file(cluster.directory / DEFAULT_FILES.admin_token, token.encode())
+    for path in saved_paths:
+        path.unlink()
+    delete_bundle_secrets(cluster)
+    async with _create_client(cluster, token) as new_client:
         await new_client.save_registry()
+
+
+def _create_client(cluster: Cluster, token: str) -> AdminClient:
+    return AdminClient(dataclasses.replace(cluster, admin_token=token), uses_revisions=True)
 
 
 async def rotate_site_key(client: AdminClient) -> None:

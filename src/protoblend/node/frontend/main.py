@@ -61,7 +61,7 @@ class FrontEndServer:
         create_protocol = functools.partial(HttpConnection, self._handle_request, self._connections)
         self._listener = Listener(
             socket.socket(fileno=settings.listener_descriptor),
-            functools.partial(TlsTransport, create_protocol, self._tls.context),
+            lambda connection: TlsTransport(create_protocol, self._tls.context, connection),
             uses_tls=True,
         )
 

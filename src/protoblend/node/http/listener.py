@@ -14,10 +14,11 @@ import socket
 import ssl
 import struct
 from collections.abc import Callable
+from urllib.parse import urlsplit
 
 import aiofastnet
 
-from protoblend.config.node import ConfigError
+from protoblend.config.node import ConfigError, NodeConfig
 from protoblend.protocol.limits import MAX_HANDSHAKE_DELAY_SECONDS
 from protoblend.runtime.tasks import spawn_task
 
@@ -39,6 +40,7 @@ _RESERVED_FILE_COUNT = 128
 # The front ends of a killed node hold its port for a moment.
 _BIND_ATTEMPT_COUNT = 20
 _BIND_RETRY_SECONDS = 0.05
+_RESOLVE_TIMEOUT_SECONDS = 2.0
 # Of Linux's `tcp_info`: tcpi_state, tcpi_unacked and tcpi_last_data_recv.
 _TCP_INFO = struct.Struct("B23xI24xI")
 _TCP_ESTABLISHED = 1
@@ -46,6 +48,26 @@ _TCP_ESTABLISHED = 1
 
 def get_max_connection_count() -> int:
     return resource.getrlimit(resource.RLIMIT_NOFILE)[0] - _RESERVED_FILE_COUNT
+
+
+async def choose_listen_host(config: NodeConfig) -> str:
+    """Return "::", which is dual-stack, for "0.0.0.0" if a host of the node may lack IPv4."""
+    if config.listen_host == "0.0.0.0" and socket.has_dualstack_ipv6():
+        for host in {config.node.host, urlsplit(config.node.url).hostname or config.node.host}:
+            if not await _has_ipv4_address(host):
+                return "::"
+    return config.listen_host
+
+
+async def _has_ipv4_address(host: str) -> bool:
+    try:
+        async with asyncio.timeout(_RESOLVE_TIMEOUT_SECONDS):
+            results = await asyncio.to_thread(socket.getaddrinfo, host, None, socket.AF_INET)
+    except (OSError, UnicodeError):
+        return False
+    # /etc/hosts may map the machine's own name to a loopback address, which others do not use.
+    addresses = (str(result[4][0]) for result in results)
+    return any(address == host or not address.startswith("127.") for address in addresses)
 
 
 async def bind_socket(host: str, port: int) -> socket.socket:

@@ -16,7 +16,7 @@ from typing import Any, NoReturn
 import msgspec
 
 from protoblend.config.node import NodeBundle, NodeConfig
-from protoblend.node.http.listener import bind_socket
+from protoblend.node.http.listener import bind_socket, choose_listen_host
 from protoblend.node.ipc import messages
 from protoblend.node.ipc.channel import Channel
 from protoblend.node.ipc.deviations import DeviationCache
@@ -150,7 +150,7 @@ class FrontEndPool:
     async def start(self) -> list[Coroutine[Any, Any, NoReturn]]:
         """Bind the public port, and return a loop for each front end. Raises `ConfigError`."""
         config = self._bundle.config
-        self._listener = await bind_socket(config.listen_host, config.node.port)
+        self._listener = await bind_socket(await choose_listen_host(config), config.node.port)
         return [
             run_periodically(self._run_front_end, _RESTART_DELAY_SECONDS)
             for _ in range(self._count)

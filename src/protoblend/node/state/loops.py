@@ -45,6 +45,8 @@ async def start_node(node: Node) -> list[Loop]:
             (replication.upgrader.raise_versions, 1.0),
         ]
         loops += _create_maintenance_loops(node)
+    else:
+        steps.append((replication.upgrader.register_worker, 0.1))
     is_following = functools.partial(_is_following, node)
     return loops + [run_periodically(step, seconds, is_following) for step, seconds in steps]
 

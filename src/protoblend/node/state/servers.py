@@ -7,7 +7,7 @@ from aiohttp import web
 from aiohttp.typedefs import Middleware
 
 from protoblend.config.tls import NodeTls
-from protoblend.node.http.listener import bind_socket, serve_protocol
+from protoblend.node.http.listener import bind_socket, choose_listen_host, serve_protocol
 from protoblend.node.state.access.node_keys import create_caller_check
 from protoblend.node.state.routes.admin_access import AccessRoutes
 from protoblend.node.state.routes.admin_backups import BackupRoutes
@@ -68,7 +68,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
         config, follower, replica, heartbeats, rounds.blends, activity, fleet, views.summarizer
     )
     server = await _create_server(node_routes, [create_caller_check(tls), report_problems])
-    node_socket = await bind_socket(config.listen_host, config.node.peer_port)
+    node_socket = await bind_socket(await choose_listen_host(config), config.node.peer_port)
     serve_protocol(node_socket, server, tls.node_server, _NODE_BUFFER_SIZE_BYTES)
 
     committer = node.access.issuer.committer

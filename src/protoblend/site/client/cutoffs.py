@@ -5,6 +5,7 @@ that has seen it refuses that CA's certificates that start earlier. See
 journal/certificate-cutoff.md.
 """
 
+import contextlib
 import ssl
 import weakref
 from collections.abc import Collection
@@ -38,6 +39,11 @@ class CutoffConnector(aiohttp.TCPConnector):
         self._cutoff_times = cutoff_times
         self._exempt_names = exempt_names
         self._certificates = weakref.WeakKeyDictionary[object, _ServerCertificate]()
+        # The CA's own certificate announces the cutoff time to a client that has met no node yet.
+        # The context of the package truststore cannot list its certificates.
+        with contextlib.suppress(NotImplementedError):
+            for fields in options["ssl"].get_ca_certs():
+                self._raise_cutoff_time(_parse_certificate(fields))
 
     async def connect(self, *arguments: Any, **options: Any) -> Connection:
         connection = await super().connect(*arguments, **options)
@@ -66,7 +72,10 @@ class CutoffConnector(aiohttp.TCPConnector):
                 f"the certificate of {certificate.subject_name} predates the last rotation of "
                 "node keys"
             )
-        if certificate.cutoff_time > cutoff_time:
+        self._raise_cutoff_time(certificate)
+
+    def _raise_cutoff_time(self, certificate: _ServerCertificate) -> None:
+        if certificate.cutoff_time > self._cutoff_times.get(certificate.issuer_name, 0):
             self._cutoff_times[certificate.issuer_name] = certificate.cutoff_time
 
 

@@ -279,3 +279,15 @@ def test_a_cluster_that_release_0_3_0_recorded_as_its_own_successor_is_restored(
     links = [{"directory": str(prod.directory), "age_order": [3, 4], "format_version": 1}]
     (prod.directory / "successors.json").write_text(json.dumps(links))
     assert machine.restore_backup(backup, prod).list_tokens() == prod.list_tokens()
+
+
+@pytest.mark.parametrize("loss", ["lose_disk", "delete_directory"])
+def test_a_lost_cluster_to_which_sites_may_have_moved_needs_trust(machine, prod, loss):
+    backup = prod.create_backup()
+    moved = machine.restore_backup(backup, prod, "host")
+    prod.close_round()
+    prod.stop()
+    moved.change_site("revoke", "a")
+    getattr(moved, loss)()
+    with pytest.raises(AdminError, match=f"{moved.directory} was restored from this cluster"):
+        machine.restore_backup(backup, prod)

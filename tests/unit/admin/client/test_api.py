@@ -118,3 +118,18 @@ async def test_a_rotation_goes_to_a_node_with_a_quorum(cluster, revision):
         client.save_registry = AsyncMock()
         await client.change_sites(["bus-1"], "rotate")
     assert queries == [revision and str(revision)]
+
+
+async def test_no_change_is_sent_to_another_cluster_of_release_0_3_0(cluster):
+    methods = set()
+
+    async def handle_request(request):
+        methods.add(request.method)
+        if request.path == "/v1/admin/revision":
+            return create_problem(ErrorCode.NOT_FOUND)
+        return web.json_response({"cluster_id": "other"} if "status" in request.path else {})
+
+    async with serve_nodes(cluster, handle_request, uses_revisions=True) as client:
+        with pytest.raises(ProblemError, match="belongs to cluster other"):
+            await client.change_sites(["bus-1"], "revoke")
+    assert methods == {"GET"}

@@ -59,3 +59,12 @@ async def test_a_restart_reads_the_close_again_after_a_longer_wait(cluster, monk
     with pytest.raises(AdminError, match="restarted"):
         await restart.restart_nodes(client, "restart {name}", print)
     assert remaining_seconds == []
+
+
+async def test_a_removal_keeps_a_node_that_was_added_meanwhile(cluster, monkeypatch):
+    client = AsyncMock(cluster=cluster)
+    client.remove_node.side_effect = lambda name: nodes.add_node(cluster, "aggregator", "e")
+    status = Mock(get_node=cluster.get_node)
+    monkeypatch.setattr(nodes, "collect_status", AsyncMock(return_value=status))
+    await nodes.remove_node(client, "worker1")
+    assert [node.host for node in load_cluster(cluster.directory).nodes] == list("abce")

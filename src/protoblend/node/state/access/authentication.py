@@ -67,6 +67,7 @@ class Authenticator:
         follower: LogFollower,
         get_waiting_reason: Callable[[], str | None],
     ) -> None:
+        self.bundle = bundle
         self._secrets = bundle_secrets
         self._follower = follower
         self._get_waiting_reason = get_waiting_reason

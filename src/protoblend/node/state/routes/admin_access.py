@@ -29,7 +29,7 @@ from protoblend.protocol.tokens import ADMIN_NAME, create_operator_token
 from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
 from protoblend.runtime.tasks import iterate_batches
-from protoblend.storage.key_pairs import install_keys
+from protoblend.storage.key_pairs import compute_key_id, install_keys, read_key_id
 
 # By then the supervisor has seen a new generation, and the node is unready until etcd enforces it.
 _SUPERVISION_DELAY_SECONDS = 0.2
@@ -52,6 +52,7 @@ class AccessRoutes:
         self._follower = follower
         self._issuer = issuer
         self._checkpointer = checkpointer
+        self._key_lock = asyncio.Lock()
 
     @Operation("GET /v1/admin/operators", "List the operators", {200: list[OperatorSummary]})
     async def list_operators(self, request: web.Request) -> web.Response:
@@ -131,6 +132,7 @@ class AccessRoutes:
         "Get the certificate generation that this node requires of other nodes",
         {200: NodeKeyState},
         needs_quorum=False,
+        accepts_ca_signature=True,
     )
     async def get_node_key_state(self, request: web.Request) -> web.Response:
         state = self._follower.current_state if self._follower.failure is None else None
@@ -140,6 +142,7 @@ class AccessRoutes:
             generations.required,
             state.feature_level if state else None,
             list(filter(None, generations.admitted)),
+            read_key_id(self._bundle),
         )
         return context.create_response(request, key_state)
 
@@ -148,13 +151,28 @@ class AccessRoutes:
         "Replace this node's keys by newer ones from the cluster's CA",
         {204: None},
         request=NodeKeys,
+        query=("key_id",),
         errors=(ErrorCode.CHANGE_REFUSED,),
         needs_quorum=False,
+        accepts_ca_signature=True,
     )
     async def set_node_keys(self, request: web.Request) -> web.Response:
         """Needs no quorum, because a node with outdated keys cannot reach the commit log."""
         keys = await context.read_message(request, NodeKeys)
-        validate_keys(self._bundle, keys)
+        async with self._key_lock:
+            validate_keys(self._bundle, keys)
+            expected_ids = request.query.get("key_id"), compute_key_id(keys.node.certificate)
+            if "key_id" in request.query and read_key_id(self._bundle) not in expected_ids:
+                raise ProblemError(
+                    ErrorCode.CHANGE_REFUSED,
+                    f"another rotation has replaced the keys of {self._bundle.config.node.name}; "
+                    "repeat this one unless the other succeeds",
+                )
+            await self._install_keys(request, keys)
+        await asyncio.gather(self._reload_front_ends(), asyncio.sleep(_SUPERVISION_DELAY_SECONDS))
+        return web.Response(status=204)
+
+    async def _install_keys(self, request: web.Request, keys: NodeKeys) -> None:
         certificate = x509.load_pem_x509_certificate(keys.node.certificate.encode())
         with contextlib.suppress(ProblemError):
             detail = f"{self._bundle.config.node.name}, certificate {certificate.serial_number:x}"
@@ -166,8 +184,6 @@ class AccessRoutes:
             detail = f"node {self._bundle.config.node.name} cannot write its bundle: {error}"
             raise ProblemError(ErrorCode.CHANGE_REFUSED, detail) from None
         self._tls.reload_changed_files()
-        await asyncio.gather(self._reload_front_ends(), asyncio.sleep(_SUPERVISION_DELAY_SECONDS))
-        return web.Response(status=204)
 
     @Operation("GET /v1/admin/audit", "List who changed what and when", {200: list[AuditEntry]})
     async def list_audit_entries(self, request: web.Request) -> web.StreamResponse:

@@ -203,6 +203,7 @@ def _group_errors(operation: Operation, *, has_parameters: bool) -> dict[int, li
     codes = {
         *operation.errors,
         *(_TOKEN_ERRORS if operation.token != "none" else ()),
+        *([ErrorCode.WRONG_CLUSTER] if operation.token in ("admin", "viewer") else ()),
         *(_PARAMETER_ERRORS if has_parameters else ()),
         *(_BODY_ERRORS if operation.request is not None else ()),
     }

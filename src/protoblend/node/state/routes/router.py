@@ -6,6 +6,8 @@ import time
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
+from protoblend.config.ca_signatures import is_ca_signature_valid
+from protoblend.config.node import NodeConfig
 from protoblend.node.http.operations import Operation, collect_operations
 from protoblend.node.state.access.authentication import (
     Authenticator,
@@ -15,7 +17,9 @@ from protoblend.node.state.access.authentication import (
 from protoblend.node.state.access.changes import ChangeRequest
 from protoblend.node.state.routes import context
 from protoblend.node.state.routes.context import OPERATOR
+from protoblend.protocol.admin import CA_SIGNATURE_HEADER, CLUSTER_HEADER
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.protocol.tokens import ADMIN_NAME
 from protoblend.replication.follower import LogFollower
 
 
@@ -48,6 +52,8 @@ class Router:
         return web.route(method, path, handle_request)
 
     async def _admit_operator(self, request: web.Request, operation: Operation) -> None:
+        if CLUSTER_HEADER in request.headers:
+            _require_cluster(self._authenticator.bundle.config, request.headers[CLUSTER_HEADER])
         arrival_time, state = time.monotonic(), self._follower.current_state
         arrival_revision = state.change_revisions.current if state else 0
 
@@ -71,7 +77,13 @@ class Router:
     ) -> OperatorCredential:
         """Without a quorum, a node decides from the operators that it last knew."""
         authorization = request.headers.get(hdrs.AUTHORIZATION, "")
-        operator = await self._authenticator.authenticate(authorization)
+        try:
+            operator = await self._authenticator.authenticate(authorization)
+        except UnavailableError:
+            bundle, signature = self._authenticator.bundle, request.headers.get(CA_SIGNATURE_HEADER)
+            if operation.accepts_ca_signature and is_ca_signature_valid(bundle, signature or ""):
+                return OperatorCredential(ADMIN_NAME, "admin", b"")
+            raise
         if not isinstance(operator, OperatorCredential):
             raise ProblemError(ErrorCode.FORBIDDEN, "this path needs an operator's token")
         if operation.token == "admin" and operator.role != "admin":
@@ -82,6 +94,15 @@ class Router:
         if operation.needs_quorum:
             self._follower.require_quorum()
         return operator
+
+
+def _require_cluster(config: NodeConfig, expected_id: str) -> None:
+    """A restored cluster has the CA and the tokens of its source, and may have its addresses."""
+    if expected_id != config.cluster_id:
+        raise ProblemError(
+            ErrorCode.WRONG_CLUSTER,
+            f"this is a node of cluster {config.cluster_id}, not of {expected_id[:80]!r}",
+        )
 
 
 def _parse_revision(request: web.Request, operation: Operation) -> int | None:

@@ -63,6 +63,7 @@ class StatusReader:
             has_commit_log=has_commit_log,
             nodes=summaries,
             started_at=self._started_at,
+            removed_names=list(removed_names),
         )
 
     def list_addresses(self) -> list[NodeAddress]:
