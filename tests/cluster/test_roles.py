@@ -17,6 +17,7 @@ PUBLIC_OPERATIONS = {"get_liveness", "get_readiness", "get_openapi_document"}
 SITE_OPERATIONS = {"put_upload", "get_receipt", "get_blend", "define_space"}
 VIEWER_OPERATIONS = {
     *("get_status", "get_settings", "get_versions", "list_sites", "get_explanation"),
+    "get_revision",
     *("list_rounds", "get_overview", "get_fleet", "list_category_sites", "get_report"),
 }
 OPERATORS = {"viewer", "admin"}

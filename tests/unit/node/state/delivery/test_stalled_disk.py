@@ -44,7 +44,7 @@ class Stall:
     "stalled append",
 )
 async def test_log_of_one_node_is_readable_during_a_stalled_append(tmp_path):
-    with contextlib.closing(SqliteLog(tmp_path / "log")) as log:
+    with contextlib.closing(SqliteLog(tmp_path / "log", "cluster")) as log:
         await log.append(b"first", 0)
         async with (stall := Stall()).hold_write(log.append(stall, 1)):
             with check_promise(TimeoutError):

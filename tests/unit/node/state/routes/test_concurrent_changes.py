@@ -65,7 +65,7 @@ class AdminApi:
             site_key=None,
             list_secret_paths=list,
         )
-        bundle = SimpleNamespace(data_directory=directory)
+        bundle = SimpleNamespace(data_directory=directory, config=SimpleNamespace(cluster_id="c"))
         authenticator = Authenticator(bundle, secrets, follower, lambda: None)
         issuer = Issuer(secrets, follower, authenticator)
         checkpointer = SimpleNamespace(store_checkpoint=lambda: asyncio.sleep(0))
