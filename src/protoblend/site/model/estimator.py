@@ -37,6 +37,7 @@ from protoblend.site.model.arrays import (
     Rows,
     find_finite_rows,
 )
+from protoblend.site.model.block_noise import mask_blocks
 from protoblend.site.model.classifier import MOVED, OK, STUCK, UNCALIBRATED, CountEstimates
 from protoblend.site.model.coordinates import (
     convert_blend,
@@ -132,6 +133,11 @@ class SiteModel:
         return self._state.encoder
 
     @property
+    def tags_digest(self) -> str:
+        """Identifies the tags of the last upload that was built. Empty if they are unknown."""
+        return self._state.tags_digest
+
+    @property
     def can_predict(self) -> bool:
         """Whether the site has a labelled sample or a blend to count with."""
         has_blend = self.mode == "sharing" and self._state.history is not None
@@ -172,9 +178,10 @@ class SiteModel:
         except ValueError:
             return False
 
-    def forget_blends(self) -> None:
-        """Drop the blends and the published unlabelled mean, as when a space changes meaning."""
-        self._state = self._state.drop_blends()._replace(shared_mean=None)
+    def forget_blends(self, *, keeps_mean: bool = False) -> None:
+        """Drop the blends and, unless `keeps_mean`, the published unlabelled mean."""
+        state = self._state.drop_blends()
+        self._state = state if keeps_mean else state._replace(shared_mean=None)
 
     def get_samples(self) -> tuple[NDArray[np.float32], Integers, Floats | None]:
         """Return the retained samples' features, labels and, if all have one, times."""
@@ -256,6 +263,11 @@ class SiteModel:
         model._state = model._state._replace(window=window)
         return model
 
+    def adopt_blocks(self, other: "SiteModel") -> None:
+        """Become a successor of `other` too. Call it before adding that model's samples."""
+        window = self._state.window.adopt_blocks(other._state.window)
+        self._state = self._state._replace(window=window)
+
     def build_upload(self, tags: Mapping[str, str] | None = None) -> Upload:
         """Return the site's current prototypes, with `tags` and the model's own tags."""
         tags = dict(tags or {})
@@ -278,6 +290,7 @@ class SiteModel:
                 state = state._replace(shared_mean=mean)
                 mean = mean if mean and mean.space == self.encoder.space else None
         published = _compute_prototypes(self.encoder, samples)
+        published = mask_blocks(published, state.window.select_later_blocks(samples), self.encoder)
         upload = create_upload(
             self.encoder.space,
             published.labels.tolist(),
@@ -304,7 +317,8 @@ class SiteModel:
         encoder, history = state.encoder, state.history
         latest = None if self.mode == "none" else convert_blend(blend, encoder)
         if latest is None:
-            self._state = state
+            is_expired = history and history.is_expired(blend.round)
+            self._state = state.drop_blends() if is_expired else state
             return
         is_training = isinstance(encoder, Encoder) and encoder.trains_locally
         if history and not is_training and history.is_minor_update(blend.round, latest):

@@ -10,6 +10,8 @@ from protoblend.site.model.arrays import ClassMeans, Floats
 # For each round. The retained support halves in 230 rounds, and a class whose support has
 # fallen below one sample is dropped: after 11 days, if it was 100.
 _SUPPORT_DECAY = 0.997
+# If all later blends are empty, the last one expires after this many rounds, which are 11 days.
+_MAX_AGE_ROUND_COUNT = 1584
 # A fit is most of a round's CPU time. A blend in which no class moves by this share of the step
 # between two counts is therefore applied only every few rounds.
 _MINOR_STEP_SHARE = 0.1
@@ -44,6 +46,10 @@ class BlendHistory:
         steps = np.linalg.norm(np.diff(blend.means, axis=0), axis=1)
         changes = np.linalg.norm(blend.means - self.latest.means, axis=1)
         return bool(len(steps) and changes.max() < _MINOR_STEP_SHARE * np.median(steps))
+
+    def is_expired(self, round_number: int) -> bool:
+        # The rounds of another cluster may be lower.
+        return abs(round_number - self.round) > _MAX_AGE_ROUND_COUNT
 
     def convert_coordinates(self, convert: Callable[[Floats], Floats]) -> "BlendHistory":
         """Return the same blends in other coordinates. Fleet deviations are dropped."""

@@ -44,6 +44,8 @@ NO_LABEL = -1
 # A value is corrupt beyond this multiple of its feature's robust range.
 _CORRUPTION_RATIO = 12.0
 _BATCH_SIZE = 512
+# In a retired block, this stands for no row.
+_NO_DIGEST = 0
 # By number of decimals: up to this many features, two measurements can be equal by chance. Such a
 # row is coarse, and its time is part of its identity. See journal/bug-equal-rows-lose-labels.md.
 _MAX_COARSE_FEATURE_COUNTS = (32, 8, 3, 2)
@@ -66,6 +68,7 @@ class SampleWindow:
     digests: Integers
     log: DigestLog
     # The blocks that were complete before a reset, as `BLOCK_SIZE` consecutive digests each.
+    # Those after a block of `_NO_DIGEST` were formed after an earlier reset.
     retired_digests: Integers
 
     @classmethod
@@ -79,8 +82,18 @@ class SampleWindow:
         blocks = _find_blocks(self._compute_queues(digests))
         is_original = _mark_first_occurrences(digests >> LABEL_BITS, digests[:0])
         digests = digests[blocks[is_original[blocks].all(axis=1)]]
-        digests = np.append(self.retired_digests, digests)
+        separator = np.full(BLOCK_SIZE if len(self.retired_digests) else 0, _NO_DIGEST, np.int64)
+        digests = np.concatenate([self.retired_digests, separator, digests.ravel()])
         return replace(self.create_empty(feature_count), retired_digests=digests)
+
+    def adopt_blocks(self, other: "SampleWindow") -> "SampleWindow":
+        """Also remember the blocks that `other` may have published."""
+        blocks = other.retire_blocks(1).retired_digests.reshape(-1, BLOCK_SIZE)
+        known_digests = np.append(self.log.to_array(), self.retired_digests)
+        is_known = np.isin(blocks >> LABEL_BITS, known_digests >> LABEL_BITS)
+        # A known row keeps its queue, and the other rows of its block stay unpublished.
+        blocks = np.where(is_known, _NO_DIGEST, blocks)[~is_known.all(axis=1)]
+        return replace(self, retired_digests=np.append(self.retired_digests, blocks))
 
     def set_labels(
         self, rows: NDArray[np.float32], labels: ArrayLike, times: ArrayLike | None, min_label: int
@@ -183,6 +196,19 @@ class SampleWindow:
         is_agreed = is_valid[blocks] & (labels[blocks] == labels[blocks[:, :1]])
         is_published[blocks[is_agreed.all(axis=1)]] = True
         return self.samples[is_published]
+
+    def select_later_blocks(self, published: NDArray[np.void]) -> NDArray[np.void]:
+        """Return the `[block, BLOCK_SIZE]` samples of `published` whose block follows a reset."""
+        if not len(self.retired_digests):
+            return published[:0].reshape(0, BLOCK_SIZE)
+        retired = self.retired_digests.reshape(-1, BLOCK_SIZE)
+        retired = retired[np.logical_or.accumulate((retired == _NO_DIGEST).all(axis=1))]
+        retired = retired[np.isin(retired, self.digests).all(axis=1)]
+        order = np.argsort(self.digests)
+        restored = order[self.digests.searchsorted(retired, sorter=order)]
+        blocks = np.concatenate([restored, _find_blocks(self._compute_queues(self.digests))])
+        is_published = np.isin(self.samples["index"][blocks[:, 0]], published["index"])
+        return np.asarray(self.samples[blocks[is_published]])
 
     def _identify_rows(self, rows: NDArray[np.float32], times: Floats) -> Integers:
         """Return the digests without labels. Versions up to 0.3.0 left the time out of each."""

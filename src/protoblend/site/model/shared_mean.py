@@ -1,6 +1,7 @@
 """The mean embedding of a site's unlabelled rows, from which the cluster chooses its peers."""
 
 import hashlib
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -11,6 +12,8 @@ from protoblend.site.model.arrays import Floats, compute_quantiles
 from protoblend.site.model.unlabelled import UnlabelledRows
 
 DAY_SECONDS = 86400.0
+# A larger step forward corrects the clock, as after a boot in 1970.
+_MAX_STEP_SECONDS = 365 * DAY_SECONDS
 # A row is left out if its squared distance to the median exceeds this multiple of most rows'.
 _GLITCH_RATIO = 1e4
 
@@ -25,6 +28,8 @@ class SharedMean(NamedTuple):
     refresh_index: int
     first_published_at: float
     published_at: float
+    # The first reading of a clock that contradicts `published_at`. Either may be the right one.
+    other_clock_start: float = math.nan
 
 
 def update_shared_mean(
@@ -35,11 +40,17 @@ def update_shared_mean(
     It changes whenever the stream has doubled on the first day, and later at most once a day.
     """
     if mean is not None and mean.space == encoder.space:
-        # After the clock is set back, the day starts again.
-        mean = mean._replace(published_at=min(mean.published_at, now))
-        is_first_day = 0 <= now - mean.first_published_at < DAY_SECONDS
+        start = mean.published_at
+        if not 0 <= now - start < _MAX_STEP_SECONDS:
+            if not 0 <= now - mean.other_clock_start < _MAX_STEP_SECONDS:
+                mean = mean._replace(other_clock_start=now)
+            start = mean.other_clock_start
+        is_first_day = all(
+            0 <= seconds - mean.first_published_at < DAY_SECONDS
+            for seconds in (now, mean.published_at)
+        )
         has_doubled = is_first_day and unlabelled.refresh_index >= 2 * mean.refresh_index
-        is_due = has_doubled or now - mean.published_at >= DAY_SECONDS
+        is_due = has_doubled or now - start >= DAY_SECONDS
         if not is_due or unlabelled.refresh_index == mean.refresh_index:
             return mean
     features = unlabelled.sample["features"]

@@ -92,7 +92,7 @@ def import_arrays(arrays: Arrays, encoder: FeatureEncoder | None) -> ModelState:
     elif encoder is None or (encoder.space, encoder.feature_count) != (space, feature_count):
         encoder = MissingEncoder(space, feature_count)
     history, mean = select_prefix("history", arrays), select_prefix("mean", arrays)
-    scalars = {name: array.item() for name, array in mean.items() if array.ndim == 0}
+    scalars = {name: array.item() for name, array in mean.items() if name != "embedding"}
     return ModelState(
         encoder,
         _import_window(arrays, feature_count),
@@ -256,7 +256,8 @@ def _import_stream(arrays: Arrays, feature_count: int) -> UnlabelledRows:
 
 
 def _export_mean(mean: SharedMean | None) -> Arrays:
-    values = mean._asdict() if mean else {}
+    # Version 0.3.0 refuses an unknown scalar, but ignores an array.
+    values = mean._asdict() | {"other_clock_start": [mean.other_clock_start]} if mean else {}
     return {f"mean.{name}": np.asarray(value) for name, value in values.items()}
 
 

@@ -47,6 +47,8 @@ def _merge_samples(content: SiteContent, other: SiteContent) -> None:
             features, other_names = features[:, list(map(other_names.index, names))], names
     if names != other_names:
         raise ValueError("they have other features")
+    if other.upload and other.upload.classes:
+        content.model.adopt_blocks(other.model)
     has_time = ~np.isnan(times)
     content.model.set_labels(features[~has_time], labels[~has_time])
     content.model.set_labels(features[has_time], labels[has_time], times[has_time])

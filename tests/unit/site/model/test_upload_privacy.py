@@ -11,12 +11,6 @@ from tests.support.toy_site import create_blend
 START_TIME = 1_800_000_000
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="sample_leak_after_reset: a row with another rounding counts as a new sample, and "
-    "forms a new block",
-)
 def test_samples_that_are_added_again_after_resets_cannot_be_isolated():
     rows, encoder = np.random.default_rng(1).normal(size=(4, 8)), create_encoder(8)
 
@@ -33,8 +27,7 @@ def test_samples_that_are_added_again_after_resets_cannot_be_isolated():
 
     assert compute_recovery_error([6] * 4) > 0.01
     error = compute_recovery_error([6, 5, 4, 3])
-    with check_promise():
-        assert error > 0.01
+    assert error > 0.01
 
 
 @pytest.mark.xfail(
@@ -63,12 +56,6 @@ def test_uploads_of_a_training_site_depend_only_on_the_means_of_its_blocks():
         assert difference < 1e-4
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="boot_clock_changes_mean: the time of publication is lowered to a clock that is not "
-    "yet set",
-)
 def test_device_that_boots_in_1970_publishes_one_mean_a_day(monkeypatch):
     def count_means(boot_time):
         model, generator = SiteModel(create_encoder(8)), np.random.default_rng(0)
@@ -87,5 +74,40 @@ def test_device_that_boots_in_1970_publishes_one_mean_a_day(monkeypatch):
 
     assert count_means(START_TIME + 3 * DAY_SECONDS) == 1
     mean_count = count_means(DAY_SECONDS)
-    with check_promise():
-        assert mean_count == 1
+    assert mean_count == 1
+
+
+@pytest.mark.parametrize("first_time", [DAY_SECONDS, 2 * START_TIME])
+def test_mean_changes_daily_after_one_that_had_a_wrong_time(monkeypatch, first_time):
+    model, generator, means = SiteModel(create_encoder(8)), np.random.default_rng(0), []
+    for hour in range(0, 72, 12):
+        for now in first_time, START_TIME + 3600 * hour:
+            monkeypatch.setattr("time.time", lambda now=now: now)
+            model.add_unlabelled_rows(generator.normal(size=(1024 if means else 32768, 8)))
+            means.append(model.build_upload().unlabelled_mean)
+    assert [means.index(mean) for mean in means] == 5 * [0] + 4 * [5] + 3 * [9]
+
+
+def test_samples_with_other_columns_after_resets_are_as_hidden_as_in_one_block():
+    rows, encoder = np.random.default_rng(0).normal(size=(4, 512)), create_encoder(509)
+    model, sums = SiteModel(encoder), []
+    for index in range(4):
+        model.add_samples(np.delete(rows, index, 0)[:, [*range(508), 508 + index]], [1] * 3)
+        sums.append(3 * model.build_upload().get_prototypes()[0, :508])
+        model = model.create_successor(encoder)
+    error = np.std(sum(sums) / 3 - np.array(sums) - rows[:, :508])
+    assert error > 0.9 * np.std(rows[:3] - rows[:3].mean(axis=0))
+
+
+def test_noise_of_a_block_is_small_and_stays_through_restarts_and_resets():
+    rows, encoder = np.random.default_rng(0).normal(size=(33, 64)), create_encoder(64)
+    model, prototypes = SiteModel(encoder), []
+    model.add_samples(rows[30:], [1] * 3)
+    for step in 1, -1, 1:
+        model = model.create_successor(encoder)
+        model.add_samples(rows[:30][::step], [1] * 30)
+        model = SiteModel.from_records(model.export_records())
+        prototypes.append(model.build_upload().get_prototypes()[0])
+    assert np.ptp(prototypes, axis=0).max() < 1e-6
+    # The standard error of the mean is 0.18.
+    assert 0.05 < np.std(prototypes[0] - rows[:30].mean(axis=0)) < 0.15

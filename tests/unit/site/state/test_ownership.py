@@ -65,6 +65,25 @@ async def test_state_that_appears_late_is_untouched_and_gets_the_new_samples(
     assert count_samples(directory) == 3 * len(LABELS)
 
 
+async def test_merged_samples_are_published_only_in_the_blocks_that_they_had(
+    cluster, create_site, tmp_path
+):
+    directory, rows = tmp_path / "state", np.eye(8)
+    with create_site(state_directory=tmp_path / "volume") as site:
+        site.add_samples(rows[:1], [1])
+    with create_site(state_directory=directory) as site:
+        site.add_samples(rows[1:4], [1, 1, 1])
+        await asyncio.to_thread(site.send_upload)
+        with site._state._disk_lock:
+            directory.rename(tmp_path / "hidden")
+            (tmp_path / "volume").rename(directory)
+    cluster.close_round()
+    with create_site(state_directory=directory) as site:
+        await asyncio.to_thread(site.send_upload)
+    assert count_samples(directory) == 4
+    assert cluster.uploads[2, 1].prototypes == cluster.uploads[1, 1].prototypes
+
+
 async def test_empty_directory_that_appears_late_is_locked_and_used(create_site, tmp_path):
     with create_site(state_directory=(directory := tmp_path / "state")) as site:
         directory.rename(tmp_path / "hidden")
