@@ -52,7 +52,8 @@ class Site:
     site receives blends and reports their gain, but counts without them. No count exceeds
     `capacity`. Without `shares_unlabelled_mean`, only labelled rows affect an upload. Counting
     needs neither the network nor a writable disk. With `feature_names`, the site shares only with
-    sites that have these features, in any order. See `AsyncSiteClient` for the other parameters.
+    sites that have these features, in any order; without them, only with sites that have none,
+    unless the encoder is trained. See `AsyncSiteClient` for the other parameters.
 
     The methods that adapt to rows also record them for `add_labels`. Their `times` are Unix
     seconds, by default the present; a row whose time is NaN is not recorded.
@@ -100,6 +101,7 @@ class Site:
             if feature_names:
                 self._store.set_feature_names(feature_names)
             self._store.set_encoder(encoder)
+            self._store.drop_foreign_blends(tags)
             self._state = SavedModel(self._store)
             with self._state.lock_model() as model:
                 model.mode, model.capacity = mode, capacity

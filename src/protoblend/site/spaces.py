@@ -31,6 +31,8 @@ from protoblend.site.encoder import (
 
 # A blend has a column order if its squared distance in the other is this many times as large.
 _MIN_DISTANCE_RATIO = 2.0
+# No normalized name starts with it.
+_UNNAMED_PREFIX = " Unnamed "
 
 
 class SpacePlan(msgspec.Struct, frozen=True):
@@ -52,10 +54,14 @@ def plan_space(
         if own := describe_encoder(encoder):
             definitions.append(msgspec.structs.replace(own, value=values.get(own.key, own.value)))
             space = own.space if definitions[0] == own else space
-    if not feature_names:
+    if feature_names:
+        names = [unicodedata.normalize("NFC", normalize_name(name)) for name in feature_names]
+    elif is_untrained_encoder(encoder):
+        # Nothing shows that these columns are in the order of any named ones.
+        names = [f"{_UNNAMED_PREFIX}{index:05}" for index in range(encoder.feature_count)]
+    else:
         return SpacePlan(space), definitions
 
-    names = [unicodedata.normalize("NFC", normalize_name(name)) for name in feature_names]
     digest = hashlib.sha256(msgspec.json.encode(sorted(names))).hexdigest()[:16]
     ranks = np.argsort(sorted(range(len(names)), key=names.__getitem__))
     ranks_text = base64.b64encode(ranks.astype("<u2").tobytes()).decode()

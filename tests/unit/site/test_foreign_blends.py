@@ -8,12 +8,14 @@ import os
 import numpy as np
 import pytest
 
-from protoblend import SiteModel, StateError, create_encoder
+from protoblend import RequestRefusedError, SiteModel, StateError, create_encoder
 from protoblend.aggregation import PreparedRound
 from protoblend.protocol.blends import Blend
+from protoblend.protocol.errors import ErrorCode
 from tests.support.agent_rows import draw_features
-from tests.support.mock_cluster import SITE_ID
+from tests.support.mock_cluster import SITE_ID, build_problem_response, is_upload
 from tests.support.promises import BrokenPromiseError, check_promise
+from tests.support.toy_site import create_blend
 from tests.unit.commit_log.test_withdrawals import change_site, close_round, create_fleet
 
 LABELS = np.repeat(np.arange(8), 12)
@@ -51,16 +53,9 @@ async def test_renamed_feature_does_not_move_the_columns_of_saved_samples(create
     # The program sorts its columns, and `a` is now called `z`.
     with contextlib.suppress(StateError), create_site(feature_names=[*NAMES[1:], "z"]) as site:
         mae = np.abs(site.predict(np.roll(FEATURES, -1, axis=1)) - LABELS).mean()
-        with check_promise():
-            assert mae < 0.1
+        assert mae < 0.1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="column_order_without_names: a site without names is assumed to have the first site's "
-    "column order",
-)
 @pytest.mark.usefixtures("labelled_buses")
 async def test_site_without_names_counts_with_no_blend_of_another_column_order(
     cluster, create_site, tmp_path
@@ -77,16 +72,9 @@ async def test_site_without_names_counts_with_no_blend_of_another_column_order(
 
     assert await compute_mae("named", feature_names=NAMES[::-1]) < 0.3
     mae = await compute_mae("nameless")
-    with check_promise():
-        assert mae < 0.3
+    assert mae < 0.3
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="new_device_keeps_old_blend: a new state directory adopts the blend of the site id's "
-    "previous tags",
-)
 @pytest.mark.usefixtures("labelled_buses")
 async def test_new_state_directory_does_not_keep_the_blend_of_the_previous_room(
     cluster, create_site, tmp_path
@@ -96,18 +84,12 @@ async def test_new_state_directory_does_not_keep_the_blend_of_the_previous_room(
     ).classes
     site = create_site(tags=HOTEL_TAGS, state_directory=tmp_path / "new")
     await asyncio.to_thread(site.fetch_blend)
+    assert not site.can_predict
     for _ in range(2):
         assert not (await run_round(cluster, site)).classes
-    with check_promise():
-        assert not site.can_predict
+    assert not site.can_predict
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="retagged_site_keeps_old_blend: a restart applies a deferred blend under the tags of "
-    "the latest upload",
-)
 @pytest.mark.usefixtures("labelled_buses")
 async def test_corrected_tags_drop_a_deferred_blend_across_a_restart(cluster, create_site):
     with create_site(tags=BUS_TAGS) as site:
@@ -118,8 +100,90 @@ async def test_corrected_tags_drop_a_deferred_blend_across_a_restart(cluster, cr
     with create_site(tags=HOTEL_TAGS) as site:
         for _ in range(2):
             assert not (await run_round(cluster, site)).classes
-        with check_promise():
-            assert not site.can_predict
+        assert not site.can_predict
+
+
+@pytest.mark.usefixtures("labelled_buses")
+@pytest.mark.parametrize("name", ["room_type", "hardware", "route"])
+async def test_only_another_room_type_or_hardware_stops_counts_at_once(cluster, create_site, name):
+    tags = BUS_TAGS | {"hardware": "ap-1", "route": "7"}
+    with create_site(tags=tags) as site:
+        await run_round(cluster, site)
+    for _ in range(2):
+        with create_site(tags=tags | {name: "other"}) as site:
+            assert site.can_predict == (name == "route")
+
+
+@pytest.mark.usefixtures("labelled_buses")
+@pytest.mark.parametrize("state_name", ["old", "new"])
+async def test_upload_that_misses_its_round_admits_no_blend_of_the_previous_room(
+    cluster, create_site, tmp_path, state_name
+):
+    async def refuse_upload(request, handler):
+        if is_upload(request):
+            return build_problem_response(ErrorCode.MALFORMED_BODY)
+        return await handler(request)
+
+    with create_site(tags=BUS_TAGS, state_directory=tmp_path / "old") as site:
+        await asyncio.to_thread(site.send_upload)
+    cluster.set_fault(refuse_upload)
+    options = {"tags": HOTEL_TAGS, "state_directory": tmp_path / state_name}
+    with create_site(**options) as site, pytest.raises(RequestRefusedError):
+        await asyncio.to_thread(site.send_upload)
+    cluster.set_fault(None)
+    cluster.close_round()
+    site = create_site(**options)
+    assert (await asyncio.to_thread(site.fetch_blend)).classes
+    await asyncio.to_thread(site.send_upload)
+    assert not site.can_predict
+
+
+@pytest.mark.usefixtures("labelled_buses")
+async def test_late_blend_of_earlier_tags_is_not_kept_under_the_new_ones(cluster, create_site):
+    with create_site(tags=BUS_TAGS) as site:
+        await asyncio.to_thread(site.send_upload)
+    cluster.close_round()
+    site = create_site(tags=BUS_TAGS | {"hardware": "ap-2"})
+    await asyncio.to_thread(site.send_upload)
+    assert (await asyncio.to_thread(site.fetch_blend)).classes
+    assert not site.can_predict
+    await run_round(cluster, site)
+    assert site.can_predict
+
+
+def test_last_blend_expires_in_the_second_week_of_empty_blends():
+    model = SiteModel(encoder := create_encoder(8))
+    model.apply_blend(blend := create_blend(encoder, FEATURES[::12], range(8)))
+    for week_count in 1, 2:
+        round_number = blend.round + week_count * 7 * 144
+        model.apply_blend(
+            Blend(SITE_ID, round_number, encoder.space, "0", (), b"", (), blend.settings_digest)
+        )
+        assert model.can_predict == (week_count == 1)
+
+
+@pytest.mark.parametrize("step", [1, -1])
+async def test_sites_without_names_share_only_with_each_other(create_site, tmp_path, step):
+    spaces = []
+    for index, names in enumerate([None, NAMES, None, NAMES[::-1]][::step]):
+        with create_site(feature_names=names, state_directory=tmp_path / str(index)) as site:
+            await asyncio.to_thread(site.send_upload)
+            spaces.append(site.space)
+    assert spaces[0] == spaces[2] != spaces[1] == spaces[3]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="unnamed_column_orders_mix: sites without names are assumed to have one column order",
+)
+@pytest.mark.usefixtures("labelled_buses")
+async def test_site_counts_with_no_blend_of_another_unnamed_column_order(cluster, create_site):
+    site = create_site(tags=BUS_TAGS)
+    await run_round(cluster, site)
+    counts = site.predict(FEATURES[:, ::-1]) if site.can_predict else LABELS
+    with check_promise():
+        assert np.abs(counts - LABELS).mean() < 0.3
 
 
 async def test_last_blend_is_no_older_after_a_restart_with_a_full_disk(
@@ -135,8 +199,7 @@ async def test_last_blend_is_no_older_after_a_restart_with_a_full_disk(
             await run_round(cluster, site)
         seen_round = site.last_blend.round
     restarted_round = create_site().last_blend.round
-    with check_promise():
-        assert restarted_round >= seen_round
+    assert restarted_round >= seen_round
 
 
 @pytest.mark.xfail(

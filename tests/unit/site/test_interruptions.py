@@ -94,6 +94,21 @@ async def test_row_that_a_new_encoder_cannot_encode_does_not_refuse_other_labels
     assert await count_published_samples(cluster, site) == 27
 
 
+async def test_power_loss_keeps_confirmed_labels_and_the_rows_to_correct_them(
+    create_site, tmp_path
+):
+    periods = TIMES[:1], [1], TIMES[9:10]
+    with create_site(encoder=ENCODER, state_directory=tmp_path / "closed") as site:
+        site.add_unlabelled_rows(rows := create_amplitudes(has_zero=False), TIMES)
+        assert site.add_labels(*periods, source="door").changed_sample_count == 9
+        assert site.add_samples(rows + 1, LABELS) == len(LABELS)
+        shutil.copytree(tmp_path / "closed", tmp_path / "interrupted")
+    site = create_site(encoder=ENCODER, state_directory=tmp_path / "interrupted")
+    assert site.add_samples(rows + 1, LABELS) == 0
+    assert site.add_labels(*periods, source="door")[2:4] == (9, 0)
+    assert site.add_labels(periods[0], [2], periods[2], source="door")[2:4] == (9, 9)
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,

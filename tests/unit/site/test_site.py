@@ -223,6 +223,8 @@ async def test_round_writes_little_more_than_its_blend_and_a_crash_keeps_it(
 async def test_crash_after_an_empty_blend_keeps_the_previous_one(cluster, create_site, tmp_path):
     peer, site = (create_site(state_directory=tmp_path / name) for name in "ab")
     peer.add_samples(FEATURES, LABELS)
+    # The mock answers the round's last upload, which is the peer's.
+    await asyncio.to_thread(site.send_upload)
     for sender in peer, site:
         await asyncio.to_thread(sender.send_upload)
         cluster.close_round()

@@ -42,10 +42,12 @@ async def test_column_order_changes_no_upload(cluster, call_agent, tmp_path, kin
 
 
 async def test_blends_in_another_order_are_forgotten_after_a_cluster_upgrade(cluster, call_agent):
+    cluster.space_definitions = None
+    await call_agent(text := format_rows(FEATURES[:1], order=ORDERS[1]))
+    cluster.space_definitions = {}
     await call_agent(format_rows(FEATURES, LABELS, order=ORDERS[0]), state="peer")
     cluster.close_round()
     definitions, cluster.space_definitions = cluster.space_definitions, None
-    text = format_rows(FEATURES[:1], order=ORDERS[1])
     assert parse_counts(await call_agent(text)) != [None]
     cluster.space_definitions = definitions
     await call_agent(text)

@@ -34,8 +34,10 @@ class SiteSettings(msgspec.Struct):
     site_id: str | None = None
     # The agent's input columns, in the order of the model's features.
     feature_names: list[str] | None = None
-    # A blend of an earlier round describes the site before a reset, or in another column order.
+    # A blend of an earlier round answers another device, or other tags or another column order.
     min_blend_round: int = 0
+    # Whether the upload to that round still lacks its receipt, without which no blend is used.
+    awaits_receipt: bool = False
     # Whether the agent's rows have times without an offset, which it records as UTC.
     has_naive_times: bool = False
     # The values of the cluster's space definitions, by key.
@@ -84,6 +86,7 @@ class SiteContent:
         self.blend = blend
         # Without its encoder, a model gets the blend from `restore_encoder`.
         is_ready = self.model and not isinstance(self.model.encoder, MissingEncoder)
+        is_ready = is_ready and not self.settings.awaits_receipt
         if self.model and is_ready and blend and blend.round >= self.settings.min_blend_round:
             self.model.apply_blend(blend)
 

@@ -139,9 +139,12 @@ class SavedModel:
     def build_upload(self, tags: Mapping[str, str]) -> Upload:
         """Return the current prototypes or, if they cannot be saved, the last published ones."""
         with self._disk_lock:
-            with self.change_store(), self.lock_model() as model:
+            with self.change_store() as store, self.lock_model() as model:
+                previous_digest = model.tags_digest
                 upload, shares_mean = model.build_upload(tags), model.shares_unlabelled_mean
                 corrections = model.list_corrections()
+                if previous_digest not in ("", model.tags_digest):
+                    store.ignore_earlier_blends()
             if not self._has_failed:
                 self._built_corrections = corrections
                 return upload
@@ -157,7 +160,8 @@ class SavedModel:
     def write_outbox(self, outbox: Outbox) -> None:
         previous_upload = self._store.upload
         # An outcome can wait for the next save: after a crash, the client looks it up again.
-        with self.change_store() if outbox.pending else self._model_lock:
+        needs_save = outbox.pending or self._store.settings.awaits_receipt
+        with self.change_store() if needs_save else self._model_lock:
             self._store.set_outbox(outbox)
             if outbox.pending is not None and outbox.pending is not previous_upload:
                 self._sent_corrections = self._built_corrections

@@ -4,6 +4,7 @@ Every save is one transaction over all of it.
 """
 
 import contextlib
+import logging
 import os
 from collections.abc import Mapping, Sequence
 from os import PathLike
@@ -12,10 +13,15 @@ from typing import Self
 
 from protoblend.protocol.limits import MAX_INTEGER
 from protoblend.protocol.spaces import SpaceDefinition
-from protoblend.protocol.uploads import Upload
+from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload
 from protoblend.site import spaces
 from protoblend.site.client.state import Outbox
-from protoblend.site.encoder import Encoder, FeatureEncoder, is_default_encoder
+from protoblend.site.encoder import (
+    Encoder,
+    FeatureEncoder,
+    is_default_encoder,
+    is_untrained_encoder,
+)
 from protoblend.site.errors import StateError, validate_process
 from protoblend.site.model import SiteModel
 from protoblend.site.state.content import SiteContent, SiteSettings
@@ -25,6 +31,8 @@ from protoblend.site.state.migration import LegacyStateFiles
 from protoblend.site.state.record_log import RecordLog, archive_file
 from protoblend.site.state.row_history import RowHistory
 from protoblend.site.state.unmerged import create_unmerged_log, merge_unmerged_logs
+
+_logger = logging.getLogger("protoblend.site")
 
 
 class SiteStore(SiteContent):
@@ -83,14 +91,38 @@ class SiteStore(SiteContent):
         self.settings.feature_names = names
 
     def set_outbox(self, outbox: Outbox) -> None:
-        self.outbox = outbox
-        if outbox.pending:
+        self.outbox, settings, receipt = outbox, self.settings, outbox.last_receipt
+        if outbox.pending and outbox.pending is not self.upload:
             self.upload = outbox.pending
-            self.settings.min_blend_round = min(self.settings.min_blend_round, outbox.round)
+            if settings.awaits_receipt or settings.min_blend_round > outbox.round:
+                settings.min_blend_round, settings.awaits_receipt = outbox.round, True
+        is_effective = receipt and (receipt.round, receipt.sequence) == (
+            outbox.round,
+            outbox.sequence,
+        )
+        if settings.awaits_receipt and is_effective:
+            settings.awaits_receipt = False
+            self.set_blend(self.blend)
+
+    def drop_foreign_blends(self, tags: Mapping[str, str]) -> None:
+        """Use no blend that answered another device, room type or hardware than `tags` name."""
+        assert self.model
+        previous_tags = self.upload.tags if self.upload else {}
+        names = {ROOM_TYPE_TAG, HARDWARE_TAG} & tags.keys() & previous_tags.keys()
+        if any(tags[name] != previous_tags[name] for name in names):
+            self.model.forget_blends(keeps_mean=True)
+            self.ignore_earlier_blends()
+        elif not (self.upload or self.outbox.last_receipt):
+            self.ignore_earlier_blends()
+
+    def ignore_earlier_blends(self) -> None:
+        """Apply no further blend but those that answer the next upload, or a later one."""
+        self.settings.min_blend_round = MAX_INTEGER
+        self.require_checkpoint()
 
     @property
     def comparable_upload(self) -> Upload | None:
-        """The latest upload, unless the column order has changed since."""
+        """The latest upload, unless the tags or the column order have changed since."""
         return self.upload if self.settings.min_blend_round < MAX_INTEGER else None
 
     def set_encoder(self, encoder: FeatureEncoder) -> None:
@@ -269,8 +301,9 @@ class SiteStore(SiteContent):
             if not keeps_blends:
                 # They came from embeddings with another meaning.
                 self.model.forget_blends()
-            self.settings.min_blend_round = MAX_INTEGER
-            self.require_checkpoint()
+            self.ignore_earlier_blends()
+            if not self.settings.feature_names and is_untrained_encoder(self.encoder):
+                _logger.warning("pass feature_names, to share with the sites that have them")
 
     def _apply_space_plan(self, encoder: FeatureEncoder) -> None:
         assert self.model
