@@ -30,7 +30,7 @@ lacks. If only one has changed sites or operators, it is taken whole. Otherwise:
 | Changed | Result |
 |---|---|
 | A site, in one registry | That registry's record |
-| A site, with a withdrawal in both | The named cluster's record. Its token, if any, was issued later, so the other never had it |
+| A site, with a withdrawal in both | [The later one's record](bug-merge-drops-later-revocation.md) |
 | Operators or site keys, in one registry | That registry's operators |
 | Operators or site keys, in both | A refusal. The keys are sealed to each admin, so they cannot be combined without every token. With the trust option, each removal is kept, and a token from a lost key is revoked |
 

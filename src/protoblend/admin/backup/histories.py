@@ -176,13 +176,17 @@ def _may_be_in_use(source: History, link: Link) -> bool:
     if link.is_rehearsal:
         return not (link.was_source_running or source.has_run_since(link))
     # During a move to other addresses, both clusters run.
-    return not source.has_run_since(link) if link.has_old_url else source.source != "running"
+    if link.was_source_running or not link.has_old_url:
+        return source.source != "running"
+    return not source.has_run_since(link)
 
 
 def _classify_successor(source: History, link: Link, successor: History | None) -> Relation:
     """Return the relation of a successor of a current cluster."""
     has_run_since = source.has_run_since(link)
-    if link.has_old_url or not (link.is_rehearsal or link.was_source_running or has_run_since):
+    # A copy can have the public URL of a source that keeps serving it.
+    has_taken_over = link.has_old_url and not (link.was_source_running and has_run_since)
+    if has_taken_over or not (link.is_rehearsal or link.was_source_running or has_run_since):
         return Relation.CURRENT
     # Sites may have moved to a rehearsal that was still changed after the source had stopped.
     entries = successor.registry.audit_log[-1:] if successor else []

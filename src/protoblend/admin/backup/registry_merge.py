@@ -116,16 +116,8 @@ def _merge_sites(
     has_other_keys: bool,
 ) -> list[str]:
     """`has_other_keys` says whether `registry` has every site key of `other`."""
-    withdrawn_ids = _collect_names(other_changes, _TOKEN_WITHDRAWALS)
-    enrolled_ids = _collect_names(other_changes, ["sites enroll"])
-    site_ids = withdrawn_ids | {
-        site_id
-        for site_id in enrolled_ids
-        if other.has_token(site_id) and not registry.has_token(site_id)
-    }
     keyless_ids = []
-    # After its own withdrawal, `registry` has no token for a site, or one that `other` never had.
-    for site_id in sorted(site_ids - _collect_names(own_changes, _TOKEN_WITHDRAWALS)):
+    for site_id in _list_superseded_sites(registry, other, own_changes, other_changes):
         if (site := other.sites.get(site_id)) is None:
             registry.sites.pop(site_id, None)
             registry.excluded_sites.discard(site_id)
@@ -145,6 +137,45 @@ def _merge_sites(
     excluded_ids = _collect_names(other_changes, exclusions) & other.excluded_sites
     registry.excluded_sites |= excluded_ids & registry.sites.keys()
     return [" ".join(["sites enroll", *keyless_ids])] if keyless_ids else []
+
+
+def _list_superseded_sites(
+    registry: Registry,
+    other: Registry,
+    own_changes: list[AuditRecord],
+    other_changes: list[AuditRecord],
+) -> list[str]:
+    """Return the sites whose records in `other` replace those in `registry`.
+
+    A restored cluster's token generations are above those of its source, whatever the clocks say.
+    """
+    own_times, other_times = map(_collect_withdrawal_times, (own_changes, other_changes))
+
+    def is_superseded(site_id: str) -> bool:
+        site, next_generation = other.sites.get(site_id), registry.get_next_generation(site_id)
+        has_newer_token = bool(
+            site and not site.revoked and site.token_generation >= next_generation
+        )
+        if site_id not in other_times:
+            # A repeated enrollment shows the old token, which `registry` may have withdrawn.
+            if registry.has_token(site_id):
+                return has_newer_token
+            return other.has_token(site_id) and site_id not in own_times
+        if site_id not in own_times:
+            return True
+        is_later = other_times[site_id] > own_times[site_id]
+        if other.has_token(site_id):
+            return has_newer_token and is_later
+        return is_later or other.min_token_generation > next_generation
+
+    site_ids = other_times.keys() | _collect_names(other_changes, ["sites enroll"])
+    return sorted(filter(is_superseded, site_ids))
+
+
+def _collect_withdrawal_times(entries: list[AuditRecord]) -> dict[str, float]:
+    return {
+        key: entry.time for entry in entries for key in _collect_names([entry], _TOKEN_WITHDRAWALS)
+    }
 
 
 def _add_item(items: list[_Item], item: _Item) -> int:

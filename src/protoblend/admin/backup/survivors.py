@@ -17,9 +17,10 @@ from protoblend.commit_log.registry import Registry
 from protoblend.commit_log.snapshots import decode_state
 from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.commit_log.state import ClusterState
-from protoblend.commit_log.voters import get_majority_size
-from protoblend.config.cluster import Cluster
+from protoblend.commit_log.voters import Membership, get_majority_size
+from protoblend.config.cluster import DEFAULT_FILES, Cluster
 from protoblend.config.node import NODE_CONFIG_FILE, ConfigError, load_node_bundle
+from protoblend.membership.disk.identity import Progress, read_disk_record
 from protoblend.protocol.errors import UnavailableError
 from protoblend.storage.parts import find_newest_checkpoint
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
@@ -30,6 +31,14 @@ _CHECKPOINTED_ACTIONS = {
     *("sites revoke", "sites rotate", "sites exclude", "sites delete"),
     *("operators remove", "secrets rotate admin"),
 }
+
+
+class _Disk(NamedTuple):
+    # Of the bundle that refers to it.
+    node_name: str
+    store: SegmentStore
+    # None on a one-node cluster, on a worker, and if its file is damaged.
+    progress: Progress | None
 
 
 class Disks(NamedTuple):
@@ -73,48 +82,71 @@ def get_change_time(registry: Registry) -> float:
 
 def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory: Path) -> Disks:
     """`directories` are bundles with their data, by default those in `cluster`."""
-    stores = _open_stores(cluster, directories)
-    found = {name: item for name in stores if (item := find_newest_checkpoint(stores[name]))}
+    disks = _open_disks(cluster, directories)
+    stores = [disk.store for disk in disks]
+    found = {disk: item for disk in disks if (item := find_newest_checkpoint(disk.store))}
     if not found:
-        return Disks(list(stores.values()), None)
-    newest_name, (log_index, payload) = max(found.items(), key=lambda pair: pair[1][0])
+        return Disks(stores, None)
+    newest_disk, (log_index, payload) = max(found.items(), key=lambda pair: pair[1][0])
     state = decode_saved_state(payload)
     if cluster.config.commit_log == "sqlite":
         # SQLite writes to a database that it opens after a crash, so it gets a copy.
         with tempfile.TemporaryDirectory(dir=scratch_directory) as directory:
-            for path in stores[newest_name].directory.parent.glob(f"{_LOG_FILE}*"):
+            for path in newest_disk.store.directory.parent.glob(f"{_LOG_FILE}*"):
                 with contextlib.suppress(OSError):
                     shutil.copyfile(path, Path(directory, path.name))
             path = Path(directory, _LOG_FILE)
             asyncio.run(_apply_log(path, cluster.config.cluster_id, state, log_index))
-    intact_names = {
-        name for name in found if found[name][0] == stores[name].list_numbers("checkpoint")[-1]
-    }
+    intact_disks = [d for d in found if found[d][0] == d.store.list_numbers("checkpoint")[-1]]
+    intact_names = _identify_owners(intact_disks, state.membership)
     # Either list of aggregators may be out of date. A worker's disk counts in neither.
     is_majority = all(
         len(intact_names & names) >= get_majority_size(len(names))
         for names in ({node.name for node in cluster.aggregators}, set(state.membership.voters))
     )
-    return Disks(list(stores.values()), state, is_majority, log_index)
+    return Disks(stores, state, is_majority, log_index)
 
 
-def _open_stores(cluster: Cluster, directories: Sequence[Path]) -> dict[str, SegmentStore]:
+def _open_disks(cluster: Cluster, directories: Sequence[Path]) -> list[_Disk]:
     own_directories = (cluster.get_bundle_directory(node.name) for node in cluster.aggregators)
-    stores, names = {}, set()
+    disks: dict[Path, _Disk] = {}
+    names = set()
     for directory in directories or [d for d in own_directories if (d / NODE_CONFIG_FILE).exists()]:
         bundle = load_node_bundle(directory)
+        name = bundle.config.node.name
         if bundle.config.cluster_id != cluster.config.cluster_id:
             raise AdminError(f"{directory} belongs to another cluster than {cluster.directory}")
-        if bundle.config.node.name in names:
-            raise AdminError(f"{directory} is a second bundle of {bundle.config.node.name}")
-        names.add(bundle.config.node.name)
-        if (bundle.data_directory / SEGMENT_DIRECTORY).is_dir():
-            stores[bundle.config.node.name] = SegmentStore(
-                bundle.data_directory / SEGMENT_DIRECTORY
-            )
-        elif directories:
+        if name in names:
+            raise AdminError(f"{directory} is a second bundle of {name}")
+        names.add(name)
+        # On this machine, an absolute `data_directory` may hold another node's or cluster's data.
+        candidates = bundle.data_directory, directory / DEFAULT_FILES.data_directory
+        paths = [path.resolve() for path in candidates if (path / SEGMENT_DIRECTORY).is_dir()]
+        if directories and not paths:
             raise AdminError(f"{bundle.data_directory} holds no {SEGMENT_DIRECTORY} directory")
-    return stores
+        for path in paths:
+            record = None
+            with contextlib.suppress(OSError):
+                record = read_disk_record(path)
+            if record is None or record.cluster_id == cluster.config.cluster_id:
+                store = SegmentStore(path / SEGMENT_DIRECTORY)
+                disks.setdefault(path, _Disk(name, store, record.progress if record else None))
+    return list(disks.values())
+
+
+def _identify_owners(disks: list[_Disk], membership: Membership) -> set[str]:
+    """Return the nodes whose present disks these are. Copies of one disk have one owner."""
+    voters = membership.all_voters
+    voter_names = {voter.disk_id: name for name, voter in voters.items()}
+    owners = {}
+    for name, _, progress in disks:
+        if progress is None:
+            owners[name] = name
+        elif progress.disk_id in voter_names:
+            owners[progress.disk_id] = voter_names[progress.disk_id]
+        elif progress.disk_epoch > membership.epoch:
+            owners[progress.disk_id] = name
+    return set(owners.values())
 
 
 async def _apply_log(path: Path, cluster_id: str, state: ClusterState, log_index: int) -> None:

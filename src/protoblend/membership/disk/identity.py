@@ -77,6 +77,10 @@ def create_disk_id() -> str:
     return secrets.token_hex(16)
 
 
+def read_disk_record(data_directory: Path) -> DiskRecord | None:
+    return _read_file(data_directory, DiskRecord)
+
+
 class Disk:
     def __init__(self, data_directory: Path, cluster_id: str) -> None:
         self.directory = data_directory

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import itertools
 import json
 import shutil
 from types import SimpleNamespace
@@ -13,13 +14,14 @@ from protoblend.admin.backup import lineage
 from protoblend.admin.backup.recovery import recover_cluster
 from protoblend.admin.client.saved_registry import save_registry
 from protoblend.admin.errors import AdminError
-from protoblend.admin.provisioning.bundles import create_cluster
+from protoblend.admin.provisioning.bundles import create_cluster, plan_cluster
 from protoblend.commit_log import commands
 from protoblend.commit_log.registry import SiteRecord
 from protoblend.commit_log.snapshots import encode_state
 from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.config.cutoffs import read_cutoff_times
+from protoblend.membership.disk.identity import Disk, DiskRecord, Progress
 
 
 def change_credentials(cluster):
@@ -291,3 +293,71 @@ def test_a_lost_cluster_to_which_sites_may_have_moved_needs_trust(machine, prod,
     getattr(moved, loss)()
     with pytest.raises(AdminError, match=f"{moved.directory} was restored from this cluster"):
         machine.restore_backup(backup, prod)
+
+
+def test_a_copy_with_the_public_url_of_a_cluster_that_runs_on_needs_a_decision(
+    machine, prod, monkeypatch
+):
+    backup, config = prod.create_backup(), plan_cluster(["127.0.0.1:9000"], [], prod.cluster.urls)
+    with monkeypatch.context() as patch:
+        patch.setattr(machine, "_plan_addresses", lambda option: config)
+        copy = machine.restore_backup(backup, prod)
+    change_credentials(copy)
+    with pytest.raises(AdminError, match=f"changed in {copy.directory}"):
+        machine.restore_backup(backup, prod, "nodes")
+
+
+@pytest.mark.parametrize("is_successor_named", [False, True])
+def test_the_later_of_two_clusters_changes_to_a_site_is_kept(machine, prod, is_successor_named):
+    def change_site(cluster, action, site_id):
+        cluster.issue_token(site_id) if action == "issue" else cluster.change_site(action, site_id)
+
+    pairs = itertools.product(["issue", "revoke", "delete"], repeat=2)
+    actions = {"-".join(pair): pair for pair in pairs}
+    for site_id in actions:
+        prod.issue_token(site_id)
+    backup, actions["new"] = prod.create_backup(), ("issue", "issue")
+    for site_id, (action, _) in actions.items():
+        change_site(prod, action, site_id)
+    prod.stop()
+    disk = prod.data_directory.rename(machine.create_path("disk"))
+    second = machine.restore_backup(backup, prod, trusts=True)
+    disk.rename(prod.data_directory)
+    for site_id, (_, action) in actions.items():
+        change_site(second, action, site_id)
+    second.stop()
+    third = machine.restore_backup(backup, second if is_successor_named else prod)
+    assert third.list_tokens() == second.list_tokens()
+    assert third.state.sites.keys() == second.state.sites.keys()
+
+
+@pytest.mark.parametrize(
+    ("copied_progress", "is_majority"),
+    [
+        (None, False),
+        (Progress("disk of node3"), False),
+        (Progress("replaced disk"), False),
+        (Progress("disk of node2"), True),
+        (Progress("later disk", disk_epoch=5), True),
+    ],
+)
+def test_a_disk_counts_once_and_only_for_its_own_node(machine, prod, copied_progress, is_majority):
+    """Each `node.toml` has one absolute path, at which this machine has the disk of node3."""
+    hosts = [f"127.0.0.1:{port}" for port in range(9000, 9030, 10)]
+    cluster, volume = (
+        create_cluster(machine.create_path("cluster"), hosts),
+        machine.create_path("disk"),
+    )
+    voters = {node.name: Voter(node, f"disk of {node.name}") for node in cluster.nodes}
+    prod.state.membership = Membership(epoch=4, voters=voters)
+    prod.close_round()
+    for path in cluster.directory.glob("*/node.toml"):
+        path.write_text(path.read_text().replace('directory = "data"', f'directory = "{volume}"'))
+    disks = {volume: Progress("disk of node3"), cluster.directory / "node2/data": copied_progress}
+    for path, progress in disks.items():
+        if progress is not None:
+            cluster_id = cluster.config.cluster_id
+            record = DiskRecord(cluster_id=cluster_id, phase="active", progress=progress)
+            Disk(shutil.copytree(prod.data_directory, path), cluster_id).save(record)
+    restoration = recover_cluster(cluster, [], machine.create_path("new"), None, trusts_tokens=True)
+    assert restoration.later.is_complete == is_majority
