@@ -130,18 +130,20 @@ def test_export_gives_the_same_blend_bytes(directory, strategy):
     assert run_cli_json("rounds", "verify", path)["checked_site_count"] == 6
 
 
-def test_round_of_agents_gives_the_same_blend_bytes(tmp_path):
-    with tarfile.open(released_files.get_archive_path("0.2.0")) as archive:
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+def test_round_of_agents_gives_the_same_blend_bytes(tmp_path, release):
+    with tarfile.open(released_files.get_archive_path(release)) as archive:
         archive.extract("./agents.zip", tmp_path, filter="data")
     result = run_cli_json("rounds", "verify", tmp_path / "agents.zip")
     assert result["checked_site_count"] == len(AGENTS)
 
 
-def test_encoder_opens(directory):
+def test_encoder_opens(directory, version):
     encoder = Encoder.load(directory / "encoder.npz")
     features = released_files.generate_features([0, 3], seed=0)
     weights = np.random.default_rng(0).normal(size=(FEATURE_COUNT, 8))
-    assert encoder.space == "projection"
+    # From 0.3.0 on, a new encoder's space ends with the digest of its weights.
+    assert encoder.space == "projection" + ("-1208aab9974f06ae" if version == "0.3.0" else "")
     np.testing.assert_allclose(encoder.encode(features), features @ weights + 1, atol=1e-3)
 
 

@@ -1,8 +1,10 @@
-"""Every node goes from 0.2.0 to this one while sites keep running."""
+"""Every node goes from a release to this version while sites of both keep running."""
 
 import asyncio
+import contextlib
 import functools
 import itertools
+import sys
 
 import pytest
 
@@ -12,6 +14,7 @@ from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.commit_log.commands import NEWEST_VERSIONS
 from protoblend.protocol.admin import Versions
 from protoblend.simulation.history.files import History
+from protoblend.simulation.load.simulation import check_against_cluster
 from tests.support.api_client import ApiClient
 from tests.support.cluster import MANUAL_ROUND_SECONDS, print_node_logs, run_cli, wait_until
 from tests.support.deltas import put_delta, put_whole
@@ -21,6 +24,43 @@ from tests.support.faults.scenarios import create_matrix
 from tests.support.released import create_released_environment
 
 SEQUENCES = itertools.count()
+RELEASED_VERSIONS = {"0.2.0": Versions(2, 2), "0.3.0": Versions(3, 3)}
+# Prints a line once the sites run, and ends them at the end of its input.
+RELEASED_DRIVER = """
+import asyncio, pathlib, sys
+from protoblend.simulation.load.options import SimulationOptions
+from protoblend.simulation.load.simulation import Simulation
+
+async def main(cluster_directory, history_directory):
+    options = {"site_count": 12, "site_prefix": "released", "plain_fraction": 0.25}
+    options |= {"uploads": "typical", "round_count": 1000}
+    simulation = Simulation(
+        SimulationOptions(cluster_directory=cluster_directory, **options)
+    )
+    task = asyncio.create_task(simulation.record_history(history_directory))
+    print(await simulation.wait_for_round(0), flush=True)
+    await asyncio.to_thread(sys.stdin.read)
+    simulation.finish_after(1)
+    await task
+
+asyncio.run(main(*map(pathlib.Path, sys.argv[1:])))
+"""
+
+
+@contextlib.asynccontextmanager
+async def run_released_sites(environment, cluster_directory, history_directory):
+    command = sys.executable, "-c", RELEASED_DRIVER, cluster_directory, history_directory
+    pipes = dict.fromkeys(["stdin", "stdout"], asyncio.subprocess.PIPE)
+    process = await asyncio.create_subprocess_exec(*command, env=environment, **pipes)
+    try:
+        assert await process.stdout.readline()
+        yield
+        process.stdin.close()
+        assert await process.wait() == 0
+    finally:
+        if process.returncode is None:
+            process.kill()
+            await process.wait()
 
 
 async def assert_deltas_are_accepted(cluster, urls):
@@ -40,11 +80,19 @@ async def assert_deltas_are_accepted(cluster, urls):
 
 
 @pytest.mark.parametrize(
-    ("stop", "worker_order"),
-    create_matrix(["stop", "kill"], ["first", "last"], quick=["stop-last"]),
+    ("release", "stop", "worker_order"),
+    create_matrix(
+        RELEASED_VERSIONS,
+        ["stop", "kill"],
+        ["first", "last"],
+        quick=["0.2.0-stop-last", "0.3.0-kill-first"],
+    ),
 )
-async def test_an_upgrade_loses_nothing_and_fails_no_round(tmp_path, seed, stop, worker_order):
-    directory, environment = tmp_path / "cluster", create_released_environment("0.2.0")
+async def test_an_upgrade_loses_nothing_and_fails_no_round(
+    tmp_path, seed, release, stop, worker_order
+):
+    directory, environment = tmp_path / "cluster", create_released_environment(release)
+    histories = [directory / "history", tmp_path / "released-history"]
     nodes = plan_cluster([None] * 3, [None]).nodes
     hosts = [f"--host={node.host}:{node.port}" for node in nodes[:3]]
     options = f"--worker={nodes[3].host}:{nodes[3].port}", "--round-interval", MANUAL_ROUND_SECONDS
@@ -59,10 +107,13 @@ async def test_an_upgrade_loses_nothing_and_fails_no_round(tmp_path, seed, stop,
             names = cluster.random.sample(cluster.names, 3)
             names.insert(0 if worker_order == "first" else 3, nodes[3].name)
             # `mixed` sites send deltas, unchanged uploads and unlabelled means.
-            async with run_load(cluster, round_interval_seconds=4, uploads="mixed") as load:
+            async with (
+                run_load(cluster, round_interval_seconds=4, uploads="mixed") as load,
+                run_released_sites(environment, directory, histories[1]),
+            ):
                 await load.wait_for_full_round()
                 for name in names:
-                    assert (await admin.get_versions()).current == Versions(2, 2)
+                    assert (await admin.get_versions()).current == RELEASED_VERSIONS[release]
                     await load.wait_for_moment("before-close")
                     await (cluster.stop_nodes if stop == "stop" else cluster.kill_nodes)(name)
                     cluster.start_nodes(name)
@@ -76,6 +127,8 @@ async def test_an_upgrade_loses_nothing_and_fails_no_round(tmp_path, seed, stop,
                 await wait_until(is_upgraded)
                 await assert_deltas_are_accepted(cluster, local.cluster.urls)
                 await load.wait_for_full_round()
+        report = await asyncio.to_thread(check_against_cluster, histories, local.cluster)
+        assert report.passed, report.violations
     finally:
         local.stop()
         print_node_logs(local)

@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 from threadpoolctl import threadpool_limits
 
 from protoblend.protocol.rounds import Manifest
@@ -55,6 +56,22 @@ def check_histories(
     return checker.build_report(checker.check_rounds())
 
 
+def _select_distinct_manifests(paths: list[Path]) -> list[Path]:
+    """A driver of release 0.2.0 records a manifest without the fields of later feature levels."""
+    unset = msgspec.UNSET
+
+    def is_reduced_copy(path: Path, other: Path) -> bool:
+        if path.parent == other.parent or path.name == other.name:
+            return False
+        whole = read_manifest(other)
+        record = msgspec.structs.replace(whole.record, first_valid_round=unset)
+        reduced = msgspec.structs.replace(whole, record=record, sketches=unset, payload_ages=unset)
+        return read_manifest(path) == reduced
+
+    kept = (path for path in paths if not any(is_reduced_copy(path, other) for other in paths))
+    return list({path.name: path for path in kept}.values())
+
+
 class _Checker:
     def __init__(self, fetch_uploads: UploadFetcher | None) -> None:
         self._fetch_uploads = fetch_uploads
@@ -64,14 +81,14 @@ class _Checker:
         self._site_ids: set[str] = set()
         self._sources: dict[bytes, UploadSource] = {}
         self._evidence: defaultdict[int, RoundEvidence] = defaultdict(RoundEvidence)
-        self._manifest_paths: defaultdict[int, dict[str, Path]] = defaultdict(dict)
+        self._manifest_paths: defaultdict[int, list[Path]] = defaultdict(list)
 
     def check_sites(self, history: History, outages: Sequence[tuple[float, float]]) -> None:
         header = history.read_header()
         header.outages += outages
         self._headers.append(header)
         for round_number, path in history.list_manifest_paths():
-            self._manifest_paths[round_number][path.name] = path
+            self._manifest_paths[round_number].append(path)
         parts = history.list_parts()
         timeline = Timeline(
             exchange
@@ -107,7 +124,7 @@ class _Checker:
         reports = []
         recomputations = []
         for round_number, evidence in sorted(self._evidence.items()):
-            paths = list(self._manifest_paths[round_number].values())
+            paths = _select_distinct_manifests(self._manifest_paths[round_number])
             if len(paths) > 1:
                 detail = f"nodes returned {len(paths)} different manifests of round {round_number}"
                 self._log.add_findings([(Rule.CLOSED_ROUND_CHANGED, detail)])

@@ -447,3 +447,23 @@ def test_damaged_file_is_named(builder, tmp_path, name, is_deleted):
 def test_overlapping_histories_are_refused(builder, tmp_path):
     with pytest.raises(HistoryError, match="in another history"):
         check_histories([builder.write(tmp_path)] * 2)
+
+
+@pytest.mark.parametrize(
+    ("is_same_driver", "sequence", "is_changed"),
+    [(False, 1, False), (False, 2, True), (True, 1, True)],
+)
+def test_manifest_of_a_0_2_0_driver_may_lack_only_the_later_fields(
+    builder, tmp_path, is_same_driver, sequence, is_changed
+):
+    released = HistoryBuilder()
+    released.batch = Batch(exchanges=[e for e in released.batch.exchanges if e.kind == "round"])
+    for exchange in released.batch.exchanges:
+        exchange.site_id = "released"
+    released.change_manifest(sequences=[sequence] * 6)
+    builder.change_manifest(sketches=b"\1" * 48)
+    builder.manifests += released.manifests if is_same_driver else []
+
+    report = check_histories([builder.write(tmp_path / "a"), released.write(tmp_path / "b")])
+
+    assert (Rule.CLOSED_ROUND_CHANGED in report.violation_counts) == is_changed
