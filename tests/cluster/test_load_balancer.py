@@ -30,13 +30,13 @@ defaults
 listen passthrough
     mode tcp
     bind 127.0.0.1:{port}
-    option httpchk GET /readyz
+    option httpchk GET /readyz?serving=true
     default-server check check-ssl ca-file {ca_path} on-marked-down shutdown-sessions
 {servers}
 listen terminating
     mode http
     bind 127.0.0.1:{terminating_port} ssl crt {certificate_path}
-    option httpchk GET /readyz
+    option httpchk GET /readyz?serving=true
     default-server check ssl ca-file {ca_path}
 {servers}
 """

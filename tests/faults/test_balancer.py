@@ -99,3 +99,29 @@ async def test_a_node_that_cannot_exchange_records_is_unready(create_cluster):
     assert all(map(cluster.local.is_ready, cluster.list_others(name)))
     cluster.network.heal_links()
     await cluster.wait_until_ready()
+
+
+async def test_the_balancers_probe_fails_only_where_sites_cannot_be_served(create_cluster):
+    cluster = await create_cluster(has_proxies=True)
+
+    def list_statuses(path):
+        config = cluster.local.cluster
+        return [call_node(config, "", "GET", path, node_name=name)[0] for name in cluster.names]
+
+    for name in cluster.names:
+        cluster.injectors[name].set_faults(free_disk_bytes=0)
+    await wait_until(lambda: list_statuses("/readyz") == [503] * 3)
+    assert list_statuses("/readyz?serving=true") == [200] * 3
+    await inject_fault(cluster, cluster.names[0], "cut")
+    await wait_until(lambda: list_statuses("/readyz?serving=true") == [503, 200, 200], 20)
+
+
+async def test_a_node_that_cannot_exchange_records_ends_its_polls(create_cluster):
+    cluster = await create_cluster(has_proxies=True)
+    token = (await cluster.admin.change_sites(["bus"]))["bus"]
+    request = token, "GET", "/v1/sites/bus/blend?wait=30", None, "node1"
+    poll = asyncio.create_task(asyncio.to_thread(call_node, cluster.local.cluster, *request))
+    await inject_fault(cluster, "node1", "peer-port")
+    status, body = await poll
+    assert status == 503
+    assert "peer_port" in body["detail"]

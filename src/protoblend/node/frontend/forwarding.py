@@ -98,6 +98,8 @@ class Forwarder:
                 return
             del queue.tasks[request]
             request.discard_body()
+            if head.split(maxsplit=2)[1] == b"503" and self._state.is_isolated():
+                request.keeps_alive = False
             await _relay_response(request, head, reader)
 
     async def _open_connection(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:

@@ -99,15 +99,19 @@ class StateClient:
             self._refusal_counts[error.code] += 1
         self._send_failure(request, messages.Failure.from_error(error))
 
-    def _send_failure(self, request: Request, failure: messages.Failure) -> None:
+    def is_isolated(self) -> bool:
+        """Whether a 503 closes its connection, so that a TCP balancer can choose another node."""
+        return (self.is_unresponsive or self.status.is_cut_off) and not self._is_outage_shared()
+
+    def _is_outage_shared(self) -> bool:
         status = self.status
-        is_shared = status.is_outage_shared and not (status.is_draining or self.is_unresponsive)
+        return status.is_outage_shared and not (status.is_draining or self.is_unresponsive)
+
+    def _send_failure(self, request: Request, failure: messages.Failure) -> None:
         should_stay = failure.code is ErrorCode.OVERLOADED or (
-            failure.code is ErrorCode.UNAVAILABLE and is_shared
+            failure.code is ErrorCode.UNAVAILABLE and self._is_outage_shared()
         )
-        # Behind a TCP balancer, only a new connection reaches another node.
-        is_cut_off = self.is_unresponsive or status.is_cut_off
-        if failure.code is ErrorCode.UNAVAILABLE and is_cut_off and not should_stay:
+        if failure.code is ErrorCode.UNAVAILABLE and self.is_isolated():
             request.keeps_alive = False
         send_failure(request, failure, {RETRY_HERE_HEADER: "1"} if should_stay else None)
 

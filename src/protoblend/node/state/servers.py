@@ -75,6 +75,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     api_routes = Router(node.access.authenticator, follower).create_routes(
         HealthRoutes(
             node.readiness.get_unready_reason,
+            node.sites.lifecycle.get_isolation_reason,
             registry,
             OutcomeCollector(follower),
             encode_openapi_document,

@@ -3,6 +3,7 @@ import contextlib
 import secrets
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from protoblend.node.frontend import forwarding
@@ -39,7 +40,7 @@ async def front_end():
             head = await reader.readuntil(b"\r\n\r\n")
             await reader.readexactly(2 if head.startswith(b"PUT") else 0)
             await front_end.is_answering.wait()
-            writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok")
+            writer.write(b"HTTP/1.1 %b\r\nContent-Length: 2\r\n\r\nok" % front_end.status_line)
 
     def send_request(method, path, token="", body=b""):
         connection, transport = open_connection(
@@ -56,6 +57,7 @@ async def front_end():
     front_end = SimpleNamespace(
         send_request=send_request, state=state, forwarder=forwarder, is_answering=asyncio.Event()
     )
+    front_end.status_line = b"200 OK"
     front_end.is_answering.set()
     async with await asyncio.start_unix_server(send_response, socket_name):
         yield front_end
@@ -95,3 +97,14 @@ async def test_a_probe_ends_when_the_state_process_stops_answering(front_end):
     front_end.forwarder.expire_requests()
     assert transport.output.startswith(b"HTTP/1.1 503")
     assert transport.is_closed
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+async def test_a_relayed_refusal_of_a_cut_off_node_closes_the_connection(front_end, is_cut_off):
+    front_end.status_line = b"503 Service Unavailable"
+    front_end.state.status = msgspec.structs.replace(
+        front_end.state.status, is_cut_off=is_cut_off, is_outage_shared=False
+    )
+    transport = front_end.send_request("PUT", "/v1/sites/a/space-definition", "a", b"{}")
+    await wait_until(lambda: transport.output.endswith(b"ok"), 10, 0.01)
+    assert (b"Connection: close" in transport.output) == is_cut_off

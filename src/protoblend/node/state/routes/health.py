@@ -33,11 +33,13 @@ class HealthRoutes:
     def __init__(
         self,
         get_unready_reason: Callable[[], str | None],
+        get_isolation_reason: Callable[[], str | None],
         registry: CollectorRegistry,
         outcomes: Collector,
         encode_openapi_document: Callable[[], bytes],
     ) -> None:
         self._get_unready_reason = get_unready_reason
+        self._get_isolation_reason = get_isolation_reason
         self._registry = registry
         self._outcomes = outcomes
         self._encode_openapi_document = encode_openapi_document
@@ -48,13 +50,15 @@ class HealthRoutes:
 
     @Operation(
         "GET /readyz",
-        "Check that the node can serve sites",
+        "Check that the node can vote, commit and compute",
         {200: dict[str, str]},
         token="none",
+        query=("serving",),
         errors=(ErrorCode.UNAVAILABLE,),
     )
     async def get_readiness(self, request: web.Request) -> web.Response:
-        if reason := self._get_unready_reason():
+        is_balancer = request.query.get("serving") == "true"
+        if reason := self._get_isolation_reason() if is_balancer else self._get_unready_reason():
             raise UnavailableError(reason)
         return context.create_response(request, {"status": "ready"})
 

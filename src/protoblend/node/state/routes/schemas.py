@@ -49,6 +49,7 @@ PARAMETERS: dict[str, tuple[object, str]] = {
         str,
         "A node's URL. The request is held for `wait` while that node is alive and computing.",
     ),
+    "serving": (bool, "Fail only if sites should use another node. For load balancers."),
     "since": (_Integer, f"Seconds to look back. Default: {DEFAULT_REPORT_SECONDS}."),
     "prefix": (str, "How the site's identifier starts."),
     "room_type": (str, "The site's enrolled room type."),
