@@ -1,7 +1,7 @@
 """The asynchronous client, which exchanges uploads and blends for one site."""
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from os import PathLike
 from pathlib import Path
 from typing import Self
@@ -28,7 +28,7 @@ from protoblend.site.client.transport import Observer, Transport
 from protoblend.site.client.uploading import Uploader
 from protoblend.site.errors import BlendExpiredError, raise_problems_as_value_errors
 
-UploadSource = Upload | Callable[[], Upload]
+UploadSource = Upload | Callable[[], Upload | Awaitable[Upload]]
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
 # Twice the time within which a cluster with a quorum delivers every blend.
@@ -70,8 +70,9 @@ class AsyncSiteClient:
         self._dispatcher = Dispatcher(transport, NodeRanking(urls))
         # `Site` passes its own storage. Its uploads mostly repeat, so it sends deltas.
         sends_deltas |= isinstance(state_path, ClientStorage)
+        self._state_file: StateFile | None = None
         if isinstance(state_path, str | PathLike):
-            state_path = StateFile(site_id, Path(state_path))
+            state_path = self._state_file = StateFile(site_id, Path(state_path))
         self._state = SiteState(state_path, cutoff_times)
         self.schedule = RoundSchedule(self._dispatcher, self._state)
         self._uploader = Uploader(
@@ -170,10 +171,12 @@ class AsyncSiteClient:
         await self._dispatcher.disconnect()
 
     async def close(self) -> None:
-        """Cancel the requests in flight and close every connection."""
+        """Cancel the requests in flight, close every connection and release the state file."""
         self._opener.stop_opening()
         await self._dispatcher.cancel_attempts()
         await self.disconnect()
+        if self._state_file:
+            self._state_file.release_lock()
 
     async def __aenter__(self) -> Self:
         return self

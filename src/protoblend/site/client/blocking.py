@@ -11,7 +11,13 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.messages import Receipt
-from protoblend.site.client.asynchronous import AsyncSiteClient
+from protoblend.protocol.uploads import Upload
+from protoblend.site.client.asynchronous import (
+    DEFAULT_TIMEOUT_SECONDS,
+    AsyncSiteClient,
+    UploadSource,
+)
+from protoblend.site.client.outcomes import RoundResult
 from protoblend.site.client.tls import CertificateAuthority
 from protoblend.site.client.tokens import TokenSource
 from protoblend.site.client.transport import Observer
@@ -19,6 +25,7 @@ from protoblend.site.errors import validate_process
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
+_BlockingSource = Upload | Callable[[], Upload]
 
 
 class BackgroundLoop:
@@ -39,6 +46,9 @@ class BackgroundLoop:
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
 
     def run(self, coroutine: Coroutine[Any, Any, _Result]) -> _Result:
+        if threading.current_thread() is self._thread:
+            coroutine.close()
+            raise RuntimeError("a token function or an observer cannot wait for its own client")
         future = self.submit(coroutine)
         try:
             return future.result()
@@ -75,6 +85,11 @@ def _make_blocking(
     return call_method
 
 
+def _convert_source(upload: _BlockingSource) -> UploadSource:
+    """On the loop's thread, a function would block the timeout and every other call."""
+    return functools.partial(asyncio.to_thread, upload) if callable(upload) else upload
+
+
 class SiteClient:
     """`AsyncSiteClient` with blocking methods, which any thread may call."""
 
@@ -104,12 +119,22 @@ class SiteClient:
         self._loop = BackgroundLoop()
 
     get_current_round = _make_blocking(AsyncSiteClient.get_current_round)
-    send_upload = _make_blocking(AsyncSiteClient.send_upload)
     flush_outbox = _make_blocking(AsyncSiteClient.flush_outbox)
     fetch_blend = _make_blocking(AsyncSiteClient.fetch_blend)
     wait_for_blend = _make_blocking(AsyncSiteClient.wait_for_blend)
-    run_round = _make_blocking(AsyncSiteClient.run_round)
     disconnect = _make_blocking(AsyncSiteClient.disconnect)
+
+    def send_upload(
+        self, upload: _BlockingSource, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> Receipt:
+        """Like `AsyncSiteClient.send_upload`. A function may call the client's other methods."""
+        return self._loop.run(self._client.send_upload(_convert_source(upload), timeout_seconds))
+
+    def run_round(
+        self, upload: _BlockingSource, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> RoundResult:
+        """Send `upload` within `timeout_seconds`, then wait for its round's blend."""
+        return self._loop.run(self._client.run_round(_convert_source(upload), timeout_seconds))
 
     @property
     def last_blend(self) -> Blend | None:

@@ -1,11 +1,14 @@
 """The SQLite file of a client that is used without `Site`.
 
-Invariants: a write returns only after fsync, and the saved blend's round never decreases, even if
-two processes use one file. No file descriptor stays open between writes.
+Invariants: a write returns only after fsync, and one process at a time uses the file. Among that
+process's clients, none lowers the saved blend's round or overwrites another's pending upload.
 """
 
 import contextlib
+import fcntl
+import os
 import sqlite3
+import weakref
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -23,15 +26,37 @@ CREATE TABLE site (
 """
 
 
+class _ProcessLock:
+    """Held until it is garbage. A forked process does not inherit a POSIX lock."""
+
+    def __init__(self, state_path: Path) -> None:
+        descriptor = os.open(f"{state_path}.lock", os.O_RDWR | os.O_CREAT, 0o600)
+        close_descriptor = weakref.finalize(self, os.close, descriptor)
+        try:
+            fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except (BlockingIOError, PermissionError):
+            close_descriptor()
+            raise StateError(f"state file {state_path} is in use by another process") from None
+
+
+# Closing any descriptor of a file releases a process's POSIX lock, so its clients share one.
+_LOCKS: weakref.WeakValueDictionary[Path, _ProcessLock] = weakref.WeakValueDictionary()
+
+
 class StateFile:
     def __init__(self, site_id: str, path: Path) -> None:
         self._site_id = site_id
         # The program may change its working directory later.
         self._path = path.absolute()
+        self._lock: _ProcessLock | None = None
+        # The outbox that this client last saw in the file, and the one that it then tried to write.
+        self._known_outboxes: list[bytes] = []
 
     def read_state(self) -> tuple[Outbox, Blend | None]:
-        with self._open_transaction():
-            pass
+        with self._open_transaction() as database:
+            path = self._path.resolve()
+            self._lock = _LOCKS[path] = _LOCKS.get(path) or _ProcessLock(path)
+            self._known_outboxes = [row[0] for row in database.execute("SELECT outbox FROM site")]
         owner, outbox, blend = read_state_file(self._path)
         if owner != self._site_id:
             raise StateError(
@@ -41,7 +66,12 @@ class StateFile:
 
     def write_outbox(self, outbox: Outbox) -> None:
         with self._open_transaction() as database:
-            database.execute("UPDATE site SET outbox = ?", [msgspec.msgpack.encode(outbox)])
+            (stored,) = database.execute("SELECT outbox FROM site").fetchone()
+            is_known = stored in self._known_outboxes
+            if not is_known and msgspec.msgpack.decode(stored, type=Outbox).pending:
+                raise StateError(f"state file {self._path} is in use by another client")
+            self._known_outboxes = [stored, content := msgspec.msgpack.encode(outbox)]
+            database.execute("UPDATE site SET outbox = ?", [content])
 
     def write_blend(self, blend: Blend) -> None:
         with self._open_transaction() as database:
@@ -49,6 +79,9 @@ class StateFile:
                 "UPDATE site SET blend_round = :round, blend = :blend WHERE blend_round < :round",
                 {"round": blend.round, "blend": msgspec.msgpack.encode(blend)},
             )
+
+    def release_lock(self) -> None:
+        self._lock = None
 
     @contextlib.contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:

@@ -6,7 +6,7 @@ two different uploads. See journal/stale-uploads.md.
 
 import asyncio
 import collections
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -40,14 +40,16 @@ class Uploader:
         self._sends_deltas = sends_deltas
         self._delta_base: tuple[Receipt, Upload] | None = None
 
-    async def send_upload(self, build_upload: Callable[[], Upload]) -> Receipt:
+    async def send_upload(self, build_upload: Callable[[], Upload | Awaitable[Upload]]) -> Receipt:
         """Return once an upload is the site's highest sequence in the round that accepted it."""
         async with self._lock:
             await self._request_receipt(is_lookup=True)
             refusal_counts: collections.Counter[int] = collections.Counter()
             while True:
                 round_number, algorithm_version = await self._schedule.get_open_round()
-                upload = downgrade_upload(build_upload(), algorithm_version)
+                built = build_upload()
+                upload = await built if isinstance(built, Awaitable) else built
+                upload = downgrade_upload(upload, algorithm_version)
                 if self._get_effective_receipt(round_number, upload):
                     # The cached round may have been closed early.
                     current = await self._schedule.fetch_current_round()

@@ -1,11 +1,12 @@
 import asyncio
 import concurrent.futures
 import inspect
+import threading
 
 import numpy as np
 import pytest
 
-from protoblend import AsyncSiteClient, SiteClient, create_upload
+from protoblend import AsyncSiteClient, AuthenticationError, SiteClient, create_upload
 from protoblend.protocol.deltas import DELTA_UPLOADS_HEADER
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import SITE_ID, TOKEN
@@ -53,3 +54,33 @@ async def test_blocking_client_sends_deltas(cluster):
             cluster.close_round()
     assert cluster.uploads[2, 1] == upload
     assert len(cluster.bodies[-1]) < 200
+
+
+async def call_in_daemon_thread(function):
+    """Unlike `asyncio.to_thread`, a deadlock fails the test and does not hang the exit."""
+    results = []
+    (thread := threading.Thread(target=lambda: results.append(function()), daemon=True)).start()
+    await wait_until(lambda: not thread.is_alive())
+    return results[0]
+
+
+async def test_upload_function_may_call_its_client(cluster, uploads):
+    def send_upload():
+        with SiteClient(
+            SITE_ID, TOKEN, cluster.urls, ca=cluster.ca_path, state_path=None
+        ) as client:
+            return client.send_upload(lambda: uploads[client.get_current_round().round])
+
+    assert (await call_in_daemon_thread(send_upload)).round == 1
+    assert cluster.uploads[1, 1] == uploads[1]
+
+
+async def test_token_function_that_calls_its_client_gets_an_error(cluster):
+    def fetch_blend():
+        options = {"ca": cluster.ca_path, "state_path": None}
+        client = SiteClient(SITE_ID, lambda: client.fetch_blend(), cluster.urls, **options)
+        with client, pytest.raises(AuthenticationError) as error:
+            client.fetch_blend()
+        return str(error.value)
+
+    assert "cannot wait for its own client" in await call_in_daemon_thread(fetch_blend)

@@ -1,11 +1,19 @@
 import contextlib
 import sqlite3
+import subprocess
+import sys
 
 import pytest
 
 from protoblend import Blend, StateError
 from protoblend.site.client.state import Outbox, SiteState
 from protoblend.site.client.state_file import StateFile
+
+OPEN_PROGRAM = """
+import sys, protoblend
+options = {"ca": sys.argv[2], "state_path": sys.argv[3]}
+protoblend.SiteClient("bus-17", "token", sys.argv[1], **options).close()
+"""
 
 
 def load_state(site_id, path):
@@ -73,3 +81,23 @@ async def test_nothing_is_sent_if_the_outbox_cannot_be_written(cluster, client, 
     with pytest.raises(StateError, match="cannot use state file"):
         await client.send_upload(uploads[0])
     assert cluster.count_requests("PUT") == 0
+
+
+async def test_file_is_refused_to_another_process_until_every_client_is_closed(
+    cluster, create_client, tmp_path
+):
+    arguments = cluster.urls[0], cluster.ca_path, tmp_path / "client.sqlite"
+    command = [sys.executable, "-c", OPEN_PROGRAM, *arguments]
+    for client in create_client(), create_client():
+        result = subprocess.run(command, capture_output=True, text=True)
+        assert "is in use by another process" in result.stderr
+        await client.close()
+    subprocess.run(command, check=True)
+
+
+async def test_client_overwrites_no_outbox_of_another_in_its_process(path, uploads):
+    first, second = load_state("bus-17", path), load_state("bus-17", path)
+    await first.save_outbox(outbox := Outbox(7, 1, uploads[0]))
+    with pytest.raises(StateError, match="is in use by another client"):
+        await second.save_outbox(Outbox(7, 1, uploads[1]))
+    assert load_state("bus-17", path).outbox == outbox
