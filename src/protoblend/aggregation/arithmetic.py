@@ -5,7 +5,14 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation.native.jit import compile_subroutine
+from protoblend.aggregation.native.jit import compile_inline, compile_subroutine
+from protoblend.aggregation.native.simd import (
+    LANE_COUNT,
+    fill_lanes,
+    load_lanes,
+    sum_lanes,
+    view_row,
+)
 
 Floats = NDArray[np.float64]
 Rows = NDArray[np.float32]
@@ -27,6 +34,23 @@ def compute_lower_median(values: Floats, default: float) -> Floats:
 def get_magnitude_bits(value: float) -> int:
     """Return an integer that orders like `abs(value)`. An integer maximum vectorizes."""
     return int(np.float64(abs(value)).view(np.int64))
+
+
+@compile_inline
+def compute_row_distance(address: int, other_address: int, feature_weights: Floats) -> float:
+    """Return the squared distance of two float32 rows, each multiplied by `feature_weights`."""
+    dimension, squares = len(feature_weights), fill_lanes(0.0)
+    row, other_row = view_row(address, dimension), view_row(other_address, dimension)
+    vector_stop = dimension - dimension % LANE_COUNT
+    for index in range(0, vector_stop, LANE_COUNT):
+        lanes = load_lanes(row, index) - load_lanes(other_row, index)
+        lanes = lanes * load_lanes(feature_weights, index)
+        squares = squares + lanes * lanes
+    total: float = sum_lanes(squares)
+    for index in range(vector_stop, dimension):
+        difference = (np.float64(row[index]) - other_row[index]) * feature_weights[index]
+        total += difference * difference
+    return total
 
 
 @compile_subroutine

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, Rows
-from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine
+from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
 from protoblend.aggregation.sites import TileBlends
 from protoblend.protocol.blends import COMPACT_HEADER_ROW_COUNT
 from protoblend.protocol.limits import CLASS_COUNT
@@ -17,9 +17,16 @@ _MIN_ROW_COUNT = 3
 # One huge class would leave the others indistinguishable. So a blend stays float32 unless at least
 # half of its adjacent classes differ by this many levels on average.
 _MIN_LEVEL_DIFFERENCE = 2
+# From algorithm version 4, the distance between any two classes is also at least the norm of the
+# steps, and this multiple of the largest step.
+_MIN_STEPS_BETWEEN_CLASSES = 8.0
+# No step exceeds this multiple of a class's norm either, which protects a sole correct class.
+_MAX_STEP_TO_NORM_RATIO = 16.0
 
 
-def compact_blends(tile: TileBlends, is_requested: list[bool]) -> list[bytes]:
+def compact_blends(
+    tile: TileBlends, is_requested: list[bool], algorithm_version: int
+) -> list[bytes]:
     """Return the compact rows of each site of `tile`, or no bytes if it keeps float32."""
     if not any(is_requested):
         return [b""] * len(is_requested)
@@ -28,7 +35,7 @@ def compact_blends(tile: TileBlends, is_requested: list[bool]) -> list[bytes]:
     output = np.empty((site_count, COMPACT_HEADER_ROW_COUNT + CLASS_COUNT, dimension), np.uint8)
     bounds, row_counts = np.empty((2, dimension), np.float32), np.array(is_requested, np.int64)
     header = bounds.view(np.uint8).reshape(COMPACT_HEADER_ROW_COUNT, dimension)
-    _compact_tile(tile, np.empty(dimension), bounds, header, output, row_counts)
+    _compact_tile(tile, np.empty(dimension), bounds, header, output, row_counts, algorithm_version)
     # A memoryview copies without releasing the GIL, which is slow to get back on a busy node.
     data = output.data.cast("B")
     return [
@@ -45,6 +52,7 @@ def _compact_tile(
     header: Levels,
     output: Levels,
     row_counts: Integers,
+    algorithm_version: int,
 ) -> None:
     """Encode the sites whose `row_counts` is 1, and set it to the number of `output` rows.
 
@@ -54,9 +62,12 @@ def _compact_tile(
         count = 0
         for support in tile.support[site]:
             count += row_counts[site] * (support > 0)
-        is_compact = count >= _MIN_ROW_COUNT and _compact_rows(
-            tile.rows[site, :count], factors, bounds, output[site, COMPACT_HEADER_ROW_COUNT:]
-        )
+        rows, is_compact = tile.rows[site, :count], False
+        if count >= _MIN_ROW_COUNT:
+            levels = output[site, COMPACT_HEADER_ROW_COUNT:]
+            is_compact = _compact_rows(rows, factors, bounds, levels)
+            if algorithm_version >= 4:
+                is_compact = is_compact and _are_steps_safe(rows, bounds[0], bounds[1])
         row_counts[site] = COMPACT_HEADER_ROW_COUNT + count if is_compact else 0
         for row in range(COMPACT_HEADER_ROW_COUNT * is_compact):
             source, target = header[row], output[site, row]
@@ -92,3 +103,38 @@ def _compact_rows(rows: Rows, factors: Floats, bounds: Rows, levels: Levels) -> 
             difference = np.int32(difference + np.uint8(max(pair) - min(pair)))
         resolved_count += row > 0 and int(difference) >= _MIN_LEVEL_DIFFERENCE * varying_count
     return 2 * resolved_count >= len(rows) - 1
+
+
+@compile_subroutine
+def _are_steps_safe(rows: Rows, minimums: Rows, steps: Rows) -> bool:
+    """Return whether every level decodes in float32, and `steps` are small for all `rows`."""
+    squared_norm = max_step = 0.0
+    for index in range(len(steps)):
+        if not np.isfinite(minimums[index] + np.float32(_MAX_LEVEL) * steps[index]):
+            return False
+        step = float(np.float64(steps[index]))
+        squared_norm, max_step = squared_norm + step * step, max(max_step, step)
+    min_distance = _MIN_STEPS_BETWEEN_CLASSES * max_step
+    min_square, min_norm = (
+        max(squared_norm, min_distance * min_distance),
+        max_step / _MAX_STEP_TO_NORM_RATIO,
+    )
+    for row in range(len(rows)):
+        if 0 < _sum_squares(rows[row], rows[row], 0.0, min_norm * min_norm) < min_norm * min_norm:
+            return False
+        for other in range(row):
+            if _sum_squares(rows[row], rows[other], 1.0, min_square) < min_square:
+                return False
+    return True
+
+
+@compile_inline
+def _sum_squares(row: Rows, other_row: Rows, factor: float, limit: float) -> float:
+    """Return the squared norm of `row - factor * other_row`, or a part that reaches `limit`."""
+    total = 0.0
+    for index in range(len(row)):
+        difference = row[index] - factor * other_row[index]
+        total += difference * difference
+        if total >= limit:
+            break
+    return total

@@ -21,6 +21,7 @@ GOLDEN_DIGESTS = {
     1: "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2",
     2: "f77b45d35d2b643758a424a781c0d1e75d8563f7a379ad9a4841331934866e15",
     3: "245ff65c8b8f3e2d48804e9ebb28ad75a47720ae4a322615f83fdcc281078c20",
+    4: "90898ba7a4ed5b78784351ce803a3ea33a6d4159d7782efcd8fbdce4aa63a1a5",
 }
 _COHORT_COUNT = 5
 
@@ -68,6 +69,8 @@ def compute_golden_digest(algorithm_version: int) -> str:
             if upload.space not in ("regular", "distant")
         }
         rounds.append(("peer", {"reference_count": 50}, compact_uploads))
+    if algorithm_version >= 4:
+        rounds.append(("peer", {}, _build_irregular_uploads()))
     digest = hashlib.sha256()
     for strategy, parameters, uploads in rounds:
         record = RoundRecord(
@@ -80,6 +83,14 @@ def compute_golden_digest(algorithm_version: int) -> str:
         for blend in PreparedRound(record, uploads, "").compute_blends(sorted(uploads)):
             digest.update(encode_blend(blend))
     return digest.hexdigest()
+
+
+def _build_irregular_uploads() -> dict[str, Upload]:
+    """Return the cases that algorithm version 4 treats differently."""
+    # Most room types have one site.
+    uploads = _build_uploads("pilot", 7, 19, 1.0, separation=2)
+    uploads |= _build_uploads("faulty", 60, 19, 1.0, separation=3, has_means=True)
+    return uploads | _build_uploads("uneven", 60, 19, 1.0, separation=3)
 
 
 def _build_uploads(
@@ -112,6 +123,12 @@ def _build_uploads(
         # Small cohorts far from the others, with more sites than one candidate list holds.
         if space == "cells" and site % 5 < 2:
             rows = rows + 9 * noise[site // 20, :, 1:]
+        # One wrong class, of a magnitude from plausible to huge.
+        if space == "faulty" and site % 4 == 0:
+            rows[site % CLASS_COUNT] *= 2 + site // 3
+        # A cohort with a larger spread than the others, and one too far for its levels.
+        if space == "uneven":
+            rows = rows * (8 if cohort == 1 else 1) + (2**29 if cohort == 3 else 0)
         # Tags-only sites match both tags, or the room type alone.
         classes = np.flatnonzero(counts >= 3) if site % 13 != 1 else np.arange(0)
         tags = {ROOM_TYPE_TAG: str(cohort), HARDWARE_TAG: str(site % 7 if site % 2 else 0)}

@@ -1,12 +1,13 @@
 """Computes the blends of one closed round from its uploads."""
 
 import functools
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 import numpy as np
 
+from protoblend.aggregation.dimensions import DefaultDimensions
 from protoblend.aggregation.references import select_reference_uploads
 from protoblend.aggregation.sites import (
     TILE_SIZE,
@@ -135,17 +136,14 @@ class PreparedRound:
         self, uploads: Mapping[str, Upload]
     ) -> Mapping[SpaceKey, Mapping[str, Upload]]:
         keys = {(upload.space, upload.dimension) for upload in uploads.values()}
-        spaces = {key: (key[0], key[1] or self._default_dimensions.get(key[0], 1)) for key in keys}
-        if len(set(spaces.values())) == 1:
-            return dict.fromkeys(spaces.values(), uploads)
+        if len(keys) == 1 and all(dimension for _, dimension in keys):
+            return dict.fromkeys(keys, uploads)
         groups: dict[SpaceKey, dict[str, Upload]] = defaultdict(dict)
         for site_id, upload in uploads.items():
-            groups[spaces[upload.space, upload.dimension]][site_id] = upload
+            dimension = upload.dimension or self._default_dimensions.find_dimension(upload)
+            groups[upload.space, dimension][site_id] = upload
         return groups
 
     @functools.cached_property
-    def _default_dimensions(self) -> dict[str, int]:
-        """The dimension that tags-only uploads join: the most common, the smallest on a tie."""
-        uploads = self._references.values()
-        counts = Counter((upload.space, upload.dimension) for upload in uploads if upload.dimension)
-        return dict(sorted(counts, key=lambda key: (counts[key], -key[1])))
+    def _default_dimensions(self) -> DefaultDimensions:
+        return DefaultDimensions(self._references.values(), self._record.algorithm_version)

@@ -98,7 +98,7 @@ class PreparedSpace:
         """Return the blends in `tile`, each with the fields that its site's tags ask for."""
         can_compact = self._record.algorithm_version >= _FIRST_COMPACT_VERSION
         is_compact = [can_compact and COMPACT_TAG in tags for tags in site_tags]
-        compact_rows = compact_blends(tile, is_compact)
+        compact_rows = compact_blends(tile, is_compact, self._record.algorithm_version)
         # A memoryview copies without releasing the GIL, which is slow to get back on a busy node.
         values, dimension = tile.rows.ravel().data, tile.rows.shape[2]
         is_filled = tile.support > 0

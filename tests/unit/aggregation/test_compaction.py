@@ -22,10 +22,10 @@ def compute_blend(uploads, last_blend=None, is_compact=True, round=7, **fields):
     return prepared.compute_blends(list(uploads))[0]
 
 
-def compact_rows(rows):
+def compact_rows(rows, **fields):
     """With `fedproto`, the blend of a fleet of one site is that site's rows."""
     uploads = build_uploads(rows[None], np.full((1, len(rows)), 5))
-    return compute_blend(uploads, strategy="fedproto")
+    return compute_blend(uploads, strategy="fedproto", **fields)
 
 
 def build_fleet(site_count):
@@ -34,11 +34,13 @@ def build_fleet(site_count):
 
 
 @pytest.mark.parametrize("media_type", [MSGPACK_MEDIA_TYPE, JSON_MEDIA_TYPE])
-@pytest.mark.parametrize("scale", [1e-30, 1, np.finfo(np.float32).max])
-def test_values_are_within_half_a_level(media_type, scale):
+@pytest.mark.parametrize(
+    ("scale", "algorithm_version"), [(1e-30, 4), (1, 4), (1e38, 4), (np.finfo(np.float32).max, 3)]
+)
+def test_values_are_within_half_a_level(media_type, scale, algorithm_version):
     rows = np.random.default_rng(0).uniform(-1, 1, (21, 37))
     rows[:2, 0], rows[:, 1] = (-1, 1), 0.5
-    blend = compact_rows(rows * scale)
+    blend = compact_rows(rows * scale, algorithm_version=algorithm_version)
     assert (len(blend.compact_prototypes), blend.prototypes) == (29 * 37, b"")
     assert blends.decode_blend(blends.encode_blend(blend, media_type), media_type) == blend
     errors = np.abs(blend.get_prototypes() / np.float64(scale) - rows)
@@ -51,6 +53,15 @@ def test_rows_stay_float32_if_levels_are_larger_or_too_coarse():
     for kept in rows, rows[:2]:
         blend = compact_rows(kept)
         assert (blend.prototypes, blend.compact_prototypes) == (kept.tobytes(), b"")
+
+
+@pytest.mark.parametrize("wrong_classes", [[3], [1, 3], [2, 3, 4], [1, 2, 3, 4]])
+@pytest.mark.parametrize("feature_count", [1, 16])
+@pytest.mark.parametrize("value", [-1e12, 99999])
+def test_huge_classes_cost_the_others_no_precision(wrong_classes, feature_count, value):
+    rows = np.random.default_rng(0).normal(size=(5, 16)).astype(np.float32)
+    rows[wrong_classes, :feature_count] = value * np.array(wrong_classes)[:, None]
+    np.testing.assert_array_equal(compact_rows(rows).get_prototypes(), rows)
 
 
 def test_version_2_ignores_the_request():

@@ -1,7 +1,6 @@
 """One site's wrong values must not reach the classes that healthy sites hold."""
 
 import numpy as np
-import pytest
 
 from protoblend.protocol.blends import COMPACT_TAG
 from protoblend.protocol.uploads import create_upload
@@ -12,7 +11,6 @@ from tests.support.linear_sites import (
     create_cohort,
     create_linear_upload,
 )
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.unit.aggregation.fleets import compute_blends
 
 # The true values are below 10, and a site's noise is 0.05.
@@ -37,26 +35,14 @@ def check_healthy_blends(uploads, faulty_classes, faults, classes=range(4), sign
 
     assert compute_error([]) < MAX_ERROR
     error = compute_error(faults)
-    with check_promise():
-        assert error < MAX_ERROR
+    assert error < MAX_ERROR
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="cap_fails_among_four_sites: among three peers, the cap grows with the wrong value",
-)
 def test_cap_limits_a_faulty_site_among_four():
     uploads = create_cohort("bus", range(3), range(4), BUS_TAGS)
     check_healthy_blends(uploads, range(4), [((2, 0), 9999)])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="faulty_rare_class_corrupts_common_classes: the alignment spreads a wrong rare class "
-    "to the others",
-)
 def test_wrong_value_in_a_rare_class_leaves_the_common_classes_correct():
     uploads = create_cohort("bus", range(40), range(4), BUS_TAGS)
     uploads |= create_cohort("bus", range(100, 110), [], BUS_TAGS)
@@ -64,23 +50,11 @@ def test_wrong_value_in_a_rare_class_leaves_the_common_classes_correct():
     check_healthy_blends(uploads, range(5), [((4, 0), -9999)])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="sole_holder_corrupts_common_classes: one site's classes set the typical magnitude of "
-    "the space",
-)
 def test_huge_classes_of_a_sole_holder_leave_the_common_classes_correct():
     uploads = create_cohort("bus", range(40), range(4), BUS_TAGS)
     check_healthy_blends(uploads, range(10), [(slice(4, None), 1e12)])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="masking_noise_scales_with_faulty_class: the noise's lower bound grows with a wrong "
-    "adjacent class",
-)
 def test_wrong_class_does_not_raise_the_masking_noise_of_the_next():
     tags = {"room_type": "bus", "hardware": "ap1"}
     uploads = create_cohort("bus", range(20), range(3), tags, has_mean=False)
@@ -89,35 +63,17 @@ def test_wrong_class_does_not_raise_the_masking_noise_of_the_next():
     check_healthy_blends(uploads, range(4), [((2, 0), 1e6)], seed=201)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="faulty_sole_holder_is_unchecked: a class with one holder is passed on whatever its "
-    "values",
-)
 def test_wrong_class_of_a_sole_holder_is_not_passed_on():
     uploads = create_cohort("bus", range(40), range(4), {"room_type": "bus", "hardware": "ap1"})
     check_healthy_blends(uploads, range(5), [((4, 0), 9999)], classes=range(5))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="compact_blend_merges_correct_classes: one huge class leaves one level for all the "
-    "others",
-)
 def test_compact_blend_resolves_the_correct_classes_beside_a_huge_one():
     classes = [0, 1, 2, 4]
     uploads = create_cohort("hotel", range(20), classes, HOTEL_TAGS | {COMPACT_TAG: ""})
     check_healthy_blends(uploads, range(5), [(3, 9999)], classes, "hotel")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="compact_blend_overflows_float32: a range above the float32 maximum makes level * "
-    "step infinite",
-)
 def test_compact_blend_of_extreme_values_decodes_in_float32():
     def decode_blend(magnitude):
         rows = (np.arange(-1, 2)[:, None] + np.arange(6)[:, None, None] / 100) * magnitude
@@ -135,5 +91,4 @@ def test_compact_blend_of_extreme_values_decodes_in_float32():
 
     assert np.isfinite(decode_blend(2e37)).all()
     values = decode_blend(2e38)
-    with check_promise():
-        assert np.isfinite(values).all()
+    assert np.isfinite(values).all()

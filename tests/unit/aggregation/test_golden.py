@@ -4,9 +4,17 @@ import numpy as np
 import pytest
 
 from protoblend.aggregation import golden, sites, verify_golden_digest
-from protoblend.aggregation.peer import cold_start, rule
+from protoblend.aggregation.peer import cold_start, rule, space
+from protoblend.aggregation.peer.blending import tiles
 from protoblend.aggregation.peer.cold_start import list_required_tags
-from protoblend.aggregation.peer.search import cells, room_types, space_statistics, type_classifier
+from protoblend.aggregation.peer.search import (
+    cells,
+    local_scales,
+    refinement,
+    room_types,
+    space_statistics,
+    type_classifier,
+)
 from protoblend.protocol.rounds import RoundRecord
 
 
@@ -68,3 +76,18 @@ def test_digest_depends_on_branch(monkeypatch, module, name, replacement):
 def test_digest_of_version_3_depends_on_room_types(monkeypatch, module, name, replacement):
     monkeypatch.setattr(module, name, replacement)
     assert golden.compute_golden_digest(3) != golden.GOLDEN_DIGESTS[3]
+
+
+@pytest.mark.parametrize(
+    ("module", "name", "replacement"),
+    [
+        (tiles, "screen_holders", lambda *arguments: None),
+        (local_scales, "_MAX_BANDWIDTH_SHARE", 1e30),
+        (refinement, "_MAX_ERROR_SHARE", 1e30),
+        (space, "is_scale_between_types", lambda types: False),
+    ],
+    ids=["screening", "local-scales", "refinement", "unlike-curves"],
+)
+def test_digest_of_version_4_depends_on_step(monkeypatch, module, name, replacement):
+    monkeypatch.setattr(module, name, replacement)
+    assert golden.compute_golden_digest(4) != golden.GOLDEN_DIGESTS[4]

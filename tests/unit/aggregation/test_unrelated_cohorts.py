@@ -15,39 +15,21 @@ def check_bus_blends(buses, other_uploads):
         for uploads in (buses, buses | other_uploads)
     )
     assert all(expected)
-    with check_promise():
-        assert actual == expected
+    assert actual == expected
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="quiet_majority_empties_other_blends: the majority's spread sets every site's "
-    "distance limit",
-)
 def test_uniform_majority_leaves_another_cohort_its_peers():
     buses = create_cohort("bus", range(0, 40, 2), range(8), BUS_TAGS, noise=0.1)
     buses |= create_cohort("bus", range(1, 40, 2), range(4), BUS_TAGS, noise=0.1)
     check_bus_blends(buses, create_cohort("hotel", range(60), range(4), HOTEL_TAGS, noise=0.02))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="identical_uploads_empty_other_blends: copies of one upload make the fleet scale 0",
-)
 def test_identical_uploads_leave_another_cohort_its_peers():
     upload = create_linear_upload("hotel", 0, range(4), HOTEL_TAGS)
     hotels = {f"hotel-{index}": upload for index in range(20)}
     check_bus_blends(create_cohort("bus", range(20), range(4), BUS_TAGS), hotels)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="small_cohort_loses_peers_in_large_fleet: from 512 sites, rounding exceeds a distant "
-    "cohort's distance limit",
-)
 def test_small_distant_cohort_keeps_its_peers_in_a_large_space():
     options = {"noise": 0.1, "dimension": 64}
     tags = BUS_TAGS | {"hardware": "ap2"}
@@ -55,12 +37,6 @@ def test_small_distant_cohort_keeps_its_peers_in_a_large_space():
     check_bus_blends(buses, create_cohort("hotel", range(492), range(4), HOTEL_TAGS, **options))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="unlabelled_dimension_hides_peers: a tags-only site joins the dimension of uploads "
-    "without classes",
-)
 def test_unlabelled_uploads_of_another_dimension_leave_a_tags_only_site_its_peers():
     buses = create_cohort("bus", range(3), range(4), BUS_TAGS, has_mean=False)
     buses |= create_cohort("bus", [9], [], BUS_TAGS, has_mean=False)

@@ -3,18 +3,20 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.aggregation.arithmetic import Integers
+from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import start_call
 from protoblend.aggregation.panels import Panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.calibration import OwnRows
 from protoblend.aggregation.peer.blending.tiles import Reach, Tile, blend_tile
 from protoblend.aggregation.peer.cold_start import count_contributors
-from protoblend.aggregation.peer.search.distances import SITE_MASK, compute_keys, decode_distances
-from protoblend.aggregation.peer.search.room_types import SiteTypes
+from protoblend.aggregation.peer.search.distances import SITE_MASK, decode_distances
+from protoblend.aggregation.peer.search.refinement import compute_refined_keys
+from protoblend.aggregation.peer.search.room_types import MIN_PEER_COUNT, SiteTypes
 from protoblend.aggregation.peer.search.signatures import list_uploaded_rows
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE
 from protoblend.aggregation.peer.search.type_limits import limit_classes, penalize_keys
+from protoblend.aggregation.peer.search.unlike_curves import remove_unlike_curves
 from protoblend.aggregation.peer.space import PeerSpace, compute_noise
 from protoblend.aggregation.sites import (
     NO_HOLDER_REASON,
@@ -27,11 +29,14 @@ from protoblend.aggregation.sites import (
     split_evenly,
 )
 from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.uploads import ROOM_TYPE_TAG
 
 # The cell of a site that has no row to search with.
 _TAGS_ONLY_CELL = -1
 # A tile of one cell may have this many times TILE_SIZE sites, which share the packing of its rows.
 _CELL_TILE_FACTOR = 4
+_OTHER_TYPE_REASON = "the similar holders have other room types than the site"
+_REJECTED_REASON = "the similar holders look faulty: their classes are much too far apart"
 
 
 class PeerBlender:
@@ -47,9 +52,9 @@ class PeerBlender:
             )
         self._rows = list_uploaded_rows(table, parameters)
         self._inverse_counts = invert_counts(table.sample_counts)
-        noise = compute_noise(self._rows.weights, self._inverse_counts)
+        self._noise = noise = compute_noise(self._rows.weights, self._inverse_counts)
         self._has_classes, self._has_mean = noise > 0, table.mean_addresses != 0
-        noise /= space.typical_noise
+        noise = noise / space.typical_noise
         self._distance_limits = rule.compute_distance_limits(space.fleet.scale, noise, parameters)
         cells = (
             space.cells.find_cells(self._rows, indices, noise, thread_count) if space.cells else 0
@@ -79,7 +84,7 @@ class PeerBlender:
             for start in range(0, len(sites), TILE_SIZE):
                 part = slice(start, start + TILE_SIZE)
                 output = TileBlends(blends.rows[part], blends.support[part])
-                tile = self._blend_sites(sites[part], panels, output)
+                tile = self._blend_sites(sites[part], cell, panels, output)
                 is_refused[part] = self._find_refused(sites[part], tile)
         for query in np.flatnonzero(is_refused).tolist():
             if self._has_classes[site := int(sites[query])]:
@@ -93,7 +98,11 @@ class PeerBlender:
         sites, cell, tile = np.array([site]), int(self._cells[site]), None
         if cell != _TAGS_ONLY_CELL:
             output = allocate_tile(1, self._table.dimension)
-            tile = self._blend_sites(sites, self._space.pack_candidates(cell), output)
+            tile = self._blend_sites(sites, cell, self._space.pack_candidates(cell), output)
+        # The classes that only sites of other room types hold within the stated distance.
+        other_type_mask = 0
+        if tile is not None and self._has_classes[site]:
+            other_type_mask = self._find_other_type_classes(site, cell, tile)
         if tile is None or self._find_refused(sites, tile)[0]:
             reason = self._explain_refusal(site, tile)
             tile = self._space.tag_blender.empty_tile
@@ -110,6 +119,10 @@ class PeerBlender:
             keys, weights = tile.selection.keys[label, 0, :count], tile.weights[label, 0, :count]
             has_holder = self._space.holder_counts[label] > own_mask >> label & 1
             cause = None if count else reason if has_holder else NO_HOLDER_REASON
+            if not count and other_type_mask >> label & 1:
+                cause = _OTHER_TYPE_REASON
+            elif tile.is_rejected[label, 0]:
+                cause = _REJECTED_REASON
             explanations.append(
                 ClassPeers(keys & SITE_MASK, weights, decode_distances(keys), cause)
             )
@@ -119,12 +132,21 @@ class PeerBlender:
         tags, types = self._table.tags[site], self._space.room_types
         return types.correct_tags(self._room_types.indices[site], tags) if types else tags
 
-    def _blend_sites(self, sites: Integers, panels: Panels, output: TileBlends) -> Tile:
+    def _compare_sites(self, sites: Integers, cell: int, panels: Panels) -> tuple[Integers, Floats]:
+        """Return the keys and the distance limits of `sites`, before any preference."""
+        space, limits = self._space, self._distance_limits[sites]
+        queries, indices = self._rows.select_sites(sites), self._reference_indices[sites]
+        keys = compute_refined_keys(space.signatures, panels, queries, indices, self._parameters)
+        if space.fleet.algorithm_version >= 4:
+            limits = space.local_scales.raise_limits(limits, keys, self._noise[sites], cell, panels)
+        return keys, limits
+
+    def _blend_sites(self, sites: Integers, cell: int, panels: Panels, output: TileBlends) -> Tile:
         queries, peers = self._rows.select_sites(sites), panels.group_sites.ravel()
         fleet, types, parameters = self._space.fleet, self._space.room_types, self._parameters
-        keys = compute_keys(panels, queries, self._reference_indices[sites], parameters)
+        keys, limits = self._compare_sites(sites, cell, panels)
         own = OwnRows(queries.addresses, queries.weights, self._inverse_counts[sites])
-        limits, is_offset_only = self._distance_limits[sites], self._table.find_offset_only(sites)
+        is_offset_only = self._table.find_offset_only(sites)
         if types is None:
             reach = Reach(limits, np.ones(len(sites)))
             return blend_tile(fleet, own, peers, keys, reach, is_offset_only, output)
@@ -143,7 +165,15 @@ class PeerBlender:
         needs_own_type = ~queries.addresses[:, 1:CLASS_COUNT].any(axis=1) & is_strict
         needs_own_type &= types.is_trusted | ~own_types.has_cohort
         peer_types = types.indices[peers]
-        penalize_keys(keys, own_types, needs_own_type, peer_types, reach.limits, preferences)
+        if is_strict and self._space.compares_curves:
+            peer_rows, weights = self._space.signatures.rows, fleet.curves.feature_weights
+            remove_unlike_curves(
+                keys, queries, own_types.indices, peer_rows, types.indices, weights
+            )
+        other_count = rule.BANDWIDTH_RANK if fleet.algorithm_version < 4 else 0
+        penalize_keys(
+            keys, own_types, needs_own_type, peer_types, reach.limits, preferences, other_count
+        )
         tile = blend_tile(fleet, own, peers, keys, reach, is_offset_only, output)
         is_limited = (self._has_mean[sites] & has_limits) | (is_offset_only & is_strict)
         limited_types = np.where(is_limited, own_types.indices, NO_TYPE)
@@ -167,14 +197,32 @@ class PeerBlender:
 
     def _explain_refusal(self, site: int, tile: Tile | None) -> str:
         too_few = f"fewer than {self._parameters.min_cold_start_peers:.0f} similar peers"
+        hint, name = "", self._table.tags[site].get(ROOM_TYPE_TAG)
+        if name is not None and self._space.room_types and not self._room_types.has_peers[site]:
+            hint = f": room type {name!r} has fewer than {MIN_PEER_COUNT} labelled sites"
         if tile is None:
-            return f"the site uploaded only tags, and {too_few} match them"
+            return f"the site uploaded only tags, and {too_few} match them{hint}"
         if not self._has_classes[site]:
-            return f"the site has no labels, and {too_few} match its room type and its signal"
+            return f"the site has no labels, and {too_few} match its room type and its signal{hint}"
         if tile.selection.counts.any():
             return f"no similar site holds the site's classes, and {too_few} match its mean"
-        limit = self._distance_limits[site]
+        cell = int(self._cells[site])
+        (limit,) = self._compare_sites(np.array([site]), cell, self._space.pack_candidates(cell))[1]
         return f"no site is similar enough: none is within distance {limit:.4g}"
+
+    def _find_other_type_classes(self, site: int, cell: int, tile: Tile) -> int:
+        """Return the mask of the classes that only other room types hold near `site`."""
+        if (types := self._space.room_types) is None or self._room_types.indices[site] == NO_TYPE:
+            return 0
+        keys, (limit,) = self._compare_sites(
+            np.array([site]), cell, self._space.pack_candidates(cell)
+        )
+        if tile.selection.counts.any():
+            limit = rule.Neighborhood(*tile.neighborhoods[0]).cutoff
+        peers = keys[decode_distances(keys) <= limit] & SITE_MASK
+        is_match = np.isin(types.indices[peers], [self._room_types.indices[site], NO_TYPE])
+        masks = self._space.fleet.class_masks[peers]
+        return int(np.bitwise_or.reduce(masks[~is_match]) & ~np.bitwise_or.reduce(masks[is_match]))
 
 
 def _copy_blend(source: TileBlends, source_index: int, target: TileBlends, index: int) -> None:

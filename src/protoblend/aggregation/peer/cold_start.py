@@ -10,8 +10,10 @@ from protoblend.aggregation.native.jit import compile_kernel
 from protoblend.aggregation.panels import build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.calibration import OwnRows
+from protoblend.aggregation.peer.blending.screening import MIN_MEDIAN_COUNT
 from protoblend.aggregation.peer.blending.tiles import Fleet, Reach, Tile, blend_tile
-from protoblend.aggregation.peer.search.distances import SITE_MASK, compute_keys
+from protoblend.aggregation.peer.search.distances import SITE_MASK
+from protoblend.aggregation.peer.search.refinement import compute_refined_keys
 from protoblend.aggregation.peer.search.room_types import RoomTypes
 from protoblend.aggregation.peer.search.selection import Selection
 from protoblend.aggregation.peer.search.signatures import Centroids, Signatures
@@ -149,7 +151,14 @@ class TagBlender:
             peers = sample_evenly(peers, int(max_count))
         centroid = Centroids(self._signatures, [peers])
         panels = build_panels(self._peer_rows, peers)
-        keys = compute_keys(panels, centroid.rows, np.array([-1]), parameters)
+        if self._table.algorithm_version >= 4:
+            # The median of fewer rows can be a faulty one, from which correct holders are far.
+            is_robust = np.rint(centroid.rows.weights * len(peers)) >= MIN_MEDIAN_COUNT
+            if is_robust.any():
+                centroid.rows.weights[~is_robust] = centroid.rows.addresses[~is_robust] = 0
+        keys = compute_refined_keys(
+            self._signatures, panels, centroid.rows, np.array([-1]), parameters
+        )
         scale = max(self._fleet.scale, rule.compute_finite_median(compute_bandwidths(keys)))
         tile = self._blend_keys(panels.group_sites.ravel(), keys, scale)
         min_count = int(parameters.min_cold_start_peers)

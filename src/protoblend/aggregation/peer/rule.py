@@ -131,7 +131,7 @@ def widen_cutoff(
 
 
 def compute_distance_limits(
-    fleet_scale: float, relative_noise: Floats, parameters: PeerParameters
+    fleet_scale: float | Floats, relative_noise: Floats, parameters: PeerParameters
 ) -> Floats:
     """Return the distance past which each site has no peer.
 

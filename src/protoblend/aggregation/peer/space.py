@@ -11,20 +11,24 @@ from protoblend.aggregation.native.jit import compile_kernel, map_ranges, start_
 from protoblend.aggregation.panels import Panels, build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.alignment import summarize_sites
+from protoblend.aggregation.peer.blending.screening import measure_curves
 from protoblend.aggregation.peer.blending.targets import HOLDER_DTYPE
 from protoblend.aggregation.peer.blending.tiles import Fleet
 from protoblend.aggregation.peer.cold_start import TagBlender
 from protoblend.aggregation.peer.search.cells import Cells, CentroidSearch
 from protoblend.aggregation.peer.search.distances import SITE_MASK
+from protoblend.aggregation.peer.search.local_scales import LocalScales
 from protoblend.aggregation.peer.search.room_types import RoomTypes
 from protoblend.aggregation.peer.search.signatures import Signatures
 from protoblend.aggregation.peer.search.space_statistics import (
     SpaceStatistics,
     estimate_space_statistics,
 )
+from protoblend.aggregation.peer.search.unlike_curves import is_scale_between_types
 from protoblend.aggregation.quantization import SiteRows
 from protoblend.aggregation.sites import BATCH_SIZE, SiteTable, invert_counts, invert_shared_counts
 from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.uploads import ROOM_TYPE_TAG
 
 
 class PeerSpace:
@@ -34,12 +38,14 @@ class PeerSpace:
         self, table: SiteTable, parameters: rule.PeerParameters, thread_count: int
     ) -> None:
         self._table = table
-        # Without a mean, a site has no signal against which its tags could be checked.
-        has_means = table.mean_addresses.any()
-        get_room_types = start_call(
-            lambda: RoomTypes(table, thread_count) if has_means else None, thread_count
+        # Before algorithm version 4, room types apply only if a mean can check some tag.
+        has_types = table.mean_addresses.any() or (
+            table.algorithm_version >= 4 and any(ROOM_TYPE_TAG in tags for tags in table.tags)
         )
-        signatures = Signatures(table, parameters, thread_count)
+        get_room_types = start_call(
+            lambda: RoomTypes(table, thread_count) if has_types else None, thread_count
+        )
+        self.signatures = signatures = Signatures(table, parameters, thread_count)
         uses_cells = (
             table.algorithm_version >= 2
             and len(table.addresses) > parameters.all_pairs_limit
@@ -51,6 +57,7 @@ class PeerSpace:
         self.fleet = _describe_fleet(table, statistics, parameters, thread_count)
         noise = compute_noise(signatures.rows.weights, invert_counts(table.sample_counts))
         self.typical_noise = float(compute_lower_median(noise[statistics.sample], default=1.0))
+        self.local_scales = LocalScales(signatures, noise, parameters)
         self.cells: Cells | None = None
         if uses_cells:
             relative_noise = noise / self.typical_noise
@@ -59,6 +66,12 @@ class PeerSpace:
         self._sample_search = CentroidSearch(signatures, sample, statistics, parameters, 1)
         self.room_types = get_room_types()
         types = self.room_types if table.algorithm_version >= 3 else None
+        # Whether a site of another room type is a peer only if its count curve is similar.
+        self.compares_curves = (
+            types is not None
+            and table.algorithm_version >= 4
+            and is_scale_between_types(types.indices[signatures.peers])
+        )
         self.tag_blender = TagBlender(table, signatures, statistics.peer_rows, self.fleet, types)
 
     @functools.cached_property
@@ -111,6 +124,7 @@ def _describe_fleet(
     inverse_counts = invert_shared_counts(table)
     arrays = table.addresses, rows.weights, inverse_counts, rows.squared_norms, holders
     map_ranges(functools.partial(_fill_holders, *arrays), site_count, BATCH_SIZE, thread_count)
+    screened = table if table.algorithm_version >= 4 else table.select_sites(np.arange(0))
     return Fleet(
         table.algorithm_version,
         rule.widen_cutoff(parameters, statistics.fleet_scale, statistics.typical_distance),
@@ -119,6 +133,7 @@ def _describe_fleet(
         table.class_masks.astype(np.int32),
         holders,
         summarize_sites(table, rows.weights, rows.quantizer, parameters.alignment, thread_count),
+        measure_curves(screened, rows.quantizer.feature_weights, thread_count),
     )
 
 

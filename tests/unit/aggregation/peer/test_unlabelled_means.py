@@ -101,8 +101,10 @@ def compute_own_type_share(prepared, sites):
 
 
 @pytest.mark.parametrize("site_count", [150, 900])
-@pytest.mark.parametrize("kind", ["right", "wrong", "missing", "misspelled"])
-def test_room_type_is_inferred_from_the_means_of_the_fleet(site_count, kind):
+@pytest.mark.parametrize(
+    ("kind", "version"), [("right", 4), ("wrong", 4), ("missing", 4), ("misspelled", 3)]
+)
+def test_room_type_is_inferred_from_the_means_of_the_fleet(site_count, kind, version):
     prototypes, sample_counts, means = build_offset_fleet(site_count)
     types = "bus", "classroom", "hotel_room"
     tags = [{"room_type": types[site % 3]} for site in range(site_count)]
@@ -111,9 +113,21 @@ def test_room_type_is_inferred_from_the_means_of_the_fleet(site_count, kind):
         names = {"right": types[site % 3], "wrong": types[(site + 1) % 3], "misspelled": misspelled}
         tags[site] = {"room_type": names[kind]} if kind in names else {}
     uploads, sites = build_uploads(prototypes, sample_counts, "a", tags, means), range(0, 75, 5)
-    assert compute_own_type_share(prepare_round(uploads), sites) > 0.95
+    assert compute_own_type_share(prepare_round(uploads, algorithm_version=version), sites) > 0.95
     unaided = prepare_round(uploads, parameters={"room_type_penalty": 0})
     assert compute_own_type_share(unaided, sites) < 0.6
+
+
+@pytest.mark.parametrize("site_count", [150, 900])
+def test_arbitrary_names_get_no_blend_and_do_not_mislead_other_sites(site_count):
+    prototypes, sample_counts, means = build_offset_fleet(site_count)
+    tags = [{"room_type": str(site % 3) if site % 5 else f"x{site}"} for site in range(site_count)]
+    prepared = prepare_round(build_uploads(prototypes, sample_counts, "a", tags, means))
+    for site in range(0, 75, 5):
+        explanations = prepared.explain_blend(format_site_id(site))
+        assert not any(item.peers for item in explanations)
+        assert f"room type 'x{site}'" in explanations[0].unfilled_reason
+    assert compute_own_type_share(prepared, range(1, 75, 5)) > 0.95
 
 
 def test_tags_that_the_means_do_not_confirm_exclude_no_peer():

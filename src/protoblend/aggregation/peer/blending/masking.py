@@ -65,6 +65,7 @@ def mask_class(
     label: int,
     strength: float,
     fleet_scale: float,
+    max_span: float,
     feature_weights: Rows,
     algorithm_version: int,
 ) -> None:
@@ -72,12 +73,12 @@ def mask_class(
 
     The noise's norm is `strength` times the distance between neighboring sites, or between the
     holder's adjacent classes if that is smaller, as it is in a fleet of unlike sites. From version
-    2 on it has lower bounds, because either distance can be 0.
+    2 on it has lower bounds, because either distance can be 0. `max_span` limits those bounds.
     """
     dimension = len(feature_weights)
     prototype = view_row(records[label]["address"], dimension)
     step, span = _measure_classes(records, label, feature_weights)
-    squared_norm = min(fleet_scale, step)
+    squared_norm, span = min(fleet_scale, step), min(span, max_span)
     if algorithm_version >= 2:
         scale = fleet_scale if fleet_scale > 0 else span
         # `span` only limits the lower bound, since one wrong class can make it arbitrarily large.

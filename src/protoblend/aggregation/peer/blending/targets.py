@@ -88,8 +88,13 @@ def fill_buffer(
 
 
 @compile_inline
-def load_holders(buffer: HolderBuffer, keys: Integers, holders: Holders) -> None:
-    """Select the holders in `keys` for `sum_holders`, and copy their records to `holders`."""
+def load_holders(
+    buffer: HolderBuffer, keys: Integers, is_suspect: NDArray[np.bool_], holders: Holders
+) -> None:
+    """Select the holders in `keys` for `sum_holders`, and copy their records to `holders`.
+
+    A holder that `is_suspect` contributes its prototype without its summary.
+    """
     rows_address, stride = np.int64(buffer.rows.ctypes.data), buffer.rows.strides[0]
     for rank in range(len(keys)):
         slot = buffer.slots[keys[rank] & SITE_MASK]
@@ -97,18 +102,27 @@ def load_holders(buffer: HolderBuffer, keys: Integers, holders: Holders) -> None
         holders.reliabilities[rank] = record["reliability"]
         holders.inverse_counts[rank] = record["inverse_count"]
         holders.squared_norms[rank] = record["squared_norm"]
-        buffer.addresses[rank] = rows_address + slot * stride
+        buffer.addresses[rank] = (
+            record["address"] if is_suspect[rank] else rows_address + slot * stride
+        )
     for rank in range(len(keys)):
         holders.distances[rank] = decode_distance(keys[rank])
 
 
 @compile_inline
-def sum_holders(buffer: HolderBuffer, weights: Floats, target: Rows, coupling: Rows) -> None:
+def sum_holders(
+    buffer: HolderBuffer,
+    weights: Floats,
+    is_suspect: NDArray[np.bool_],
+    target: Rows,
+    coupling: Rows,
+) -> None:
     """Write the weighted sums of the loaded holders' rows and shares."""
     addresses = buffer.addresses[: len(weights)]
     for rank in range(len(weights)):
         buffer.weights[rank] = weights[rank]
     sum_rows(addresses, buffer.weights, target)
+    shares_offset = buffer.rows.strides[0] - CLASS_COLUMN_COUNT * buffer.rows.itemsize
     for rank in range(len(weights)):
-        addresses[rank] += buffer.rows.strides[0] - CLASS_COLUMN_COUNT * buffer.rows.itemsize
+        addresses[rank] = 0 if is_suspect[rank] else addresses[rank] + shares_offset
     sum_rows(addresses, buffer.weights, coupling)

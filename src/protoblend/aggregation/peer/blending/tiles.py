@@ -1,4 +1,4 @@
-"""From a tile's distance keys to its blends: select, weigh, sum, align, mask, calibrate."""
+"""From a tile's distance keys to its blends: select, screen, weigh, sum, align, mask, calibrate."""
 
 from typing import NamedTuple
 
@@ -25,6 +25,12 @@ from protoblend.aggregation.peer.blending.masking import (
     find_dominant_holder,
     mask_class,
     round_support,
+)
+from protoblend.aggregation.peer.blending.screening import (
+    MIN_MEDIAN_COUNT,
+    Candidates,
+    Curves,
+    screen_holders,
 )
 from protoblend.aggregation.peer.blending.targets import (
     HolderBuffer,
@@ -65,6 +71,8 @@ class Fleet(NamedTuple):
     holders: NDArray[np.void]
     # `[site, ...]`
     summaries: Rows
+    # Without sites before algorithm version 4.
+    curves: Curves
 
 
 class Reach(NamedTuple):
@@ -85,12 +93,15 @@ class Tile(NamedTuple):
     weights: Floats
     # `[query]`: the fields of each Neighborhood.
     neighborhoods: Floats
+    # `[class, query]`: whether the screening removed every holder.
+    is_rejected: NDArray[np.bool_]
 
 
 class _Workspace(NamedTuple):
     # `[query]`
     is_offset_only: NDArray[np.bool_]
-    masks: ClassMasks
+    # `[class, query, rank]`: see `screening`.
+    is_suspect: NDArray[np.bool_]
     holders: Holders
     buffer: HolderBuffer
     # `[query, class]`: the results of `find_dominant_holder`.
@@ -119,10 +130,11 @@ def blend_tile(
         allocate_selection(len(keys), keys.shape[1], list_size),
         np.empty((CLASS_COUNT, len(keys), list_size)),
         np.empty((len(keys), len(Neighborhood._fields))),
+        np.zeros((CLASS_COUNT, len(keys)), np.bool_),
     )
     workspace = _Workspace(
         is_offset_only,
-        ClassMasks(fleet.class_masks, fleet.class_masks[peers]),
+        np.zeros(tile.weights.shape, np.bool_),
         Holders(*np.empty((len(Holders._fields), list_size))),
         allocate_holder_buffer(len(fleet.summaries), dimension, list_size),
         np.empty((len(keys), CLASS_COUNT), np.int64),
@@ -132,13 +144,22 @@ def blend_tile(
         allocate_class_rows(dimension),
         allocate_calibration(dimension),
     )
-    _blend_tile(fleet, own, keys, reach, tile, workspace)
+    masks = ClassMasks(fleet.class_masks, fleet.class_masks[peers])
+    _select_peers(fleet, keys, reach, masks, tile)
+    if fleet.algorithm_version >= 4:
+        had_holders = tile.selection.counts > 0
+        candidates = Candidates(keys, masks.by_column, reach.limits)
+        screen_holders(
+            fleet.curves, own.addresses, candidates, tile.selection, workspace.is_suspect
+        )
+        tile.is_rejected[:] = had_holders & (tile.selection.counts == 0)
+    _blend_tile(fleet, own, tile, workspace)
     return tile
 
 
 @compile_kernel
-def _blend_tile(
-    fleet: Fleet, own: OwnRows, keys: Integers, reach: Reach, tile: Tile, work: _Workspace
+def _select_peers(
+    fleet: Fleet, keys: Integers, reach: Reach, masks: ClassMasks, tile: Tile
 ) -> None:
     selection, limits = tile.selection, reach.limits
     nearest_keys = selection.sorted_batch[:BANDWIDTH_RANK]
@@ -157,15 +178,19 @@ def _blend_tile(
         for field in range(len(neighborhood)):
             tile.neighborhoods[query, field] = neighborhood[field]
         max_key = encode_key(neighborhood.cutoff, SITE_MASK)
-        select_holders(keys[query], max_key, work.masks, selection, query)
+        select_holders(keys[query], max_key, masks, selection, query)
 
+
+@compile_kernel
+def _blend_tile(fleet: Fleet, own: OwnRows, tile: Tile, work: _Workspace) -> None:
+    query_count = len(own.addresses)
     # Class by class, so that consecutive sites find their common peers' rows in the cache.
     for label in range(CLASS_COUNT):
         start = 0
-        while start < len(keys):
+        while start < query_count:
             start = _sum_class(fleet, own, label, start, tile, work)
 
-    for query in range(len(keys)):
+    for query in range(query_count):
         _finish_blend(fleet, own, query, tile, work)
 
 
@@ -190,11 +215,14 @@ def _sum_class(
         if count > 0:
             weights, fields = tile.weights[label, query, :count], tile.neighborhoods[query]
             neighborhood = Neighborhood(fields[0], fields[1], fields[2])
-            load_holders(work.buffer, keys[query, :count], work.holders)
+            is_suspect = work.is_suspect[label, query]
+            load_holders(work.buffer, keys[query, :count], is_suspect, work.holders)
             support[query, label] = weigh_holders(
                 work.holders, count, neighborhood, fleet.parameters, weights
             )
-            sum_holders(work.buffer, weights, rows[query, label], work.couplings[query, label])
+            sum_holders(
+                work.buffer, weights, is_suspect, rows[query, label], work.couplings[query, label]
+            )
             # A site that holds the class may be one of the copies, and must get it back unchanged.
             merges_copies = fleet.algorithm_version >= 2 and own.addresses[query, label] == 0
             work.dominant_ranks[query, label], work.dominant_weights[query, label] = (
@@ -211,13 +239,20 @@ def _finish_blend(fleet: Fleet, own: OwnRows, query: int, tile: Tile, work: _Wor
     for label in range(CLASS_COUNT):
         excess_weight = work.dominant_weights[query, label] - MAX_UNMASKED_WEIGHT
         if excess_weight > 0:
-            key = tile.selection.keys[label, query, work.dominant_ranks[query, label]]
+            rank = work.dominant_ranks[query, label]
+            key, count = (
+                tile.selection.keys[label, query, rank],
+                tile.selection.counts[label, query],
+            )
+            # A suspect holder's other classes must not set the noise of a row that was checked.
+            is_checked = count >= MIN_MEDIAN_COUNT or own.addresses[query, label] != 0
             mask_class(
                 work.blend[label],
                 fleet.holders[:, key & SITE_MASK],
                 label,
                 fleet.parameters.masking * excess_weight,
                 fleet.scale,
+                fleet.scale if is_checked and work.is_suspect[label, query, rank] else np.inf,
                 fleet.feature_weights,
                 fleet.algorithm_version,
             )

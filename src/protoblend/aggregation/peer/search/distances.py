@@ -60,6 +60,13 @@ def compute_keys(
 
     Query q is site `own_sites[q]` of `panels.rows`, and not its own peer, unless that is -1.
     """
+    return compare_rows(panels, queries, own_sites, parameters)[0]
+
+
+def compare_rows(
+    panels: Panels, queries: SiteRows, own_sites: Integers, parameters: PeerParameters
+) -> tuple[Integers, Queries]:
+    """Return the result of `compute_keys`, and the quantized `queries` behind it."""
     query_count = len(own_sites)
     keys = allocate_aligned((query_count, panels.group_sites.size), np.int64)
     workspace = _Workspace(
@@ -73,7 +80,7 @@ def compute_keys(
     _compute_keys(
         panels, queries.addresses, queries.weights, own_sites, parameters, workspace, keys
     )
-    return keys
+    return keys, workspace.queries
 
 
 def decode_distances(keys: Integers) -> Floats:

@@ -17,7 +17,11 @@ from protoblend.aggregation.native.jit import compile_kernel, map_ranges
 from protoblend.aggregation.native.simd import view_row
 from protoblend.aggregation.peer.search.tag_vote import MIN_MISFIT, TagVote, select_voters
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE, Flags, TypeClassifier
-from protoblend.aggregation.peer.search.type_names import SpellingIndex
+from protoblend.aggregation.peer.search.type_names import (
+    SpellingIndex,
+    normalize_name,
+    normalize_tags,
+)
 from protoblend.aggregation.sites import Recipients, SiteTable, sample_irregularly, split_evenly
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
 
@@ -66,8 +70,12 @@ class RoomTypes:
         # Whether a tag stands until the signal contradicts it. Before algorithm version 3, a tag
         # has little effect until the signal confirms it.
         self._presumes_tags = table.algorithm_version >= 3
+        # Whether names match in case and punctuation alone. Version 3 also corrects misspellings.
+        self._normalizes_names = table.algorithm_version >= 4
         names = dict.fromkeys(tags.get(ROOM_TYPE_TAG) for tags in table.tags)
         self._names = [name for name in names if name is not None]
+        if self._normalizes_names:
+            self._names = list(dict.fromkeys(map(normalize_name, self._names)))
         self._indices_by_name = {name: index for index, name in enumerate(self._names)}
         peers = np.flatnonzero(table.class_masks >> int(self._presumes_tags))
         self._index_names(table, peers)
@@ -131,9 +139,9 @@ class RoomTypes:
 
         A similar name alone is no reason to share, so a misspelled tag stays as it is.
         """
-        if room_type in self._find_types(tags.get(ROOM_TYPE_TAG)):
-            return tags
-        return {ROOM_TYPE_TAG: self._names[room_type]}
+        if room_type not in self._find_types(tags.get(ROOM_TYPE_TAG)):
+            return {ROOM_TYPE_TAG: self._names[room_type]}
+        return normalize_tags(tags) if self._normalizes_names else tags
 
     @functools.cached_property
     def _classifier(self) -> TypeClassifier:
@@ -142,7 +150,9 @@ class RoomTypes:
     def _index_names(self, table: SiteTable, peers: Integers) -> None:
         """Define `_find_types`, which returns the fields of `_NamedTypes` for one name."""
         counts = Counter(table.tags[site].get(ROOM_TYPE_TAG) for site in peers.tolist())
-        ranked = counts.most_common(_SPELLED_TYPE_COUNT if self._presumes_tags else 0)
+        normalizes_names = self._normalizes_names
+        corrects_spellings = self._presumes_tags and not normalizes_names
+        ranked = counts.most_common(_SPELLED_TYPE_COUNT if corrects_spellings else 0)
         spellings = SpellingIndex([name for name, n in ranked if name and n >= MIN_PEER_COUNT])
         indices_by_name = self._indices_by_name
 
@@ -150,6 +160,7 @@ class RoomTypes:
         def find_types(name: str | None) -> tuple[int, int]:
             if name is None:
                 return NO_TYPE, NO_TYPE
+            name = normalize_name(name) if normalizes_names else name
             name = spellings.find_equal_name(name) or name
             match = spellings.find_similar_name(name) if counts[name] < MIN_PEER_COUNT else None
             tagged = indices_by_name.get(name, len(indices_by_name))

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Integers
-from protoblend.aggregation.native.jit import compile_subroutine
+from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine
 from protoblend.aggregation.native.simd import (
     LANE_COUNT,
     count_trailing_zeros,
@@ -71,7 +71,7 @@ def select_holders(
         sorted_batch[:_PIVOT_RANK] = max_key
         for column in range(0, len(keys), LANE_COUNT):
             is_eligible = (keys[column] > last_key) & (masks.by_column[column] & unfilled_mask != 0)
-            _insert_key(keys[column] if is_eligible else max_key, sorted_batch, _PIVOT_RANK)
+            insert_key(keys[column] if is_eligible else max_key, sorted_batch, _PIVOT_RANK)
         pivot = sorted_batch[_PIVOT_RANK - 1]
         batch_size = _collect_keys(keys, last_key, pivot, masks.by_column, unfilled_mask, selection)
         while batch_size > _MAX_BATCH_SIZE:
@@ -92,6 +92,19 @@ def select_holders(
         last_key = pivot
 
 
+def list_smallest_keys(keys: Integers, count: int) -> Integers:
+    """Return each row's `count` smallest `keys`, ascending and padded with NO_PEER_KEY."""
+    smallest = np.empty((len(keys), count), np.int64)
+    _list_smallest_keys(keys, smallest)
+    return smallest
+
+
+@compile_kernel
+def _list_smallest_keys(keys: Integers, smallest: Integers) -> None:
+    for query in range(len(keys)):
+        find_smallest_keys(keys[query], NO_PEER_KEY - 1, smallest[query])
+
+
 @compile_subroutine
 def find_smallest_keys(keys: Integers, max_key: int, smallest: Integers) -> int:
     """Write the smallest `keys` up to `max_key` to `smallest`, ascending. Return their count."""
@@ -99,7 +112,7 @@ def find_smallest_keys(keys: Integers, max_key: int, smallest: Integers) -> int:
     for start in range(0, len(keys), LANE_COUNT):
         lanes = match_range(keys, start, -1, smallest[-1])
         while lanes != 0:
-            _insert_key(keys[start + count_trailing_zeros(lanes)], smallest, len(smallest))
+            insert_key(keys[start + count_trailing_zeros(lanes)], smallest, len(smallest))
             lanes &= lanes - 1
     count = 0
     for key in smallest:
@@ -108,7 +121,7 @@ def find_smallest_keys(keys: Integers, max_key: int, smallest: Integers) -> int:
 
 
 @compile_subroutine
-def _insert_key(key: int, smallest: Integers, size: int) -> None:
+def insert_key(key: int, smallest: Integers, size: int) -> None:
     """Keep the `size` smallest keys in ascending order."""
     if key < smallest[size - 1]:
         for rank in range(size):
@@ -154,7 +167,7 @@ def _shrink_batch(batch: Integers, batch_size: int, smallest: Integers) -> tuple
     """Drop the keys above a new pivot. Return the new size and the pivot."""
     smallest[:_PIVOT_RANK] = NO_PEER_KEY
     for index in range(0, batch_size, LANE_COUNT):
-        _insert_key(batch[index], smallest, _PIVOT_RANK)
+        insert_key(batch[index], smallest, _PIVOT_RANK)
     pivot, count = smallest[_PIVOT_RANK - 1], 0
     for index in range(batch_size):
         batch[count] = key = batch[index]

@@ -38,6 +38,8 @@ _COARSE_SITE_SHARE = 0.95
 _COARSE_PRECISIONS: tuple[Precision, ...] = ("narrow", "coarse")
 # The peers that one thread packs at a time, if the space's panels are not kept.
 _BLOCK_SIZE = 2048
+# Of up to four sites, one does not set the scale if it is this many times as far as the others.
+_REMOTE_PEER_RATIO = 64.0
 
 
 class SpaceStatistics(NamedTuple):
@@ -132,7 +134,19 @@ def _scan_peers(
     compare, range_size = functools.partial(compare_sample, panels), -(-len(sample) // thread_count)
     keys = np.concatenate(map_ranges(compare, len(sample), range_size, thread_count))
     nearest_samples[panels.group_sites.ravel()[: len(peers)]] = keys.argmin(axis=0)[: len(peers)]
+    if signatures.algorithm_version >= 4 and 2 < len(peers) <= rule.BANDWIDTH_RANK + 1:
+        keys = _remove_remote_peer(np.sort(keys)[:, : len(peers) - 1])
     return panels, nearest_samples, compute_bandwidths(keys)
+
+
+def _remove_remote_peer(sorted_keys: Integers) -> Integers:
+    """Remove each row's last key if it is far beyond the others.
+
+    Among so few sites, the bandwidth is the distance to the farthest, which may be faulty.
+    """
+    previous, last = decode_distances(sorted_keys[:, -2:]).T
+    sorted_keys[(previous > 0) & (last > _REMOTE_PEER_RATIO * previous), -1] = NO_PEER_KEY
+    return sorted_keys
 
 
 def _compare_pairs(

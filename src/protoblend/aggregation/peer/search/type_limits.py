@@ -5,7 +5,7 @@ A peer without a type matches every type, and a site without one is not limited.
 
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
-from protoblend.aggregation.peer.rule import BANDWIDTH_RANK, Preferences
+from protoblend.aggregation.peer.rule import Preferences
 from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
     SITE_MASK,
@@ -31,11 +31,13 @@ def penalize_keys(
     peer_types: Integers,
     limits: Floats,
     preferences: Preferences,
+    max_other_count: int,
 ) -> None:
     """Multiply the distances in `keys` by the factors in `preferences`.
 
     A site with too few peers of its type within its limit uses other types without a penalty. One
     that `needs_own_type` does so only if its cohort is beyond its limit, which shows a wrong tag.
+    Up to `max_other_count` sites of other types may join a few of its own.
     """
     for query in range(len(keys)):
         query_keys, own_type = keys[query], types.indices[query]
@@ -55,10 +57,12 @@ def penalize_keys(
             for column in range(len(query_keys)):
                 key = query_keys[column]
                 penalized = encode_key(decode_distance(key) * factor, key & SITE_MASK)
-                query_keys[column] = key if _is_match(peer_types[column], own_type) else penalized
+                query_keys[column] = (
+                    key if is_matching_type(peer_types[column], own_type) else penalized
+                )
         if is_restricted:
             has_few_peers = MIN_PEER_COUNT <= match_count < _SUFFICIENT_PEER_COUNT
-            other_count = min(match_count, BANDWIDTH_RANK) * has_few_peers * types.has_peers[query]
+            other_count = min(match_count, max_other_count) * has_few_peers * types.has_peers[query]
             _restrict_other_types(query_keys, own_type, peer_types, other_count)
 
 
@@ -70,22 +74,24 @@ def _restrict_other_types(keys: Integers, own_type: int, peer_types: Integers, c
     """
     min_key, last_kept_key = NO_PEER_KEY, -1
     for column in range(len(keys)):
-        if _is_match(peer_types[column], own_type):
+        if is_matching_type(peer_types[column], own_type):
             min_key = min(min_key, keys[column] & ~SITE_MASK)
     for _ in range(count):
         next_key = NO_PEER_KEY
         for column in range(len(keys)):
-            is_skipped = _is_match(peer_types[column], own_type) | (keys[column] <= last_kept_key)
+            is_skipped = is_matching_type(peer_types[column], own_type) | (
+                keys[column] <= last_kept_key
+            )
             next_key = min(next_key, NO_PEER_KEY if is_skipped else keys[column])
         last_kept_key = next_key
     for column in range(len(keys)):
         key = keys[column]
         raised = max(key, min_key | key & SITE_MASK) if key <= last_kept_key else NO_PEER_KEY
-        keys[column] = key if _is_match(peer_types[column], own_type) else raised
+        keys[column] = key if is_matching_type(peer_types[column], own_type) else raised
 
 
 @compile_inline
-def _is_match(peer_type: int, own_type: int) -> bool:
+def is_matching_type(peer_type: int, own_type: int) -> bool:
     return (peer_type == own_type) | (peer_type == NO_TYPE)
 
 
@@ -113,7 +119,9 @@ def limit_classes(
             holder_count = 0
             for rank in range(selection.counts[label, query]):
                 key = selection.keys[label, query, rank]
-                holder_count += key <= max_key and _is_match(peer_types[key & SITE_MASK], own_type)
+                holder_count += key <= max_key and is_matching_type(
+                    peer_types[key & SITE_MASK], own_type
+                )
             if holder_count > 0 or own_addresses[query, label] != 0:
                 max_label, class_count = max(max_label, label), class_count + 1
             evidence += holder_count

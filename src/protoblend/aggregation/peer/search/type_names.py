@@ -1,12 +1,18 @@
 """Recognizes other spellings of a room type's name.
 
-Only ASCII is normalized, because Unicode's tables differ between Python versions.
+Unicode's tables differ between Python versions, so only ASCII and the fixed tables of Unicode 3.2
+are used. `SpellingIndex` belongs to algorithm version 3, and `normalize_name` to later ones.
 """
 
+import functools
 import itertools
 import re
 import string
+import stringprep
+import unicodedata
 from collections.abc import Sequence
+
+from protoblend.protocol.uploads import ROOM_TYPE_TAG
 
 _Key = tuple[str, ...]
 
@@ -19,6 +25,27 @@ _DESIGNATOR_PATTERN = re.compile(r"[0-9]+|(?<![^ ])[^ ](?![^ ])")
 _MIN_MISSPELLED_LENGTH = 3
 # A name of these lengths may have two errors. The upper limit bounds the number of its keys.
 _MIN_LONG_LENGTH, _MAX_LONG_LENGTH = 8, 20
+
+
+@functools.lru_cache(4096)
+def normalize_name(name: str) -> str:
+    """Return `name` without case, spaces and punctuation, except between two numbers."""
+    tables = unicodedata.ucd_3_2_0
+    folded = "".join(map(_fold_case, tables.normalize("NFKC", name))).translate(_NORMALIZATION)
+    words = "".join(" " if tables.category(item)[0] in "PZ" else item for item in folded).split()
+    return re.sub(r"(?<![0-9]) | (?![0-9])", "", " ".join(words))
+
+
+def normalize_tags(tags: dict[str, str]) -> dict[str, str]:
+    """Return `tags` with `normalize_name` applied to the room type."""
+    name = tags.get(ROOM_TYPE_TAG)
+    return tags if name is None else tags | {ROOM_TYPE_TAG: normalize_name(name)}
+
+
+def _fold_case(character: str) -> str:
+    """`map_table_b3` uses the current tables, so a mapping with a later character is ignored."""
+    folded = stringprep.map_table_b3(character)
+    return character if any(map(stringprep.in_table_a1, character + folded)) else folded
 
 
 class SpellingIndex:

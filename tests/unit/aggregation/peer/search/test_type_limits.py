@@ -89,20 +89,23 @@ def test_buses_that_labelled_only_their_empty_rooms_admit_no_other_type(cohorts)
 
 @pytest.mark.parametrize("ship_count", [1, 40])
 @pytest.mark.parametrize("others", [[], [("hotel_room", 40, range(3))]])
-def test_similar_name_is_a_misspelling_only_if_the_signal_is_typical(ship_count, others):
+def test_version_3_takes_a_similar_name_for_a_misspelling_if_the_signal_is_typical(
+    ship_count, others
+):
     groups = [("ship", ship_count, []), ("shop", 40, range(11)), *others]
-    assert get_classes(prepare_fleet(groups, ["hotel_room", "ship"])) == ()
-    prepared = prepare_fleet(groups, ["hotel_room"])
+    assert get_classes(prepare_fleet(groups, ["hotel_room", "ship"], algorithm_version=3)) == ()
+    assert get_classes(prepare_fleet(groups, ["hotel_room"])) == ()
+    prepared = prepare_fleet(groups, ["hotel_room"], algorithm_version=3)
     assert get_classes(prepared) == tuple(range(11))
     assert list_peers(prepared, SITE_ID) <= set(range(ship_count, ship_count + 40))
 
 
 @pytest.mark.parametrize("name", ["Bus", "buss"])
 @pytest.mark.parametrize("own_classes", [[], [0, 1, 2]])
-def test_misspelled_tag_finds_peers_if_their_signal_is_alike(name, own_classes):
+def test_misspelled_tag_finds_peers_in_version_3_if_their_signal_is_alike(name, own_classes):
     groups = [(name, 1, own_classes), ("bus", 3, range(21)), ("hotel_room", 3, range(3))]
-    assert get_classes(prepare_fleet(groups)) == tuple(range(21))
-    assert get_classes(prepare_fleet(groups, [name] * 100)) == ()
+    assert get_classes(prepare_fleet(groups, algorithm_version=3)) == tuple(range(21))
+    assert get_classes(prepare_fleet(groups, [name] * 100, algorithm_version=3)) == ()
 
 
 @pytest.mark.parametrize(

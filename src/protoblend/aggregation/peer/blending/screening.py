@@ -1,0 +1,292 @@
+"""Keeps a peer's wrong rows out of a site's blend. It applies from algorithm version 4.
+
+The distance covers only the rows that two sites share, so a near peer's other rows can be anything.
+Each is checked against the site's other peers, never against the fleet, whose majority may be of
+another kind. One faulty peer cannot raise any of the limits. See journal/algorithm-version-4.md.
+
+| Holders within the distance limit | A row is removed if |
+|---|---|
+| Three or more | It is far from the median of the nearest three |
+| One or two | Its holder's count curve is much steeper than those of the site and its peers |
+
+The alignment would carry a wrong row to its holder's other classes. So a holder is *suspect*, and
+is not aligned, if it fails a check, or has a doubtful row that nothing can check.
+"""
+
+import functools
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from protoblend.aggregation.arithmetic import Floats, Integers, Rows, compute_row_distance
+from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine, map_ranges
+from protoblend.aggregation.native.simd import (
+    LANE_COUNT,
+    count_trailing_zeros,
+    match_bits,
+    match_range,
+    view_row,
+)
+from protoblend.aggregation.peer.search.distances import (
+    NO_PEER_KEY,
+    SITE_MASK,
+    decode_distance,
+    encode_key,
+)
+from protoblend.aggregation.peer.search.selection import Selection, insert_key
+from protoblend.aggregation.sites import SiteTable
+from protoblend.protocol.limits import CLASS_COUNT
+
+# The median of this many rows is between two correct ones, whatever the third is.
+MIN_MEDIAN_COUNT = 3
+# The following are ratios of squared distances.
+# A row's deviation from the median, over the typical one plus the distance between near sites.
+_MAX_DEVIATION_RATIO = 16.0
+# That limit grows by up to this factor for a row with fewer samples than the nearest holders'.
+_MAX_NOISE_RATIO = 16.0
+# A holder's slope over the typical step.
+_MAX_SLOPE_RATIO = 25.0
+# Without a typical step, a holder is suspect beyond this slope over the distance between sites.
+_MAX_UNCHECKED_SLOPE_RATIO = 1024.0
+# The typical step is the median over this many nearest peers that have two classes.
+_STEP_SAMPLE_SIZE = 7
+_MIN_SITES_PER_THREAD = 256
+
+
+class Curves(NamedTuple):
+    """The reference sites' prototypes, and the results of `_measure_curve` for each site."""
+
+    # `[site, class]`
+    addresses: Integers
+    sample_counts: Floats
+    # `[site]`
+    steps: Floats
+    slopes: Floats
+    feature_weights: Floats
+
+
+class Candidates(NamedTuple):
+    """The sites from which a tile's holders were selected."""
+
+    # `[query, column]`
+    keys: Integers
+    # `[column]`
+    class_masks: NDArray[np.int32]
+    # `[query]`: the distance limits.
+    limits: Floats
+
+
+class _Workspace(NamedTuple):
+    # `[site]`: 1 plus the last query for which the site was suspect.
+    suspect_marks: NDArray[np.int32]
+    # The smallest keys of all selected peers, and of those that have two classes.
+    nearest_keys: Integers
+    curve_keys: Integers
+    # The nearest holders of one class, including those beyond the cutoff.
+    holder_keys: Integers
+    median_row: Rows
+    values: Floats
+
+
+def measure_curves(table: SiteTable, feature_weights: Floats, thread_count: int) -> Curves:
+    site_count = len(table.addresses)
+    steps, slopes = np.empty((2, site_count))
+    curves = Curves(table.addresses, table.sample_counts, steps, slopes, feature_weights)
+    measure_range = functools.partial(_measure_curves, curves, table.mean_addresses)
+    range_size = max(-(-site_count // thread_count), _MIN_SITES_PER_THREAD)
+    map_ranges(measure_range, site_count, range_size, thread_count)
+    return curves
+
+
+def screen_holders(
+    curves: Curves,
+    own_addresses: Integers,
+    candidates: Candidates,
+    selection: Selection,
+    is_suspect: NDArray[np.bool_],
+) -> None:
+    """Remove wrong rows from `selection`, and mark suspect holders by `[class, query, rank]`."""
+    work = _Workspace(
+        np.zeros(len(curves.steps), np.int32),
+        np.empty(2, np.int64),
+        np.empty(_STEP_SAMPLE_SIZE, np.int64),
+        np.empty(MIN_MEDIAN_COUNT, np.int64),
+        np.empty(len(curves.feature_weights), np.float32),
+        np.empty(selection.keys.shape[2] + _STEP_SAMPLE_SIZE),
+    )
+    _screen_holders(curves, own_addresses, candidates, selection, is_suspect, work)
+
+
+@compile_kernel
+def _measure_curves(curves: Curves, mean_addresses: Integers, start: int, stop: int) -> None:
+    weights = curves.feature_weights
+    for site in range(start, stop):
+        curves.steps[site], slope = _measure_curve(curves.addresses[site], weights)
+        # A site may be near by its mean alone, which is at most all counts away from any class.
+        for address in curves.addresses[site]:
+            if address != 0 and mean_addresses[site] != 0:
+                distance = compute_row_distance(address, mean_addresses[site], weights)
+                slope = max(slope, distance / (CLASS_COUNT * CLASS_COUNT))
+                break
+        curves.slopes[site] = slope
+
+
+@compile_subroutine
+def _measure_curve(addresses: Integers, feature_weights: Floats) -> tuple[float, float]:
+    """Return a site's step and its slope, which are 0 if it has fewer than two classes.
+
+    They are the largest squared distance between its adjacent classes, in all and for each person.
+    """
+    step, slope, previous = 0.0, 0.0, -1
+    for label in range(CLASS_COUNT):
+        if addresses[label] != 0:
+            if previous >= 0:
+                size = compute_row_distance(addresses[label], addresses[previous], feature_weights)
+                gap = label - previous
+                step, slope = max(step, size), max(slope, size / (gap * gap))
+            previous = label
+    return step, slope
+
+
+@compile_kernel
+def _screen_holders(
+    curves: Curves,
+    own_addresses: Integers,
+    candidates: Candidates,
+    selection: Selection,
+    is_suspect: NDArray[np.bool_],
+    work: _Workspace,
+) -> None:
+    for query in range(len(own_addresses)):
+        own, mark = own_addresses[query], query + 1
+        spacing, step = _measure_neighborhood(curves, own, selection, query, work)
+        max_slope = _MAX_SLOPE_RATIO * (step + spacing)
+        if step == 0:
+            max_slope = _MAX_UNCHECKED_SLOPE_RATIO * spacing
+        for label in range(CLASS_COUNT):
+            keys = selection.keys[label, query, : selection.counts[label, query]]
+            has_median, count = len(keys) >= MIN_MEDIAN_COUNT, 0
+            if has_median:
+                _measure_excesses(curves, keys, label, spacing, work)
+            elif len(keys) > 0 and _find_holders(candidates, query, label, work.holder_keys):
+                # Holders beyond the cutoff are less similar, so a row may differ by one more step.
+                wide_spacing = max(spacing, decode_distance(work.holder_keys[1]))
+                wide_spacing += step / _MAX_DEVIATION_RATIO
+                _measure_excesses(curves, work.holder_keys, label, wide_spacing, work)
+                has_median = True
+            for rank in range(len(keys)):
+                site = keys[rank] & SITE_MASK
+                is_steep = curves.slopes[site] > max_slope
+                # The distance has already checked a class that the site holds.
+                is_wrong = is_steep and step > 0 and own[label] == 0
+                if has_median:
+                    is_wrong = work.values[rank] > 0
+                if is_steep or is_wrong:
+                    work.suspect_marks[site] = mark
+                if not is_wrong:
+                    keys[count] = keys[rank]
+                    count += 1
+            selection.counts[label, query] = count
+            if count == 2:
+                first, second = keys[0] & SITE_MASK, keys[1] & SITE_MASK
+                rows = curves.addresses[:, label]
+                distance = compute_row_distance(rows[first], rows[second], curves.feature_weights)
+                if distance > _MAX_DEVIATION_RATIO * spacing + step:
+                    work.suspect_marks[first] = work.suspect_marks[second] = mark
+        for label in range(CLASS_COUNT):
+            for rank in range(selection.counts[label, query]):
+                site = selection.keys[label, query, rank] & SITE_MASK
+                is_suspect[label, query, rank] = work.suspect_marks[site] == mark
+
+
+@compile_subroutine
+def _measure_neighborhood(
+    curves: Curves, own_addresses: Integers, selection: Selection, query: int, work: _Workspace
+) -> tuple[float, float]:
+    """Return the distance to the second nearest peer, or the only one, and the typical step.
+
+    The step is at least the site's own. It is 0 unless two sites have one.
+    """
+    nearest_keys, curve_keys, steps = work.nearest_keys, work.curve_keys, work.values
+    nearest_keys[:], curve_keys[:] = NO_PEER_KEY, NO_PEER_KEY
+    for label in range(CLASS_COUNT):
+        for key in selection.keys[label, query, : selection.counts[label, query]]:
+            if key >= curve_keys[-1]:
+                break
+            _insert_distinct_key(key, nearest_keys)
+            if curves.steps[key & SITE_MASK] > 0:
+                _insert_distinct_key(key, curve_keys)
+    steps[0] = own_step = _measure_curve(own_addresses, curves.feature_weights)[0]
+    count = 1 if own_step > 0 else 0
+    for key in curve_keys:
+        if key < NO_PEER_KEY:
+            steps[count] = curves.steps[key & SITE_MASK]
+            count += 1
+    spacing = decode_distance(nearest_keys[1 if nearest_keys[1] < NO_PEER_KEY else 0])
+    return spacing, max(own_step, _find_lower_median(steps[:count])) if count >= 2 else 0.0
+
+
+@compile_subroutine
+def _find_holders(candidates: Candidates, query: int, label: int, nearest_keys: Integers) -> bool:
+    """Fill `nearest_keys` with holders within the limit. Return whether there are enough."""
+    keys, stop_key = candidates.keys[query], encode_key(candidates.limits[query], SITE_MASK) + 1
+    nearest_keys[:] = stop_key
+    for start in range(0, len(keys), LANE_COUNT):
+        lanes = match_range(keys, start, -1, nearest_keys[-1])
+        lanes &= match_bits(candidates.class_masks, start, 1 << label)
+        while lanes != 0:
+            insert_key(keys[start + count_trailing_zeros(lanes)], nearest_keys, len(nearest_keys))
+            lanes &= lanes - 1
+    return bool(nearest_keys[-1] < stop_key)
+
+
+@compile_subroutine
+def _measure_excesses(
+    curves: Curves, keys: Integers, label: int, spacing: float, work: _Workspace
+) -> None:
+    """Set `work.values` to the amount by which each holder's deviation exceeds its limit."""
+    addresses, sample_counts = curves.addresses[:, label], curves.sample_counts[:, label]
+    median_row, deviations = work.median_row, work.values[: len(keys)]
+    first, second, third = keys[0] & SITE_MASK, keys[1] & SITE_MASK, keys[2] & SITE_MASK
+    first_row = view_row(addresses[first], len(median_row))
+    second_row = view_row(addresses[second], len(median_row))
+    third_row = view_row(addresses[third], len(median_row))
+    for index in range(len(median_row)):
+        median_row[index] = _select_median(first_row[index], second_row[index], third_row[index])
+    median_address = int(np.int64(median_row.ctypes.data))
+    for rank in range(len(keys)):
+        address = addresses[keys[rank] & SITE_MASK]
+        deviations[rank] = compute_row_distance(address, median_address, curves.feature_weights)
+    limit = _MAX_DEVIATION_RATIO * (_find_lower_median(deviations) + spacing)
+    sample_count = _select_median(sample_counts[first], sample_counts[second], sample_counts[third])
+    for rank in range(len(keys)):
+        noise_ratio = sample_count / sample_counts[keys[rank] & SITE_MASK]
+        deviations[rank] -= limit * min(max(noise_ratio, 1.0), _MAX_NOISE_RATIO)
+
+
+@compile_subroutine
+def _select_median(first: float, second: float, third: float) -> float:
+    lower, upper = (first, second) if first < second else (second, first)
+    upper = third if third < upper else upper
+    return lower if lower > upper else upper
+
+
+@compile_subroutine
+def _find_lower_median(values: Floats) -> float:
+    """Return the lower median of a few nonnegative `values`."""
+    median = 0.0
+    for index in range(len(values)):
+        smaller_count = 0
+        for other in range(len(values)):
+            smaller_count += values[other] < values[index]
+        median = max(median, values[index] if 2 * smaller_count < len(values) else 0.0)
+    return median
+
+
+@compile_subroutine
+def _insert_distinct_key(key: int, smallest: Integers) -> None:
+    for known_key in smallest:
+        if known_key == key:
+            return
+    insert_key(key, smallest, len(smallest))
