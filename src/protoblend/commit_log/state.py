@@ -510,7 +510,7 @@ class ClusterState(Registry, kw_only=True):
 
     def _admit_disk(self, command: commands.AdmitDisk) -> Outcome:
         name = command.address.name
-        if name in self.membership.removed_names:
+        if name in (*self.membership.removed_names, *self.membership.leaving_names):
             return Refusal(f"node {name!r} was removed; add it under a new name")
         if len({*self.membership.voters, name}) > MAX_VOTER_COUNT:
             return Refusal(f"a cluster has at most {MAX_VOTER_COUNT} aggregators")

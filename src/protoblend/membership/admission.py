@@ -44,10 +44,11 @@ class Admission:
         """Commit the start of this disk's admission, and return its epoch."""
         membership = (await self._follower.synchronize()).membership
         other_name = membership.changing_name
-        if other_name not in (None, self._address.name):
-            is_removal = other_name not in (membership.next_voters or {})
-            if other_name in self._heartbeats.get_live_heartbeats() and not is_removal:
-                raise UnavailableError(f"node {other_name} is joining first")
+        is_removal = other_name not in (membership.next_voters or {})
+        if other_name == self._address.name and is_removal:
+            raise UnavailableError("this node is being removed")
+        if other_name in self._heartbeats.get_live_heartbeats() and not is_removal:
+            raise UnavailableError(f"node {other_name} is joining first")
         await self._follower.submit_or_raise(
             AdmitDisk(epoch=membership.epoch, address=self._address, disk_id=disk_id)
         )

@@ -13,7 +13,7 @@ from protoblend.membership.disk.guard import Action, Decision, decide_start
 from protoblend.membership.disk.identity import Progress, create_disk_id
 from protoblend.membership.disk_recorder import DiskStateRecorder
 from protoblend.membership.etcd.comparison import MemberComparator, Verdict
-from protoblend.membership.etcd.exits import is_damage_message
+from protoblend.membership.etcd.exits import is_damage_message, is_environment_message
 from protoblend.membership.etcd.members import EtcdMembers
 from protoblend.membership.etcd.process import EtcdProcess, find_etcd_program
 from protoblend.membership.etcd.versions import find_version_conflict
@@ -26,8 +26,10 @@ logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 0.05
 _WATCH_INTERVAL_SECONDS = 0.1
-# A member that exits with a storage error this often, and this soon after each start, is replaced.
-_MAX_CRASH_COUNT = 3
+# A member that exits this often without an outside cause, and this soon after each start, is
+# replaced. An exit with a storage error counts `_DAMAGE_WEIGHT` times.
+_MAX_CRASH_COUNT = 30
+_DAMAGE_WEIGHT = 10
 _CRASH_WINDOW_SECONDS = 30.0
 _ADMISSION_INTERVAL_SECONDS = 5.0
 # A member that fails this many status checks in a row is restarted.
@@ -227,15 +229,18 @@ class Supervisor:
     async def _record_exit(self, process: EtcdProcess, uptime_seconds: float) -> None:
         """Count the exit as a crash only if a new member could run where this one cannot."""
         message = await process.read_exit_message()
-        is_crash = False
+        weight = 0
         try:
             if uptime_seconds < _CRASH_WINDOW_SECONDS and self._admission.has_quorum():
                 await self._verify_program()
                 # A removed member exits without a message.
-                is_crash = is_damage_message(message) or not await self._members.has_own_member()
+                if is_damage_message(message) or not await self._members.has_own_member():
+                    weight = _DAMAGE_WEIGHT
+                elif not is_environment_message(message):
+                    weight = 1
         except (ProblemError, ConfigError) as error:
             message = f"{message}; {error}"
-        self._crash_count = self._crash_count + 1 if is_crash else 0
+        self._crash_count = self._crash_count + weight if weight else 0
         self._set_waiting_reason(
             f"the etcd member stopped (exit status {process.get_exit_status()}) {message}".rstrip()
         )

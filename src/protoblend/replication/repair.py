@@ -77,6 +77,7 @@ class Repairer:
         self._store = replicator.replica.store
         # The version at which each segment was verified, and when to verify it again.
         self._verified: dict[SegmentKey, tuple[FileVersion | None, float]] = {}
+        self._lost_digests: dict[SegmentKey, set[bytes]] = {}
         self._open_check: _OpenRoundCheck | None = None
         # The membership epoch of the latest backfill, and the segments that it has yet to scan.
         self._backfill_epoch: int | None = None
@@ -121,6 +122,7 @@ class Repairer:
 
     def _forget_other_segments(self, keys: list[SegmentKey]) -> None:
         self._verified = {key: self._verified[key] for key in keys if key in self._verified}
+        self._lost_digests = {key: item for key, item in self._lost_digests.items() if key in keys}
         for key_set in (
             self.lost_segments,
             self._unscanned_keys,
@@ -244,6 +246,7 @@ class Repairer:
 
     def _record_completion(self, key: SegmentKey) -> None:
         self.lost_segments.discard(key)
+        self._lost_digests.pop(key, None)
         self._replica.incomplete_keys.discard(key)
 
     async def _record_verification(self, key: SegmentKey, *, is_complete: bool) -> None:
@@ -315,8 +318,11 @@ class Repairer:
         if key not in list_retained_segments(state) and key != get_upload_segment(state.round):
             return
         self._replica.incomplete_keys.add(key)
-        if not await self._reader.is_lost(error):
+        # A node that has already reported their absence need not answer again.
+        is_known = error.digests <= self._lost_digests.get(key, set())
+        if not is_known and not await self._reader.is_lost(error):
             raise error
+        self._lost_digests.setdefault(key, set()).update(error.digests)
         if key not in self.lost_segments:
             logger.error("data is lost: %s", error.detail)
             self.lost_segments.add(key)

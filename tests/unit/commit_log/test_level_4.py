@@ -21,7 +21,6 @@ def finish_backfill(state):
     ("command", "expected_names"),
     [
         (commands.AdmitDisk(epoch=1, address=create_address("a"), disk_id="new"), "abce"),
-        (commands.AdmitDisk(epoch=1, address=create_address("d"), disk_id="new"), "abce"),
         (commands.RemoveVoter(epoch=1, name="e"), "abc"),
     ],
 )
@@ -94,3 +93,17 @@ def test_a_round_whose_opening_was_committed_late_skips_the_missed_intervals(
     for number, time in ((1, 9000), (2, confirmed_at), (2, 9000)):
         state.apply(commands.ConfirmRound(round=number, confirmed_at=time))
     assert (state.round, state.open_round.record.closes_at) == (2, expected)
+
+
+def test_a_joining_node_cannot_supersede_its_own_removal():
+    state, address = create_state("abc"), create_address("d")
+    assert state.apply(commands.AdmitDisk(epoch=0, address=address, disk_id="first")) is None
+    assert state.apply(commands.RemoveVoter(epoch=1, name="d")) is None
+    assert (
+        "removed" in state.apply(commands.AdmitDisk(epoch=2, address=address, disk_id="2")).reason
+    )
+    finish_backfill(state)
+    assert (state.membership.all_voters.keys(), state.membership.removed_names) == (
+        {*"abc"},
+        ("d",),
+    )

@@ -263,3 +263,19 @@ async def test_a_member_that_stops_answering_is_restarted(node, start_attempt):
     await attempt
     node.processes[0].stop.assert_awaited_once()
     assert node.disk.load()[0] == "intact"
+
+
+@pytest.mark.parametrize(
+    ("message", "has_quorum", "is_replaced"),
+    [
+        ("a message of a future etcd", True, True),
+        ("a message of a future etcd", False, False),
+        ("bind: address already in use", True, False),
+    ],
+)
+async def test_a_member_that_always_exits_for_an_unknown_reason_is_replaced(
+    node, message, has_quorum, is_replaced
+):
+    node.exit, node.admission.has_quorum.return_value = (1, message), has_quorum
+    await node.make_attempts(40)
+    assert bool(node.admission.begin_admission.await_count) == is_replaced

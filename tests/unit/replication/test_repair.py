@@ -268,3 +268,19 @@ async def test_an_unreadable_file_of_the_open_round_is_replaced(cluster, clock, 
         digests,
         None,
     )
+
+
+@pytest.mark.parametrize("is_loss_known", [False, True])
+async def test_a_backfill_waits_for_an_unreachable_node_unless_it_lacked_the_records(
+    cluster, is_loss_known
+):
+    await create_closed_round(cluster)
+    for node in cluster.nodes.values():
+        delete_uploads(node)
+    repairer = cluster.nodes["a"].repairer
+    if is_loss_known:
+        await repairer.repair()
+    cluster.nodes["c"].is_reachable = False
+    with contextlib.nullcontext() if is_loss_known else pytest.raises(UnavailableError):
+        await repairer.repair(include_open_round=True)
+    assert (KEY in repairer.lost_segments) == is_loss_known

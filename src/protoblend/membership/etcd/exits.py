@@ -1,6 +1,6 @@
 """Finds out from etcd's output why it exited. Pure.
 
-Deleting a member's files is safe only if the files are at fault. So an exit counts as damage only
+Deleting a member's files helps only if the files are at fault. So an exit counts as damage only
 if its message names etcd's storage and no cause outside it.
 """
 
@@ -55,6 +55,10 @@ def find_exit_message(lines: Iterable[str]) -> str:
     return last_plain_line[:_MAX_MESSAGE_LENGTH]
 
 
+def is_environment_message(message: str) -> bool:
+    return _ENVIRONMENT_PATTERN.search(_PATH_PATTERN.sub("", message)) is not None
+
+
 def is_damage_message(message: str) -> bool:
     text = _PATH_PATTERN.sub("", message)
-    return _DAMAGE_PATTERN.search(text) is not None and not _ENVIRONMENT_PATTERN.search(text)
+    return _DAMAGE_PATTERN.search(text) is not None and not is_environment_message(message)
