@@ -12,7 +12,7 @@ from protoblend.evaluation.baselines import predict_nearest_mean, predict_ridge
 from protoblend.evaluation.results import UNCALIBRATED_SUFFIX
 from protoblend.evaluation.sources import SiteData
 from protoblend.protocol.blends import Blend, request_compact_blend
-from protoblend.protocol.limits import CLASS_COUNT, MIN_UNLABELLED_COUNT
+from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.uploads import Upload
 from protoblend.site.encoder import FeatureEncoder
 from protoblend.site.model.estimator import SiteModel
@@ -21,8 +21,6 @@ EVALUATION_ROUND = 1
 _ORACLE_SUPPORT = 1e6
 # The rows of one `Site.predict` call, unless the test rows are counted in order.
 _TEST_BATCH_SIZE = 8192
-# A site without enough earlier rows finds its peers with the mean of this many first test rows.
-_FIRST_UPLOAD_ROW_COUNT = 2 * MIN_UNLABELLED_COUNT
 
 
 class SitePredictions(NamedTuple):
@@ -50,10 +48,7 @@ class SiteRunner:
     in_order: bool
 
     def build_upload(self, site: SiteData) -> Upload:
-        model, history = self.train_model(site), site.unlabelled_features
-        has_mean = history is not None and len(history) >= MIN_UNLABELLED_COUNT
-        if self.adapts and self.in_order and not has_mean:
-            model.add_unlabelled_rows(site.test_features[:_FIRST_UPLOAD_ROW_COUNT])
+        model = self.train_model(site)
         return request_compact_blend(model.build_upload(site.tags if self.use_tags else None), None)
 
     def train_model(self, site: SiteData) -> SiteModel:

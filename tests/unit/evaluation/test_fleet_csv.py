@@ -43,14 +43,11 @@ def test_split_can_be_set(tmp_path):
     assert (site.train_labels.tolist(), site.test_labels.tolist()) == ([0], [1, -1, 2])
 
 
-@pytest.mark.parametrize(("method", "repeat_count"), [("none", 12), ("peer", 48)])
-def test_count_depends_on_no_later_row(tmp_path, method, repeat_count):
-    # For `peer`, both files hold the first rows of each site, with whose mean it finds its peers.
+@pytest.mark.parametrize("method", ["none", "peer"])
+def test_count_depends_on_no_later_row(tmp_path, method):
     arrays = create_fleet_arrays(site_count=2)
-    arrays |= {
-        name: np.concatenate([arrays[name]] * repeat_count) for name in arrays if "test" in name
-    }
-    arrays["test_features"] += np.random.default_rng(0).normal(0.5, 0.5, (48 * repeat_count, 5))
+    arrays |= {name: np.concatenate([arrays[name]] * 12) for name in arrays if "test" in name}
+    arrays["test_features"] += np.random.default_rng(0).normal(0.5, 0.5, (576, 5))
     lines = format_fleet_csv(arrays)
     whole, shortened = (
         run_evaluation(load_lines(tmp_path, part), [method], process_count=1).predictions[method]

@@ -3,20 +3,13 @@
 from dataclasses import replace
 
 import numpy as np
-import pytest
 
 from protoblend.evaluation import SyntheticFleet, run_evaluation
 from protoblend.evaluation.sources import MemoryFleet
 from protoblend.simulation.fleets.fleet import Scenario
 from protoblend.simulation.fleets.latent import generate_site
-from tests.support.promises import BrokenPromiseError, check_promise
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="evaluate_looks_ahead: a site's first upload has the mean of its first 512 test rows",
-)
 def test_count_of_a_new_site_depends_on_no_later_row():
     source = SyntheticFleet(generate_site, Scenario(12, test_sample_count=400))
     first, *others = map(source.load_site, range(12))
@@ -34,5 +27,4 @@ def test_count_of_a_new_site_depends_on_no_later_row():
         for site in (first, replace(first, test_features=features))
     )
     changed_count = np.count_nonzero(original[:100] != changed[:100])
-    with check_promise():
-        assert changed_count == 0
+    assert changed_count == 0
