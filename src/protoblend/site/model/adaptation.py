@@ -90,14 +90,21 @@ def adapt_to_rows(site: ScaledSite, rows: Floats, parameters: Parameters) -> Ada
 
     weights = site.compute_local_weights()
     local = (fit_site(site.remove_blend()).discriminant, weights) if weights.any() else None
-    return fit_site(site)._replace(empty_room=empty_room, local=local)
+    adaptation = fit_site(site)
+    deviations = adaptation.count_deviations
+    if empty_room:
+        deviations[0] = 0
+        # If the quiet rows are occupied, a curve without labels is misplaced by their count.
+        shares = np.where(np.arange(len(deviations)), curve.label_deficit, 1)
+        deviations = np.hypot(deviations, shares * empty_room.alternative_count)
+    return adaptation._replace(count_deviations=deviations, empty_room=empty_room, local=local)
 
 
 def _fit_curve(
     curve: LabelledCurve, metric: Metric, sample: Sample, parameters: Parameters
 ) -> tuple[Adaptation, Floats]:
     """Return the adaptation in `metric`, and the `[row, class]` posteriors."""
-    error = estimate_curve_error(curve, metric, sample.rows.mean(axis=0), parameters)
+    error = estimate_curve_error(curve, metric, sample, parameters)
     alignment = align_curve(curve, error, metric, sample, parameters)
     means = alignment.means
     for _ in range(_REFINEMENT_STEP_COUNT):

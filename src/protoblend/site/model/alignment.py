@@ -61,19 +61,24 @@ class Alignment(NamedTuple):
 
 
 def estimate_curve_error(
-    curve: LabelledCurve, metric: Metric, mean_row: Floats, parameters: Parameters
+    curve: LabelledCurve, metric: Metric, sample: Sample, parameters: Parameters
 ) -> CurveError:
-    """Scale the error by the offset: the part of `mean_row` that no count explains.
+    """Scale the error by the offset: the part of the mean row that no count explains.
 
     error = uncertainty + offset + deformation + strength * rise + the steps at both ends
     """
     rises = metric.whiten_noise(curve.means - curve.means[0])
-    axes, residual = compute_axes(rises), metric.whiten_noise(mean_row - curve.means[:-1].mean(0))
-    offset = np.square(residual - np.linalg.lstsq(axes.T, residual, rcond=1e-6)[0] @ axes).mean()
+    points = sample.rows.mean(axis=0, keepdims=True)
+    if not curve.has_empty_class:
+        # Empty rows are then far from the curve without any drift, so the nearest anchor decides.
+        points = np.vstack([points, _find_anchors(sample, curve.means, metric, parameters)[0]])
+    axes, residuals = compute_axes(rises), metric.whiten_noise(points - curve.means[:-1].mean(0))
+    residuals -= np.linalg.lstsq(axes.T, residuals.T, rcond=1e-6)[0].T @ axes
+    offset = np.square(residuals).mean(axis=1).min()
     drift_share = float(offset / (offset + parameters.half_drift))
     deformation = parameters.deformation_variance * build_smooth_kernel(len(rises))
     strength = (
-        parameters.strength_variance * curve.label_deficit**2 * rises @ rises.T / len(residual)
+        parameters.strength_variance * curve.label_deficit**2 * rises @ rises.T / rises.shape[1]
     )
     ends = np.zeros_like(strength)
     ends[0, 0], ends[-1, -1] = parameters.end_step_variance * np.square(
@@ -104,9 +109,13 @@ def align_curve(
         for kernel in (error.total, error.across)
     )
     mobility = min(max(np.sqrt(2 * signal_share), curve.label_deficit), 1)
+    # Without labels, only an empty anchor or a varying count shows a position along the curve.
+    mobility *= 1 - curve.label_deficit * (1 - max(signal_share, posteriors[:, 0].max()))
     # The occupied anchors' counts are guesses, so a curve that still fits the rows outweighs them.
     share = mobility * max(error.drift_share, posteriors[:, 0].min() * curve.label_deficit)
-    along[int(sample.is_empty.any()) :] *= share
+    # Any anchor outweighs an extrapolated class 0.
+    across[int(not curve.has_empty_class) :] *= share
+    along[int(sample.is_empty.any() or not curve.has_empty_class) :] *= share
 
     counts = np.arange(len(curve.means))
     centers = posteriors[:2] @ counts
@@ -117,7 +126,7 @@ def align_curve(
         # The empty room fixes one end of the curve.
         unspanned /= 2
     return Alignment(
-        move_means(curve.means, along, share * across, metric),
+        move_means(curve.means, along, across, metric),
         mobility,
         error.drift_share * spreads
         + curve.label_deficit * (parameters.unspanned_share * unspanned) ** 2,

@@ -36,13 +36,18 @@ def count_changed_runs(rows: Floats, curve: Floats, noise_scales: Floats) -> int
 
 
 def is_other_room(
-    rows: Floats, origin: Floats, curve: Floats, noise_scales: Floats, gains: Floats
+    rows: Floats,
+    origin: Floats,
+    curve: Floats,
+    noise_scales: Floats,
+    gains: Floats,
+    has_empty_label: bool,
 ) -> bool:
     """Return whether `rows` are not from the room whose `curve` passes `origin`.
 
     `noise_scales` are those of the samples, and `gains` the directions in which a gain moves a row.
     """
-    if rows.shape[1] < _MIN_DIMENSION or _is_steady(rows, noise_scales):
+    if rows.shape[1] < _MIN_DIMENSION:
         return False
     run_means, deviations = _summarize_runs(rows, noise_scales)
     limit = np.sqrt(_MAX_FEATURE_RATIO)
@@ -51,7 +56,17 @@ def is_other_room(
     # A few faulty features must not leak into the others through the projection.
     is_typical = np.abs(offsets).min(axis=0) <= limit * max(np.median(np.abs(offsets)), 1.0)
     residuals = remove_directions(offsets[:, is_typical], directions[:, is_typical])
-    return bool(np.square(residuals).mean(axis=1).min() > _MOVE_RATIO)
+    distances, min_distance = np.square(residuals).mean(axis=1), _MOVE_RATIO
+    if _is_steady(rows, noise_scales):
+        if not has_empty_label:
+            return False
+        # A count that was never labelled leaves the curve, but by less than the curve's length
+        # or than its own distance along the curve. Only the empty room can be farther.
+        means = (curve / deviations)[:, is_typical]
+        extent = compute_squared_distances(means, means).max() / means.shape[1]
+        along = np.square(offsets[:, is_typical] - residuals).mean(axis=1)
+        min_distance = min_distance + np.maximum(extent, along)
+    return bool((distances > min_distance).all())
 
 
 def _is_steady(rows: Floats, noise_scales: Floats) -> bool:

@@ -18,7 +18,8 @@ from protoblend.site.model.arrays import (
 )
 from protoblend.site.model.features import FeatureScaler, replace_outliers
 from protoblend.site.model.filtering import (
-    build_error_kernel,
+    INTERVAL_TAIL_SHARE,
+    build_error_kernels,
     build_transitions,
     filter_likelihoods,
     summarize_posteriors,
@@ -80,7 +81,7 @@ class CountClassifier:
         """Count each row by itself."""
         likelihoods, _ = self._compute_likelihoods(rows, is_sequence=False)
         posteriors = normalize_rows(likelihoods * self.adaptation.prior)
-        values = summarize_posteriors(posteriors, self._error_kernel)
+        values = summarize_posteriors(posteriors, self._error_kernels)
         return self._create_estimates(values, values[0] > self._max_known_count)
 
     def filter_counts(self, rows: Rows, belief: Floats) -> tuple[CountEstimates, Floats]:
@@ -94,15 +95,19 @@ class CountClassifier:
         posteriors, belief = filter_likelihoods(
             likelihoods[1:], belief, self.adaptation.prior, self._transitions, self.parameters
         )
-        values = summarize_posteriors(posteriors, self._error_kernel)
+        values = summarize_posteriors(posteriors, self._error_kernels)
         is_beyond = values[0] > self._max_known_count
         # Hours beyond the range stretch the adapted curve, so the labelled one is asked too.
         flags = np.concatenate([flags, is_beyond | is_beyond_labels[1:] & self.is_calibrated])
         sums = flags.cumsum()
-        is_held = sums[_RANGE_ROW_COUNT:] - sums[:-_RANGE_ROW_COUNT] >= _RANGE_ROW_COUNT / 2
-        is_beyond |= is_held & (values[2] >= self._max_known_count)
+        shares = (sums[_RANGE_ROW_COUNT:] - sums[:-_RANGE_ROW_COUNT]) / _RANGE_ROW_COUNT
+        is_beyond |= (shares >= 0.5) & (values[2] >= self._max_known_count)
+        estimates = self._create_estimates(values, is_beyond)
+        # The signal saturates, so most rows of a fuller room look like the highest known count.
+        may_be_beyond = (shares > INTERVAL_TAIL_SHARE) & (values[0] >= self._max_known_count)
+        estimates.high[may_be_beyond] = self.max_count
         belief = np.concatenate([flags[-_RANGE_ROW_COUNT:], belief])
-        return self._create_estimates(values, is_beyond), belief
+        return estimates, belief
 
     @property
     def _max_known_count(self) -> int:
@@ -114,10 +119,10 @@ class CountClassifier:
         return build_transitions(prior, change_rate, self.parameters)
 
     @cached_property
-    def _error_kernel(self) -> Floats:
-        deviations = self.adaptation.count_deviations.copy()
-        deviations[0] *= self.adaptation.empty_room is None
-        return build_error_kernel(deviations)
+    def _error_kernels(self) -> Floats:
+        # An uncalibrated site that has not found its empty room may be counting it.
+        may_be_empty = not self.is_calibrated and self.adaptation.empty_room is None
+        return build_error_kernels(self.adaptation.count_deviations, may_be_empty)
 
     @cached_property
     def _extent(self) -> float:

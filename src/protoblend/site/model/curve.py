@@ -28,6 +28,8 @@ class LabelledCurve(NamedTuple):
     prior: Floats
     # From 0 to 1: see `Parameters.half_deficit_sample_count`.
     label_deficit: float
+    # Whether a sample or the blend has class 0. Otherwise its mean is extrapolated.
+    has_empty_class: bool
 
 
 class Discriminant(NamedTuple):

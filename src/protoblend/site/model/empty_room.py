@@ -34,6 +34,8 @@ class EmptyRoom(NamedTuple):
     # `row @ direction - motion` is 0 for the empty room, and about 1 for one person.
     direction: Floats
     motion: float
+    # The count of the rows if they show people who keep still; 0 if their position rules that out.
+    alternative_count: int
 
     def compute_evidence(self, rows: Floats, is_sequence: bool, parameters: Parameters) -> Floats:
         """Return each row's log likelihood ratio for the count 0.
@@ -98,8 +100,39 @@ def find_empty_room(
     support = max(is_low, curve.label_deficit / 2) * (is_quiet.all(axis=1).sum() >= 2)
     if gap < np.interp(support, (0, 1), (parameters.wide_quiet_gap, parameters.min_quiet_gap)):
         return None, np.zeros(len(rows), bool)
+    labels = site.own_labels
+    nearest_count, log_odds = _find_nearest_count(rise, curve, metric, 0 in labels, parameters)
+    # People who keep still are quiet too, but their rows lie at the labelled mean of their count.
+    if log_odds > parameters.quiet_evidence and nearest_count <= labels.max(initial=0):
+        return None, np.zeros(len(rows), bool)
+    alternative_count = nearest_count if len(labels) or not is_low else 0
     scales = np.sqrt(2 * len(floors) * variances[is_quiet].mean(axis=0))
-    return EmptyRoom(rows[is_empty] / scales, scales, direction, float(motion)), is_empty
+    room = EmptyRoom(rows[is_empty] / scales, scales, direction, float(motion), alternative_count)
+    return room, is_empty
+
+
+def _find_nearest_count(
+    rise: Floats,
+    curve: LabelledCurve,
+    metric: Metric,
+    has_empty_label: bool,
+    parameters: Parameters,
+) -> tuple[int, float]:
+    """Return the count nearest to the row `curve.means[0] + rise`, and its log odds against 0.
+
+    Drift has an unknown size and no preferred direction, so it rarely ends at another class mean:
+
+        odds = (distance to class 0 / distance to the nearest class) ** effective_dimension
+    """
+    residuals = metric.whiten_noise(curve.means[:-1] - curve.means[0] - rise)
+    distances = np.linalg.norm(residuals, axis=1) + 1e-30
+    empty_distance = distances[0]
+    if not has_empty_label:
+        # Class 0 may then lie anywhere that is at least half a step from class 1.
+        step = np.linalg.norm(metric.whiten_noise(curve.means[2] - curve.means[1]))
+        empty_distance = min(empty_distance, max(distances[1], step / 2))
+    dimension = min(parameters.effective_dimension, len(rise))
+    return int(distances.argmin()), float(dimension * np.log(empty_distance / distances.min()))
 
 
 def estimate_vacancy_log_odds(

@@ -19,7 +19,8 @@ _MIN_LIKELIHOOD = 1e-5
 _MAX_ODDS = 1000.0
 # Tempered likelihoods hide small changes, so the prediction must win by this margin in each row.
 _ODDS_DECAY = 0.85
-_INTERVAL_QUANTILES = np.array([0.1, 0.9])[:, None, None]
+INTERVAL_TAIL_SHARE = 0.1
+_INTERVAL_QUANTILES = np.array([INTERVAL_TAIL_SHARE, 1 - INTERVAL_TAIL_SHARE])[:, None, None]
 
 
 def estimate_change_rate(likelihoods: Floats, frequencies: Floats) -> float:
@@ -74,17 +75,25 @@ def filter_likelihoods(
     return normalize_rows(posteriors), np.concatenate([belief, [odds]])
 
 
-def build_error_kernel(count_deviations: Floats) -> Floats:
-    """Return, for each class, the cumulative distribution of the count that it stands for."""
-    classes = np.arange(len(count_deviations))
-    errors = (classes - classes[:, None]) / (count_deviations[:, None] + 1e-6)
-    return compute_softmax(-np.square(errors) / 2).cumsum(axis=1)
+def build_error_kernels(count_deviations: Floats, may_be_empty: bool) -> Floats:
+    """Return the `[bound, class, count]` cumulative distributions of the true count.
+
+    With `may_be_empty`, the lower bound takes every error that ends below 0 for the count 0.
+    """
+    size = len(count_deviations)
+    errors = (np.arange(-size, size) - np.arange(size)[:, None]) / (
+        count_deviations[:, None] + 1e-6
+    )
+    logits = -np.square(errors) / 2
+    upper = compute_softmax(logits[:, size:]).cumsum(axis=1)
+    lower = compute_softmax(logits).cumsum(axis=1)[:, size:] if may_be_empty else upper
+    return np.array([lower, upper])
 
 
-def summarize_posteriors(posteriors: Floats, error_kernel: Floats) -> Integers:
+def summarize_posteriors(posteriors: Floats, error_kernels: Floats) -> Integers:
     """Return the `[3, row]` medians, which minimize the absolute error, and interval bounds."""
     counts = (posteriors.cumsum(axis=1) < 0.5).sum(axis=1)
-    low, high = (posteriors @ error_kernel < _INTERVAL_QUANTILES).sum(axis=2)
+    low, high = (posteriors @ error_kernels < _INTERVAL_QUANTILES).sum(axis=2)
     return np.array([counts, np.minimum(low, counts), np.maximum(high, counts)])
 
 

@@ -72,7 +72,7 @@ class ScaledSite:
         scaler = fit_scaler(data.samples.get_rows(), data.labels, data.unlabelled, latest)
         self._data, self.scaler = data, scaler
         self._own, self._ages, self.scatter, self.occupied_scatter = data.samples.summarize(scaler)
-        occupied = self.occupied_scatter
+        self.own_labels, occupied = self._own.labels, self.occupied_scatter
         self.noise_scales = np.sqrt(
             (np.diag(occupied.matrix).astype(np.float64) + 0.1) / (occupied.row_count + 1)
         )
@@ -110,8 +110,8 @@ class ScaledSite:
         """The effects of the usual change of gain, and of the largest that a run shows."""
         gains, scales = self.scaler.compute_gain_directions(), self.noise_scales
         origin = (self._own if len(self._own.labels) else self._blend or self._own).means.mean(0)
-        gain = gains[0] / scales
-        across = remove_directions(gain, compute_axes(self.stack_centered_means() / scales))
+        gain, axes = gains[0] / scales, compute_axes(self.stack_centered_means() / scales)
+        across = remove_directions(gain, axes)
         # The second term shrinks a gain that looks like a change of the count.
         across /= across @ across + gain @ gain / 10 + 1e-30
         offsets = (self._run_means - origin) / scales
@@ -119,10 +119,13 @@ class ScaledSite:
         if len(samples := self._data.samples.subsample().get_rows()) >= RUN_LENGTH:
             offsets *= ~find_sparse_columns(samples)[self.scaler.is_used]
         limits = 3 * np.median(np.abs(offsets), axis=1, keepdims=True)
-        change = np.abs(np.clip(offsets, -limits, limits) @ across).max(initial=0)
-        errors: Floats = np.vstack(
-            [self._data.parameters.gain_deviation * gains, change * gains[0]]
-        )
+        changes = np.abs(np.clip(offsets, -limits, limits) @ across)
+        # Any offset has a part in the direction of a gain, so each is weighted by its cosine.
+        norms = np.linalg.norm(remove_directions(offsets, axes), axis=1) * np.linalg.norm(across)
+        changes *= np.abs(offsets @ across) / np.maximum(norms, np.abs(offsets @ across) + 1e-30)
+        usual = self._data.parameters.gain_deviation * gains
+        usual = scales * _limit_errors(usual / scales, axes[-1])
+        errors: Floats = np.vstack([usual, changes.max(initial=0) * gains[0]])
         errors /= np.maximum(np.abs(errors).max(axis=1, keepdims=True) / _MAX_DEVIATION, 1)
         return errors
 
@@ -159,7 +162,7 @@ class ScaledSite:
             calibration = self._calibrate_blend(blend, whiten)
             means = calibration.estimate_means(whiten)[classes]
             covariance = calibration.compute_mean_covariance()[classes, classes]
-        if 0 not in self._own.labels and not (blend and 0 in blend.labels):
+        if not self._has_empty_class(blend):
             # The first person changes the signal far more than an extrapolation suggests.
             covariance[0, 0] += 10 * np.square(whiten(means[-1] - means[0])).mean()
         extension, rest = build_extrapolation(len(means)), self._data.parameters.out_of_range_prior
@@ -171,6 +174,7 @@ class ScaledSite:
             extension @ covariance @ extension.T,
             np.append(prior, rest),
             self._label_deficit,
+            self._has_empty_class(blend),
         )
 
     def stack_centered_means(self) -> Floats:
@@ -185,11 +189,15 @@ class ScaledSite:
         rows, origin = self.scaler.scale_rows(unlabelled), self._own.means.mean(axis=0)
 
         def is_moved(blend: ClassMeans | None) -> bool:
-            return is_other_room(rows, origin, self._stack_means(blend), self.noise_scales, gains)
+            curve, has_empty_label = self._stack_means(blend), 0 in self.own_labels
+            return is_other_room(rows, origin, curve, self.noise_scales, gains, has_empty_label)
 
         # Choosing a blend costs far more than this check, and rarely changes its result.
         results = {is_moved(scaled) for _, scaled in self._candidates}
         return results.pop() if len(results) == 1 else is_moved(self._blend)
+
+    def _has_empty_class(self, blend: ClassMeans | None) -> bool:
+        return 0 in self._own.labels or (blend is not None and 0 in blend.labels)
 
     def _stack_means(self, blend: ClassMeans | None) -> Floats:
         parts = [part.means for part in (self._own, blend) if part and len(part.labels)]
@@ -260,3 +268,13 @@ class ScaledSite:
         is_sparse = is_sparse[self.scaler.is_used]
         variances = np.square(self.noise_scales * self.scaler.scales)
         return np.where(is_sparse, np.median(variances) / np.square(self.scaler.scales), 1e-6)
+
+
+def _limit_errors(errors: Floats, axis: Floats) -> Floats:
+    """Shrink each row of `errors` until it hides at most half of a squared distance along `axis`.
+
+    Both are in units of the noise. The hidden share is `(error @ unit axis)^2 / (1 + |error|^2)`.
+    """
+    along = np.square(errors @ axis) / (axis @ axis + 1e-30)
+    excess = np.maximum(2 * along - np.square(errors).sum(axis=1), 1)
+    return np.asarray(errors / np.sqrt(excess)[:, None])

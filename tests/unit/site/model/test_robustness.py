@@ -125,7 +125,7 @@ def test_adaptation_survives_an_unlabelled_empty_room():
     model = site.train(150, ALL_CLASSES[1:])
     mae = site.compute_mae(model, ALL_CLASSES[1:])
     model.add_unlabelled_rows(site.draw(512, np.append(ALL_CLASSES[1:], np.zeros(180, int)))[0])
-    assert site.compute_mae(model, ALL_CLASSES[1:]) < mae + 0.15
+    assert site.compute_mae(model, ALL_CLASSES[1:]) < mae + 0.04
 
 
 def test_site_falls_back_when_its_latest_samples_reject_the_blend():

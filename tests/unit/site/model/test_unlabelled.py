@@ -32,6 +32,16 @@ def test_sample_is_bounded_spans_the_recent_rows_and_ignores_batch_size(row_coun
     assert sample[-1] > 2 / 3 * row_count
 
 
+@pytest.mark.parametrize("row_count", [700, 3000, 20_000])
+def test_sample_of_a_varying_count_spans_most_of_the_stream(row_count):
+    for seed in range(10):
+        rng = np.random.default_rng(seed)
+        counts = np.repeat(rng.integers(0, 21, row_count // 100), 100)
+        stream = rng.normal(counts, 0.1).astype(np.float32)
+        sample = UnlabelledRows.create_empty(1).add_rows(stream[:, None]).sample
+        assert np.ptp(sample["index"]) > 0.6 * min(row_count, MAX_SPAN), f"seed {seed}"
+
+
 def test_steady_rows_evict_few_others_until_those_expire():
     rng = np.random.default_rng(0)
     day = np.repeat(rng.integers(1, 21, 100), 100) + rng.normal(0, 0.1, 10_000)

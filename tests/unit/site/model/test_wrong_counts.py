@@ -45,62 +45,43 @@ def create_unlabelled_model(draw_rows):
     return model
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="still_people_count_as_empty: quiet rows are taken for the empty room, however far "
-    "from its labels",
-)
-def test_people_who_keep_still_are_not_an_empty_room():
+@pytest.mark.parametrize("count", [1, 2, 4])
+@pytest.mark.parametrize("min_label", [0, 1])
+@pytest.mark.parametrize(("feature_count", "drift"), [(4, 0), (32, 0), (8, 0.5)])
+def test_people_who_keep_still_are_not_an_empty_room(feature_count, drift, min_label, count):
     generator = np.random.default_rng(1)
-    origin, step = generator.uniform(10, 30, 32), generator.normal(0, 1, 32)
+    origin, step = generator.uniform(10, 30, feature_count), generator.normal(0, 1, feature_count)
+    offset = generator.normal(0, drift, feature_count)
 
     def create_rows(counts, deviations):
-        return origin + np.outer(counts, step) + generator.normal(0, deviations, (len(counts), 32))
+        noise = generator.normal(0, deviations, (len(counts), feature_count))
+        return origin + np.outer(counts, step) + noise
 
-    def compute_empty_share(deviation):
-        labels = np.tile(np.arange(5).repeat(20), 3)
+    for deviation in (0.3 + 0.4 * count, 0.4):
+        labels = np.tile(np.arange(min_label, 5).repeat(20), 3)
         model = train_model(create_rows(labels, 0.3 + 0.4 * labels[:, None]), labels)
-        estimates = model.count_rows(create_rows(np.full(600, 2), deviation))
-        return np.mean((estimates.counts == 0) & (estimates.status == "ok"))
-
-    assert compute_empty_share(1.1) < 0.1
-    empty_share = compute_empty_share(0.4)
-    with check_promise():
-        assert empty_share < 0.1
+        counts, low, high = model.count_rows(create_rows(np.full(600, count), deviation) + offset)
+        assert np.mean((low <= count) & (count <= high)) > 0.8
+        # With few features, noise or drift can hide a person, so only the interval must be right.
+        if feature_count == 32:
+            assert np.mean(counts == 0) < 0.1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="attenuation_is_taken_for_gain: a gain error of 6% of each level is assumed, whatever "
-    "the labels show",
-)
-def test_people_who_lower_every_decibel_feature_are_counted():
-    def compute_excess_mae(signs):
-        """Return the model's error minus that of the nearest class mean."""
-        generator = np.random.default_rng(0)
-        steps = generator.uniform(0.8, 1.2, 4) * signs
-        counts = np.repeat(generator.choice(6, 130, p=[0.5, 0.2, 0.1, 0.1, 0.05, 0.05]), 20)
-        rows = -60 + np.outer(counts, steps) + generator.normal(0, 0.5, (len(counts), 4))
-        (samples, rows), (labels, counts) = np.split(rows, [1800]), np.split(counts, [1800])
-        means = np.array([samples[labels == count].mean(axis=0) for count in range(6)])
-        nearest = np.linalg.norm(rows[:, None] - means, axis=2).argmin(axis=1)
-        estimates = train_model(samples, labels).count_rows(rows)
-        return compute_mae(estimates.counts, counts) - compute_mae(nearest, counts)
-
-    assert compute_excess_mae([-1, 1, -1, 1]) < 0.25
-    excess_mae = compute_excess_mae(-1)
-    with check_promise():
-        assert excess_mae < 0.25
+@pytest.mark.parametrize("is_amplitude", [False, True])
+@pytest.mark.parametrize("signs", [[-1, 1, -1, 1], [-1], [-1] * 4, [1] * 4, [-1] * 16])
+def test_people_who_change_every_feature_like_a_gain_are_counted(signs, is_amplitude):
+    generator = np.random.default_rng(0)
+    steps = generator.uniform(0.8, 1.2, len(signs)) * signs
+    counts = np.repeat(generator.choice(6, 130, p=[0.5, 0.2, 0.1, 0.1, 0.05, 0.05]), 20)
+    rows = -60 + np.outer(counts, steps) + generator.normal(0, 0.5, (len(counts), len(signs)))
+    rows = 10 ** ((rows + 90) / 20) if is_amplitude else rows
+    (samples, rows), (labels, counts) = np.split(rows, [1800]), np.split(counts, [1800])
+    means = np.array([samples[labels == count].mean(axis=0) for count in range(6)])
+    nearest = np.linalg.norm(rows[:, None] - means, axis=2).argmin(axis=1)
+    estimates = train_model(samples, labels).count_rows(rows)
+    assert compute_mae(estimates.counts, counts) < compute_mae(nearest, counts) + 0.1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="empty_room_degrades_counts: without a label of the empty room, its rows shift the "
-    "labelled classes",
-)
 def test_unlabelled_empty_rows_do_not_raise_the_error_of_occupied_ones():
     fleet, maes = SyntheticFleet(GENERATORS["multipath"], SCENARIOS["many_samples"], seed=3), []
     for site in map(fleet.load_site, range(0, 60, 3)):
@@ -119,16 +100,9 @@ def test_unlabelled_empty_rows_do_not_raise_the_error_of_occupied_ones():
         maes.append((unadapted_mae, compute_mae(model.predict(rows), labels)))
     assert len(maes) >= 3
     unadapted_mae, mae = np.mean(maes, axis=0)
-    with check_promise():
-        assert mae < unadapted_mae + 0.2
+    assert mae < unadapted_mae + 0.2
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="vacant_room_counts_as_occupied: without labels, the offset of a noisy vacant room is "
-    "taken for people",
-)
 def test_interval_of_a_vacant_room_without_labels_includes_zero():
     def compute_missed_share(offset_scale):
         generator = np.random.default_rng(0)
@@ -140,8 +114,17 @@ def test_interval_of_a_vacant_room_without_labels_includes_zero():
 
     assert compute_missed_share(0) < 0.3
     missed_share = compute_missed_share(2)
-    with check_promise():
-        assert missed_share < 0.3
+    assert missed_share < 0.3
+
+
+def test_interval_of_a_full_room_without_labels_covers_a_crowd_that_is_quiet_at_times():
+    generator = np.random.default_rng(0)
+    model = create_unlabelled_model(lambda counts: create_saturating_rows(counts, generator))
+    counts = np.tile(np.repeat([8, 10], 64), 8)
+    rows = create_saturating_rows(counts, generator)
+    rows[counts == 8] = 0.35 * rows[counts == 8] + 0.65 * rows[counts == 8].mean(axis=0)
+    model.add_unlabelled_rows(rows[:512])
+    assert np.mean(model.count_rows(rows[512:]).high >= 8) > 0.8
 
 
 @pytest.mark.xfail(
@@ -162,28 +145,55 @@ def test_adapting_does_not_raise_the_error_of_a_full_room_without_labels():
         assert np.mean(losses) < 0.2
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="fuller_room_is_not_marked: many rows beyond the highest label get a low count and "
-    "the status ok",
-)
 def test_rows_beyond_the_highest_label_are_marked():
     missed_shares = []
     for index in range(4):
         room = Room("motion", index)
         estimates = room.train_model(np.arange(6)).count_rows(room.draw_rows([10] * 200))
         missed_shares.append(np.mean((estimates.status == "ok") & (estimates.high < 10)))
-    with check_promise():
-        assert np.mean(missed_shares) < 0.2
+    assert np.mean(missed_shares) < 0.2
+
+
+@pytest.mark.parametrize("generator", ["motion", "multipath"])
+def test_steady_count_far_beyond_the_labels_is_no_move(generator):
+    for index in range(4):
+        room = Room(generator, index)
+        model = room.train_model(np.arange(4))
+        model.add_unlabelled_rows(room.draw_rows([20] * 512, 0.0))
+        assert not model.is_moved, f"site {index}"
 
 
 @pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="move_goes_unnoticed: after an empty night, the rows of another room are not reported "
-    "as a move",
+    reason="similar_room_is_no_move: an offset within the drift between days is not reported",
 )
+def test_move_to_a_similar_room_is_noticed():
+    generator = np.random.default_rng(0)
+    labels, counts = np.arange(11).repeat(10), generator.integers(0, 11, 32).repeat(16)
+    model = train_model(create_saturating_rows(labels, generator), labels)
+    model.add_unlabelled_rows(create_saturating_rows(counts, generator, offset_seed=2))
+    with check_promise():
+        assert model.is_moved
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="unmoved_site_reports_move: an unlabelled empty room with short visits is far from "
+    "the labelled rows",
+)
+def test_mostly_empty_room_without_its_label_is_no_move():
+    moved_count = 0
+    for index in range(8):
+        site = GENERATORS["multipath"](SCENARIOS["mostly_empty"], 5, index)
+        model = train_model(site.train.features, site.train.labels)
+        model.add_unlabelled_rows(site.test.features)
+        moved_count += model.is_moved
+    with check_promise():
+        assert moved_count == 0
+
+
 def test_move_to_another_room_is_noticed():
     generator = np.random.default_rng(102)
     labels, counts = np.arange(11).repeat(10), generator.integers(1, 11, 1024).repeat(8)
@@ -195,8 +205,7 @@ def test_move_to_another_room_is_noticed():
     model.add_unlabelled_rows(
         create_saturating_rows(counts, generator, 2) + generator.normal(0, 3, 64)
     )
-    with check_promise():
-        assert model.is_moved
+    assert model.is_moved
 
 
 @pytest.mark.xfail(
