@@ -6,7 +6,7 @@ in each `node.toml`, `recover` on a node's machine called the tokens current, an
 
 **Cause.** A disk was identified by the bundle that named its path.
 
-**Fix.** Its own record identifies it, and it counts once, for the voter that has it. A replaced
+**Fix.** Its own record identifies it, and it counts once, for the voter that has it. A replaced or rejoining
 disk or another cluster's does not count. A `data/` that was copied into a bundle is read beside the
 configured path.
 

@@ -12,6 +12,7 @@ from protoblend.admin.provisioning.bundles import issue_node_keys, update_cluste
 from protoblend.admin.provisioning.certificates import load_authority
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.admin.provisioning.node_rotation import rotate_node_keys
+from protoblend.admin.provisioning.nodes import add_node
 from protoblend.config.cluster import load_cluster
 from protoblend.config.generations import get_generations
 from protoblend.errors import ExpectedError
@@ -149,3 +150,12 @@ def test_a_replaced_single_machine_does_not_start_without_its_data(start_cluster
     bundle_directory = cluster.directory / "node1"
     result = run_cli("node", "run", bundle_directory, expected_status=1, timeout_seconds=60)
     assert "has run before" in result.stderr
+
+
+def test_a_repeated_addition_finishes_the_interrupted_one(start_cluster, request):
+    local = start_cluster(1, 1)
+    request.addfinalizer(lambda: LocalCluster(local.directory).stop())
+    add_node(local.cluster, "worker")
+    for name in ("worker2", "worker3"):
+        result = run_cli("nodes", "add", "--worker", "--cluster", local.directory)
+        assert f"{name} has joined" in result.stdout

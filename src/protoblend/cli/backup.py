@@ -204,7 +204,10 @@ def _finish_restore(restoration: "Restoration") -> None:
     for line in [*_describe_credentials(restoration.later), *restoration.notes]:
         print_line(line)
     print_line("Sites keep their last blend until the next close. Round numbers jump ahead.")
-    print_line("Never start a node of the old cluster again.")
+    if any(history.source == "running" for history in restoration.later.current):
+        print_line("The old cluster still runs. Stop it for good before sites use the new one.")
+    else:
+        print_line("Never start a node of the old cluster again.")
     if cluster.config.is_local:
         start_cluster(cluster.directory, detach=True)
     else:

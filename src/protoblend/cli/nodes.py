@@ -1,5 +1,6 @@
 """`protoblend nodes`."""
 
+import contextlib
 from typing import Annotated
 
 import typer
@@ -28,17 +29,26 @@ def add_node(
     ] = None,
 ) -> None:
     """Write a new node's bundle. In a local cluster, also start it and wait until it has joined."""
-    from protoblend.admin.locks import lock_cluster
-    from protoblend.admin.provisioning import nodes
+    import fcntl
 
-    with lock_cluster(cluster):
-        loaded_cluster = call_cluster(cluster, nodes.prepare_addition)
-        node = nodes.add_node(
-            loaded_cluster, "worker" if worker else "aggregator", host, public_url
-        )
+    from protoblend.admin.locks import lock_cluster, lock_directory
+    from protoblend.admin.provisioning import nodes
+    from protoblend.protocol.admin import Role
+
+    role: Role = "worker" if worker else "aggregator"
+    with contextlib.ExitStack() as stack:
+        with lock_cluster(cluster):
+            loaded_cluster = call_cluster(cluster, nodes.prepare_addition)
+            if node := nodes.find_interrupted_addition(loaded_cluster, role):
+                print_notice(f"Finishing the interrupted addition of {node.name}.")
+            else:
+                node = nodes.add_node(loaded_cluster, role, host, public_url)
+            directory = loaded_cluster.get_bundle_directory(node.name)
+            stack.enter_context(lock_directory(directory, fcntl.LOCK_EX))
+        if loaded_cluster.config.is_local:
+            print_notice(f"Waiting for {node.name} to join...")
+            call_cluster(cluster, lambda client: nodes.start_local_node(client, node.name))
     if loaded_cluster.config.is_local:
-        print_notice(f"Waiting for {node.name} to join...")
-        call_cluster(cluster, lambda client: nodes.start_local_node(client, node.name))
         print_line(f"{node.name} has joined at {node.url}.")
     else:
         print_line(
@@ -67,9 +77,12 @@ def remove_node(name: NameArgument, cluster: ClusterOption) -> None:
 @app.command("replace")
 def replace_node(name: NameArgument, cluster: ClusterOption) -> None:
     """Empty a local node's data directory. It refills from the others."""
+    from protoblend.admin.locks import lock_cluster
     from protoblend.admin.provisioning import nodes
 
-    call_cluster(cluster, lambda client: nodes.replace_node(client, name))
+    # Two replacements at once could each count the other's node toward the majority.
+    with lock_cluster(cluster):
+        call_cluster(cluster, lambda client: nodes.replace_node(client, name))
     print_line(f"{name} has caught up and rejoined.")
 
 

@@ -61,6 +61,8 @@ class AdminCommand(_Command, frozen=True, kw_only=True):
     audit: AuditRecord | None = None
     # Level 4: the `ChangeRevisions.current` of the state that the command was checked against.
     base_revision: int | None = None
+    # Level 4: the caller's identifier, which all attempts at one change share.
+    change_id: str | None = None
 
 
 class TokenRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):

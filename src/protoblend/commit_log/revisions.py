@@ -13,6 +13,7 @@ from protoblend.commit_log import commands
 # Sites share buckets, which bounds the table. A collision only costs another attempt.
 _BUCKET_COUNT = 4096
 _SETTINGS_BUCKET, _WORKERS_BUCKET = _BUCKET_COUNT, _BUCKET_COUNT + 1
+_MAX_CHANGE_ID_COUNT = 1024
 
 
 class ChangeRevisions(msgspec.Struct):
@@ -21,6 +22,8 @@ class ChangeRevisions(msgspec.Struct):
     # That of the latest change of the operators or the versions, on which every command depends.
     shared: int = 0
     by_bucket: dict[int, int] = {}
+    # Of the latest commands that took effect.
+    change_ids: list[str] = []
 
     def has_conflict(self, command: commands.AdminCommand, revision: int) -> bool:
         """Return whether a change after `revision` concerns `command` or its caller's token."""
@@ -29,6 +32,8 @@ class ChangeRevisions(msgspec.Struct):
         )
 
     def record_change(self, command: commands.AdminCommand) -> None:
+        if command.change_id is not None:
+            self.change_ids = [*self.change_ids, command.change_id][-_MAX_CHANGE_ID_COUNT:]
         if isinstance(command, commands.ChangeOperators):
             self.record_shared_change()
         elif buckets := _get_buckets(command):

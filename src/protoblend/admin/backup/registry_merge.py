@@ -131,6 +131,13 @@ def _merge_sites(
             cohort_index=_add_item(registry.cohorts, other.cohorts[site.cohort_index]),
             recipient_set_index=_add_item(registry.recipient_sets, recipients),
         )
+    for site_id in _collect_names(other_changes, ["sites enroll"]):
+        own_site, site = registry.sites.get(site_id), other.sites.get(site_id)
+        if own_site and site and own_site.verifier == site.verifier:
+            names = {*registry.recipient_sets[own_site.recipient_set_index]}
+            names.update(other.recipient_sets[site.recipient_set_index])
+            index = _add_item(registry.recipient_sets, tuple(sorted(names)))
+            registry.sites[site_id] = replace(own_site, recipient_set_index=index)
     exclusions = ["sites exclude"]
     included_ids = _collect_names(other_changes, ["sites include"])
     registry.excluded_sites -= included_ids - _collect_names(own_changes, exclusions)

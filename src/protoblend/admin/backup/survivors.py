@@ -136,17 +136,9 @@ def _open_disks(cluster: Cluster, directories: Sequence[Path]) -> list[_Disk]:
 
 def _identify_owners(disks: list[_Disk], membership: Membership) -> set[str]:
     """Return the nodes whose present disks these are. Copies of one disk have one owner."""
-    voters = membership.all_voters
-    voter_names = {voter.disk_id: name for name, voter in voters.items()}
-    owners = {}
-    for name, _, progress in disks:
-        if progress is None:
-            owners[name] = name
-        elif progress.disk_id in voter_names:
-            owners[progress.disk_id] = voter_names[progress.disk_id]
-        elif progress.disk_epoch > membership.epoch:
-            owners[progress.disk_id] = name
-    return set(owners.values())
+    owners = {voter.disk_id: name for name, voter in membership.voters.items()}
+    names = (owners.get(d.progress.disk_id) if d.progress else d.node_name for d in disks)
+    return set(filter(None, names))
 
 
 async def _apply_log(path: Path, cluster_id: str, state: ClusterState, log_index: int) -> None:

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import random
+import secrets
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Literal, Self, TypeVar
 from urllib.parse import urlencode
@@ -132,9 +133,9 @@ class AdminClient:
     ) -> RoundSettings:
         """Like `update_settings`, for changes that depend on the current settings."""
 
-        async def send_changes(revision: int | None) -> bytes:
+        async def send_changes(conditions: dict[str, object]) -> bytes:
             changes = create_changes(await self.get_settings())
-            path = _add_query("/v1/admin/settings", revision=revision)
+            path = _add_query("/v1/admin/settings", **conditions)
             return await self._transport.request("PATCH", path, changes)
 
         return msgspec.json.decode(await self._retry_conflicts(send_changes), type=RoundSettings)
@@ -183,7 +184,13 @@ class AdminClient:
         batch_tokens = await _change_batches(all_ids, change_batch)
         if action in ("revoke", "rotate", "exclude"):
             await self.save_registry()
-        return dict(item for tokens in batch_tokens for item in tokens.items())
+        tokens = dict(item for batch in batch_tokens for item in batch.items())
+        if action in ("enroll", "rotate") and (omitted := [i for i in all_ids if i not in tokens]):
+            logger.warning(
+                "No token for %s: another operator has revoked, rotated or deleted each meanwhile.",
+                ", ".join(omitted),
+            )
+        return tokens
 
     async def finish_rotation(self, rotated_for: str) -> None:
         """Call this once the tokens that were issued with `rotated_for` are saved."""
@@ -232,8 +239,8 @@ class AdminClient:
     async def remove_operator(self, name: str) -> None:
         validate_identifier("name", name)
 
-        async def send_removal(revision: int | None) -> bytes:
-            path = _add_query(f"/v1/admin/operators/{name}", revision=revision)
+        async def send_removal(conditions: dict[str, object]) -> bytes:
+            path = _add_query(f"/v1/admin/operators/{name}", **conditions)
             return await self._transport.request("DELETE", path, is_idempotent=False)
 
         await self._retry_conflicts(send_removal)
@@ -372,20 +379,26 @@ class AdminClient:
     ) -> bytes:
         """With a revision, any change may be resent, because at most one copy takes effect."""
 
-        async def send_request(revision: int | None) -> bytes:
+        async def send_request(conditions: dict[str, object]) -> bytes:
             return await self._transport.request(
                 method,
-                _add_query(path, revision=revision, **query),
+                _add_query(path, **conditions, **query),
                 message,
-                is_idempotent=is_idempotent or revision is not None,
+                is_idempotent=is_idempotent or bool(conditions),
             )
 
         return await self._retry_conflicts(send_request)
 
-    async def _retry_conflicts(self, send: Callable[[int | None], Awaitable[bytes]]) -> bytes:
+    async def _retry_conflicts(
+        self, send: Callable[[dict[str, object]], Awaitable[bytes]]
+    ) -> bytes:
+        change_id = secrets.token_hex(12)
         for _ in range(_MAX_CONFLICT_COUNT):
             with _suppress_problem(ErrorCode.REVISION_CONFLICT):
-                return await send(await self._get_revision() if self._uses_revisions else None)
+                revision = await self._get_revision() if self._uses_revisions else None
+                if revision is None:
+                    return await send({})
+                return await send({"revision": revision, "change_id": change_id})
             await asyncio.sleep(random.uniform(0, _MAX_CONFLICT_DELAY_SECONDS))
         raise ProblemError(
             ErrorCode.REVISION_CONFLICT,

@@ -1,6 +1,7 @@
 """Adds, removes and replaces the nodes of a running cluster."""
 
 import contextlib
+import fcntl
 import shutil
 import tempfile
 from collections.abc import Sequence
@@ -16,7 +17,7 @@ from protoblend.admin.client.status import (
     wait_for_status,
 )
 from protoblend.admin.errors import AdminError
-from protoblend.admin.locks import lock_cluster
+from protoblend.admin.locks import lock_cluster, lock_directory
 from protoblend.admin.provisioning.addresses import create_address, set_public_url
 from protoblend.admin.provisioning.bundles import (
     AGGREGATOR_COUNTS,
@@ -40,6 +41,8 @@ from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 # A change of aggregators first copies every retained upload.
 CHANGE_TIMEOUT_SECONDS = 3600.0
 _REPLACED_PREFIX = "replaced-"
+# In the bundle of a local node, until a command has seen it join.
+_JOINING_FILE = "joining"
 
 
 async def prepare_addition(client: AdminClient) -> Cluster:
@@ -85,10 +88,25 @@ def add_node(
     write_bundle(
         cluster.directory, cluster.config, create_node_config(cluster.config, node, options)
     )
+    if cluster.config.is_local:
+        (cluster.get_bundle_directory(node.name) / _JOINING_FILE).touch()
     cluster = update_cluster(cluster, nodes=[*cluster.nodes, node])
     if role == "aggregator":
         _update_worker_configs(cluster)
     return node
+
+
+def find_interrupted_addition(cluster: Cluster, role: Role) -> NodeAddress | None:
+    """A command that still waits for its node holds the lock of the node's bundle."""
+    for node in cluster.nodes:
+        directory = cluster.get_bundle_directory(node.name)
+        if node.role == role and (directory / _JOINING_FILE).exists():
+            with (
+                contextlib.suppress(OSError),
+                lock_directory(directory, fcntl.LOCK_EX | fcntl.LOCK_NB),
+            ):
+                return node
+    return None
 
 
 def _discard_unlisted_bundle(cluster: Cluster, node: NodeAddress) -> None:
@@ -131,6 +149,7 @@ async def start_local_node(client: AdminClient, name: str) -> None:
     local.wait_until_ready([name], CHANGE_TIMEOUT_SECONDS)
     goal = f"{name} has joined"
     await wait_for_status(client, lambda s: s.is_ready(name), goal, CHANGE_TIMEOUT_SECONDS)
+    (client.cluster.get_bundle_directory(name) / _JOINING_FILE).unlink(missing_ok=True)
 
 
 async def require_quorum_without(client: AdminClient, name: str | None = None) -> ClusterStatus:

@@ -338,7 +338,7 @@ def test_the_later_of_two_clusters_changes_to_a_site_is_kept(machine, prod, is_s
         (Progress("disk of node3"), False),
         (Progress("replaced disk"), False),
         (Progress("disk of node2"), True),
-        (Progress("later disk", disk_epoch=5), True),
+        (Progress("rejoining disk", disk_epoch=5), False),
     ],
 )
 def test_a_disk_counts_once_and_only_for_its_own_node(machine, prod, copied_progress, is_majority):
@@ -361,3 +361,16 @@ def test_a_disk_counts_once_and_only_for_its_own_node(machine, prod, copied_prog
             Disk(shutil.copytree(prod.data_directory, path), cluster_id).save(record)
     restoration = recover_cluster(cluster, [], machine.create_path("new"), None, trusts_tokens=True)
     assert restoration.later.is_complete == is_majority
+
+
+def test_a_merge_keeps_who_was_shown_a_token(machine, prod):
+    def show_token():
+        audit = commands.AuditRecord(machine.read_time(), "ana", "sites enroll", "a")
+        fields = {"key_index": 0, "tokens": [], "cohorts": {}, "shown_site_ids": ["a"]}
+        assert prod.state.apply(commands.IssueTokens(audit=audit, **fields)) is None
+
+    backup, second = diverge_clusters(machine, prod, show_token)
+    second.issue_token("c")
+    second.stop()
+    state = machine.restore_backup(backup, second).state
+    assert [site_id for site_id in "abc" if state.is_token_known_to(site_id, "ana")] == ["a"]

@@ -133,3 +133,20 @@ async def test_no_change_is_sent_to_another_cluster_of_release_0_3_0(cluster):
         with pytest.raises(ProblemError, match="belongs to cluster other"):
             await client.change_sites(["bus-1"], "revoke")
     assert methods == {"GET"}
+
+
+async def test_only_the_attempts_at_one_change_share_a_change_id(cluster):
+    change_ids = []
+
+    async def handle_request(request):
+        if request.method == "GET":
+            return web.json_response({"revision": len(change_ids)})
+        change_ids.append(request.query["change_id"])
+        if len(change_ids) == 1:
+            return create_problem(ErrorCode.REVISION_CONFLICT)
+        return web.json_response({})
+
+    async with serve_nodes(cluster, handle_request, uses_revisions=True) as client:
+        for _ in range(2):
+            await client.change_sites(["bus-1"], "include")
+    assert change_ids[0] == change_ids[1] != change_ids[2]

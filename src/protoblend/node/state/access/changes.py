@@ -32,6 +32,11 @@ class ChangeRequest(NamedTuple):
     arrival_revision: int
     # The revision that the caller has read, if it names one.
     expected_revision: int | None = None
+    change_id: str | None = None
+
+    def is_applied(self, state: ClusterState) -> bool:
+        """Return whether an earlier attempt, whose response may be lost, has taken effect."""
+        return self.change_id in state.change_revisions.change_ids
 
     @property
     def is_delayed(self) -> bool:
@@ -55,7 +60,13 @@ class ChangeCommitter:
                 if command is None:
                     return answer
                 _require_no_conflict(request, command, state)
-                command = replace(command, base_revision=state.change_revisions.current)
+                if request.is_applied(state):
+                    return answer
+                command = replace(
+                    command,
+                    base_revision=state.change_revisions.current,
+                    change_id=request.change_id,
+                )
                 outcome = await self._follower.submit(command)
                 if not isinstance(outcome, Refusal):
                     return answer

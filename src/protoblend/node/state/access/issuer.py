@@ -51,17 +51,24 @@ class Issuer:
         rotated_for: str | None = None,
     ) -> dict[str, str]:
         """Enroll or rotate sites, and return the token that each has right after the commit."""
-        site_ids = list(dict.fromkeys(change.site_ids))
         # A new token is needed for its verifier, and again for the response.
         create_token = functools.cache(tokens.create_site_token)
 
         def prepare_change(state: ClusterState) -> tuple[commands.IssueTokens, _Issue]:
-            if change.action == "rotate" and (refusal := state.refuse_unknown_sites(site_ids)):
+            site_ids, is_rotation = list(dict.fromkeys(change.site_ids)), change.action == "rotate"
+            if request.is_applied(state):
+                # Only the answer is needed, without the tokens that others have replaced since.
+                site_ids = [s for s in site_ids if state.is_token_known_to(s, request.caller.name)]
+                is_rotation = False
+            elif is_rotation and rotated_for is not None:
+                # A site may have been revoked since the caller selected it.
+                site_ids = [item for item in site_ids if state.needs_rotation(item, rotated_for)]
+            if is_rotation and (refusal := state.refuse_unknown_sites(site_ids)):
                 raise ProblemError(ErrorCode.CHANGE_REFUSED, refusal.reason)
             keys = self._get_site_keys(request.caller)
             records, site_tokens = [], {}
             for site_id in site_ids:
-                if change.action == "rotate" or not state.has_token(site_id):
+                if is_rotation or not state.has_token(site_id):
                     key, generation = keys[-1], state.get_next_generation(site_id)
                     records.append(_create_token_record(key, site_id, generation, create_token))
                 else:
@@ -81,6 +88,10 @@ class Issuer:
                 rotated_for=rotated_for if has_level else None,
                 audit=audit,
             )
+            if request.is_applied(state):
+                cohorts = command.cohorts.items()
+                missing = {key: tags for key, tags in cohorts if state.get_cohort(key) != tags}
+                return command, _Issue(site_tokens, missing)
             if _is_too_large(command):
                 return replace(command, cohorts={}), _Issue(site_tokens, command.cohorts)
             return command, _Issue(site_tokens, {})

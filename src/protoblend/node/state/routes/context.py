@@ -32,7 +32,7 @@ REAUTHORIZE: "web.RequestKey[Callable[[], Awaitable[OperatorCredential]]]" = web
     "reauthorize"
 )
 # Of a route that changes sites, settings or operators.
-CHANGE_QUERY = ("revision",)
+CHANGE_QUERY = ("revision", "change_id")
 CHANGE_ERRORS = (ErrorCode.CHANGE_REFUSED, ErrorCode.REVISION_CONFLICT, ErrorCode.INVALID_PARAMETER)
 
 

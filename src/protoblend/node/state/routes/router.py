@@ -19,6 +19,7 @@ from protoblend.node.state.routes import context
 from protoblend.node.state.routes.context import OPERATOR
 from protoblend.protocol.admin import CA_SIGNATURE_HEADER, CLUSTER_HEADER
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.tokens import ADMIN_NAME
 from protoblend.replication.follower import LogFollower
 
@@ -62,8 +63,11 @@ class Router:
 
         request[OPERATOR], request[context.REAUTHORIZE] = await authorize(), authorize
         expected_revision = _parse_revision(request, operation)
+        change_id = request.query.get("change_id") if "change_id" in operation.query else None
+        if change_id is not None:
+            validate_identifier("change_id", change_id)
         request[context.CHANGE] = ChangeRequest(
-            request[OPERATOR], arrival_time, arrival_revision, expected_revision
+            request[OPERATOR], arrival_time, arrival_revision, expected_revision, change_id
         )
 
     async def _authorize_site(self, request: web.Request) -> None:

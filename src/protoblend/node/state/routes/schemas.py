@@ -58,6 +58,7 @@ PARAMETERS: dict[str, tuple[object, str]] = {
     "excluded": (bool, "Whether the site is nobody's peer."),
     "silent": (bool, "Whether the site is in neither the open nor the newest closed round."),
     "shown_to": (str, "An operator who was shown the site's valid token, or can derive it."),
+    "change_id": (_Identifier, "Random. Requests that share it take effect at most once."),
     "revision": (
         _Integer,
         "From `GET /v1/admin/revision`. A later change to the same subject refuses the request.",

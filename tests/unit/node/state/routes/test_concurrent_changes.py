@@ -288,3 +288,26 @@ async def test_many_admins_and_site_keys_fit_into_etcd_s_requests(reset_nodes):
     assert max(map(len, reset_nodes.log.entries)) < ETCD_LIMIT_BYTES // 4
     for token in (ANA_TOKEN, "c" * 32):
         assert await api.send_request(*REQUESTS["enroll"], token=token) == site_tokens
+
+
+@pytest.mark.parametrize(
+    ("change", "undo"),
+    [("enroll", "revoke"), ("rotate", "delete"), ("revoke", "enroll"), ("include", "exclude")],
+)
+async def test_a_resent_change_takes_effect_once(reset_nodes, change, undo):
+    api, other = await reset_nodes()
+    answer = await api.send_request(*REQUESTS[change], query="change_id=1")
+    assert await other.send_request(*REQUESTS[change], query="change_id=1") == answer
+    await other.send_request(*REQUESTS[undo])
+    expected = await summarize_result(other, [{}])
+    answer = await other.send_request(*REQUESTS[change], query="change_id=1")
+    assert await summarize_result(other, [answer]) == expected
+
+
+@pytest.mark.parametrize("withdrawal", ["revoke", "delete"])
+async def test_a_rotation_for_an_operator_skips_a_withdrawn_site(reset_nodes, withdrawal):
+    api, _ = await reset_nodes()
+    await api.send_request(*REQUESTS["enroll"], token=ANA_TOKEN)
+    await api.send_request(*REQUESTS[withdrawal])
+    assert await api.send_request(*REQUESTS["rotate"], query="rotated_for=ana") == {}
+    assert not api.follower.state.has_token("s")
