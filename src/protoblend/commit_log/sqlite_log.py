@@ -12,7 +12,7 @@ import zlib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from protoblend.commit_log.head_file import create_head_file, read_head_index, write_head_index
 from protoblend.commit_log.interface import Checkpoint, CompactedError, LogPage
@@ -22,6 +22,7 @@ from protoblend.protocol.errors import UnavailableError
 _Result = TypeVar("_Result")
 
 _PAGE_SIZE = 120
+_APPEND_TIMEOUT_SECONDS = 10.0
 _HEAD_FILE = "log-head"
 _REMEDY = "put commit-log.sqlite and its -wal file back, or run `protoblend recover`"
 # The statements that lead to each format version, from 1 on.
@@ -43,11 +44,20 @@ _HEAD_QUERY = "SELECT ifnull(max(log_index), 0) FROM entries"
 _DATABASE_ERRORS = (sqlite3.Error, UnicodeDecodeError, OSError)
 
 
+class _Tail(NamedTuple):
+    """Every entry above `after_index` that a call may have returned."""
+
+    after_index: int
+    entries: dict[int, bytes]
+
+
 class SqliteLog:
     def __init__(self, path: Path, cluster_id: str) -> None:
         """Raises `ConfigError` if the log is another cluster's, or has lost a returned entry."""
         self._executor = ThreadPoolExecutor(1, "commit-log")
         self._head_path = path.with_name(_HEAD_FILE)
+        # None unless a page has reached the head. Only the executor's thread assigns it.
+        self._tail: _Tail | None = None
         try:
             self._head_index = read_head_index(self._head_path)
             _verify_database(path, self._head_index)
@@ -69,10 +79,21 @@ class SqliteLog:
             )
             return self._read_page(after_index)
 
-        return await self._run_operation(insert_and_read)
+        try:
+            async with asyncio.timeout(_APPEND_TIMEOUT_SECONDS):
+                return await self._run_operation(insert_and_read)
+        except TimeoutError:
+            raise UnavailableError(
+                f"commit log: the disk did not finish a write within {_APPEND_TIMEOUT_SECONDS:g} s"
+            ) from None
 
     async def read(self, after_index: int) -> LogPage:
-        return await self._run_operation(lambda: self._read_page(after_index))
+        """A read at the head needs no disk. An unfinished append is ordered after it."""
+        if (tail := self._tail) is None or after_index < tail.after_index:
+            return await self._run_operation(lambda: self._read_page(after_index))
+        entries = {index: entry for index, entry in tail.entries.items() if index > after_index}
+        last_index = max(entries, default=after_index)
+        return LogPage(entries, last_index, last_index)
 
     async def read_linearizable(self, after_index: int) -> LogPage:
         return await self.read(after_index)
@@ -101,7 +122,12 @@ class SqliteLog:
         )
 
     async def compact(self, index: int) -> None:
-        await self._execute_statement("DELETE FROM entries WHERE log_index < ?", index)
+        def delete_entries() -> None:
+            self._connection.execute("DELETE FROM entries WHERE log_index < ?", (index,))
+            if self._tail is not None and self._tail.after_index < index:
+                self._tail = self._tail._replace(after_index=index - 1)
+
+        await self._run_operation(delete_entries)
 
     def _query_head_index(self) -> int:
         index: int = self._connection.execute(_HEAD_QUERY).fetchone()[0]
@@ -112,6 +138,7 @@ class SqliteLog:
     def _read_page(self, after_index: int) -> LogPage:
         head_index = self._query_head_index()
         if head_index <= after_index:
+            self._tail = self._tail or _Tail(head_index, {})
             return LogPage({}, after_index, after_index)
         query = (
             "SELECT log_index, entry, checksum FROM entries WHERE log_index > ? "
@@ -132,6 +159,10 @@ class SqliteLog:
         if last_index > self._head_index:
             write_head_index(self._head_path, last_index)
             self._head_index = last_index
+            if last_index < head_index:
+                self._tail = None
+        if last_index == head_index:
+            self._tail = _Tail(after_index, entries)
         return LogPage(entries, last_index, head_index)
 
     async def _execute_statement(self, statement: str, *values: object) -> None:

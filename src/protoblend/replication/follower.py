@@ -52,6 +52,8 @@ _READ_SPACING_SECONDS_PER_WORKER = 0.01
 _ANNOUNCEMENT_FEATURE_LEVEL = 3
 # Other tasks run after entries have been applied for this long.
 _APPLY_STEP_SECONDS = 0.02
+# A call of the log has its own timeout, but the load of a checkpoint can wait for a stalled disk.
+_BARRIER_TIMEOUT_SECONDS = 10.0
 _RETRY_DELAY_SECONDS = 0.05
 _TIMER_RESOLUTION_SECONDS = 0.001
 
@@ -250,6 +252,7 @@ class LogFollower:
 
         while True:
             await asyncio.sleep(max(spacing_seconds, self._get_read_spacing()))
+            self._expire_barriers()
             reads = [read for read in reads if not read.done()]
             is_needed = self._barriers and self._urgent_count > self._covered_count
             if is_needed and not self._is_catching_up and len(reads) < _MAX_OVERLAP_COUNT:
@@ -270,6 +273,17 @@ class LogFollower:
         while self._barriers and self._barriers[0].number <= last_number:
             if not (future := self._barriers.popleft().future).done():
                 future.set_result(None)
+
+    def _expire_barriers(self) -> None:
+        """Fail the barriers that have waited for the current read for too long."""
+        expiry_time = time.monotonic() - _BARRIER_TIMEOUT_SECONDS
+        while self._barriers and self._barriers[0].arrival_time < expiry_time:
+            if not (future := self._barriers.popleft().future).done():
+                future.set_exception(
+                    UnavailableError(
+                        f"this node did not read the commit log in {_BARRIER_TIMEOUT_SECONDS:g} s"
+                    )
+                )
 
     async def read_to_head(self) -> None:
         """Raises `UnavailableError`."""

@@ -183,3 +183,9 @@ async def test_a_state_with_a_partly_applied_entry_is_not_used_again(follower, m
     await follower.round_signal.wait(30)
     with pytest.raises(UnavailableError, match="restart this node"):
         await follower.synchronize()
+
+
+async def test_a_request_ends_while_every_read_hangs(follower, monkeypatch):
+    monkeypatch.setattr(follower_module, "_BARRIER_TIMEOUT_SECONDS", 0.05, raising=False)
+    with pytest.raises(UnavailableError, match="did not read the commit log"):
+        await asyncio.wait_for(follower.synchronize_lazily(), 5)

@@ -46,7 +46,7 @@ from protoblend.replication.replica import Replica
 from protoblend.replication.replicator import Replicator
 from protoblend.replication.segment_copy import SegmentCopier
 from protoblend.runtime.cpus import get_cpu_count
-from protoblend.storage.blend_cache import BlendCache
+from protoblend.storage.blend_cache import AsyncBlendCache, BlendCache
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
 
 _LIVE_ROUND_NICENESS = 1
@@ -240,7 +240,8 @@ def _create_rounds(
         closed = None if state is None else state.closed_rounds.get(round_number)
         return None if closed is None else f"{bundle.config.cluster_id} {closed.closed_at!r}"
 
-    cache = BlendCache(bundle.data_directory / "blend-cache.sqlite", get_round_identity)
+    cache_path = bundle.data_directory / "blend-cache.sqlite"
+    cache = AsyncBlendCache(BlendCache(cache_path, get_round_identity))
     inputs = RoundInputs(
         follower,
         replication.archive,

@@ -18,8 +18,7 @@ from protoblend.replication.follower import LogFollower
 from protoblend.replication.node_client import NodeClient
 from protoblend.runtime.hedging import call_hedged
 from protoblend.runtime.tasks import iterate_batches
-from protoblend.runtime.threads import run_disk_call
-from protoblend.storage.blend_cache import BlendCache
+from protoblend.storage.blend_cache import AsyncBlendCache
 
 _OWNER_HEDGE_DELAY_SECONDS = 0.1
 # Below the timeout of the `BlendFetcher` that waits.
@@ -39,7 +38,7 @@ class BlendSource:
         scheduler: Scheduler,
         recomputer: BlendRecomputer,
         owners: Owners,
-        cache: BlendCache,
+        cache: AsyncBlendCache,
         client: NodeClient,
     ) -> None:
         self._node_name = node_name
@@ -125,10 +124,10 @@ class BlendSource:
                 return job.blends.get(key.site_id)
         if key.round == self._follower.state.newest_closed_round:
             return None
-        return await run_disk_call(self._cache.get_blend, key.site_id, key.round)
+        return await self._cache.get_blend(key.site_id, key.round)
 
     async def cache_blends(self, blends: list[Blend]) -> None:
-        await run_disk_call(self._cache.put_blends, blends)
+        await self._cache.put_blends(blends)
 
     async def cache_absent_site_blends(self) -> None:
         """Give the owners the earlier rounds' blends of sites that have uploaded nothing since."""
@@ -150,7 +149,7 @@ class BlendSource:
                         blends_by_node[node.address].append(blend)
         await asyncio.gather(*(self._send_blends(*item) for item in blends_by_node.items()))
         self._scheduler.release_retired_job(job)
-        await run_disk_call(self._cache.delete_below, state.oldest_upload_round)
+        await self._cache.delete_below(state.oldest_upload_round)
 
     async def _send_blends(self, address: NodeAddress, blends: list[Blend]) -> None:
         with contextlib.suppress(ProblemError):

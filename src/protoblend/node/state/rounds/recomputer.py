@@ -10,8 +10,7 @@ from protoblend.node.state.rounds.pool import ComputePool
 from protoblend.protocol.blends import Blend
 from protoblend.replication.follower import LogFollower
 from protoblend.runtime.tasks import iterate_batches, spawn_task
-from protoblend.runtime.threads import run_disk_call
-from protoblend.storage.blend_cache import BlendCache
+from protoblend.storage.blend_cache import AsyncBlendCache
 
 _KEEP_PREPARED_SECONDS = 10.0
 # Preparing a round costs more than this many blends do.
@@ -21,7 +20,7 @@ _SITES_PER_STEP = 16384
 
 class BlendRecomputer:
     def __init__(
-        self, follower: LogFollower, inputs: RoundInputs, pool: ComputePool, cache: BlendCache
+        self, follower: LogFollower, inputs: RoundInputs, pool: ComputePool, cache: AsyncBlendCache
     ) -> None:
         self._follower = follower
         self._inputs = inputs
@@ -73,7 +72,7 @@ class BlendRecomputer:
                 site_ids |= self._requested[round_number]
                 blends = await loaded.compute_blends(site_ids)
             # A stalled disk must not hold up the blends.
-            spawn_task(run_disk_call(self._cache.put_blends, blends))
+            spawn_task(self._cache.put_blends(blends))
             return dict.fromkeys(site_ids) | {blend.site_id: blend for blend in blends}
         finally:
             del self._batches[round_number], self._requested[round_number]

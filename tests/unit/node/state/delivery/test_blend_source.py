@@ -8,7 +8,7 @@ import pytest
 from protoblend.node.state.delivery import blend_source
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend
-from protoblend.storage.blend_cache import BlendCache
+from protoblend.storage.blend_cache import AsyncBlendCache, BlendCache
 from tests.support.scripted import Clock, Gate
 
 OWNER = NodeAddress(name="owner", host="owner", port=1, peer_port=2)
@@ -40,7 +40,7 @@ class Node:
         self.state = SimpleNamespace(newest_closed_round=1, oldest_upload_round=1, latest_rounds={})
         self.owner = SimpleNamespace(address=OWNER, computed_round=1)
         self.owner_blends, self.sent_blends = {}, []
-        cache = BlendCache(directory / "cache", str)
+        cache = AsyncBlendCache(BlendCache(directory / "cache", str))
         self.source = blend_source.BlendSource("node", self, self, self, self, cache, self)
 
     def close_round(self):

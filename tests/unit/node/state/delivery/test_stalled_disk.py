@@ -6,9 +6,10 @@ import threading
 
 import pytest
 
+from protoblend.commit_log import sqlite_log
 from protoblend.commit_log.sqlite_log import SqliteLog
+from protoblend.protocol.errors import UnavailableError
 from tests.support.cluster import wait_until
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.unit.node.state.delivery.test_blend_source import Node, create_blend
 
 READ_TIMEOUT_SECONDS = 3.0
@@ -37,27 +38,14 @@ class Stall:
             await task
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="stalled_commit_hangs_blend_requests: the log's reads wait on the thread of the "
-    "stalled append",
-)
 async def test_log_of_one_node_is_readable_during_a_stalled_append(tmp_path):
     with contextlib.closing(SqliteLog(tmp_path / "log", "cluster")) as log:
         await log.append(b"first", 0)
         async with (stall := Stall()).hold_write(log.append(stall, 1)):
-            with check_promise(TimeoutError):
-                page = await asyncio.wait_for(log.read_linearizable(0), READ_TIMEOUT_SECONDS)
+            page = await asyncio.wait_for(log.read_linearizable(0), READ_TIMEOUT_SECONDS)
     assert page.entries == {1: b"first"}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="stalled_disk_blocks_cached_blends: a read of the blend cache waits for the lock of a "
-    "stalled write",
-)
 async def test_old_blend_comes_from_its_owner_during_a_stalled_cache_write(tmp_path):
     node, stall = Node(tmp_path), Stall()
     node.close_round()
@@ -65,8 +53,23 @@ async def test_old_blend_comes_from_its_owner_during_a_stalled_cache_write(tmp_p
     expected = await node.source.request_blend(1, "bus")
     blends = (create_blend(1, "other", "cache") for _ in map(stall.__conform__, [None]))
     async with stall.hold_write(node.source.cache_blends(blends)):
-        with check_promise(TimeoutError):
-            blend = await asyncio.wait_for(
-                node.source.request_blend(1, "bus"), READ_TIMEOUT_SECONDS
+        async with asyncio.timeout(READ_TIMEOUT_SECONDS):
+            results = await asyncio.gather(
+                *(node.source.request_blend(1, "bus") for _ in range(20))
             )
-    assert blend == expected
+            node.close_round()
+            await node.source.cache_absent_site_blends()
+    assert (results, node.retired_jobs) == ([expected] * 20, [])
+
+
+async def test_appends_time_out_and_only_the_started_one_commits(tmp_path, monkeypatch):
+    async def append_until_timeout(entry):
+        with pytest.raises(UnavailableError, match="did not finish a write"):
+            await asyncio.wait_for(log.append(entry, 0), READ_TIMEOUT_SECONDS)
+
+    with contextlib.closing(SqliteLog(tmp_path / "log", "cluster")) as log:
+        with monkeypatch.context() as patch:
+            patch.setattr(sqlite_log, "_APPEND_TIMEOUT_SECONDS", 1.0, raising=False)
+            async with (stall := Stall()).hold_write(append_until_timeout(stall)):
+                await append_until_timeout(b"queued")
+        assert (await log.append(b"last", 0)).entries == {1: b"", 2: b"last"}
