@@ -10,9 +10,10 @@ one row if that is the expected number, otherwise two. A first cell that ends wi
 that name. Ignoring the joined line was rejected: if the restarted sensor has reordered its columns,
 its rows would be read by the old positions.
 
-The same mistake was in three more places. A row with the remark `label` and one bad value invalidated
+The same mistake was in four more places. A row with the remark `label` and one bad value invalidated
 the header, a torn line before the first header widened it, and one overlong row made all later rows of a
-padded header too short.
+padded header too short. One number in a file's first row also made a text column a feature. On a
+pipe it still does, because a program may wait for each count; `--ignore-column` overrides that.
 
 **Limit.** `ok` followed by a *changed* header that starts with `b` cannot be told from a column `okb`,
 and is treated as a renamed column.

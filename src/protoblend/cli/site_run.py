@@ -96,9 +96,10 @@ def run_site(
     from protoblend.runtime.memory import share_allocator_arenas
     from protoblend.site.agent.features import match_features
     from protoblend.site.agent.output import CountFormatter
+    from protoblend.site.agent.output_writer import OutputWriter
     from protoblend.site.agent.processor import RowProcessor
     from protoblend.site.agent.rows import RowReader
-    from protoblend.site.agent.runner import run_agent
+    from protoblend.site.agent.runner import handle_sigterm, run_agent
     from protoblend.site.onnx_encoder import load_encoder
     from protoblend.site.site import Site
     from protoblend.site.state.store import SiteStore
@@ -108,6 +109,7 @@ def run_site(
     if invalid_tags := [tag for tag in tags or [] if "=" not in tag]:
         raise typer.BadParameter(f"{invalid_tags[0]!r} is not KEY=VALUE", param_hint="--tag")
     share_allocator_arenas()
+    handle_sigterm()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     columns = parse_column_options(
         label_column, time_column, time_format, feature_columns, ignored_columns
@@ -120,7 +122,10 @@ def run_site(
     stream = open_csv(source)
     try:
         encoder = load_encoder(encoder_path) if encoder_path else None
-        with SiteStore(state_directory) as store:
+        with (
+            OutputWriter(sys.stdout, has_live_input=not stream.seekable()) as output,
+            SiteStore(state_directory) as store,
+        ):
             reader = RowReader(stream, columns, reads_ahead=False)
             if period_seconds and reader.is_file and not reader.header.time_indices:
                 raise ValueError("--every needs a time column in a file; pass --time-column")
@@ -147,7 +152,7 @@ def run_site(
                     reports_arrival_times=formatter.needs_times,
                 )
                 invalid_count = run_agent(
-                    site, reader, processor, formatter, sys.stdout, wait_for_blend=wait
+                    site, reader, processor, formatter, output, wait_for_blend=wait
                 )
     except ValueError as error:
         raise ExpectedError(str(error)) from None

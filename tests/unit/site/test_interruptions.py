@@ -27,6 +27,7 @@ set_handler = signal.signal
 signal.signal = lambda number, handler: set_handler(
     number, signal.SIG_IGN if handler == signal.SIG_DFL else handler
 )
+signal.signal(signal.SIGTERM, signal.SIG_DFL)
 runpy.run_module("protoblend.cli", run_name="__main__")
 """
 # The default of `docker stop`.
@@ -128,13 +129,8 @@ async def test_rows_from_before_a_power_loss_take_labels(cluster, create_site, t
         assert sample_counts["interrupted"] == 27
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="agent_ignores_sigterm_as_pid_1: the agent relies on the default action of SIGTERM to "
-    "exit",
-)
-async def test_agent_exits_on_sigterm_as_pid_1(cluster, tmp_path):
+@pytest.mark.parametrize("has_header", [False, True])
+async def test_agent_exits_on_sigterm_as_pid_1(cluster, tmp_path, has_header):
     (tmp_path / "token").write_text(TOKEN)
     arguments = ["site", "run", "--state", tmp_path / "state", "--site-id", SITE_ID]
     arguments += [
@@ -154,14 +150,15 @@ async def test_agent_exits_on_sigterm_as_pid_1(cluster, tmp_path):
         stdout=subprocess.PIPE,
     )
     try:
-        agent.stdin.write(
-            format_rows(create_amplitudes(has_zero=False), [*LABELS[:-1], None]).encode()
-        )
-        assert await agent.stdout.readline()
-        assert await agent.stdout.readline()
+        if has_header:
+            agent.stdin.write(
+                format_rows(create_amplitudes(has_zero=False), [*LABELS[:-1], None]).encode()
+            )
+            assert await agent.stdout.readline()
+            assert await agent.stdout.readline()
+        await wait_until((tmp_path / "state").exists)
         agent.terminate()
-        with check_promise(TimeoutError):
-            await asyncio.wait_for(agent.wait(), STOP_TIMEOUT_SECONDS)
+        assert await asyncio.wait_for(agent.wait(), STOP_TIMEOUT_SECONDS) == 143
     finally:
         if agent.returncode is None:
             agent.kill()

@@ -126,9 +126,12 @@ class ColumnTypes:
 
     Empty cells decide nothing, because a rolling feature is empty until its window has filled.
     After them, only consecutive numbers make a feature, so that a remark such as `5` does not.
+    On a pipe, one number in the first rows is enough, because the first count waits for it.
     """
 
-    def __init__(self, indices: Sequence[int]) -> None:
+    def __init__(self, indices: Sequence[int], *, is_file: bool) -> None:
+        self._is_file = is_file
+        self._number_counts = collections.Counter[int]()
         self.undecided_indices = self._indices = list(indices)
         self._row_count = 0
         self._text_counts = collections.Counter[int]()
@@ -143,7 +146,9 @@ class ColumnTypes:
         for index in self.undecided_indices:
             number_counts[index] = number_counts[index] + 1 if is_number(cells[index]) else 0
             self._text_counts[index] += not (number_counts[index] or is_missing(cells[index]))
-        min_number_count = 1 if self._row_count <= _DECIDING_CELL_COUNT else _DECIDING_CELL_COUNT
+            self._number_counts[index] += bool(number_counts[index])
+        is_early = self._row_count <= _DECIDING_CELL_COUNT and not self._is_file
+        min_number_count = 1 if is_early else _DECIDING_CELL_COUNT
         self.undecided_indices = [
             index
             for index in self.undecided_indices
@@ -154,7 +159,14 @@ class ColumnTypes:
     def list_numeric_indices(self) -> list[int]:
         """Without any row, every column may hold numbers."""
         numeric = set(+self._consecutive_number_counts).difference(self.undecided_indices)
-        return [index for index in self._indices if index in numeric or not self._row_count]
+        # A short file ends before it decides.
+        if self._row_count < COUNTER_ROW_COUNT:
+            numeric |= {
+                i
+                for i in self.undecided_indices
+                if self._number_counts[i] * _DECIDING_CELL_COUNT >= self._row_count
+            }
+        return [index for index in self._indices if index in numeric]
 
 
 def split_name(name: str) -> list[str]:

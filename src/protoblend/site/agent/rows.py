@@ -131,7 +131,7 @@ class RowReader:
         """Remove the features that hold text or nothing. Waits for as many rows as that takes."""
         if self._options.features:
             return
-        types = ColumnTypes(self._feature_indices)
+        types = ColumnTypes(self._feature_indices, is_file=self.is_file)
         records, length = list[Record](), 0
         for record in self._records:
             records.append(record)

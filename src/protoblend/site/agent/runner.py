@@ -6,14 +6,15 @@ the end of the input is raised then.
 
 import itertools
 import logging
+import os
 import queue
 import signal
 import threading
 import time
 from collections.abc import Iterator
-from typing import TextIO
 
 from protoblend.site.agent.output import CountFormatter
+from protoblend.site.agent.output_writer import OutputWriter
 from protoblend.site.agent.processor import RowProcessor
 from protoblend.site.agent.rows import InvalidRow, Row, RowReader
 from protoblend.site.errors import ClusterUnavailableError, SiteError, StateError
@@ -33,19 +34,18 @@ def run_agent(
     reader: RowReader,
     processor: RowProcessor,
     formatter: CountFormatter,
-    output: TextIO,
+    output: OutputWriter,
     *,
     wait_for_blend: bool,
 ) -> int:
     """Process every row, then upload once more. Returns the number of invalid rows."""
-    if threading.current_thread() is threading.main_thread():
-        signal.signal(signal.SIGTERM, lambda *_: _start_termination(site))
+    handle_sigterm(site)
     try:
         site.fetch_blend(SYNC_TIMEOUT_SECONDS)
     except SiteError as error:
         log_failure(error)
     site.start()
-    print(formatter.header, end="", file=output, flush=True)
+    output.write_lines(formatter.header)
     processor.drop_text_columns()
     next_save_time, is_warming_up = 0.0, False
     for batch in _read_batches(reader):
@@ -63,8 +63,8 @@ def run_agent(
                 processor.has_unsaved_samples = False
             except StateError:
                 next_save_time = time.monotonic() + SAVE_RETRY_SECONDS
-        print(formatter.format_counts(counts), end="", file=output, flush=True)
-    print(formatter.format_open_periods(), end="", file=output, flush=True)
+        output.write_lines(formatter.format_counts(counts))
+    output.write_lines(formatter.format_open_periods())
     site.stop()
     try:
         _send_last_upload(site, wait_for_blend=wait_for_blend)
@@ -77,17 +77,25 @@ def run_agent(
     return reader.invalid_row_count + processor.invalid_row_count
 
 
-def _start_termination(site: Site) -> None:
-    """Save the state, then end by SIGTERM. The interrupted thread may hold the site's locks."""
+def handle_sigterm(site: Site | None = None) -> None:
+    """On SIGTERM, save `site` and end the process."""
+
+    def start_termination(*signal_info: object) -> None:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        # The interrupted thread may hold the site's locks.
+        threading.Thread(target=terminate_process).start()
 
     def terminate_process() -> None:
         try:
-            site.save_checkpoint()
+            if site:
+                site.save_checkpoint()
         finally:
             signal.raise_signal(signal.SIGTERM)
+            # The kernel discards that signal for PID 1, as in a container.
+            os._exit(128 + signal.SIGTERM)
 
-    signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    threading.Thread(target=terminate_process).start()
+    if threading.current_thread() is threading.main_thread():
+        signal.signal(signal.SIGTERM, start_termination)
 
 
 def _send_last_upload(site: Site, *, wait_for_blend: bool) -> None:

@@ -20,6 +20,7 @@ import msgspec
 from protoblend.protocol.deltas import UPLOAD_DIGEST_HEADER
 from protoblend.protocol.messages import MSGPACK_MEDIA_TYPE
 from protoblend.site.client.cutoffs import CutoffConnector
+from protoblend.site.client.resolver import DaemonResolver
 from protoblend.site.client.tls import CertificateAuthority, resolve_ssl_context, update_date_check
 from protoblend.site.client.tokens import TokenSource, parse_token, read_token
 
@@ -199,7 +200,10 @@ class Transport:
         if node_url not in self._sessions:
             self._sessions[node_url] = aiohttp.ClientSession(
                 connector=CutoffConnector(
-                    self._cutoff_times, ssl=self._ssl_context, keepalive_timeout=KEEPALIVE_SECONDS
+                    self._cutoff_times,
+                    ssl=self._ssl_context,
+                    keepalive_timeout=KEEPALIVE_SECONDS,
+                    resolver=DaemonResolver(),
                 ),
                 skip_auto_headers=("User-Agent", "Accept-Encoding"),
                 response_class=_Response,

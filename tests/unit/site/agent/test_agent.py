@@ -35,18 +35,19 @@ def run_agent(arguments, tmp_path):
 
 
 @contextlib.asynccontextmanager
-async def start_agent(arguments):
+async def start_agent(arguments, stdout=PIPE):
     """Run the agent on a pipe, and kill it at the end, as a power loss would."""
     command = [sys.executable, "-m", "protoblend.cli", *arguments]
     environment = os.environ | {"PROTOBLEND_TOKEN": TOKEN}
     process = await asyncio.create_subprocess_exec(
-        *command, stdin=PIPE, stdout=PIPE, env=environment
+        *command, stdin=PIPE, stdout=stdout, env=environment
     )
     try:
         yield process
     finally:
-        process.kill()
-        await process.communicate()
+        if process.returncode is None:
+            process.kill()
+            await process.communicate()
 
 
 def get_latest_upload(cluster):
@@ -104,3 +105,51 @@ async def test_encoder_with_other_features_is_refused(run_agent, tmp_path):
 async def test_wrong_token_is_an_error(run_agent, tmp_path):
     (tmp_path / "token").write_text("another-token")
     assert "401 unauthorized" in (await run_agent(HEADER, expected_status=1)).stderr
+
+
+async def test_stalled_reader_of_the_counts_costs_no_label(cluster, arguments):
+    read_descriptor, write_descriptor = os.pipe()
+    rows = "".join(f",{index % 7},1\n" for index in range(2000))
+    with os.fdopen(read_descriptor) as reader:
+        async with start_agent([*arguments, "--format", "jsonl"], write_descriptor) as process:
+            os.close(write_descriptor)
+            process.stdin.write(f"{HEADER}{rows}{LABELLED_ROWS}".encode())
+            process.stdin.close()
+            await wait_until(lambda: cluster.uploads and get_latest_upload(cluster).sample_counts)
+            assert len(await asyncio.to_thread(reader.readlines)) == 2000
+            assert await process.wait() == 0
+
+
+async def test_full_disk_of_the_counts_costs_no_label(cluster, arguments):
+    descriptor = os.open("/dev/full", os.O_WRONLY)
+    async with start_agent(arguments, descriptor) as process:
+        os.close(descriptor)
+        await process.communicate(f"{HEADER},0,1\n{LABELLED_ROWS}".encode())
+    assert process.returncode == 1
+    assert get_latest_upload(cluster).sample_counts == (6, 6, 6)
+
+
+async def test_environment_and_column_options(cluster, tmp_path):
+    environment = os.environ | {
+        "PROTOBLEND_SITE_ID": SITE_ID,
+        "PROTOBLEND_URLS": ",".join(cluster.urls),
+        "PROTOBLEND_CA": str(cluster.ca_path),
+        "PROTOBLEND_TOKEN": TOKEN,
+    }
+    options = ["--state", tmp_path / "state", "--label-column", "people", "--time-column", "when"]
+    options += ["--time-format", "%d/%m/%Y %H:%M"]
+
+    async def run_command(text, *arguments):
+        keywords = {"input": text, "env": environment}
+        return (await asyncio.to_thread(run_cli, "site", *arguments, *options, **keywords)).stdout
+
+    rows = (f"08/01/2027 {n // 60}:{n % 60},,{n % 29},{n % 31 / 3 + 9}\n" for n in range(600))
+    text = "when,people,a,b\n" + "".join(rows)
+    assert "\n2,1799366460,\n" in await run_command(text, "run", "--no-unlabelled-mean")
+    assert not any(upload.unlabelled_mean for upload in cluster.uploads.values())
+    await run_command(text.replace("08/01", "09/01"), "run")
+    assert get_latest_upload(cluster).unlabelled_mean
+    arguments = "label", "-", "--time-zone", "+01:00", "--max-hold", "180"
+    assert "matched 3 recorded rows" in await run_command(
+        "when,people\n08/01/2027 03:00,4\n", *arguments
+    )

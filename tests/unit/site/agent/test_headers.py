@@ -83,6 +83,12 @@ def test_moved_features_are_not_read_by_position_without_a_label_column():
     assert read_rows(text) == (3 * [EXPECTED_ROW], 2)
 
 
+@pytest.mark.parametrize("later_value", ["", "dry"])
+def test_number_in_only_the_first_row_of_a_file_makes_no_feature(later_value):
+    text = "label,a,weather\n1,2,5\n" + 9 * f"1,2,{later_value}\n"
+    assert read_rows(text) == (10 * [({"a": 2}, 1, None)], 0)
+
+
 def test_first_header_may_continue_a_torn_line():
     text = "1800000000,,13.03,1" + format_run(["time", "label", "a", "b"])
     assert read_rows(text)[0] == 3 * [EXPECTED_ROW]
