@@ -9,8 +9,8 @@ probabilities that an uptime has such decimals, and refuses the input below one 
 2 to 6 rows with five or more decimals. A first version let no value count against day numbers, and so
 refused a long random uptime; now one value that is no round time settles it.
 
-**Limit.** Whole days (46395, 46396) and their halves or quarters have the bytes of an uptime at 1 to 4
-rows a second, so no reader can tell them apart. They stay seconds unless `--time-format excel` is given.
+**Limit.** Day numbers with few decimals, such as 46395 and 46396, have the bytes of an uptime, so no
+reader can tell them apart. They stay seconds unless `--time-format excel` is given.
 
 **Tests.** `test_piped_day_numbers_with_long_steps_are_refused` and
 `test_piped_uptimes_are_no_day_numbers` in `tests/unit/site/agent/test_times.py`.

@@ -60,6 +60,12 @@ class CsvFleet:
             is_counter |= find_counter_columns(np.array(site.first_rows))
         self._feature_indices = np.flatnonzero(~is_counter | is_counter.all())
         self.feature_names = [reader.feature_names[index] for index in self._feature_indices]
+        if drops_counters:
+            # Blends depend on the order of the features, which sites do not take from their files.
+            sort_keys = [(len(name), name) for name in reader.feature_names]
+            self._feature_indices = np.array(
+                sorted(self._feature_indices.tolist(), key=lambda index: sort_keys[index])
+            )
         self.counter_names = sorted({*reader.feature_names} - {*self.feature_names})
 
         is_labelled = self._labels != _NO_LABEL

@@ -128,3 +128,8 @@ def test_day_boundary_splits_no_visit(hours, start_hour):
 def test_unusable_file_is_refused(tmp_path, lines, message):
     with pytest.raises(ValueError, match=re.escape(message)):
         load_lines(tmp_path, lines)
+
+
+def test_order_of_the_columns_changes_no_feature(tmp_path):
+    lines = [",".join(line.split(",")[::-1]) for line in LINES]
+    assert load_lines(tmp_path, lines).load_site(0).train_features.tolist() == [[1, 10], [2, 20]]

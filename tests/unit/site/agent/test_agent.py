@@ -130,6 +130,8 @@ async def test_full_disk_of_the_counts_costs_no_label(cluster, arguments):
 
 
 async def test_environment_and_column_options(cluster, tmp_path):
+    # Version 1 takes no unlabelled mean.
+    cluster.algorithm_version = 2
     environment = os.environ | {
         "PROTOBLEND_SITE_ID": SITE_ID,
         "PROTOBLEND_URLS": ",".join(cluster.urls),
