@@ -9,7 +9,7 @@ rows, so later labels were not learned.
 agent on a pipe drops further counts, says so and finally exits with 1: labels cannot be replaced. With a
 file as its input it waits, because nothing is lost by that.
 
-**Limit.** Standard error is still written directly, so a log that is not read can block the agent.
+A stalled reader of standard error blocked the agent too. After 5 s, messages are dropped until it reads.
 
 **Tests.** `test_stalled_reader_of_the_counts_costs_no_label` in `tests/unit/site/agent/test_agent.py`, and
 `test_output_writer.py` beside it.

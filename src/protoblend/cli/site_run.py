@@ -96,7 +96,7 @@ def run_site(
     from protoblend.runtime.memory import share_allocator_arenas
     from protoblend.site.agent.features import match_features
     from protoblend.site.agent.output import CountFormatter
-    from protoblend.site.agent.output_writer import OutputWriter
+    from protoblend.site.agent.output_writer import OutputWriter, StalledLogFilter
     from protoblend.site.agent.processor import RowProcessor
     from protoblend.site.agent.rows import RowReader
     from protoblend.site.agent.runner import handle_sigterm, run_agent
@@ -110,7 +110,11 @@ def run_site(
         raise typer.BadParameter(f"{invalid_tags[0]!r} is not KEY=VALUE", param_hint="--tag")
     share_allocator_arenas()
     handle_sigterm()
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    log_handler = logging.StreamHandler()
+    log_handler.addFilter(StalledLogFilter())
+    logging.basicConfig(
+        handlers=[log_handler], level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s"
+    )
     columns = parse_column_options(
         label_column, time_column, time_format, feature_columns, ignored_columns
     )

@@ -13,8 +13,21 @@ MAX_BUFFER_BYTES = 2 << 20
 # How long a sensor's rows may wait for a full buffer that does not shrink.
 STALL_TIMEOUT_SECONDS = 5.0
 RETRY_SECONDS = 1.0
+_STDERR_DESCRIPTOR = 2
 
 _logger = logging.getLogger("protoblend.site")
+
+
+class StalledLogFilter(logging.Filter):
+    """Drops records while standard error is not being read, since a write would block."""
+
+    _is_stalled = False
+
+    def filter(self, record: logging.LogRecord) -> bool:
+        timeout_seconds = 0 if self._is_stalled else STALL_TIMEOUT_SECONDS
+        with contextlib.suppress(OSError):
+            self._is_stalled = not select.select([], [_STDERR_DESCRIPTOR], [], timeout_seconds)[1]
+        return not self._is_stalled
 
 
 class OutputWriter:

@@ -35,12 +35,12 @@ def run_agent(arguments, tmp_path):
 
 
 @contextlib.asynccontextmanager
-async def start_agent(arguments, stdout=PIPE):
+async def start_agent(arguments, stdout=PIPE, stderr=None):
     """Run the agent on a pipe, and kill it at the end, as a power loss would."""
     command = [sys.executable, "-m", "protoblend.cli", *arguments]
     environment = os.environ | {"PROTOBLEND_TOKEN": TOKEN}
     process = await asyncio.create_subprocess_exec(
-        *command, stdin=PIPE, stdout=stdout, env=environment
+        *command, stdin=PIPE, stdout=stdout, stderr=stderr, env=environment
     )
     try:
         yield process
@@ -120,6 +120,15 @@ async def test_stalled_reader_of_the_counts_costs_no_label(cluster, arguments):
             assert await process.wait() == 0
 
 
+async def test_stalled_reader_of_the_log_stops_no_count(arguments):
+    read_descriptor, write_descriptor = os.pipe()
+    with os.fdopen(read_descriptor), os.fdopen(write_descriptor, "w") as log:
+        async with start_agent(arguments, stderr=log) as process:
+            text = HEADER + LABELLED_ROWS + 2000 * "1,oops,0\n" + ",1,-1\n"
+            output, _ = await asyncio.wait_for(process.communicate(text.encode()), 60)
+    assert output.endswith(b"2019,,1\n")
+
+
 async def test_full_disk_of_the_counts_costs_no_label(cluster, arguments):
     descriptor = os.open("/dev/full", os.O_WRONLY)
     async with start_agent(arguments, descriptor) as process:
@@ -151,7 +160,7 @@ async def test_environment_and_column_options(cluster, tmp_path):
     assert not any(upload.unlabelled_mean for upload in cluster.uploads.values())
     await run_command(text.replace("08/01", "09/01"), "run")
     assert get_latest_upload(cluster).unlabelled_mean
-    arguments = "label", "-", "--time-zone", "+01:00", "--max-hold", "180"
+    arguments = "label", "-", "--time-zone", "+01:00", "--row-time-zone", "UTC", "--max-hold", "180"
     assert "matched 3 recorded rows" in await run_command(
         "when,people\n08/01/2027 03:00,4\n", *arguments
     )

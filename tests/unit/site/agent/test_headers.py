@@ -11,6 +11,7 @@ from protoblend.runtime.csv_records import open_csv
 from protoblend.site.agent.columns import ColumnOptions
 from protoblend.site.agent.rows import Row, RowReader
 from tests.support.agent_rows import PipeInput
+from tests.support.promises import BrokenPromiseError, check_promise
 
 VALUES = {"time": "1800000060", "label": "12", "a": "-13.5", "b": "2e3", "note": "ok", "seq": "7"}
 EXPECTED_ROW = ({"a": -13.5, "b": 2000}, 12, 1800000060)
@@ -87,6 +88,17 @@ def test_moved_features_are_not_read_by_position_without_a_label_column():
 def test_number_in_only_the_first_row_of_a_file_makes_no_feature(later_value):
     text = "label,a,weather\n1,2,5\n" + 9 * f"1,2,{later_value}\n"
     assert read_rows(text) == (10 * [({"a": 2}, 1, None)], 0)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="first_piped_row_decides_features: the first count does not wait for a second row",
+)
+def test_number_in_only_the_first_row_of_a_pipe_makes_no_feature():
+    reader = RowReader(PipeInput("label,a,weather\n1,2,5\n" + 9 * "1,2,dry\n"))
+    with check_promise():
+        assert reader.feature_names == ["a"]
 
 
 def test_first_header_may_continue_a_torn_line():
