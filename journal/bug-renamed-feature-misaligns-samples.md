@@ -5,7 +5,7 @@ other seven. The mean absolute error rose from 0.01 to 5.15.
 
 **Cause.** The order was checked only if both sets of names were equal.
 
-**Fix.** Every name that remains must keep its index.
+**Fix.** Every name that remains, in any case or spacing, must keep its index.
 
 **Tests.** `test_renamed_feature_must_not_move_the_others` in
 `tests/unit/site/state/test_saved_encoders.py`.

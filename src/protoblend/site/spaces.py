@@ -55,7 +55,7 @@ def plan_space(
             definitions.append(msgspec.structs.replace(own, value=values.get(own.key, own.value)))
             space = own.space if definitions[0] == own else space
     if feature_names:
-        names = [unicodedata.normalize("NFC", normalize_name(name)) for name in feature_names]
+        names = normalize_names(feature_names)
     elif is_untrained_encoder(encoder):
         # Nothing shows that these columns are in the order of any named ones.
         names = [f"{_UNNAMED_PREFIX}{index:05}" for index in range(encoder.feature_count)]
@@ -82,6 +82,10 @@ def plan_space(
         space = _derive_space(space, own.value)
     is_reordered = (indices != np.arange(len(names))).any()
     return SpacePlan(space, tuple(indices.tolist()) if is_reordered else ()), definitions
+
+
+def normalize_names(feature_names: Sequence[str]) -> list[str]:
+    return [unicodedata.normalize("NFC", normalize_name(name)) for name in feature_names]
 
 
 def describe_encoder(encoder: Encoder) -> SpaceDefinition | None:

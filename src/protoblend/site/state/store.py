@@ -77,10 +77,9 @@ class SiteStore(SiteContent):
     def set_feature_names(self, names: list[str]) -> None:
         """New names take the saved ones' positions, as after a rename. The others must not move."""
         saved_names = self.settings.feature_names or names
-        indices = {name: index for index, name in enumerate(saved_names)}
-        moved_names = [
-            name for index, name in enumerate(names) if indices.get(name, index) != index
-        ]
+        indices = {name: index for index, name in enumerate(spaces.normalize_names(saved_names))}
+        pairs = zip(*map(spaces.normalize_names, (names, saved_names)), strict=False)
+        moved_names = [name for name, saved_name in pairs if name in indices and name != saved_name]
         if moved_names and len(names) == len(saved_names):
             raise StateError(
                 f"the samples in {self.directory} have their features in another order, which "

@@ -93,6 +93,7 @@ async def test_rows_that_a_new_encoder_cannot_encode_stop_no_upload_or_label(clu
 async def test_renamed_feature_must_not_move_the_others(create_site):
     with create_site(feature_names=list("abcdefgh")) as site:
         site.add_samples(FEATURES, LABELS)
-    with pytest.raises(StateError, match="has 'b' at index 1"):
-        create_site(feature_names=list("bcdefghz"))
+    for names in "bcdefghz", "BCDEFGHA":
+        with pytest.raises(StateError, match="has 'b' at index 1"):
+            create_site(feature_names=list(names))
     assert create_site(feature_names=list("zbcdefgh")).can_predict
