@@ -51,6 +51,13 @@ def test_room_type_matches_in_any_case_and_punctuation(peer_types, room_type, op
     assert classes == CLASSES
 
 
+def test_empty_room_alone_does_not_refute_a_tag():
+    uploads = create_cohort("hotel", range(40), CLASSES, HOTEL_TAGS)
+    uploads |= create_cohort("bus", range(5), CLASSES, BUS_TAGS, offset=3)
+    uploads["new"] = create_bus(50, [0], "bus", has_mean=False)
+    assert compute_blends(uploads)["new"].classes == ()
+
+
 def test_ship_does_not_learn_from_shops():
     assert compute_new_site_classes(["shop"] * 4, "ferry") == ()
     classes = compute_new_site_classes(["shop"] * 4, "ship")

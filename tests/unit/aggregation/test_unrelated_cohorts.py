@@ -24,6 +24,32 @@ def test_uniform_majority_leaves_another_cohort_its_peers():
     check_bus_blends(buses, create_cohort("hotel", range(60), range(4), HOTEL_TAGS, noise=0.02))
 
 
+def test_uniform_majority_with_the_same_signal_leaves_a_cohort_its_blends():
+    buses = create_cohort("bus", range(40), range(4), BUS_TAGS, noise=0.1)
+    check_bus_blends(buses, create_cohort("bus", range(100, 160), range(4), BUS_TAGS, noise=0.02))
+
+
+@pytest.mark.parametrize("bus_count", [2, 3, 20])
+@pytest.mark.parametrize("hotel_noise", [0, 0.02, 1, 5])
+def test_cohort_gets_no_peer_from_a_majority_of_any_spread(bus_count, hotel_noise):
+    buses = create_cohort("bus", range(bus_count), range(4), BUS_TAGS, noise=0.1)
+    hotels = create_cohort("hotel", range(60), range(8), HOTEL_TAGS, noise=hotel_noise)
+    explanations = prepare_round(buses | hotels).explain_blend("bus-0")
+    peer_ids = {peer.site_id for item in explanations for peer in item.peers}
+    assert set() < peer_ids < set(buses)
+
+
+@pytest.mark.parametrize("has_tags", [True, False])
+def test_several_one_of_a_kind_sites_are_not_taken_for_a_cohort(has_tags):
+    uploads = create_cohort("hotel", range(40), range(4), HOTEL_TAGS if has_tags else {})
+    names = [f"room {index}" for index in range(10)]
+    for name in names:
+        uploads[name] = create_linear_upload(
+            name, 0, range(4), {"room_type": name} if has_tags else {}
+        )
+    assert {blend.classes for blend in prepare_round(uploads).compute_blends(names)} == {()}
+
+
 def test_identical_uploads_leave_another_cohort_its_peers():
     upload = create_linear_upload("hotel", 0, range(4), HOTEL_TAGS)
     hotels = {f"hotel-{index}": upload for index in range(20)}

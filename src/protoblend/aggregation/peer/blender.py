@@ -11,11 +11,17 @@ from protoblend.aggregation.peer.blending.calibration import OwnRows
 from protoblend.aggregation.peer.blending.tiles import Reach, Tile, blend_tile
 from protoblend.aggregation.peer.cold_start import count_contributors
 from protoblend.aggregation.peer.search.distances import SITE_MASK, decode_distances
+from protoblend.aggregation.peer.search.local_scales import ScaleQueries
 from protoblend.aggregation.peer.search.refinement import compute_refined_keys
 from protoblend.aggregation.peer.search.room_types import MIN_PEER_COUNT, SiteTypes
 from protoblend.aggregation.peer.search.signatures import list_uploaded_rows
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE
-from protoblend.aggregation.peer.search.type_limits import limit_classes, penalize_keys
+from protoblend.aggregation.peer.search.type_limits import (
+    limit_classes,
+    limit_other_types,
+    mark_other_types,
+    penalize_keys,
+)
 from protoblend.aggregation.peer.search.unlike_curves import remove_unlike_curves
 from protoblend.aggregation.peer.space import PeerSpace, compute_noise
 from protoblend.aggregation.sites import (
@@ -138,7 +144,10 @@ class PeerBlender:
         queries, indices = self._rows.select_sites(sites), self._reference_indices[sites]
         keys = compute_refined_keys(space.signatures, panels, queries, indices, self._parameters)
         if space.fleet.algorithm_version >= 4:
-            limits = space.local_scales.raise_limits(limits, keys, self._noise[sites], cell, panels)
+            has_types = space.room_types and self._parameters.room_type_penalty > 0
+            types = self._room_types.indices[sites] if has_types else np.full(len(sites), NO_TYPE)
+            scale_queries = ScaleQueries(queries, types, self._noise[sites], limits)
+            limits = space.local_scales.raise_limits(scale_queries, keys, cell, panels)
         return keys, limits
 
     def _blend_sites(self, sites: Integers, cell: int, panels: Panels, output: TileBlends) -> Tile:
@@ -159,17 +168,23 @@ class PeerBlender:
         )
         reach = Reach(limits * preferences.limit_factors, preferences.bandwidth_factors)
         own_types = SiteTypes._make(values[sites] for values in self._room_types)
+        if fleet.algorithm_version >= 4:
+            # Empty rooms of all types can look alike, so only a mean can refute a site's tag.
+            own_types.has_cohort[~self._has_mean[sites]] = False
         has_limits = parameters.room_type_penalty > 0
         is_strict = has_limits and fleet.algorithm_version >= 3
         # Without an occupied class, a site cannot check a blend against its own labels.
         needs_own_type = ~queries.addresses[:, 1:CLASS_COUNT].any(axis=1) & is_strict
         needs_own_type &= types.is_trusted | ~own_types.has_cohort
         peer_types = types.indices[peers]
+        if is_strict and fleet.algorithm_version >= 4:
+            # A local scale applies only within the site's type.
+            other_limits = self._distance_limits[sites] * preferences.limit_factors
+            limit_other_types(keys, own_types.indices, peer_types, other_limits, types.is_trusted)
         if is_strict and self._space.compares_curves:
+            is_other = mark_other_types(own_types.indices, peer_types)
             peer_rows, weights = self._space.signatures.rows, fleet.curves.feature_weights
-            remove_unlike_curves(
-                keys, queries, own_types.indices, peer_rows, types.indices, weights
-            )
+            remove_unlike_curves(keys, is_other, queries, peer_rows, weights)
         other_count = rule.BANDWIDTH_RANK if fleet.algorithm_version < 4 else 0
         penalize_keys(
             keys, own_types, needs_own_type, peer_types, reach.limits, preferences, other_count
@@ -212,7 +227,7 @@ class PeerBlender:
 
     def _find_other_type_classes(self, site: int, cell: int, tile: Tile) -> int:
         """Return the mask of the classes that only other room types hold near `site`."""
-        if (types := self._space.room_types) is None or self._room_types.indices[site] == NO_TYPE:
+        if (types := self._space.room_types) is None:
             return 0
         keys, (limit,) = self._compare_sites(
             np.array([site]), cell, self._space.pack_candidates(cell)
@@ -220,7 +235,7 @@ class PeerBlender:
         if tile.selection.counts.any():
             limit = rule.Neighborhood(*tile.neighborhoods[0]).cutoff
         peers = keys[decode_distances(keys) <= limit] & SITE_MASK
-        is_match = np.isin(types.indices[peers], [self._room_types.indices[site], NO_TYPE])
+        is_match = ~mark_other_types(self._room_types.indices[[site]], types.indices[peers])[0]
         masks = self._space.fleet.class_masks[peers]
         return int(np.bitwise_or.reduce(masks[~is_match]) & ~np.bitwise_or.reduce(masks[is_match]))
 

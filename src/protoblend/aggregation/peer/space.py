@@ -24,6 +24,7 @@ from protoblend.aggregation.peer.search.space_statistics import (
     SpaceStatistics,
     estimate_space_statistics,
 )
+from protoblend.aggregation.peer.search.type_classifier import NO_TYPE
 from protoblend.aggregation.peer.search.unlike_curves import is_scale_between_types
 from protoblend.aggregation.quantization import SiteRows
 from protoblend.aggregation.sites import BATCH_SIZE, SiteTable, invert_counts, invert_shared_counts
@@ -57,7 +58,6 @@ class PeerSpace:
         self.fleet = _describe_fleet(table, statistics, parameters, thread_count)
         noise = compute_noise(signatures.rows.weights, invert_counts(table.sample_counts))
         self.typical_noise = float(compute_lower_median(noise[statistics.sample], default=1.0))
-        self.local_scales = LocalScales(signatures, noise, parameters)
         self.cells: Cells | None = None
         if uses_cells:
             relative_noise = noise / self.typical_noise
@@ -72,6 +72,9 @@ class PeerSpace:
             and table.algorithm_version >= 4
             and is_scale_between_types(types.indices[signatures.peers])
         )
+        site_types = types.indices if types else np.full(len(noise), NO_TYPE)
+        slopes = self.fleet.curves.slopes
+        self.local_scales = LocalScales(signatures, site_types, noise, slopes, parameters)
         self.tag_blender = TagBlender(table, signatures, statistics.peer_rows, self.fleet, types)
 
     @functools.cached_property

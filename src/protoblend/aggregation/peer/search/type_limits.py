@@ -3,6 +3,8 @@
 A peer without a type matches every type, and a site without one is not limited.
 """
 
+import numpy as np
+
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
 from protoblend.aggregation.peer.rule import Preferences
@@ -21,6 +23,37 @@ from protoblend.protocol.limits import CLASS_COUNT
 _MIN_RANGE_EVIDENCE = 10
 # A site that needs its own type uses no other if this many peers of it are within its limit.
 _SUFFICIENT_PEER_COUNT = 16
+# The third nearest site sets the bandwidth, so a cohort of two or three would reach any other type.
+_MAX_OTHER_TYPE_RATIO = 16.0
+
+
+def mark_other_types(types: Integers, peer_types: Integers) -> Flags:
+    """Return `[query, peer]`: whether both have a type, and the types differ."""
+    own_types = types[:, None]
+    return np.asarray((own_types != peer_types) & (own_types != NO_TYPE) & (peer_types != NO_TYPE))
+
+
+@compile_kernel
+def limit_other_types(
+    keys: Integers, types: Integers, peer_types: Integers, limits: Floats, trusts_types: bool
+) -> None:
+    """Remove the `keys` to sites of other types that are beyond `limits`.
+
+    If `trusts_types`, also remove those that are much farther than the nearest of the own type.
+    """
+    for query in range(len(keys)):
+        query_keys, own_type, min_key = keys[query], types[query], NO_PEER_KEY
+        if own_type == NO_TYPE:
+            continue
+        for column in range(len(query_keys) if trusts_types else 0):
+            # A copy of the site has distance 0, and shows nothing about its type.
+            is_own = (peer_types[column] == own_type) & (query_keys[column] > SITE_MASK)
+            min_key = min(min_key, query_keys[column] if is_own else NO_PEER_KEY)
+        limit = min(limits[query], _MAX_OTHER_TYPE_RATIO * decode_distance(min_key))
+        max_key = encode_key(limit, SITE_MASK)
+        for column in range(len(query_keys)):
+            is_kept = _is_match(peer_types[column], own_type) | (query_keys[column] <= max_key)
+            query_keys[column] = query_keys[column] if is_kept else NO_PEER_KEY
 
 
 @compile_kernel
@@ -57,9 +90,7 @@ def penalize_keys(
             for column in range(len(query_keys)):
                 key = query_keys[column]
                 penalized = encode_key(decode_distance(key) * factor, key & SITE_MASK)
-                query_keys[column] = (
-                    key if is_matching_type(peer_types[column], own_type) else penalized
-                )
+                query_keys[column] = key if _is_match(peer_types[column], own_type) else penalized
         if is_restricted:
             has_few_peers = MIN_PEER_COUNT <= match_count < _SUFFICIENT_PEER_COUNT
             other_count = min(match_count, max_other_count) * has_few_peers * types.has_peers[query]
@@ -74,24 +105,22 @@ def _restrict_other_types(keys: Integers, own_type: int, peer_types: Integers, c
     """
     min_key, last_kept_key = NO_PEER_KEY, -1
     for column in range(len(keys)):
-        if is_matching_type(peer_types[column], own_type):
+        if _is_match(peer_types[column], own_type):
             min_key = min(min_key, keys[column] & ~SITE_MASK)
     for _ in range(count):
         next_key = NO_PEER_KEY
         for column in range(len(keys)):
-            is_skipped = is_matching_type(peer_types[column], own_type) | (
-                keys[column] <= last_kept_key
-            )
+            is_skipped = _is_match(peer_types[column], own_type) | (keys[column] <= last_kept_key)
             next_key = min(next_key, NO_PEER_KEY if is_skipped else keys[column])
         last_kept_key = next_key
     for column in range(len(keys)):
         key = keys[column]
         raised = max(key, min_key | key & SITE_MASK) if key <= last_kept_key else NO_PEER_KEY
-        keys[column] = key if is_matching_type(peer_types[column], own_type) else raised
+        keys[column] = key if _is_match(peer_types[column], own_type) else raised
 
 
 @compile_inline
-def is_matching_type(peer_type: int, own_type: int) -> bool:
+def _is_match(peer_type: int, own_type: int) -> bool:
     return (peer_type == own_type) | (peer_type == NO_TYPE)
 
 
@@ -119,9 +148,7 @@ def limit_classes(
             holder_count = 0
             for rank in range(selection.counts[label, query]):
                 key = selection.keys[label, query, rank]
-                holder_count += key <= max_key and is_matching_type(
-                    peer_types[key & SITE_MASK], own_type
-                )
+                holder_count += key <= max_key and _is_match(peer_types[key & SITE_MASK], own_type)
             if holder_count > 0 or own_addresses[query, label] != 0:
                 max_label, class_count = max(max_label, label), class_count + 1
             evidence += holder_count

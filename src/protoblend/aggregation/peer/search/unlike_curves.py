@@ -11,8 +11,7 @@ from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine
 from protoblend.aggregation.native.simd import view_row
 from protoblend.aggregation.peer.rule import BANDWIDTH_RANK
 from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK
-from protoblend.aggregation.peer.search.type_classifier import NO_TYPE
-from protoblend.aggregation.peer.search.type_limits import is_matching_type
+from protoblend.aggregation.peer.search.type_classifier import NO_TYPE, Flags
 from protoblend.aggregation.quantization import SiteRows
 from protoblend.protocol.limits import CLASS_COUNT
 
@@ -30,28 +29,21 @@ def is_scale_between_types(peer_types: Integers) -> bool:
 
 @compile_kernel
 def remove_unlike_curves(
-    keys: Integers,
-    queries: SiteRows,
-    types: Integers,
-    peers: SiteRows,
-    peer_types: Integers,
-    feature_weights: Floats,
+    keys: Integers, is_checked: Flags, queries: SiteRows, peers: SiteRows, feature_weights: Floats
 ) -> None:
-    """Remove the `keys` to sites of other types whose curves are unlike that of the query.
+    """Of the `keys` that `is_checked` marks, remove those to sites with unlike curves.
 
-    A query without an occupied class has no curve, and `penalize_keys` limits its peers.
+    A query without an occupied class has no curve, and keeps its keys.
     """
     for query in range(len(keys)):
         has_curve = False
         for label in range(1, CLASS_COUNT):
             has_curve |= queries.addresses[query, label] != 0
-        if types[query] == NO_TYPE or not has_curve:
-            continue
-        for column in range(keys.shape[1]):
+        for column in range(keys.shape[1] if has_curve else 0):
             site = keys[query, column] & SITE_MASK
             if (
-                keys[query, column] < NO_PEER_KEY
-                and not is_matching_type(peer_types[site], types[query])
+                is_checked[query, column]
+                and keys[query, column] < NO_PEER_KEY
                 and not _is_curve_similar(queries, query, peers, site, feature_weights)
             ):
                 keys[query, column] = NO_PEER_KEY
