@@ -1,10 +1,12 @@
 """etcd members that run and vote, but hold other data than the rest."""
 
 import asyncio
+import contextlib
 import re
 
 import pytest
 
+from protoblend.protocol.errors import ProblemError
 from tests.support.cluster import wait_until
 from tests.support.faults import disks
 from tests.support.faults.etcd import open_etcd_client
@@ -63,7 +65,14 @@ async def test_a_member_that_differs_is_never_used_and_is_replaced(create_cluste
 async def test_a_removed_leader_leaves_etcd(create_cluster):
     cluster = await create_cluster()
     (name,) = await cluster.choose_nodes("leader")
-    await cluster.admin.remove_node(name)
+
+    async def is_removal_accepted():
+        """It is refused until heartbeats have told the node that the others are ready."""
+        with contextlib.suppress(ProblemError):
+            await cluster.admin.remove_node(name)
+            return True
+
+    await wait_until(is_removal_accepted, timeout_seconds=30)
     async with open_etcd_client(cluster, *cluster.list_others(name)) as etcd:
 
         async def has_left():
