@@ -97,7 +97,8 @@ def align_curve(
 ) -> Alignment:
     """Move the curve toward the anchors, by Gaussian process regression."""
     anchors, variances, signal_share = _find_anchors(sample, curve.means, metric, parameters)
-    variances += parameters.anchor_variance * error.drift_share + _JITTER * error.total.max()
+    variances += parameters.anchor_variance * error.drift_share
+    variances += _JITTER * max(error.total.max(), error.across.max())
     classes, noise = _list_hypotheses(len(curve.means), len(anchors)), np.diag(variances)
     covariances = error.total[classes[:, :, None], classes[:, None, :]] + noise
     logits = _compute_log_priors(classes, curve.prior, sample.vacancy_log_odds, parameters)
