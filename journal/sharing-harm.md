@@ -69,3 +69,15 @@ second gain direction it puts 29 of 32 cases within 5%, but still only 15 within
 On 48 `standard` sites, none of these gained over 1%: less loading, a higher inverse temperature,
 stronger refinement along or across the curve, a prior from the rows, no alignment, and Student-t
 weights. A weight of 0.8 for the curve without the blend did not reduce the harm.
+
+## A later attempt
+
+MAE of `peer` and harmed share of 80 `correlated` sites, with the model of [wrong-counts](wrong-counts.md).
+None reaches 2% on `multipath`, and each costs `latent` accuracy, so none was kept.
+
+| Change | `multipath` (1.131 without a blend) | `latent` (0.684) |
+|---|---|---|
+| None | 0.920, 22% | 0.606, 4% |
+| Fall back at any loss on held-out samples | 0.927, 15% | 0.625, 2% |
+| Labelled counts use only the local curve | 0.932, 18% | 0.613, 1% |
+| Both, without fleet deviations | 0.892, 5% | 0.635, 2% |

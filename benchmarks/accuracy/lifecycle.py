@@ -33,12 +33,10 @@ class Errors(NamedTuple):
 class LiveFleet:
     """Site models that keep their state from round to round."""
 
-    def __init__(
-        self, sites: list[SyntheticSite], process_count: int, trains_locally: bool = False
-    ) -> None:
+    def __init__(self, sites: list[SyntheticSite], process_count: int) -> None:
         self.sites = sites
         feature_count = self.sites[0].test.features.shape[1]
-        self.encoder = create_encoder(feature_count, trains_locally=trains_locally)
+        self.encoder = create_encoder(feature_count)
         self.models = [SiteModel(self.encoder) for _ in self.sites]
         for site, model in zip(self.sites, self.models, strict=True):
             model.add_samples(site.train.features, site.train.labels, site.train.times)
@@ -119,26 +117,21 @@ def _generate_sites(generator: SiteGenerator, seed: int) -> list[SyntheticSite]:
 
 
 def measure_drift(generator: SiteGenerator, seed: int, process_count: int) -> Iterator[Result]:
-    """Run both site model designs for 50 rounds with drift, in the cohorts of one hardware kind."""
-    for design, trains_locally in (("shared encoder", False), ("trained encoder", True)):
-        sites = [site for site in _generate_sites(generator, seed) if site.hardware == "ap1"]
-        fleet = LiveFleet(sites, process_count, trains_locally)
-        errors, spreads = {}, []
-        for number in range(1, _DRIFT_ROUND_COUNT + 1):
-            fleet.run_round(time=number * _TIME_PER_ROUND)
-            if number in (1, 10, 25, _DRIFT_ROUND_COUNT):
-                errors[number] = fleet.measure_errors((number + 1) * _TIME_PER_ROUND)
-                spreads.append(fleet.measure_spread())
-        history = ", ".join(
-            f"{e.shared.mean():.3f} ({e.local.mean():.3f})" for e in errors.values()
-        )
-        yield Result(f"{design}: MAE (none) in rounds 1, 10, 25, 50", history)
-        change = compare_sites(errors[_DRIFT_ROUND_COUNT].shared, errors[1].shared)
-        yield Result(
-            f"{design}: round 50 against 1", format_ratio(change), change.mae_reduction >= 0
-        )
-        ratio = spreads[-1] / spreads[0]
-        yield Result(f"{design}: spread of sites, round 50 over 1", f"{ratio:.2f}", ratio > 0.8)
+    """Run 50 rounds with drift, in the cohorts of one hardware kind."""
+    sites = [site for site in _generate_sites(generator, seed) if site.hardware == "ap1"]
+    fleet = LiveFleet(sites, process_count)
+    errors, spreads = {}, []
+    for number in range(1, _DRIFT_ROUND_COUNT + 1):
+        fleet.run_round(time=number * _TIME_PER_ROUND)
+        if number in (1, 10, 25, _DRIFT_ROUND_COUNT):
+            errors[number] = fleet.measure_errors((number + 1) * _TIME_PER_ROUND)
+            spreads.append(fleet.measure_spread())
+    history = ", ".join(f"{e.shared.mean():.3f} ({e.local.mean():.3f})" for e in errors.values())
+    yield Result("MAE (none) in rounds 1, 10, 25, 50", history)
+    change = compare_sites(errors[_DRIFT_ROUND_COUNT].shared, errors[1].shared)
+    yield Result("round 50 against 1", format_ratio(change), change.mae_reduction >= 0)
+    ratio = spreads[-1] / spreads[0]
+    yield Result("spread of sites, round 50 over 1", f"{ratio:.2f}", ratio > 0.8)
 
 
 def measure_weekend(generator: SiteGenerator, seed: int, process_count: int) -> Iterator[Result]:

@@ -4,6 +4,7 @@ import dataclasses
 import functools
 import hashlib
 import re
+import warnings
 from pathlib import Path
 from typing import Protocol
 
@@ -18,7 +19,6 @@ from protoblend.site.errors import raise_problems_as_value_errors
 # The default encoder of this many features has 64 MB of weights.
 MAX_FEATURE_COUNT = 16_384
 _FORMAT_NAME = "protoblend-encoder"
-_INITIAL_ARRAY_NAMES = "initial_weights", "initial_bias"
 _DIGEST_SUFFIX = re.compile(r"-[0-9a-f]{16}$")
 # Below this, decoding would amplify the rounding of float32 prototypes too much.
 _MIN_SINGULAR_VALUE_RATIO = 1e-4
@@ -64,9 +64,8 @@ class Encoder:
     The attribute `space` is the argument `space`, or a default, followed by a digest of the
     parameters. Two different encoders therefore never share a space.
 
-    With `trains_locally`, each site starts from these parameters and trains its own copy. That is
-    off by default, because it counts worse (journal/site-model-designs.md). Try it only where
-    features need a projection that a fleet cannot agree on in advance.
+    `trains_locally` is deprecated, and trains nothing. It only selects the space and the stored
+    coordinates of the cohorts that used it (journal/bug-trained-encoder-error-grows.md).
     """
 
     def __init__(
@@ -77,6 +76,9 @@ class Encoder:
         *,
         trains_locally: bool = False,
     ) -> None:
+        if trains_locally:
+            message = "trains_locally=True no longer trains the encoder; it only selects the space"
+            warnings.warn(message, DeprecationWarning, stacklevel=2)
         self.trains_locally = trains_locally
         self.weights = np.array(weights, "<f4")
         shape = self.weights.shape
@@ -103,43 +105,17 @@ class Encoder:
         # Unlike `space`, this also identifies an encoder that was stored without a digest.
         self.unique_space = f"{prefix[: MAX_IDENTIFIER_LENGTH - len(digest) - 1]}-{digest}"
         self.space = self.unique_space
-        # The weights and the bias before any local training. None while they are the present ones.
-        self._initial_parameters: tuple[NDArray[np.float32], NDArray[np.float32]] | None = None
 
-    def replace(
-        self,
-        *,
-        weights: ArrayLike | None = None,
-        bias: ArrayLike | None = None,
-        space: str | None = None,
-    ) -> "Encoder":
-        """Return the same encoder after local training, or in another space."""
-        encoder = Encoder(
-            self.weights if weights is None else weights,
-            self.bias if bias is None else bias,
-            self.name,
-            trains_locally=self.trains_locally,
-        )
+    def replace(self, *, weights: ArrayLike | None = None, space: str | None = None) -> "Encoder":
+        """Return the same encoder with reordered `weights`, or in another `space`."""
+        encoder = Encoder(self.weights if weights is None else weights, self.bias, self.name)
         encoder.space, encoder.unique_space = space or self.space, self.unique_space
-        encoder._initial_parameters = self._initial_parameters
-        if self.trains_locally and weights is not None and not self._initial_parameters:
-            encoder._initial_parameters = self.weights, self.bias
+        encoder.trains_locally = self.trains_locally
         return encoder
 
     def reorder_inputs(self, indices: ArrayLike, space: str) -> "Encoder":
         """Return the same encoder in `space`, for the feature columns `indices`."""
-        order, initial = np.asarray(indices), self._initial_parameters
-        encoder = self.replace(weights=self.weights[order], space=space)
-        encoder._initial_parameters = initial and (initial[0][order], initial[1])
-        return encoder
-
-    def revert_training(self) -> "Encoder":
-        """Return the encoder as it was before local training; `self` if there was none."""
-        if not (initial := self._initial_parameters):
-            return self
-        encoder = self.replace(weights=initial[0], bias=initial[1])
-        encoder._initial_parameters = None
-        return encoder
+        return self.replace(weights=self.weights[np.asarray(indices)], space=space)
 
     def encode(self, features: ArrayLike) -> NDArray[np.float64]:
         """Return the `[row_count, dimension]` embeddings of `[row_count, feature_count]` rows."""
@@ -180,7 +156,7 @@ class Encoder:
         return np.asarray((embeddings - self.bias) @ self.decoding_weights)
 
     def to_arrays(self) -> Arrays:
-        return dict(zip(_INITIAL_ARRAY_NAMES, self._initial_parameters or (), strict=False)) | {
+        return {
             # A reader of version 0.2 knows only this one, and uploads under it.
             "space": np.array(self.name or self.space),
             "spaces": np.array([self.space, self.unique_space]),
@@ -192,12 +168,12 @@ class Encoder:
     @classmethod
     def from_arrays(cls, arrays: Arrays) -> "Encoder":
         space, trains_locally = str(arrays["space"]), bool(arrays["trains_locally"])
-        encoder = cls(arrays["weights"], arrays["bias"], space, trains_locally=trains_locally)
+        # Version 0.3.0 stored the cohort's parameters beside those that the site had trained.
+        prefix = "initial_" if "initial_weights" in arrays else ""
+        encoder = cls(arrays[f"{prefix}weights"], arrays[f"{prefix}bias"], space)
+        encoder.trains_locally = trains_locally
         spaces = arrays.get("spaces", [space, space if trains_locally else encoder.unique_space])
         encoder.space, encoder.unique_space = map(str, spaces)
-        if initial := [arrays[name] for name in _INITIAL_ARRAY_NAMES if name in arrays]:
-            weights, bias = initial
-            encoder._initial_parameters = weights, bias
         return encoder
 
     def save(self, path: str | Path) -> None:
@@ -247,14 +223,21 @@ def is_untrained_encoder(encoder: FeatureEncoder) -> bool:
     """Return whether `encoder` has the form of `create_encoder`, with any dimension and seed."""
     if not isinstance(encoder, Encoder):
         return False
-    initial = encoder.revert_training()
-    indices = np.arange(max(initial.weights.shape))
-    rows, columns = indices % initial.feature_count, indices % initial.dimension
+    indices = np.arange(max(encoder.weights.shape))
+    rows, columns = indices % encoder.feature_count, indices % encoder.dimension
     return (
-        not initial.bias.any()
-        and int(np.count_nonzero(initial.weights)) == len(indices)
-        and np.allclose(np.square(initial.weights[rows, columns]), 1 / np.bincount(rows)[rows])
+        not encoder.bias.any()
+        and int(np.count_nonzero(encoder.weights)) == len(indices)
+        and np.allclose(np.square(encoder.weights[rows, columns]), 1 / np.bincount(rows)[rows])
     )
+
+
+def has_trained_weights(saved: FeatureEncoder, original: FeatureEncoder) -> bool:
+    """Return whether `saved` is `original` after local training by version 0.1 or 0.2."""
+    if not (isinstance(saved, Encoder) and isinstance(original, Encoder)):
+        return False
+    is_copy = saved.trains_locally and saved.space in (original.space, original.name)
+    return is_copy and not np.array_equal(saved.weights, original.weights)
 
 
 @functools.cache

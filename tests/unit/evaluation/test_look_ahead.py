@@ -11,8 +11,8 @@ from protoblend.simulation.fleets.latent import generate_site
 
 
 def test_count_of_a_new_site_depends_on_no_later_row():
-    source = SyntheticFleet(generate_site, Scenario(12, test_sample_count=400))
-    first, *others = map(source.load_site, range(12))
+    source = SyntheticFleet(generate_site, Scenario(40, test_sample_count=400))
+    first, *others = map(source.load_site, range(40))
     first = replace(
         first,
         train_features=first.train_features[:0],

@@ -2,9 +2,6 @@ import numpy as np
 import pytest
 
 from protoblend.site.encoder import Encoder, create_encoder
-from protoblend.site.model.arrays import ClassMeans
-from protoblend.site.model.encoder_training import compute_contrastive_gradient
-from tests.support.toy_site import FEATURE_COUNT, ToySite, create_blend
 
 
 @pytest.mark.parametrize(("dimension", "seed"), [(None, 0), (None, 1), (25, 0), (256, 2)])
@@ -53,34 +50,3 @@ def test_encoder_file_round_trip(tmp_path):
 def test_invalid_encoder_is_refused(create, message):
     with pytest.raises(ValueError, match=message):
         create()
-
-
-def test_contrastive_gradient_matches_finite_differences():
-    rng = np.random.default_rng(0)
-    outputs, step, labels = rng.normal(size=(4, 5)), rng.normal(size=(4, 5)), np.array([0, 2, 2, 7])
-    anchors = ClassMeans(np.array([0, 1, 2]), np.ones(3), np.eye(5)[:3])
-
-    def compute_loss(rows):
-        logits = rows[:3, :3] / np.linalg.norm(rows[:3], axis=1, keepdims=True) / 0.5
-        return (np.log(np.exp(logits).sum(axis=1)) - logits[range(3), labels[:3]]).sum() / 4
-
-    expected = (compute_loss(outputs + 1e-6 * step) - compute_loss(outputs - 1e-6 * step)) / 2e-6
-    gradient = compute_contrastive_gradient(outputs, labels, anchors)
-    assert np.vdot(gradient, step) == pytest.approx(expected, rel=1e-5)
-
-
-def test_training_moves_prototypes_toward_the_blend_in_the_same_space():
-    encoder = create_encoder(FEATURE_COUNT, trains_locally=True)
-    site = ToySite()
-    model, target = site.train(200, encoder=encoder), np.roll(site.means, 1, axis=1)
-
-    def compute_correlation():
-        embeddings = model.encoder.encode(site.means)
-        pair = [(rows - rows.mean(axis=0)).ravel() for rows in (embeddings, target)]
-        return np.corrcoef(pair)[0, 1]
-
-    initial_correlation = compute_correlation()
-    for number in range(1, 13):
-        model.apply_blend(create_blend(encoder, target, round=number))
-    assert compute_correlation() > initial_correlation + 0.2
-    assert model.build_upload().space == encoder.space

@@ -22,12 +22,12 @@ from protoblend.protocol.uploads import (
 )
 from protoblend.site.archive import read_archive, write_archive
 from protoblend.site.encoder import (
-    Encoder,
     FeatureEncoder,
     MissingEncoder,
     convert_features,
     create_encoder,
     encode_mean,
+    has_trained_weights,
 )
 from protoblend.site.model.arrays import (
     Booleans,
@@ -45,7 +45,6 @@ from protoblend.site.model.coordinates import (
     convert_rows,
     is_invertible,
 )
-from protoblend.site.model.encoder_training import train_encoder
 from protoblend.site.model.fitting import choose_blend, find_class_mean_rows
 from protoblend.site.model.history import BlendHistory, decay_support
 from protoblend.site.model.parameters import Parameters
@@ -229,9 +228,7 @@ class SiteModel:
         history = self._state.history if is_invertible(self.encoder) else None
         if history and not is_invertible(encoder):
             history = history.convert_coordinates(encoder.encode)
-        self._state = self._state._replace(
-            encoder=encoder, history=history, shared_mean=None, training_round_count=0
-        )
+        self._state = self._state._replace(encoder=encoder, history=history, shared_mean=None)
 
     def restore_encoder(self, encoder: FeatureEncoder) -> None:
         """Replace a `MissingEncoder` with the encoder that it stands for. The blends stay."""
@@ -320,8 +317,7 @@ class SiteModel:
             is_expired = history and history.is_expired(blend.round)
             self._state = state.drop_blends() if is_expired else state
             return
-        is_training = isinstance(encoder, Encoder) and encoder.trains_locally
-        if history and not is_training and history.is_minor_update(blend.round, latest):
+        if history and history.is_minor_update(blend.round, latest):
             return
         retained = None
         if history is not None and not is_new_round:
@@ -329,10 +325,6 @@ class SiteModel:
         elif history is not None:
             best = choose_blend(collect_data(state)) or history.latest
             retained = decay_support(best, blend.round - history.round)
-        if is_new_round and isinstance(encoder, Encoder) and encoder.trains_locally:
-            round_count = state.training_round_count + 1
-            encoder = train_encoder(encoder, state.window.select_published(), latest, round_count)
-            state = state._replace(encoder=encoder, training_round_count=round_count)
         deviations = convert_deviations(blend, encoder)
         history = BlendHistory(blend.round, context, latest, retained, deviations)
         self._state = state._replace(history=history)
@@ -429,7 +421,10 @@ class SiteModel:
         model = cls(state.encoder, mode=state.mode)
         model._state = state
         describe = operator.attrgetter("space", "feature_count")
-        if encoder is not None and describe(encoder) != describe(state.encoder):
+        if encoder is not None and (
+            describe(encoder) != describe(state.encoder)
+            or has_trained_weights(state.encoder, encoder)
+        ):
             model.set_encoder(encoder)
         return model
 

@@ -43,8 +43,6 @@ class ModelState(NamedTuple):
     shares_unlabelled_mean: bool = True
     # Identifies the tags of the last upload.
     tags_digest: str = ""
-    # For how many rounds the site has trained an encoder with `trains_locally`.
-    training_round_count: int = 0
     # The filter's state after the last counted row.
     belief: Floats = np.empty(0)
     # Not stored.
@@ -55,11 +53,7 @@ class ModelState(NamedTuple):
         return min(self.capacity or CLASS_COUNT, CLASS_COUNT - 1)
 
     def drop_blends(self) -> "ModelState":
-        """Return the state without its blends, and without what its encoder learned from them."""
-        state, encoder = self._replace(history=None, training_round_count=0), self.encoder
-        if isinstance(encoder, Encoder) and (initial := encoder.revert_training()) is not encoder:
-            return state._replace(encoder=initial, shared_mean=None)
-        return state
+        return self._replace(history=None)
 
 
 def export_arrays(state: ModelState) -> Arrays:
@@ -92,6 +86,9 @@ def import_arrays(arrays: Arrays, encoder: FeatureEncoder | None) -> ModelState:
     elif encoder is None or (encoder.space, encoder.feature_count) != (space, feature_count):
         encoder = MissingEncoder(space, feature_count)
     history, mean = select_prefix("history", arrays), select_prefix("mean", arrays)
+    if "initial_weights" in stored:
+        # Both are in the coordinates of trained weights, which `from_arrays` has discarded.
+        history, mean = {}, {}
     scalars = {name: array.item() for name, array in mean.items() if name != "embedding"}
     return ModelState(
         encoder,
@@ -103,7 +100,6 @@ def import_arrays(arrays: Arrays, encoder: FeatureEncoder | None) -> ModelState:
         None if arrays["capacity"] < 0 else int(arrays["capacity"]),
         bool(arrays["shares_unlabelled_mean"]),
         str(arrays["tags_digest"]),
-        int(arrays["training_round_count"]),
         arrays.get("belief", np.empty(0)),
     )
 
@@ -204,7 +200,8 @@ def _export_header(state: ModelState) -> Arrays:
         "capacity": -1 if state.capacity is None else state.capacity,
         "shares_unlabelled_mean": state.shares_unlabelled_mean,
         "tags_digest": state.tags_digest,
-        "training_round_count": state.training_round_count,
+        # Version 0.3.0 requires it.
+        "training_round_count": 0,
         "feature_count": state.encoder.feature_count,
     }
     return {name: np.asarray(value) for name, value in values.items()}
@@ -291,5 +288,4 @@ def _import_version_1(arrays: Arrays) -> ModelState:
         unlabelled.add_rows(arrays["unlabelled.features"]),
         _import_history(history) if history else None,
         mode=cast(Mode, str(arrays["mode"])),
-        training_round_count=int(arrays["training_round_count"]),
     )

@@ -19,6 +19,7 @@ from protoblend.site.client.state import Outbox
 from protoblend.site.encoder import (
     Encoder,
     FeatureEncoder,
+    has_trained_weights,
     is_default_encoder,
     is_untrained_encoder,
 )
@@ -134,7 +135,7 @@ class SiteStore(SiteContent):
         previous = self.encoder
         if isinstance(previous, Encoder) and isinstance(encoder, Encoder):
             if previous.trains_locally and previous.space in (encoder.space, encoder.name):
-                encoder = encoder.replace(weights=previous.weights, bias=previous.bias)
+                self._discard_training(encoder)
             elif self.upload and (definition := spaces.describe_encoder(previous)):
                 # The name belongs to the encoder that has uploaded under it.
                 self.settings.definitions.setdefault(definition.key, definition.value)
@@ -303,6 +304,13 @@ class SiteStore(SiteContent):
             self.ignore_earlier_blends()
             if not self.settings.feature_names and is_untrained_encoder(self.encoder):
                 _logger.warning("pass feature_names, to share with the sites that have them")
+
+    def _discard_training(self, encoder: Encoder) -> None:
+        assert self.model
+        if has_trained_weights(self.encoder, encoder):
+            plan = (self.settings.applied_plan or [spaces.SpacePlan(self.encoder.space)])[0]
+            self.model.set_encoder(spaces.apply_plan(encoder, plan))
+            self.require_checkpoint()
 
     def _apply_space_plan(self, encoder: FeatureEncoder) -> None:
         assert self.model

@@ -1,6 +1,3 @@
-import copy
-
-import msgspec
 import numpy as np
 import pytest
 
@@ -153,30 +150,3 @@ def test_other_files_are_refused(model, tmp_path):
         np.savez(path, **arrays | change)
         with pytest.raises(ValueError, match=message):
             SiteModel.load(path)
-
-
-@pytest.mark.parametrize("classes", [ALL_CLASSES, []])
-def test_withdrawal_voids_what_the_encoder_has_learned(site, tmp_path, classes):
-    encoder = create_encoder(FEATURE_COUNT, trains_locally=True)
-    expected = site.train(60, LOW_CLASSES, encoder)
-    model = copy.copy(expected)
-    for round_number in (1, 2):
-        model.apply_blend(create_blend(encoder, -PEER_MEANS, round=round_number))
-    assert not np.array_equal(model.encoder.weights, encoder.weights)
-    model.save(tmp_path / "model")
-    blend = create_blend(encoder, PEER_MEANS, classes, round=3)
-    blend = msgspec.structs.replace(blend, settings_digest="withdrawal")
-    expected.apply_blend(blend)
-    stored = SiteModel.load(tmp_path / "model"), SiteModel.from_records(model.export_records())
-    for actual in (model, *stored):
-        actual.apply_blend(blend)
-        assert np.array_equal(actual.encoder.weights, expected.encoder.weights)
-        assert actual.build_upload() == expected.build_upload()
-
-
-def test_initial_parameters_follow_the_order_of_the_inputs():
-    encoder = create_encoder(3, trains_locally=True)
-    trained = encoder.replace(weights=encoder.weights + 1, bias=encoder.bias + 1)
-    reverted = trained.reorder_inputs([2, 0, 1], "reordered").revert_training()
-    assert reverted.space == "reordered"
-    assert np.allclose(reverted.encode([[7, 3, 5]]), encoder.encode([[3, 5, 7]]))

@@ -5,7 +5,6 @@ import pytest
 
 from protoblend import SiteModel, create_encoder
 from protoblend.site.model.shared_mean import DAY_SECONDS
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.toy_site import create_blend
 
 START_TIME = 1_800_000_000
@@ -30,12 +29,6 @@ def test_samples_that_are_added_again_after_resets_cannot_be_isolated():
     assert error > 0.01
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="trained_encoder_reveals_samples: with trains_locally, the prototypes depend on the "
-    "single samples of a block",
-)
 def test_uploads_of_a_training_site_depend_only_on_the_means_of_its_blocks():
     means, deviations = np.random.default_rng(0).normal(size=(2, 4, 8))
 
@@ -52,8 +45,7 @@ def test_uploads_of_a_training_site_depend_only_on_the_means_of_its_blocks():
 
     assert compute_difference(trains_locally=False) < 1e-4
     difference = compute_difference(trains_locally=True)
-    with check_promise():
-        assert difference < 1e-4
+    assert difference < 1e-4
 
 
 def test_device_that_boots_in_1970_publishes_one_mean_a_day(monkeypatch):

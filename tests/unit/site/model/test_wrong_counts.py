@@ -208,12 +208,6 @@ def test_move_to_another_room_is_noticed():
     assert model.is_moved
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="trained_encoder_error_grows: labelled sites train their encoders, and an unlabelled "
-    "one cannot follow",
-)
 def test_error_of_an_unlabelled_site_does_not_grow_while_its_peers_train():
     generator = np.random.default_rng(0)
     offsets = generator.uniform(8, 12, 8)
@@ -241,5 +235,12 @@ def test_error_of_an_unlabelled_site_does_not_grow_while_its_peers_train():
 
     assert compute_error_growth(False) < 0.5
     growth = compute_error_growth(True)
-    with check_promise():
-        assert growth < 0.5
+    assert growth < 0.5
+
+
+def test_single_feature_without_a_signal_gets_a_wide_interval():
+    for seed in range(40):
+        generator, model = np.random.default_rng(seed), SiteModel(create_encoder(1))
+        model.apply_blend(create_blend(model.encoder, 1e-7 * np.arange(21)[:, None]))
+        _, low, high = model.count_rows(generator.normal(size=(300, 1)), in_order=False)
+        assert np.mean(high - low) > 10, f"seed {seed}"
