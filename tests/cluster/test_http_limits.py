@@ -4,12 +4,14 @@ import asyncio
 import gzip
 import json
 import socket
+import struct
 
 import aiohttp
 import msgspec
 import pytest
 
 from protoblend.protocol import limits
+from protoblend.protocol.limits import RECORD_MAGIC
 from tests.support.api_client import (
     JSON,
     MSGPACK,
@@ -52,6 +54,7 @@ INVALID_FIELDS = [
     ({"prototypes": [[0.0] * 1025] * 2}, "dimension 1025"),
     ({"prototypes": [[1.0], [1e39]]}, "prototypes[1][0] is 1e+39"),
     ({"prototypes": [[1.0], [None]]}, "prototypes[1][0]"),
+    ({"prototypes": [struct.unpack("<2f", RECORD_MAGIC)] * 2}, "reserved byte sequence"),
     ({"space": "a b"}, "space 'a b'"),
     ({"space": "s" * 65}, "space 'sss"),
     ({"tags": dict.fromkeys("abcdefghijklmnopq", "")}, "tags has 17 entries"),

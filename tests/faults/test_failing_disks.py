@@ -61,10 +61,14 @@ async def test_disks_of_a_majority_fail(create_cluster, node_count, fault):
     async with run_delta_load(cluster, round_interval_seconds=10) as load:
         faulty_nodes = cluster.random.sample(cluster.names, node_count // 2 + 1)
         healthy = cluster.list_others(*faulty_nodes)
+        blend_round = await cluster.commit_probe_upload(load.get_open_round)
+        expected_blend = await cluster.fetch_probe_blend(healthy[0], blend_round, wait_seconds=30)
         with load.declare_outage():
             await inject_faults(cluster, faulty_nodes, **DISK_FAULTS[fault])
             round_number = await load.get_open_round()
             await cluster.require_refusal(healthy[0], round_number, REFUSAL_CODES[fault])
+            for name in cluster.names:
+                assert await cluster.fetch_probe_blend(name, blend_round) == expected_blend
             end_faults(cluster)
         # Whatever was acknowledged meanwhile must be on the failing disks too.
         await cluster.kill_nodes(*healthy)

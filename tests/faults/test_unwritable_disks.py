@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import os
 import resource
+import signal
 
 import pytest
 
@@ -12,7 +14,7 @@ from tests.support.promises import BrokenPromiseError, check_promise
 
 
 @contextlib.asynccontextmanager
-async def fill_disks(cluster, *names):
+async def fail_writes(cluster, *names):
     """With a file size limit of zero, the kernel fails every write."""
     for name in names:
         for pid in (cluster.local.get_pid(name), cluster.get_etcd_pid(name)):
@@ -32,10 +34,10 @@ async def stall_disks(cluster, *names):
 @pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="full_disks_stop_blends, stalled_majority_serves_no_blend: a blend needs a "
+    reason="stalled_majority_serves_no_blend: a blend needs a "
     "linearizable read, which etcd serves only while a majority can write",
 )
-@pytest.mark.parametrize("inject_fault", [fill_disks, stall_disks])
+@pytest.mark.parametrize("inject_fault", [fail_writes, stall_disks])
 async def test_last_blend_is_served_while_a_majority_cannot_write(create_cluster, inject_fault):
     cluster = await create_cluster()
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
@@ -51,6 +53,19 @@ async def test_last_blend_is_served_while_a_majority_cannot_write(create_cluster
         statuses = [send_request(tokens["bus"], "GET", "/v1/sites/bus/blend") for _ in range(3)]
     with check_promise():
         assert statuses == [200] * 3
+
+
+async def test_etcd_has_reserved_blocks_and_restarts_with_the_reserve_file(create_cluster):
+    cluster = await create_cluster()
+    directory = cluster.get_data_directory("node1")
+    reserve, database = directory / "reserve", directory / "etcd/member/snap/db"
+    await wait_until(lambda: 512 * database.stat().st_blocks > database.stat().st_size + (1 << 19))
+    await wait_until(lambda: reserve.exists() and reserve.stat().st_size == 4 << 20)
+    await cluster.injectors["node1"].inject_faults(free_disk_bytes=0)
+    await wait_until(lambda: not cluster.local.is_ready("node1"))
+    assert reserve.stat().st_size == 4 << 20
+    os.kill(cluster.get_etcd_pid("node1"), signal.SIGKILL)
+    await wait_until(lambda: reserve.stat().st_size < 4 << 20)
 
 
 async def test_old_disk_that_expired_segments_fill_rejoins(create_cluster):

@@ -1,6 +1,8 @@
 """Damage that a file's metadata and the page cache do not show."""
 
+import errno
 import os
+from pathlib import Path
 
 from protoblend.storage import segments
 
@@ -27,3 +29,16 @@ def damage_device(monkeypatch, path, offset):
         advise(descriptor, *arguments)
 
     monkeypatch.setattr(os, "posix_fadvise", advise_kernel)
+
+
+def damage_inode(monkeypatch, damaged_path):
+    """Fail every call that needs the file's inode, as ext4 does after a wrong checksum."""
+    for name in ("stat", "open", "unlink"):
+        method = getattr(Path, name)
+
+        def call_method(path, *arguments, method=method, **options):
+            if path == damaged_path:
+                raise OSError(errno.EBADMSG, os.strerror(errno.EBADMSG), str(path))
+            return method(path, *arguments, **options)
+
+        monkeypatch.setattr(Path, name, call_method)

@@ -23,6 +23,7 @@ from protoblend.membership.disk.history import (
 )
 from protoblend.membership.disk.identity import Disk, DiskRecord
 from protoblend.membership.disk.probe import PROBE_INTERVAL_SECONDS, DiskProbe
+from protoblend.membership.disk.reserve import DiskReserve
 from protoblend.membership.disk_recorder import DiskStateRecorder
 from protoblend.membership.etcd.comparison import MemberComparator
 from protoblend.membership.etcd.members import EtcdMembers
@@ -51,6 +52,7 @@ _SUPERVISION_INTERVAL_SECONDS = 0.2
 _RECONCILE_INTERVAL_SECONDS = 0.5
 _START_RECORD_INTERVAL_SECONDS = 0.1
 _ALARM_INTERVAL_SECONDS = 1.0
+_RESERVE_INTERVAL_SECONDS = 1.0
 _VERSION_INTERVAL_SECONDS = 5.0
 
 
@@ -65,6 +67,7 @@ class Role(abc.ABC):
         self._bundle = bundle
         self._heartbeats = heartbeats
         self._founding = Founding(bundle)
+        self._reserve = DiskReserve(bundle.data_directory, bundle.config.min_free_disk_bytes)
         self._follower = follower
         self._replicator = replicator
 
@@ -126,6 +129,9 @@ class Role(abc.ABC):
 
     def _list_disk_records(self) -> list[DiskRecord]:
         return []
+
+    async def _allocate_reserve(self) -> None:
+        await asyncio.to_thread(self._reserve.allocate_space)
 
     async def _initialize_cluster(self, disk_ids: dict[str, str], now: float) -> None:
         """Store the first state as checkpoint 0, unless there is one. The first writer wins."""
@@ -191,7 +197,10 @@ class EmbeddedRole(Role):
             {self._bundle.config.node.name: _EMBEDDED_DISK_ID}, time.time()
         )
         self._founding.record_start()
-        return [run_periodically(self._probe.probe_disk, PROBE_INTERVAL_SECONDS)]
+        return [
+            run_periodically(self._probe.probe_disk, PROBE_INTERVAL_SECONDS),
+            run_periodically(self._allocate_reserve, _RESERVE_INTERVAL_SECONDS),
+        ]
 
     def get_commit_failure(self) -> str | None:
         return self.get_disk_failure()
@@ -256,7 +265,7 @@ class AggregatorRole(Role):
         await self._recorder.load_disk()
         return [
             run_periodically(self._recorder.save_progress, _PROGRESS_INTERVAL_SECONDS),
-            run_periodically(self._supervisor.supervise_member, _SUPERVISION_INTERVAL_SECONDS),
+            run_periodically(self._supervise_member, _SUPERVISION_INTERVAL_SECONDS),
             run_periodically(self._reconcile_membership, _RECONCILE_INTERVAL_SECONDS),
             run_periodically(
                 self._record_start, _START_RECORD_INTERVAL_SECONDS, self._is_start_unrecorded
@@ -268,6 +277,7 @@ class AggregatorRole(Role):
                 self._admission.has_quorum,
             ),
             run_periodically(self._probe.probe_disk, PROBE_INTERVAL_SECONDS),
+            run_periodically(self._allocate_reserve, _RESERVE_INTERVAL_SECONDS),
         ]
 
     def get_commit_failure(self) -> str | None:
@@ -310,6 +320,10 @@ class AggregatorRole(Role):
 
     def _list_disk_records(self) -> list[DiskRecord]:
         return [self._recorder.disk.record]
+
+    async def _supervise_member(self) -> None:
+        await asyncio.to_thread(self._reserve.release_space)
+        await self._supervisor.supervise_member()
 
     def _is_start_unrecorded(self) -> bool:
         return not self._is_start_recorded and self._follower.current_state is not None

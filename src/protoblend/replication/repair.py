@@ -29,7 +29,7 @@ from protoblend.runtime.files import create_directory
 from protoblend.runtime.threads import run_disk_call
 from protoblend.storage.index import FileVersion, SegmentIndex
 from protoblend.storage.parts import list_part_digests
-from protoblend.storage.segments import SegmentKey
+from protoblend.storage.segments import DAMAGED_FILE_ERRNOS, SegmentKey
 from protoblend.storage.uploads import get_upload_segment
 
 logger = logging.getLogger(__name__)
@@ -105,9 +105,7 @@ class Repairer:
                 self._backfill_epoch, self._unscanned_keys = state.membership.epoch, set(keys)
             self._forget_other_segments(keys)
             await run_disk_call(create_directory, self._store.directory)
-            versions = await run_disk_call(
-                lambda: {key: self._store.get_version(key) for key in keys[1:]}
-            )
+            versions = await run_disk_call(self._store.get_versions, keys[1:])
             due_keys = [open_key]
             due_keys += (key for key in versions if self._needs_repair(key, versions[key]))
             truncated_keys = [
@@ -158,6 +156,9 @@ class Repairer:
                 except MissingRecordsError as error:
                     # Another aggregator is unreachable or failing, which its own status shows.
                     failures.append(error)
+                except OSError as error:
+                    failures.append(UnavailableError(f"cannot replace a segment: {error}"))
+                    continue
                 except ProblemError as error:
                     failures.append(error)
                     if isinstance(error, UnavailableError):
@@ -168,6 +169,7 @@ class Repairer:
         async with asyncio.TaskGroup() as task_group:
             for _ in range(_CONCURRENT_ROUND_COUNT):
                 task_group.create_task(repair_next_groups())
+        self._replica.repair_failure = failures[-1].detail if failures else None
         if failures:
             raise failures[-1]
 
@@ -267,7 +269,7 @@ class Repairer:
     async def _find_missing(
         self, key: SegmentKey, expected: list[bytes], *, is_forced: bool
     ) -> set[bytes]:
-        """Delete a file that keeps failing with EIO, once others are known to hold its records."""
+        """Delete a file that stays unreadable, once others are known to hold its records."""
         try:
             async with self._scan_lock:
                 await run_disk_call(self._store.verify_segment, key, is_forced)
@@ -276,7 +278,7 @@ class Repairer:
             failure = UnavailableError(f"cannot read {key.kind} {key.number}: {error.strerror}")
             first_time = self._unreadable_times.setdefault(key, time.monotonic())
             is_persistent = time.monotonic() - first_time > _UNREADABLE_TIMEOUT_SECONDS
-            if not (error.errno == errno.EIO and is_persistent):
+            if not (error.errno in (errno.EIO, *DAMAGED_FILE_ERRNOS) and is_persistent):
                 raise failure from None
             try:
                 for batch in _split_batches(key, expected):
@@ -284,6 +286,8 @@ class Repairer:
             except MissingRecordsError:
                 raise failure from None
             logger.warning("replacing a segment: %s", failure.detail)
+            # If the deletion fails too, the records are not fetched again in each pass.
+            self._unreadable_times[key] = time.monotonic()
             await run_disk_call(self._store.delete_segment, key)
             missing = set(expected)
         self._unreadable_times.pop(key, None)

@@ -86,6 +86,8 @@ class Replica:
         # the segments that it has yet to verify or refetch after that or after a loss.
         self.is_inspected = False
         self.unrepaired_keys: set[SegmentKey] = set()
+        # Set by the repairer: why its last pass left a segment unrepaired.
+        self.repair_failure: str | None = None
         # A segment has a queue for as long as a task drains it.
         self._queues: dict[SegmentKey, list[_Write]] = {}
         self._queued_bytes = 0
@@ -106,7 +108,8 @@ class Replica:
         if self.is_inspected and not self.unrepaired_keys:
             return None
         reason = "verifying the segments, and fetching the records that this disk lacks"
-        return f"{reason}; {self.failure}" if self.failure else reason
+        failure = self.failure or self.repair_failure
+        return f"{reason}; {failure}" if failure else reason
 
     def is_cache_miss(self, key: SegmentKey, digests: Iterable[bytes]) -> bool:
         """Return whether a read of a cache would wait for an fsync, and then find nothing."""

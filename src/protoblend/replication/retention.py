@@ -60,16 +60,22 @@ async def delete_expired_segments(
         ),
     }
     limits |= {copy_kind: limits[kind] for kind, copy_kind in COPY_KINDS.items()}
+    failures = []
     for kind, (oldest_number, kept_numbers) in limits.items():
-        await run_disk_call(store.delete_below, kind, oldest_number, kept_numbers)
+        try:
+            await run_disk_call(store.delete_below, kind, oldest_number, kept_numbers)
+        except OSError as error:
+            failures.append(error)
     if is_worker:
         await run_disk_call(_limit_cached_uploads, store)
+    if failures:
+        raise failures[0]
 
 
 def _limit_cached_uploads(store: SegmentStore) -> None:
     """Delete the oldest segments, until they take at most half of the available space."""
-    keys = map(get_upload_segment, store.list_numbers("uploads"))
-    sizes = {key: version[1] for key in keys if (version := store.get_version(key))}
+    versions = store.get_versions(map(get_upload_segment, store.list_numbers("uploads")))
+    sizes = {key: version[1] for key, version in versions.items() if version}
     excess_bytes = (sum(sizes.values()) - store.get_free_bytes()) // 2
     for key, size_bytes in sizes.items():
         if excess_bytes > 0:

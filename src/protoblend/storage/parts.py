@@ -11,7 +11,7 @@ from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, DeltaBase
 from protoblend.protocol.uploads import compute_digest
 from protoblend.storage.compression import decompress_payload, parse_base
 from protoblend.storage.records import Records
-from protoblend.storage.segments import SegmentKey, SegmentKind, SegmentStore
+from protoblend.storage.segments import SegmentKey, SegmentKind, SegmentStore, suppress_file_damage
 
 # Part of the format, because a restore cuts a manifest again.
 _PART_SIZE_BYTES = 2 << 20
@@ -137,6 +137,7 @@ def _iterate_checkpoints(store: SegmentStore) -> Iterator[StoredCheckpoint]:
     """Yield the intact checkpoints, newest first."""
     for index in reversed(store.list_numbers("checkpoint")):
         key = SegmentKey("checkpoint", index)
-        for digest in store.list_digests(key):
-            if (payload := read_stored_payload(store.read, key, digest)) is not None:
-                yield StoredCheckpoint(index, digest, payload)
+        with suppress_file_damage():
+            for digest in store.list_digests(key):
+                if (payload := read_stored_payload(store.read, key, digest)) is not None:
+                    yield StoredCheckpoint(index, digest, payload)

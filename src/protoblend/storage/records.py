@@ -9,9 +9,12 @@ import os
 import struct
 from collections.abc import Callable, Iterator, Mapping
 
-_MAGIC = b"\xf7PBSEG1\n"
+from protoblend.protocol.limits import RECORD_MAGIC
+
 _HEADER = struct.Struct("<8sI32s")
-_SEARCH_SIZE_BYTES = 1 << 16
+# After this many damaged records that overlap a later header, a scan skips the other overlapping
+# ones, which makes it linear. See journal/bug-forged-headers-make-scan-quadratic.md.
+_MAX_OVERLAP_COUNT = 8
 # A thread that releases the GIL waits up to 0.5 ms for it behind a busy event loop. So a scan reads
 # large blocks, and hashes in parts below the size at which hashlib releases the GIL.
 _BLOCK_SIZE_BYTES = 4 << 20
@@ -32,7 +35,7 @@ def encode_records(records: Records, offset: int) -> tuple[list[bytes], Location
     parts: list[bytes] = []
     locations = {}
     for digest, payload in records.items():
-        parts += (_HEADER.pack(_MAGIC, len(payload), digest), payload)
+        parts += (_HEADER.pack(RECORD_MAGIC, len(payload), digest), payload)
         locations[digest] = (offset + _HEADER.size, len(payload))
         offset += _HEADER.size + len(payload)
     return parts, locations
@@ -51,15 +54,27 @@ class _BlockReader:
     def __init__(self, descriptor: int, on_progress: Callable[[], None]) -> None:
         self._on_progress = on_progress
         self._descriptor = descriptor
-        self._block, self._offset = memoryview(b""), 0
+        self._block, self._offset = b"", 0
 
     def read_bytes(self, offset: int, size_bytes: int) -> memoryview:
         """Return fewer than `size_bytes` at the end of the file."""
         if not 0 <= offset - self._offset <= len(self._block) - size_bytes:
             block = os.pread(self._descriptor, max(size_bytes, _BLOCK_SIZE_BYTES), offset)
-            self._block, self._offset = memoryview(block), offset
+            self._block, self._offset = block, offset
             self._on_progress()
-        return self._block[offset - self._offset :][:size_bytes]
+        return memoryview(self._block)[offset - self._offset :][:size_bytes]
+
+    def find_magic(self, offset: int, end_offset: int) -> int | None:
+        """Return the offset of the first magic bytes that lie wholly within the range."""
+        size_bytes = len(RECORD_MAGIC)
+        while offset + size_bytes <= end_offset:
+            if len(self.read_bytes(offset, size_bytes)) < size_bytes:
+                break
+            start = self._offset
+            if (index := self._block.find(RECORD_MAGIC, offset - start, end_offset - start)) >= 0:
+                return start + index
+            offset = start + len(self._block) - size_bytes + 1
+        return None
 
 
 def read_records(
@@ -72,7 +87,7 @@ def read_records(
         for offset, size_bytes in group:
             payload = block[offset - start : offset - start + size_bytes]
             digest = hash_holding_gil(payload)
-            header = _HEADER.pack(_MAGIC, size_bytes, digest)
+            header = _HEADER.pack(RECORD_MAGIC, size_bytes, digest)
             is_intact = block.startswith(header, offset - start - _HEADER.size)
             yield (offset, size_bytes), digest if is_intact else None, payload
 
@@ -98,7 +113,7 @@ def split_records(content: bytes) -> tuple[list[bytes], int]:
     payloads, offset = [], 0
     while (payload_offset := offset + _HEADER.size) <= len(content):
         magic, size_bytes, _ = _HEADER.unpack_from(content, offset)
-        if magic != _MAGIC or payload_offset + size_bytes > len(content):
+        if magic != RECORD_MAGIC or payload_offset + size_bytes > len(content):
             break
         offset = payload_offset + size_bytes
         payloads.append(content[payload_offset:offset])
@@ -113,23 +128,22 @@ def scan_records(
 ) -> Locations:
     """Return the location of every intact record from `offset` on."""
     locations, reader = {}, _BlockReader(descriptor, on_progress)
-    search_offset = offset + 1
+    search_offset, overlap_count = offset + 1, 0
     while offset < file_size_bytes:
         header = bytes(reader.read_bytes(offset, _HEADER.size))
         magic, size_bytes, digest = _HEADER.unpack(header.ljust(_HEADER.size))
-        location = (offset + _HEADER.size, size_bytes)
+        start, end = offset + _HEADER.size, offset + _HEADER.size + size_bytes
         if (
-            magic == _MAGIC
-            and sum(location) <= file_size_bytes
-            and hash_holding_gil(reader.read_bytes(*location)) == digest
+            magic == RECORD_MAGIC
+            and end <= file_size_bytes
+            and (overlap_count < _MAX_OVERLAP_COUNT or reader.find_magic(start, end) is None)
         ):
-            locations[digest] = location
-            # A torn record passes its check if the next one begins with its missing bytes.
-            offset, search_offset = sum(location), offset + 1
-        else:
-            position = os.pread(descriptor, _SEARCH_SIZE_BYTES, search_offset).find(_MAGIC)
-            offset = search_offset + (
-                position if position >= 0 else _SEARCH_SIZE_BYTES - len(_MAGIC)
-            )
-            search_offset = offset + 1
+            if hash_holding_gil(reader.read_bytes(start, size_bytes)) == digest:
+                locations[digest] = start, size_bytes
+                # A torn record passes its check if the next one begins with its missing bytes.
+                offset, search_offset = end, offset + 1
+                continue
+            overlap_count += reader.find_magic(start, end) is not None
+        offset = reader.find_magic(search_offset, file_size_bytes) or file_size_bytes
+        search_offset = offset + 1
     return locations

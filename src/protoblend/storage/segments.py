@@ -6,6 +6,7 @@ Any other failure, such as EIO or EMFILE, raises `OSError`: the record may still
 """
 
 import contextlib
+import errno
 import os
 import shutil
 import threading
@@ -29,6 +30,8 @@ _Identifier = TypeVar("_Identifier")
 
 # In a node's data directory.
 SEGMENT_DIRECTORY = "segments"
+# With these, ext4 and XFS report damaged metadata. Such a file may not even be deletable.
+DAMAGED_FILE_ERRNOS = (errno.EBADMSG, errno.EUCLEAN)
 # The open round and one old round can each refer to 144 segments.
 _CACHED_INDEX_COUNT = 512
 # The limit for the indexes of all older segments together: 320 MB.
@@ -48,6 +51,15 @@ class SegmentKey(NamedTuple):
     kind: SegmentKind
     # The round, or a checkpoint's log index.
     number: int
+
+
+@contextlib.contextmanager
+def suppress_file_damage() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in DAMAGED_FILE_ERRNOS:
+            raise
 
 
 def _get_file_version(status: os.stat_result) -> FileVersion:
@@ -253,6 +265,14 @@ class SegmentStore:
         except FileNotFoundError:
             return None
 
+    def get_versions(self, keys: Iterable[SegmentKey]) -> dict[SegmentKey, FileVersion | None]:
+        """A file whose status cannot be read counts as absent, so that it hides no other."""
+        versions: dict[SegmentKey, FileVersion | None] = dict.fromkeys(keys)
+        for key in versions:
+            with contextlib.suppress(OSError):
+                versions[key] = self.get_version(key)
+        return versions
+
     def list_numbers(self, kind: SegmentKind) -> list[int]:
         # `Path.glob` would report an unreadable directory as empty.
         try:
@@ -265,15 +285,29 @@ class SegmentStore:
     def delete_below(
         self, kind: SegmentKind, oldest_number: int, kept_numbers: Collection[int] = ()
     ) -> None:
+        """A file that cannot be deleted raises `OSError` only after all others are deleted."""
+        failures = []
         for number in self.list_numbers(kind):
             if number < oldest_number and number not in kept_numbers:
-                self.delete_segment(SegmentKey(kind, number))
+                try:
+                    self.delete_segment(SegmentKey(kind, number))
+                except OSError as error:
+                    failures.append(error)
+        if failures:
+            raise failures[0]
 
     def delete_segment(self, key: SegmentKey) -> None:
-        self._get_index_path(key).unlink(missing_ok=True)
-        self._get_path(key).unlink(missing_ok=True)
-        with self._indexes_lock:
-            self._indexes.pop(key, None)
+        try:
+            self._delete_saved_index(key)
+        finally:
+            self._get_path(key).unlink(missing_ok=True)
+            with self._indexes_lock:
+                self._indexes.pop(key, None)
+
+    def _delete_saved_index(self, key: SegmentKey) -> None:
+        """A damaged file may stay, because it cannot be read either."""
+        with suppress_file_damage():
+            self._get_index_path(key).unlink(missing_ok=True)
 
     def get_free_bytes(self) -> int:
         return shutil.disk_usage(self.directory).free
@@ -295,7 +329,7 @@ class SegmentStore:
         if index is None or index.version != version:
             if not version[1]:
                 # A new file can get the inode of a deleted one, whose index must not describe it.
-                self._get_index_path(key).unlink(missing_ok=True)
+                self._delete_saved_index(key)
             index = SegmentIndex(version, self._scan_durably(descriptor, version[1], 0))
         self._cache_index(key, index)
         return index

@@ -195,6 +195,29 @@ class FaultCluster:
         assert (attempt.status, read_problem_code(attempt)) == (503, expected_code), attempt.body
         assert int(attempt.headers["Retry-After"]) >= 1
 
+    async def commit_probe_upload(self, get_open_round):
+        """Return the round that has acknowledged a new upload of the probe site."""
+        body = encode_upload(self.create_upload())
+        async with self.open_session(*self.names) as session:
+            # A close can overtake the first attempt.
+            for _ in range(2):
+                round_number = await get_open_round()
+                path = format_upload_path(PROBE_SITE_ID, round_number, self._upload_count)
+                attempt = await session.send_request(
+                    PROBE_SITE_ID, self._probe_token, path, body, 60
+                )
+                if attempt.status == 201:
+                    return round_number
+        raise AssertionError(attempt.body)
+
+    async def fetch_probe_blend(self, name, round_number, wait_seconds=0):
+        """Return the probe site's blend of `round_number` or later, which the node must serve."""
+        path = f"/v1/sites/{PROBE_SITE_ID}/blend?after={round_number - 1}&wait={wait_seconds}"
+        async with self.open_session(name) as session:
+            attempt = await session.send_request(PROBE_SITE_ID, self._probe_token, path, None, 60)
+        assert attempt.status == 200, attempt.body
+        return attempt.body
+
     async def wait_for_replica(self, name):
         """Wait until the node's disk holds every upload of the retained, closed rounds."""
         closed = [row.round for row in await self.admin.list_rounds() if row.state == "closed"]

@@ -2,23 +2,35 @@
 
 import struct
 
-import pytest
-
 from protoblend.protocol.uploads import compute_digest
 from protoblend.storage import records
-from tests.support.promises import BrokenPromiseError, check_promise
+from protoblend.storage.segments import SegmentKey, SegmentStore
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="forged_headers_make_scan_quadratic: each header in a torn record costs a hash of the "
-    "size that it claims",
-)
+def encode_record(payload):
+    return b"".join(records.encode_records({compute_digest(payload): payload}, 0)[0])
+
+
+def scan_content(directory, content):
+    (directory / "1.uploads").write_bytes(content)
+    return SegmentStore(directory).list_digests(SegmentKey("uploads", 1))
+
+
+def test_every_intact_record_between_many_torn_ones_is_found(tmp_path, monkeypatch):
+    """The small blocks split the magic bytes at each possible offset."""
+    monkeypatch.setattr(records, "_BLOCK_SIZE_BYTES", 64)
+    payloads = [bytes([number]) * 200 for number in range(1, 240)]
+    content = b"".join(encode_record(item)[: item[0]] + encode_record(item) for item in payloads)
+    assert scan_content(tmp_path, content) == set(map(compute_digest, payloads))
+
+
+def test_a_payload_with_magic_bytes_that_a_release_stored_is_found_after_a_torn_one(tmp_path):
+    payload = bytes(100) + encode_record(b"")[:8] + bytes(100)
+    content = encode_record(payload)[:200] + encode_record(payload)
+    assert scan_content(tmp_path, content) == {compute_digest(payload)}
+
+
 def test_headers_in_a_torn_payload_are_not_each_hashed(tmp_path, monkeypatch):
-    def encode_record(payload):
-        return b"".join(records.encode_records({compute_digest(payload): payload}, 0)[0])
-
     def hash_and_count(payload, hash_payload=records.hash_holding_gil):
         sizes_bytes.append(len(payload))
         return hash_payload(payload)
@@ -32,5 +44,4 @@ def test_headers_in_a_torn_payload_are_not_each_hashed(tmp_path, monkeypatch):
         assert list(records.scan_records(file.fileno(), len(content))) == [
             compute_digest(intact_payload)
         ]
-    with check_promise():
-        assert sum(sizes_bytes) < 10 * len(content)
+    assert sum(sizes_bytes) < 10 * len(content)

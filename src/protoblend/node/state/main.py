@@ -13,6 +13,7 @@ import uvloop
 from protoblend.commit_log.http_client import HttpClient
 from protoblend.config.node import PID_FILE, NodeBundle, load_node_bundle
 from protoblend.config.tls import NodeTls
+from protoblend.membership.disk.reserve import DiskReserve
 from protoblend.node.ipc.garbage import (
     OLD_INTERVAL_SECONDS,
     YOUNG_INTERVAL_SECONDS,
@@ -54,6 +55,7 @@ async def _serve_node(bundle: NodeBundle) -> None:
     create_directory(bundle.data_directory)
     pid_file = PidFile(bundle.data_directory / PID_FILE)
     await pid_file.acquire()
+    DiskReserve(bundle.data_directory, bundle.config.min_free_disk_bytes).release_space()
 
     async def reload_certificates() -> None:
         # Not in a thread: a handshake fails if its context changes meanwhile.

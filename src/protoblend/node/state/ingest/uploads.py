@@ -24,7 +24,12 @@ from protoblend.node.state.metrics import Metrics
 from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.protocol import limits
 from protoblend.protocol.errors import ErrorCode, ProblemError
-from protoblend.protocol.rounds import MAX_PAYLOAD_AGE_ROUNDS, Manifest, PayloadKey
+from protoblend.protocol.rounds import (
+    MAX_PAYLOAD_AGE_ROUNDS,
+    ROUNDS_PER_DELTA_BASE,
+    Manifest,
+    PayloadKey,
+)
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.reader import RecordReader
@@ -371,5 +376,16 @@ def _require_current_token(call: SiteCall, state: ClusterState) -> None:
 def _is_reusable(state: ClusterState, latest: LatestUpload) -> bool:
     """The age limit varies by digest, so that a fleet's payloads do not all expire in one round."""
     max_age = MAX_PAYLOAD_AGE_ROUNDS - latest.digest[0] % (MAX_PAYLOAD_AGE_ROUNDS // 4)
-    is_recent = state.round - latest.payload_round <= max_age
+    is_recent = latest.payload_round >= max(state.round - max_age, _get_oldest_kept_round(state))
     return is_recent and state.is_payload_referable(latest.payload_round)
+
+
+def _get_oldest_kept_round(state: ClusterState) -> int:
+    """Return the oldest round whose manifest may stay until the open round's uploads expire.
+
+    A reference keeps the manifest of its payload round for that long.
+    """
+    settings = state.settings
+    receipt_round = state.round + settings.upload_retention_rounds
+    receipt_round -= settings.receipt_retention_rounds
+    return receipt_round - receipt_round % ROUNDS_PER_DELTA_BASE

@@ -11,7 +11,7 @@ import pytest
 from protoblend.commit_log.commands import AdmitDisk, ChangeSettings, ConfirmBackfill
 from protoblend.node.ipc.messages import ContentRequest, ReceiptReply
 from protoblend.protocol.errors import ErrorCode
-from protoblend.protocol.rounds import MAX_PAYLOAD_AGE_ROUNDS
+from protoblend.protocol.rounds import MAX_PAYLOAD_AGE_ROUNDS, ROUNDS_PER_DELTA_BASE
 from protoblend.protocol.uploads import create_upload
 from protoblend.replication.reader import LostRecordsError
 from protoblend.replication.replica import StoreResponse
@@ -115,7 +115,7 @@ async def test_every_retained_round_stays_readable_and_old_segments_are_deleted(
 
 
 async def test_the_age_of_a_reference_is_bounded(cluster):
-    retention = dict.fromkeys(["upload_retention_rounds", "receipt_retention_rounds"], 576)
+    retention = {"upload_retention_rounds": 576, "receipt_retention_rounds": 1008}
     await cluster.submit(ChangeSettings(changes=retention))
     payload_rounds = [await run_round(cluster) for _ in range(MAX_PAYLOAD_AGE_ROUNDS + 1)]
     assert 0.75 * MAX_PAYLOAD_AGE_ROUNDS < payload_rounds.count(1) <= MAX_PAYLOAD_AGE_ROUNDS
@@ -297,3 +297,19 @@ async def test_a_resend_fails_only_if_its_lost_payload_cannot_be_stored(cluster)
     damage_payload(cluster, "abc")
     reply = await cluster.ingest.put_upload("s", CONTENT, round_number=1)
     assert reply.code is ErrorCode.DISK_FULL
+
+
+@pytest.mark.parametrize(("upload_rounds", "receipt_rounds"), [(3, 3), (50, 50), (50, 60)])
+async def test_references_keep_no_manifest_beyond_the_base_of_the_oldest_receipts(
+    cluster, upload_rounds, receipt_rounds
+):
+    changes = {"upload_retention_rounds": upload_rounds, "receipt_retention_rounds": receipt_rounds}
+    await cluster.submit(ChangeSettings(changes=changes))
+    payload_rounds = set()
+    for _ in range(110):
+        payload_rounds.add(await run_round(cluster))
+        state = cluster.nodes["a"].follower.state
+        stored_round = state.list_stored_rounds()[0][0]
+        base_round = stored_round - stored_round % ROUNDS_PER_DELTA_BASE
+        assert min(state.closed_rounds) - base_round <= ROUNDS_PER_DELTA_BASE
+    assert len(payload_rounds) < 40
