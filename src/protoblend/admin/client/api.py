@@ -185,7 +185,8 @@ class AdminClient:
         if action in ("revoke", "rotate", "exclude"):
             await self.save_registry()
         tokens = dict(item for batch in batch_tokens for item in batch.items())
-        if action in ("enroll", "rotate") and (omitted := [i for i in all_ids if i not in tokens]):
+        expects_tokens = action in ("enroll", "rotate") and rotated_for is None
+        if expects_tokens and (omitted := [i for i in all_ids if i not in tokens]):
             logger.warning(
                 "No token for %s: another operator has revoked, rotated or deleted each meanwhile.",
                 ", ".join(omitted),
