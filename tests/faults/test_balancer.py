@@ -114,14 +114,3 @@ async def test_the_balancers_probe_fails_only_where_sites_cannot_be_served(creat
     assert list_statuses("/readyz?serving=true") == [200] * 3
     await inject_fault(cluster, cluster.names[0], "cut")
     await wait_until(lambda: list_statuses("/readyz?serving=true") == [503, 200, 200], 20)
-
-
-async def test_a_node_that_cannot_exchange_records_ends_its_polls(create_cluster):
-    cluster = await create_cluster(has_proxies=True)
-    token = (await cluster.admin.change_sites(["bus"]))["bus"]
-    request = token, "GET", "/v1/sites/bus/blend?wait=30", None, "node1"
-    poll = asyncio.create_task(asyncio.to_thread(call_node, cluster.local.cluster, *request))
-    await inject_fault(cluster, "node1", "peer-port")
-    status, body = await poll
-    assert status == 503
-    assert "peer_port" in body["detail"]

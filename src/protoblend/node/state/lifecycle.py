@@ -23,8 +23,6 @@ _DRAIN_STEP_SECONDS = 0.05
 _NEW_OUTAGE_SECONDS = 2.0
 # After an outage of the cluster, nodes return within about this time of each other.
 _SHARED_OUTAGE_MARGIN_SECONDS = 5.0
-# Overload can delay heartbeats, and refused polls would add to it.
-_MAX_ISOLATED_POLL_SECONDS = 5.0
 _LATE_NODE_MARGIN_SECONDS = 1.0
 # A round may be unable to finish without a repair.
 _MAX_DEFERRAL_SECONDS = 60.0
@@ -54,7 +52,6 @@ class SiteLifecycle:
         self._clock = clock
         self._pacer = BatchPacer()
         self._shared_outage_deadline = -math.inf
-        self._majority_time = time.monotonic()
         # The last times at which `is_delivering` was false before it became true, and was true.
         self._delivery_start_time = self._delivery_end_time = self._idle_time = time.monotonic()
 
@@ -91,7 +88,6 @@ class SiteLifecycle:
         # First, because a status wakes the front ends.
         self._pace_batches()
         self._send_status()
-        self._refuse_isolated_polls()
         await self._follower.round_signal.wait(STATUS_INTERVAL_SECONDS)
 
     async def drain_sites(self) -> None:
@@ -122,13 +118,6 @@ class SiteLifecycle:
             is_outage_shared=self._is_outage_shared(),
             is_cut_off=self._get_cut_off_reason() is not None,
         )
-
-    def _refuse_isolated_polls(self) -> None:
-        """A node that follows the log but cannot fetch uploads would hold each poll to its end."""
-        if (reason := self._heartbeats.get_majority_failure()) is None:
-            self._majority_time = time.monotonic()
-        elif time.monotonic() > self._majority_time + _MAX_ISOLATED_POLL_SECONDS:
-            self._delivery.refuse_held_polls(reason)
 
     def _get_cut_off_reason(self) -> str | None:
         return self._get_unavailable_reason() or self._heartbeats.get_majority_failure()

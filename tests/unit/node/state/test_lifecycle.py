@@ -36,9 +36,6 @@ class Node:
     def send_statuses(self, record, reason, urls, *, is_outage_shared, is_cut_off):
         self._status = SimpleNamespace(urls=urls, is_outage_shared=is_outage_shared)
 
-    def refuse_held_polls(self, reason):
-        assert not self.live_names
-
     def is_saturated(self):
         return self.has_busy_front_ends
 

@@ -156,11 +156,6 @@ class Delivery:
         for poll in list(itertools.islice(self._waiting, math.ceil(fraction * len(self._waiting)))):
             poll.call.fail(UnavailableError(reason))
 
-    def refuse_held_polls(self, reason: str) -> None:
-        """Refuse one step's share of the polls, whether they await a close or a blend."""
-        for poll in list(itertools.islice(self._timers.iterate_items(), _MAX_REFUSALS_PER_STEP)):
-            poll.call.fail(UnavailableError(reason))
-
     def queue_outcome(self, poll: _Poll) -> None:
         self._steps.defer_step(poll.call, self._send_outcome, poll)
 

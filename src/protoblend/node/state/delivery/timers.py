@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Generic, TypeVar
 
 _Item = TypeVar("_Item")
@@ -34,9 +34,6 @@ class TimerBuckets(Generic[_Item]):
             if not items:
                 timer.cancel()
                 del self._buckets[tick]
-
-    def iterate_items(self) -> Iterator[_Item]:
-        return (item for _, items in self._buckets.values() for item in items)
 
     def _expire_bucket(self, tick: int) -> None:
         for item in self._buckets.pop(tick)[1]:
