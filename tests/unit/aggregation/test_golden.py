@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from protoblend.aggregation import golden, sites, verify_golden_digest
-from protoblend.aggregation.peer import cold_start, rule, space
+from protoblend.aggregation.peer import blender, cold_start, rule, space
 from protoblend.aggregation.peer.blending import tiles
 from protoblend.aggregation.peer.cold_start import list_required_tags
 from protoblend.aggregation.peer.search import (
@@ -85,8 +85,9 @@ def test_digest_of_version_3_depends_on_room_types(monkeypatch, module, name, re
         (local_scales, "_MAX_BANDWIDTH_SHARE", 1e30),
         (refinement, "_MAX_ERROR_SHARE", 1e30),
         (space, "is_scale_between_types", lambda types: False),
+        (blender, "remove_unlike_types", lambda *arguments: None),
     ],
-    ids=["screening", "local-scales", "refinement", "unlike-curves"],
+    ids=["screening", "local-scales", "refinement", "unlike-curves", "unlike-types"],
 )
 def test_digest_of_version_4_depends_on_step(monkeypatch, module, name, replacement):
     monkeypatch.setattr(module, name, replacement)

@@ -98,6 +98,13 @@ def test_unlabelled_bus_in_a_small_fleet_learns_only_from_buses():
     assert peer_ids == {"bus-0", "bus-1"}
 
 
+def test_other_type_with_the_same_curve_joins_a_few_of_the_own_type():
+    uploads = {f"bus-{seed}": create_bus(seed, CLASSES, "bus") for seed in range(3)}
+    uploads |= {f"coach-{seed}": create_bus(seed, CLASSES, "coach") for seed in range(3, 7)}
+    explanations = prepare_round(uploads | {"new": create_bus(50, [], "bus")}).explain_blend("new")
+    assert {peer.site_id.split("-")[0] for peer in explanations[1].peers} == {"bus", "coach"}
+
+
 def test_explanation_does_not_blame_the_distance_for_the_room_type():
     uploads = create_cohort("hotel", range(20), CLASSES, HOTEL_TAGS)
     # Both have the same prototype, so the explanation of `twin` has the distances of `bus`.

@@ -22,7 +22,10 @@ from protoblend.aggregation.peer.search.type_limits import (
     mark_other_types,
     penalize_keys,
 )
-from protoblend.aggregation.peer.search.unlike_curves import remove_unlike_curves
+from protoblend.aggregation.peer.search.unlike_curves import (
+    remove_unlike_curves,
+    remove_unlike_types,
+)
 from protoblend.aggregation.peer.space import PeerSpace, compute_noise
 from protoblend.aggregation.sites import (
     NO_HOLDER_REASON,
@@ -177,18 +180,18 @@ class PeerBlender:
         needs_own_type = ~queries.addresses[:, 1:CLASS_COUNT].any(axis=1) & is_strict
         needs_own_type &= types.is_trusted | ~own_types.has_cohort
         peer_types = types.indices[peers]
+        peer_rows, weights = self._space.signatures.rows, fleet.curves.feature_weights
         if is_strict and fleet.algorithm_version >= 4:
             # A local scale applies only within the site's type.
             other_limits = self._distance_limits[sites] * preferences.limit_factors
             limit_other_types(keys, own_types.indices, peer_types, other_limits, types.is_trusted)
         if is_strict and self._space.compares_curves:
             is_other = mark_other_types(own_types.indices, peer_types)
-            peer_rows, weights = self._space.signatures.rows, fleet.curves.feature_weights
             remove_unlike_curves(keys, is_other, queries, peer_rows, weights)
-        other_count = rule.BANDWIDTH_RANK if fleet.algorithm_version < 4 else 0
-        penalize_keys(
-            keys, own_types, needs_own_type, peer_types, reach.limits, preferences, other_count
-        )
+        penalize_keys(keys, own_types, needs_own_type, peer_types, reach.limits, preferences)
+        if fleet.algorithm_version >= 4:
+            checked_types = np.where(needs_own_type, own_types.indices, NO_TYPE)
+            remove_unlike_types(keys, checked_types, peer_types, reach.limits, peer_rows, weights)
         tile = blend_tile(fleet, own, peers, keys, reach, is_offset_only, output)
         is_limited = (self._has_mean[sites] & has_limits) | (is_offset_only & is_strict)
         limited_types = np.where(is_limited, own_types.indices, NO_TYPE)

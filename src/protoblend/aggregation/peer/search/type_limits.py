@@ -7,7 +7,7 @@ import numpy as np
 
 from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import compile_inline, compile_kernel, compile_subroutine
-from protoblend.aggregation.peer.rule import Preferences
+from protoblend.aggregation.peer.rule import BANDWIDTH_RANK, Preferences
 from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
     SITE_MASK,
@@ -64,13 +64,11 @@ def penalize_keys(
     peer_types: Integers,
     limits: Floats,
     preferences: Preferences,
-    max_other_count: int,
 ) -> None:
     """Multiply the distances in `keys` by the factors in `preferences`.
 
     A site with too few peers of its type within its limit uses other types without a penalty. One
     that `needs_own_type` does so only if its cohort is beyond its limit, which shows a wrong tag.
-    Up to `max_other_count` sites of other types may join a few of its own.
     """
     for query in range(len(keys)):
         query_keys, own_type = keys[query], types.indices[query]
@@ -93,7 +91,7 @@ def penalize_keys(
                 query_keys[column] = key if _is_match(peer_types[column], own_type) else penalized
         if is_restricted:
             has_few_peers = MIN_PEER_COUNT <= match_count < _SUFFICIENT_PEER_COUNT
-            other_count = min(match_count, max_other_count) * has_few_peers * types.has_peers[query]
+            other_count = min(match_count, BANDWIDTH_RANK) * has_few_peers * types.has_peers[query]
             _restrict_other_types(query_keys, own_type, peer_types, other_count)
 
 

@@ -1,7 +1,7 @@
-"""Abstention in a small space in which most room types have only a few labelled sites.
+"""Compares count curves where distances cannot tell who is similar, from algorithm version 4.
 
-Its fleet scale is a distance between room types, and so admits any of them. From algorithm
-version 4, a site of another type is then a peer only if its count curve resembles the site's own.
+If most room types have only a few labelled sites, the fleet scale is a distance between types. The
+distances of a site without occupied labels say nothing about its curve.
 """
 
 import numpy as np
@@ -10,13 +10,18 @@ from protoblend.aggregation.arithmetic import Floats, Integers
 from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine
 from protoblend.aggregation.native.simd import view_row
 from protoblend.aggregation.peer.rule import BANDWIDTH_RANK
-from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK
+from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, encode_key
+from protoblend.aggregation.peer.search.selection import insert_key
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE, Flags
 from protoblend.aggregation.quantization import SiteRows
 from protoblend.protocol.limits import CLASS_COUNT
 
 # Bounds the cost for one site.
 _MAX_PEER_COUNT = 96
+# A site of another type may differ from this many nearest sites of a type by this multiple of their
+# difference from each other.
+_TYPE_SAMPLE_SIZE = 4
+_MAX_DIFFERENCE_RATIO = 1.5
 
 
 def is_scale_between_types(peer_types: Integers) -> bool:
@@ -49,13 +54,91 @@ def remove_unlike_curves(
                 keys[query, column] = NO_PEER_KEY
 
 
+def remove_unlike_types(
+    keys: Integers,
+    types: Integers,
+    peer_types: Integers,
+    limits: Floats,
+    peers: SiteRows,
+    feature_weights: Floats,
+) -> None:
+    """Remove the `keys` to other types, unless their curves could be of the query's own type.
+
+    `peer_types` is in the order of the keys. A query with no site of its type within its limit
+    keeps its keys, since `penalize_keys` has decided whether its tag is wrong.
+    """
+    own_keys = np.empty(_TYPE_SAMPLE_SIZE, np.int64)
+    _remove_unlike_types(keys, types, peer_types, limits, peers, feature_weights, own_keys)
+
+
+@compile_kernel
+def _remove_unlike_types(
+    keys: Integers,
+    types: Integers,
+    peer_types: Integers,
+    limits: Floats,
+    peers: SiteRows,
+    feature_weights: Floats,
+    own_keys: Integers,
+) -> None:
+    for query in range(len(keys)):
+        if types[query] == NO_TYPE:
+            continue
+        query_keys, own_count, max_key = keys[query], 0, encode_key(limits[query], SITE_MASK)
+        own_keys[:] = NO_PEER_KEY
+        for column in range(len(query_keys)):
+            if peer_types[column] == types[query] and query_keys[column] <= max_key:
+                insert_key(query_keys[column], own_keys, len(own_keys))
+                own_count += 1
+        for column in range(len(query_keys) if own_count else 0):
+            key = query_keys[column]
+            is_other = peer_types[column] != types[query] and peer_types[column] != NO_TYPE
+            if (
+                key < NO_PEER_KEY
+                and is_other
+                and not _is_curve_typical(
+                    peers, key & SITE_MASK, own_keys[:own_count], feature_weights
+                )
+            ):
+                query_keys[column] = NO_PEER_KEY
+
+
+@compile_subroutine
+def _is_curve_typical(
+    peers: SiteRows, site: int, member_keys: Integers, feature_weights: Floats
+) -> bool:
+    """Return whether `site` differs from some sites about as much as they do from each other."""
+    outer_evidence = outer_total = inner_evidence = inner_total = 0.0
+    for rank in range(len(member_keys)):
+        member = member_keys[rank] & SITE_MASK
+        evidence, _, _, total = _compare_curves(peers, member, peers, site, feature_weights)
+        outer_evidence, outer_total = outer_evidence + evidence, outer_total + total
+        for key in member_keys[:rank]:
+            evidence, _, _, total = _compare_curves(
+                peers, member, peers, key & SITE_MASK, feature_weights
+            )
+            inner_evidence, inner_total = inner_evidence + evidence, inner_total + total
+    return outer_total * inner_evidence < _MAX_DIFFERENCE_RATIO * inner_total * outer_evidence
+
+
 @compile_subroutine
 def _is_curve_similar(
     queries: SiteRows, query: int, peers: SiteRows, site: int, feature_weights: Floats
 ) -> bool:
     """Return whether each site's shared classes predict the other's better than a constant."""
+    _, own_variance, peer_variance, residual_variance = _compare_curves(
+        queries, query, peers, site, feature_weights
+    )
+    return residual_variance < min(own_variance, peer_variance)
+
+
+@compile_subroutine
+def _compare_curves(
+    queries: SiteRows, query: int, peers: SiteRows, site: int, feature_weights: Floats
+) -> tuple[float, float, float, float]:
+    """Return a weight, and its products with the variances of both curves and their difference."""
     dimension = len(feature_weights)
-    own_variance = peer_variance = residual_variance = 0.0
+    evidence = own_variance = peer_variance = residual_variance = 0.0
     weights, peer_weights = queries.weights[query], peers.weights[site]
     # A variance is a sum over pairs of classes, in which each site's offset cancels.
     for upper in range(CLASS_COUNT):
@@ -63,6 +146,7 @@ def _is_curve_similar(
             weight = weights[upper] * peer_weights[upper] * weights[lower] * peer_weights[lower]
             if weight == 0:
                 continue
+            evidence += weight
             own_upper = view_row(queries.addresses[query, upper], dimension)
             own_lower = view_row(queries.addresses[query, lower], dimension)
             peer_upper = view_row(peers.addresses[site, upper], dimension)
@@ -74,4 +158,4 @@ def _is_curve_similar(
                 own_variance += factor * (step * step)
                 peer_variance += factor * (peer_step * peer_step)
                 residual_variance += factor * ((step - peer_step) * (step - peer_step))
-    return residual_variance < min(own_variance, peer_variance)
+    return evidence, own_variance, peer_variance, residual_variance
