@@ -1,6 +1,8 @@
 """Damage with no intact copy costs one round, and a lost commit log is never taken as empty."""
 
+import contextlib
 import shutil
+import sqlite3
 
 from protoblend.config.cluster import load_cluster
 from protoblend.storage.segments import SegmentKey, SegmentStore
@@ -136,3 +138,21 @@ def read_segments(data_directory):
         SegmentKey(kind, n) for kind in ("uploads", "manifest") for n in store.list_numbers(kind)
     ]
     return {f"{key.number}.{key.kind}": store.list_digests(key) for key in keys}
+
+
+async def test_an_embedded_node_whose_log_is_read_only_is_not_ready(start_cluster):
+    local = start_cluster(1)
+    local.stop()
+    path = local.directory / "node1/data/commit-log.sqlite"
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    # SQLite opens a file with an unknown write version as read-only.
+    flip_bit(path, 18)
+    local.start()
+
+    def reports_failure():
+        with contextlib.suppress(OSError):
+            status, body = call_node(local.cluster, "", "GET", "/readyz")
+            return status == 503 and "readonly database" in str(body)
+
+    await wait_until(reports_failure)

@@ -7,6 +7,7 @@ import pytest
 from protoblend.config.cluster import load_cluster
 from tests.cluster.test_damage import flip_bit
 from tests.cluster.test_operations_backup import get_checkpoint_round
+from tests.support.api_client import ApiClient, create_upload_body
 from tests.support.cluster import run_cli, run_cli_json, wait_until
 from tests.support.operations import (
     assert_receipts_exist,
@@ -21,7 +22,7 @@ from tests.support.promises import BrokenPromiseError, check_promise
 @pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="lost_reference_upload: every blend needs the whole reference set",
+    reason="lost_reference_upload: a blend needs every reference of its space",
 )
 def test_one_lost_upload_leaves_the_other_sites_their_blends(start_cluster):
     local = start_cluster(1)
@@ -64,3 +65,18 @@ async def test_recovery_keeps_the_open_round_of_the_survivor(start_cluster, new_
     response = call_until_answered(recovered, tokens[receipts[0]["site_id"]], "GET", path)
     with check_promise():
         assert response == (200, receipts[0])
+
+
+def test_one_lost_upload_leaves_other_spaces_their_blends(start_cluster):
+    local = start_cluster(1)
+    api, site_ids = ApiClient(local.cluster), ["bus-0", "bus-1", "shop-0", "shop-1"]
+    api.change_sites(site_ids)
+    for index, site_id in enumerate(site_ids):
+        body = create_upload_body(1.0 + index, space=site_id[:-2])
+        assert api.put_upload(site_id, 1, 1, body).status == 201
+    local.stop()
+    flip_bit(local.directory / "node1/data/segments/1.uploads", 50)
+    local.start()
+    local.wait_until_ready()
+    api.close_round()
+    assert [api.get_blend(site_id).status for site_id in site_ids] == [410, 410, 200, 200]

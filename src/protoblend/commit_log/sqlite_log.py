@@ -58,6 +58,9 @@ class SqliteLog:
         self._head_path = path.with_name(_HEAD_FILE)
         # None unless a page has reached the head. Only the executor's thread assigns it.
         self._tail: _Tail | None = None
+        # Why the last write failed, or None.
+        self.write_failure: str | None = None
+        self._has_written = False
         try:
             self._head_index = read_head_index(self._head_path)
             _verify_database(path, self._head_index)
@@ -81,7 +84,7 @@ class SqliteLog:
 
         try:
             async with asyncio.timeout(_APPEND_TIMEOUT_SECONDS):
-                return await self._run_operation(insert_and_read)
+                return await self._run_write(insert_and_read)
         except TimeoutError:
             raise UnavailableError(
                 f"commit log: the disk did not finish a write within {_APPEND_TIMEOUT_SECONDS:g} s"
@@ -128,6 +131,25 @@ class SqliteLog:
                 self._tail = self._tail._replace(after_index=index - 1)
 
         await self._run_operation(delete_entries)
+
+    async def probe_writes(self) -> None:
+        """Keep `write_failure` current while nothing is appended. Raises `UnavailableError`."""
+
+        def rewrite_files() -> None:
+            self._connection.execute(f"PRAGMA user_version = {len(_MIGRATIONS)}")
+            write_head_index(self._head_path, self._head_index)
+
+        if self.write_failure is not None or not self._has_written:
+            await self._run_write(rewrite_files)
+
+    async def _run_write(self, write: Callable[[], _Result]) -> _Result:
+        try:
+            result = await self._run_operation(write)
+        except UnavailableError as error:
+            self.write_failure = error.detail
+            raise
+        self.write_failure, self._has_written = None, True
+        return result
 
     def _query_head_index(self) -> int:
         index: int = self._connection.execute(_HEAD_QUERY).fetchone()[0]

@@ -11,6 +11,7 @@ from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.interface import Checkpoint
 from protoblend.commit_log.snapshots import iterate_state_chunks
+from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.admission import Admission
@@ -187,6 +188,8 @@ class EmbeddedRole(Role):
     ) -> None:
         super().__init__(bundle, follower, replicator, heartbeats)
         self._probe = DiskProbe(bundle.data_directory, bundle.config.min_free_disk_bytes)
+        assert isinstance(follower.log, SqliteLog)
+        self._log = follower.log
 
     async def start(self) -> list[Loop]:
         try:
@@ -199,11 +202,12 @@ class EmbeddedRole(Role):
         self._founding.record_start()
         return [
             run_periodically(self._probe.probe_disk, PROBE_INTERVAL_SECONDS),
+            run_periodically(self._log.probe_writes, PROBE_INTERVAL_SECONDS),
             run_periodically(self._allocate_reserve, _RESERVE_INTERVAL_SECONDS),
         ]
 
     def get_commit_failure(self) -> str | None:
-        return self.get_disk_failure()
+        return self.get_disk_failure() or self._log.write_failure
 
     def get_disk_failure(self) -> str | None:
         return self._probe.get_failure()

@@ -311,10 +311,11 @@ def _collect_responses(
     """Return the results of the finished `tasks`, and append their errors to `failures`."""
     responses = []
     for task in tasks:
-        try:
-            responses.append(task.result())
-        except ProblemError as error:
+        # Raising the error here would keep the caller's records in a reference cycle.
+        if isinstance(error := task.exception(), ProblemError):
             failures.append(error)
+        else:
+            responses.append(task.result())
     return responses
 
 

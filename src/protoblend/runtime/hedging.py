@@ -29,7 +29,7 @@ async def call_hedged(
     """
     remaining = list(targets)
     pending: set[asyncio.Task[_Result]] = set()
-    failure = UnavailableError("no other node is known")
+    failures: list[BaseException] = [UnavailableError("no other node is known")]
     done: set[asyncio.Task[_Result]] = set()
     try:
         while remaining or pending:
@@ -44,15 +44,21 @@ async def call_hedged(
                 timeout=hedge_delay_seconds if remaining else None,
                 return_when=asyncio.FIRST_COMPLETED,
             )
-            for task, error in [(task, task.exception()) for task in done]:
-                if not isinstance(error, UnavailableError):
-                    return task.result()
-                failure = error
-        raise failure
+            failures += filter(None, (task.exception() for task in done))
+            if any(map(_is_final, done)):
+                return next(filter(_is_final, done)).result()
+        raise failures[-1]
     finally:
+        # A raised error refers to this frame, so these would keep the request in a reference cycle.
+        failures.clear()
+        done.clear()
         for task in pending:
             _pending_attempts.add(task)
             task.add_done_callback(_discard_result)
+
+
+def _is_final(task: asyncio.Task[Any]) -> bool:
+    return not isinstance(task.exception(), UnavailableError)
 
 
 def _discard_result(task: asyncio.Task[Any]) -> None:

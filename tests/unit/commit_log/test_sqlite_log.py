@@ -120,3 +120,19 @@ async def test_the_entries_before_a_damaged_one_are_returned(tmp_path, crashed_d
         assert (await log.read(0))[1:] == (19, 30)
         with pytest.raises(UnavailableError, match="entry 20 is absent or fails its checksum"):
             await log.read(19)
+
+
+async def test_a_failed_append_leaves_reads_working_and_is_reported_until_a_write_succeeds(
+    tmp_path, monkeypatch
+):
+    with contextlib.closing(SqliteLog(tmp_path / NAME, "cluster")) as log:
+        await log.append(b"first", 0)
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "fdatasync", Mock(side_effect=OSError(errno.EIO, "injected")))
+            for call in (log.append(b"second", 1), log.probe_writes()):
+                with pytest.raises(UnavailableError):
+                    await call
+                assert (await log.read_linearizable(0)).entries == {1: b"first"}
+                assert "injected" in log.write_failure
+        await log.probe_writes()
+        assert log.write_failure is None

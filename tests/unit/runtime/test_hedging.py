@@ -1,4 +1,7 @@
 import asyncio
+import contextlib
+import gc
+import weakref
 
 import pytest
 
@@ -38,3 +41,22 @@ async def test_a_target_that_is_unfit_for_a_hedge_is_called_only_after_a_failure
     assert await call_hedged(call_target, ["slow", "unfit"], 0.001, is_fit) == "slow"
     assert await call_hedged(call_target, ["silent", "unfit", "fit"], 0.001, is_fit) == "fit"
     assert await call_hedged(call_target, ["failing", "unfit"], 3600, is_fit) == "unfit"
+
+
+async def test_a_failed_call_frees_its_request_without_a_collection():
+    class Request:
+        async def send(self, target):
+            raise UnavailableError(f"{target} is down")
+
+    async def send_request(request):
+        with contextlib.suppress(UnavailableError):
+            await call_hedged(request.send, "ab", 1)
+        return weakref.ref(request)
+
+    gc.disable()
+    try:
+        reference = await send_request(Request())
+        await asyncio.sleep(0)
+        assert reference() is None
+    finally:
+        gc.enable()

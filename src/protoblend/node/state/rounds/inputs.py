@@ -21,7 +21,7 @@ from protoblend.aggregation import (
     select_references,
     verify_version_once,
 )
-from protoblend.aggregation.references import REFERENCE_COUNT_PARAMETER
+from protoblend.aggregation.references import FIRST_REFERENCE_VERSION, REFERENCE_COUNT_PARAMETER
 from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.node.state.rounds.index import (
     ReceiptIndex,
@@ -34,12 +34,14 @@ from protoblend.node.state.rounds.shards import OWNER_RANK, STANDBY_RANK, ShardR
 from protoblend.node.state.rounds.upload_cache import UploadCache
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.rounds import Manifest, RoundRecord
+from protoblend.protocol.sketches import SPACE
 from protoblend.protocol.uploads import Upload
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.reader import LostRecordsError
 from protoblend.runtime.tasks import release_gradually, spawn_task
 
+LOST_RETRY_SECONDS = 30.0
 _RECEIPTS_PER_STEP = 16384
 _UPLOADS_PER_STEP = 1024
 # After a restart, a step mostly waits for the busy event loops of two nodes.
@@ -76,6 +78,8 @@ class RoundData(NamedTuple):
     receipts: ReceiptIndex
     references: dict[str, Upload]
     input_digest: str
+    # The sketches' `SPACE` values of the lost references. Those spaces must not be computed.
+    lost_spaces: frozenset[int]
 
     def prepare(self, thread_count: int) -> PreparedRound:
         """Return the round, prepared for the kernel. Blocking."""
@@ -181,12 +185,12 @@ class RoundInputs:
         return source.record, index
 
     async def load_round(self, round_number: int) -> RoundData:
-        """Return a closed round with its whole reference set, or raise `ProblemError`."""
+        """Return a closed round with every reference of a space, or raise `ProblemError`."""
         record, index = await self.load_index(round_number)
         if record.algorithm_version not in SUPPORTED_ALGORITHM_VERSIONS:
             raise UnavailableError(f"this node lacks algorithm version {record.algorithm_version}")
 
-        async def load_references() -> dict[str, Upload]:
+        async def load_references() -> tuple[dict[str, Upload], frozenset[int]]:
             mask = await asyncio.to_thread(
                 select_references, record, SiteIds(index), index.sketches
             )
@@ -194,14 +198,18 @@ class RoundInputs:
             is_newest = round_number == self._follower.state.newest_closed_round
             async for uploads in self.iterate_uploads(index, rows, retain=is_newest):
                 references.update(uploads)
-            if len(references) < len(rows):
+            if len(references) == len(rows):
+                return references, frozenset()
+            spaces = SPACE.extract_values(index.sketches)
+            lost = spaces[np.setdiff1d(rows, index.find_rows(references))]
+            if record.algorithm_version < FIRST_REFERENCE_VERSION or np.isin(spaces, lost).all():
                 raise LostUploadError(round_number)
-            return references
+            return references, frozenset(lost.tolist())
 
-        references, input_digest = await asyncio.gather(
+        (references, lost_spaces), input_digest = await asyncio.gather(
             load_references(), asyncio.to_thread(index.compute_input_digest)
         )
-        return RoundData(record, index, references, input_digest)
+        return RoundData(record, index, references, input_digest, lost_spaces)
 
     async def load_uploads(self, index: ReceiptIndex, site_ids: Iterable[str]) -> dict[str, Upload]:
         """Return the uploads of `site_ids`, except lost ones. Raises `UnavailableError`."""

@@ -11,7 +11,7 @@ import numpy as np
 
 from protoblend.aggregation import BlendTile
 from protoblend.node.state.metrics import Metrics
-from protoblend.node.state.rounds.inputs import LostUploadError, RoundInputs
+from protoblend.node.state.rounds.inputs import LOST_RETRY_SECONDS, LostUploadError, RoundInputs
 from protoblend.node.state.rounds.loaded import LoadedRound
 from protoblend.node.state.rounds.pool import ComputePool
 from protoblend.node.state.rounds.shards import NO_SHARDS, ShardMask
@@ -26,7 +26,6 @@ logger = logging.getLogger(__name__)
 _MIN_RETRY_SECONDS = 0.2
 # The delay doubles up to this, because each attempt may load and prepare the whole round.
 _MAX_RETRY_SECONDS = 2.0
-_LOST_RETRY_SECONDS = 30.0
 _IDLE_TIMEOUT_SECONDS = 60.0
 # While shards load slowly, idle threads get the loaded part at this interval. Smaller parts have
 # emptier tiles, which cost more CPU time.
@@ -182,7 +181,7 @@ class RoundJob:
                     waiter.set_exception(ProblemError(code, detail))
             if self._is_retired:
                 return
-            await asyncio.sleep(_LOST_RETRY_SECONDS if self.is_lost else delay_seconds)
+            await asyncio.sleep(LOST_RETRY_SECONDS if self.is_lost else delay_seconds)
             delay_seconds = min(2 * delay_seconds, _MAX_RETRY_SECONDS)
 
     async def _prepare_round(self) -> None:
@@ -239,7 +238,7 @@ class RoundJob:
     async def _plan_requested_sites(self, loaded: LoadedRound) -> None:
         awaited_site_ids = set(filter(self._is_awaited, self._queue.unplanned_site_ids))
         self._queue.unplanned_site_ids.intersection_update(awaited_site_ids)
-        uploads = await self._inputs.load_uploads(loaded.receipts, awaited_site_ids)
+        uploads = await loaded.load_uploads(awaited_site_ids)
         for site_id in awaited_site_ids - uploads.keys():
             self._queue.unplanned_site_ids.remove(site_id)
             for waiter in self._take_waiters(site_id):

@@ -2,6 +2,7 @@
 
 import asyncio
 
+import msgspec
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -10,6 +11,7 @@ from protoblend.aggregation import PreparedRound
 from protoblend.commit_log.commands import CommitReceipts, NewReceipt
 from protoblend.commit_log.registry import Registry
 from protoblend.node.state.rounds import inputs as inputs_module
+from protoblend.node.state.rounds import loaded as loaded_module
 from protoblend.node.state.rounds.index import UploadKey, convert_columns, merge_indexes
 from protoblend.node.state.rounds.inputs import LostUploadError, RoundInputs
 from protoblend.node.state.rounds.loaded import LoadedRound
@@ -18,13 +20,18 @@ from protoblend.node.state.rounds.shards import STANDBY_RANK, compute_shard, get
 from protoblend.node.state.rounds.upload_cache import UploadCache
 from protoblend.protocol.rounds import ReceiptColumns, compute_input_digest
 from protoblend.protocol.sketches import compute_sketch
-from protoblend.protocol.uploads import compute_digest, decode_canonical, encode_canonical
+from protoblend.protocol.uploads import (
+    compute_digest,
+    create_upload,
+    decode_canonical,
+    encode_canonical,
+)
 from protoblend.replication.reader import LostRecordsError
 from protoblend.replication.replica import StoreRequest
 from protoblend.simulation.synthetic_uploads import UploadRecipe, generate_upload
 from protoblend.storage.segments import SegmentKey
 from tests.support.cluster import wait_until
-from tests.support.scripted import ScriptedCluster
+from tests.support.scripted import Clock, ScriptedCluster
 
 SITE_IDS = [f"site-{index}" for index in range(120)]
 REFERENCE_COUNT = 8
@@ -58,10 +65,11 @@ class Node:
         return await LoadedRound.prepare(data, self.inputs, ComputePool(1, 0, is_verified))
 
 
-async def commit_uploads(cluster, site_ids, sequence):
+async def commit_uploads(cluster, site_ids, sequence, change_upload=lambda upload: upload):
     records, receipts = {}, []
     for site_id in site_ids:
         upload = generate_upload(UploadRecipe(0, SITE_IDS.index(site_id), sequence, "typical"))
+        upload = change_upload(upload)
         records[digest := compute_digest(encode_canonical(upload))] = encode_canonical(upload)
         receipts.append(NewReceipt(site_id, sequence, 0, digest, "", compute_sketch(upload)))
     for node in cluster.nodes.values():
@@ -167,3 +175,39 @@ async def test_a_worker_stores_an_upload_again_when_it_moves_to_a_newer_segment(
     for payload_round in (1, 2):
         await cache.load_uploads([UploadKey("site-1", payload_round, digest)], retain=True)
     await wait_until(lambda: worker.store.list_digests(new_key) == {digest}, interval_seconds=0.01)
+
+
+@pytest.mark.parametrize("lost_space", ["other", None])
+async def test_a_lost_reference_costs_only_its_space_until_it_is_restored(
+    cluster, monkeypatch, lost_space
+):
+    monkeypatch.setattr(loaded_module, "time", clock := Clock(), raising=False)
+    site_ids = {"other": SITE_IDS[:60], None: SITE_IDS[60:]}
+    await commit_uploads(
+        cluster, site_ids["other"], 2, lambda upload: msgspec.structs.replace(upload, space="other")
+    )
+    # A site without rows takes its dimension from the references of its space.
+    await commit_uploads(
+        cluster,
+        site_ids[lost_space][:1],
+        3,
+        lambda upload: create_upload(lost_space or upload.space, [], [], []),
+    )
+    await cluster.close_round()
+    expected = set(await (await Node(cluster, "abc").load_round()).compute_blends(SITE_IDS))
+    data = await Node(cluster, "abc").inputs.load_round(1)
+    lost_site_id = min(data.references.keys() & site_ids[lost_space])
+    (reference,) = data.receipts.list_keys(data.receipts.find_rows([lost_site_id]))
+    (node := Node(cluster, "abc")).lost_digests.add(reference.digest)
+    loaded = await node.load_round()
+    unaffected = {blend for blend in expected if blend.site_id not in site_ids[lost_space]}
+    assert any(blend.classes for blend in unaffected)
+    for _ in range(2):
+        assert set(await loaded.compute_blends(SITE_IDS)) == unaffected
+        tiles = await loaded.plan_tiles(await node.inputs.load_uploads(data.receipts, SITE_IDS))
+        assert {blend for tile in tiles for blend in tile.compute_blends()} == unaffected
+        with pytest.raises(LostUploadError):
+            await loaded.explain_blend(site_ids[lost_space][0], 0)
+        clock.seconds += 31
+    node.lost_digests.clear()
+    assert set(await loaded.compute_blends(SITE_IDS)) == expected
