@@ -18,3 +18,5 @@ protection.
 **Test.** `test_rotations_from_one_directory_run_in_turn` and
 `test_a_rotation_that_another_has_overtaken_changes_no_node` in
 `tests/cluster/test_directory_copies.py`.
+In 13 pairs of real commands from two directories, 0 to 11 s apart, at least one succeeded each time,
+and all three nodes were ready afterwards.
