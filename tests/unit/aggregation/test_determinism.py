@@ -1,5 +1,6 @@
 """A blend's bytes depend on the round's record and uploads, and on nothing else."""
 
+import hashlib
 import os
 import platform
 import random
@@ -59,7 +60,12 @@ def digest_round(uploads, variant):
 
 
 def digest_all_variants():
-    return " ".join(digest_round(build_round(), variant) for variant in VARIANTS)
+    uploads = build_round()
+    digests = [digest_round(uploads, variant) for variant in VARIANTS]
+    for fields in VARIANTS.values():
+        explanations = prepare_round(uploads, **fields).explain_blend(next(iter(uploads)))
+        digests.append(hashlib.sha256(msgspec.json.encode(explanations)).hexdigest())
+    return " ".join(digests)
 
 
 @pytest.fixture(scope="module")

@@ -127,8 +127,10 @@ class FedApaBlender:
         for label, peers in enumerate(explanations):
             if self._table.addresses[site, label] and len(peers.sites):
                 distances = all_distances[label, peers.sites]
-                weights = np.exp(-distances / self._space.temperature)
-                explanations[label] = ClassPeers(peers.sites, weights / weights.sum(), distances)
+                exponents = (distances / self._space.temperature).tolist()
+                weights = np.array([compute_decay(exponent) for exponent in exponents])
+                weights /= weights.cumsum()[-1]
+                explanations[label] = ClassPeers(peers.sites, weights, distances)
         return explanations
 
     def _blend_sites(self, sites: Integers, explained_distances: Floats) -> TileBlends:
