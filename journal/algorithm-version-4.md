@@ -1,0 +1,91 @@
+# Algorithm version 4: judge a site by its own neighbours
+
+## Problem
+
+Independent tests found three kinds of wrong blends: one faulty site corrupted healthy classes, a
+majority took away another cohort's peers, and sites learned from other room types. The first two have
+one cause. Every limit came from a statistic of the whole space: the class medians, the fleet scale
+and the precision. A majority sets those, and among few holders so does one site.
+
+All fixes change bytes, so they form one version. Versions 1 to 3 keep their golden digests.
+
+## Method
+
+Two seeded properties, in `tests/unit/aggregation/test_isolation_properties.py`, run here with more
+seeds than the tests use.
+
+| Cases that break the property | Version 3 | Version 4 |
+|---|---|---|
+| A distant cohort takes no class away (1,000) | 328 | 0 |
+| One upload moves a class of three healthy peers by under one person (4,000) | 1,172, up to 2e37 | 1, by 1.24 |
+
+## Faulty sites
+
+| Option | Verdict |
+|---|---|
+| Repair each fleet statistic | Not built. A minority cohort is far from every fleet median, so a limit relative to it admits large errors |
+| Screen each site once against its own neighbours | Not built. Every node would compare all pairs, and the wrong rows would choose the neighbours |
+| **Screen each recipient's holders, and do not align a suspect one** | Chosen. It costs one more pass over the holders' rows |
+
+A holder that is not aligned couples no classes, so its correct rows can stay. That also settles two
+holders that disagree, without deciding which is right.
+
+Wrong guess: that the selected holders suffice. A faulty site whose shared rows have no noise is the
+nearest, and pushes healthy holders past the cutoff. One case had an error of 46. Holders up to the
+distance limit now serve for the check.
+
+## Cohorts
+
+A site that is far from its peers by the fleet scale takes the median bandwidth of its nearest sites.
+Those bandwidths are computed on demand and cached, so an ordinary fleet pays little. Splitting the
+space into components was not built: finding a cohort of three needs all pairs on every node.
+
+The first local scale passed the property, and was still wrong. Nothing in it told ten one-of-a-kind
+sites from a loose cohort, and 22 of 40 noisy buses got nothing beside quiet buses with the same
+signal. It now applies within a room type, with a floor from the step of one person. Sites without a
+type must have similar count curves.
+
+## Other room types beside a few of a site's own
+
+Whole days on Wi-CaL without labels, all 24 links and days, five schedules:
+
+| Up to three sites of other types | Occupied rows | Empty rows |
+|---|---|---|
+| Always join, as in version 3 | 1.72 | 0.10 |
+| Never join | 1.97 | 0.78 |
+| **Join if their curves could be of the site's type** | 1.77 | 0.11 |
+
+Wrong guess: that exclusion would cost the 0.09 of [new-room-types.md](new-room-types.md). With only
+its three own peers, one link counted its empty room as up to 10 people. The ratio of 1.5 was the only
+one tried.
+
+## Cost
+
+The demo's error fell from 1.975 to 1.958. MAE of generated fleets, version 3 / 4, with 300 test rows:
+
+| Scenario | `motion` | `latent` | `multipath` |
+|---|---|---|---|
+| `deployment`, 200 sites | 1.825 / 1.824 | 0.952 / 0.952 | 1.087 / 1.083 |
+| `standard` | 1.669 / 1.670 | 0.488 / 0.488 | 0.721 / 0.721 |
+| `faulty` | 1.707 / 1.708 | 0.500 / 0.500 | 0.727 / 0.727 |
+| `uneven` | 1.838 / 1.838 | 0.538 / 0.538 | 0.895 / 0.895 |
+| `six_sites`, 12 seeds | 1.808 / 1.860 | 0.508 / 0.506 | 0.768 / 0.768 |
+| `deployment`, 20 sites, 8 seeds | 4.113 / 4.265 | 3.223 / 3.366 | 3.064 / 3.100 |
+
+So small fleets lose up to 4%. An unlabelled site with a misspelled room type now gets no blend.
+
+CPU seconds of `benchmarks/kernel.py --clock cpu --compact`, alternately, at a load average of 45. They
+were taken before the comparison of the previous section was added.
+
+| Round | Version 3 | Version 4 |
+|---|---|---|
+| 4,000 typical uploads | 0.68, 0.66, 0.51 | 0.73, 0.79, 0.82 |
+| 4,000 full uploads | 1.06, 0.99, 1.00 | 1.08, 1.12, 1.15 |
+| 100,000 typical uploads, one run | 18.4 | 25.4 |
+
+## Left open
+
+- [Cells miss small cohorts](bug-cells-miss-small-cohorts.md).
+- The feature weights and the widening of the cutoff still come from the whole space.
+- An error below about five steps passes in a class with one or two holders.
+- A site whose mean is far from its type and near another is taken for wrongly tagged.
