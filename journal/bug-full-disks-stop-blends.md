@@ -23,5 +23,7 @@ on write, such as ZFS and Btrfs, may not honor the allocation, and were not test
 
 **Test.** `tests/unit/membership/disk/test_reserve.py`, and
 `test_etcd_has_reserved_blocks_and_restarts_with_the_reserve_file` in
-`tests/faults/test_unwritable_disks.py`. Filling a real file system needs root, so that ran once by
-hand: with two full disks and 2 s rounds, every blend request in 75 s got 200.
+`tests/faults/test_unwritable_disks.py`. Filling a real file system needs root, so that ran once outside
+CI: with two full disks and 2 s rounds, every blend request in 75 s got 200.
+Clusters of one and of three nodes also served blends after every node was killed and restarted on a
+full disk.

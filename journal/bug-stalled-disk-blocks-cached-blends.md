@@ -11,5 +11,8 @@ releases old rounds from memory stopped.
 miss and every write is dropped, until that call ends. A plain timeout for each read was rejected: when
 1,500 buses return, the queue alone could exceed it, and each miss costs a computation.
 
+A read of a segment waited for the lock of a stalled append in the same way. It now uses the index in
+memory first, which `tests/unit/storage/test_segments.py` checks.
+
 **Test.** `test_old_blend_comes_from_its_owner_during_a_stalled_cache_write` in
 `tests/unit/node/state/delivery/test_stalled_disk.py`.

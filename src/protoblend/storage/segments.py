@@ -132,9 +132,14 @@ class SegmentStore:
     def read(self, key: SegmentKey, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         """Return those of `digests` that are intact."""
         with contextlib.suppress(FileNotFoundError), self._get_path(key).open("rb", 0) as file:
-            with self._get_lock(key):
+            prefixes, lock = {digest: get_prefix(digest) for digest in digests}, self._get_lock(key)
+            # Reads that waited for a stalled append would take every disk thread.
+            if lock.locked() and (index := self._indexes.get(key)):
+                records = dict(self._iterate_records(key, file.fileno(), index, prefixes, bytes))
+                if len(records) == len(prefixes):
+                    return records
+            with lock:
                 index = self._load_index(key, file.fileno())
-            prefixes = {digest: get_prefix(digest) for digest in digests}
             return dict(self._iterate_records(key, file.fileno(), index, prefixes, bytes))
         return {}
 

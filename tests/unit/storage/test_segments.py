@@ -1,5 +1,6 @@
 import errno
 import os
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -181,3 +182,17 @@ def test_the_blend_cache_serves_no_blend_of_another_cluster(tmp_path):
     assert cache.get_blend("s", 2) is None
     cache.put_blends([first, second])
     assert cache.get_blend("s", 1) == first
+
+
+def test_a_read_of_stored_records_does_not_wait_for_a_stalled_append(tmp_path, monkeypatch):
+    store, records = SegmentStore(tmp_path), create_records(b"stored")
+    store.append(KEY, records)
+    with ThreadPoolExecutor(1) as executor:
+        results = []
+
+        def read_during_flush(descriptor):
+            results.append(executor.submit(store.read, KEY, records).result(5))
+
+        monkeypatch.setattr(os, "fdatasync", read_during_flush)
+        store.append(KEY, create_records(b"stalled"))
+    assert results == [records]
