@@ -1,6 +1,7 @@
 # The outcome report
 
-The cost section is superseded by [site-table.md](site-table.md).
+The cost section is superseded by [site-table.md](site-table.md), and the verdicts section by
+[paired-gain-trend.md](paired-gain-trend.md).
 
 ## Problem
 

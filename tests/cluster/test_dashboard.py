@@ -271,6 +271,8 @@ def test_an_explanation_shows_peers_or_the_reason_for_none(page):
         ("hotel-3", "round 1, sequence 0"),
         ("silent-00", "has not been in a closed round"),
         ("a/b?", "'a/b?' is not enrolled"),
+        (".", "'.' is not enrolled"),
+        ("..", "'..' is not enrolled"),
         ("markup-3", "markup-"),
     ]:
         page.get_by_label("Site ID").fill(site_id)
@@ -564,6 +566,19 @@ def test_the_headline_says_that_full_disks_refuse_uploads(local, api, injectors,
     expect(page.locator("#quorum")).to_have_text("Healthy")
 
 
+def test_a_restarted_node_is_named_beside_the_counts_that_lack_its_share(local, api, page):
+    expect(page.locator("#latency-note")).to_contain_text("Round 1: 3 sites")
+    expect(page.locator("#latency-note")).not_to_contain_text("missing")
+    local.kill_node("node3")
+    local.start_node("node3")
+    local.wait_until_ready()
+    expect(page.locator("#outcomes-note")).to_contain_text(
+        re.compile(r"start of .*node3 \([12] min")
+    )
+    expect(page.locator("#latency-note")).to_contain_text("Round 1: 2 sites")
+    expect(page.locator("#latency-note")).to_contain_text("Sites served by node3 may be missing")
+
+
 def test_an_outage_names_the_missing_nodes_and_gives_the_advice_of_status(local, page):
     expect(page.locator("#quorum")).to_have_text("Healthy")
     run_cli("status", "--check", "--cluster", local.directory)
@@ -578,8 +593,17 @@ def test_an_outage_names_the_missing_nodes_and_gives_the_advice_of_status(local,
     expect(page.locator("#quorum-note")).to_contain_text("node2 and node3 do not answer.")
     expect(page.locator("#quorum-note")).to_contain_text("Start or reconnect the missing")
     expect_status_sentences(local, page)
-    exception_text = re.compile(r"\wError|Error:|etcd at")
-    expect(page.locator("main")).not_to_contain_text(exception_text, use_inner_text=True)
+    # Only the heading and the legend of the counting error may have the word.
+    text = page.locator("main").evaluate(
+        """main => {
+            const copy = main.cloneNode(true);
+            for (const label of copy.querySelectorAll("#cohorts th, #cohorts-note"))
+                label.textContent = label.textContent.replace(/^\\s*Error($| is the mean)/, "");
+            return copy.textContent;
+        }"""
+    )
+    assert "node2 and node3 do not answer." in text
+    assert not re.search("Error|etcd at", text)
 
 
 def test_a_stopped_node_leaves_links_to_the_others_in_view(local, page):
@@ -602,3 +626,13 @@ def test_a_lone_restarted_node_says_that_rounds_are_unknown(local, api, browser)
             expect(page.locator(panel)).to_have_text("Rounds are unknown without a quorum.")
         expect(page.locator("#quorum-note")).to_contain_text("node2 and node3 do not answer.")
         expect(page.locator("main")).not_to_contain_text("No round")
+
+
+def test_a_mistyped_token_can_be_corrected_without_a_quorum(api, anonymous_page):
+    page = anonymous_page
+    sign_in(page, "mistyped")
+    expect(page.get_by_role("alert")).to_contain_text("has not accepted the token")
+    expect(page.get_by_label("Admin token")).to_be_visible()
+    sign_in(page, api.cluster.admin_token)
+    expect(page.locator("#quorum")).to_have_text("No quorum")
+    expect(page.get_by_label("Admin token")).to_be_hidden()

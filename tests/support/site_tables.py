@@ -12,7 +12,7 @@ from protoblend.node.state.rounds.inputs import RoundInputs
 from protoblend.node.state.rounds.results import RoundResults
 from protoblend.node.state.rounds.shards import NO_SHARDS
 from protoblend.node.state.rounds.upload_cache import UploadCache
-from protoblend.node.state.views.report.recorder import summarize_round
+from protoblend.node.state.views.report.recorder import OutcomeRecorder
 from protoblend.node.state.views.site_table import Enrollment, TableBuilder
 from protoblend.node.state.views.summaries import Summarizer, summarize_uploads
 from protoblend.node.state.views.table_loader import TableLoader
@@ -81,9 +81,9 @@ class MemoryCluster:
 
     async def record_round(self, node, uploads, duration_seconds=600.0):
         """Run a round, commit its summary, and return `node`'s table."""
-        table = await node.tables.load_table(self.run_round(uploads, duration_seconds))
-        self.state.apply(summarize_round(table, self.time, self.state.feature_level))
-        return table
+        number = self.run_round(uploads, duration_seconds)
+        self.state.apply(await node.recorder.create_command(number, self.time))
+        return await node.tables.load_table(number)
 
     def start_node(self, shards=NO_SHARDS, other_nodes=()):
         """The node computes `shards`, and counts the uploads that it reads in `read_count`."""
@@ -117,4 +117,5 @@ class MemoryCluster:
         node.results = RoundResults(SimpleNamespace(get_live_job=get_live_job), None, inputs)
         node.summarizer = Summarizer(node.results, SimpleNamespace(call_all=call_all))
         node.tables = TableLoader(node.follower, node.results, node.summarizer)
+        node.recorder = OutcomeRecorder(node.follower, node.results, node.tables, lambda: True)
         return node

@@ -9,7 +9,7 @@ import heapq
 import itertools
 import operator
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -22,8 +22,9 @@ MAX_COHORT_COUNT = 64
 _MAX_ROUND_COUNT = 36
 _MAX_HOUR_COUNT = 48
 _MAX_DAY_COUNT = 90
-# The fields of a `Tally` that a node of feature level 2 decodes.
+# The fields of a `Tally` that a node of feature level 2 or 3 decodes.
 _LEVEL_2_FIELD_COUNT = 12
+_LEVEL_3_FIELD_COUNT = 16
 
 # `room_type` and `hardware`, or None for all cohorts beyond the largest `MAX_COHORT_COUNT`.
 CohortKey = tuple[str, str] | None
@@ -50,6 +51,22 @@ class Tally(NamedTuple):
     error_sum: float = 0.0
     rated_count: int = 0
     unreliable_count: int = 0
+    # Level 4. The rounds without a gain, and those that compared each site's gain with its last.
+    unmeasured_round_count: int = 0
+    paired_round_count: int = 0
+    # The mean change of a site's own gain from before the first round to the last round, and the
+    # sum of that change up to each measured round.
+    gain_change: float = 0.0
+    cumulative_change_sum: float = 0.0
+
+    @property
+    def measured_round_count(self) -> int:
+        """An upper bound for a merged period with rounds from below level 4."""
+        return self.round_count - self.unmeasured_round_count if self.measured_count else 0
+
+    @property
+    def is_paired(self) -> bool:
+        return self.paired_round_count == self.round_count
 
 
 # The leading fields of a `Tally`.
@@ -57,6 +74,7 @@ _Values = tuple[int | float, ...]
 # By descending `enrolled_count`.
 StoredTallies = tuple[tuple[CohortKey, _Values], ...]
 _ZEROS: _Values = Tally()
+_FIELD_COUNTS = _LEVEL_2_FIELD_COUNT, _LEVEL_3_FIELD_COUNT, len(_ZEROS)
 
 
 class Period(msgspec.Struct, frozen=True, array_like=True):
@@ -71,11 +89,11 @@ class Period(msgspec.Struct, frozen=True, array_like=True):
 
     def __post_init__(self) -> None:
         for _, values in self.cohorts:
-            if len(values) not in (_LEVEL_2_FIELD_COUNT, len(Tally._fields)):
+            if len(values) not in _FIELD_COUNTS:
                 raise ValueError(f"a tally has {len(values)} fields")
 
     def get_tallies(self) -> dict[CohortKey, Tally]:
-        return {key: Tally._make(values + _ZEROS[len(values) :]) for key, values in self.cohorts}
+        return {key: _pad_tally(values) for key, values in self.cohorts}
 
     def compute_total(self) -> Tally:
         return add_tallies(values for _, values in self.cohorts)._replace(
@@ -139,10 +157,37 @@ def add_tallies(tallies: Iterable[_Values]) -> Tally:
     return Tally(*map(_add_values, itertools.zip_longest(*tallies, fillvalue=0)))
 
 
+def concatenate_tallies(tallies: Sequence[Tally]) -> Tally:
+    """Add the tallies of one cohort's consecutive periods."""
+    change = change_sum = 0.0
+    for tally in tallies:
+        change_sum += tally.cumulative_change_sum + change * tally.measured_round_count
+        change += tally.gain_change
+    return add_tallies(tallies)._replace(cumulative_change_sum=change_sum)
+
+
+def pool_tallies(tallies: Collection[Tally], round_count: int) -> Tally:
+    """Add the tallies of several cohorts in one period of `round_count` rounds."""
+    total = add_tallies(tallies)
+    change = change_sum = 0.0
+    for tally in tallies:
+        weight = tally.measured_count / max(total.measured_count, 1)
+        change += weight * tally.gain_change
+        change_sum += weight * tally.cumulative_change_sum
+    measured = [tally for tally in tallies if tally.measured_count] or tallies
+    return total._replace(
+        round_count=round_count,
+        unmeasured_round_count=min((item.unmeasured_round_count for item in measured), default=0),
+        paired_round_count=round_count if all(tally.is_paired for tally in tallies) else 0,
+        gain_change=change,
+        cumulative_change_sum=change_sum,
+    )
+
+
 def store_tallies(tallies: Mapping[CohortKey, Tally]) -> StoredTallies:
-    """Omit level 3's fields if all are 0, so that merging periods of level 2 never adds them."""
+    """Omit the fields of later levels if all are 0, so that merging periods never adds them."""
     return tuple(
-        (key, tally if any(tally[_LEVEL_2_FIELD_COUNT:]) else tally[:_LEVEL_2_FIELD_COUNT])
+        (key, next(tally[:count] for count in _FIELD_COUNTS if not any(tally[count:])))
         for key, tally in tallies.items()
     )
 
@@ -153,7 +198,7 @@ def _select_cohorts(tallies: Mapping[CohortKey, Tally], round_count: int) -> Sto
     largest = heapq.nlargest(MAX_COHORT_COUNT, keys, key=lambda key: tallies[key].enrolled_count)
     selected: dict[CohortKey, Tally] = {key: tallies[key] for key in largest}
     if others := [tally for key, tally in tallies.items() if key not in selected]:
-        selected[None] = add_tallies(others)._replace(round_count=round_count)
+        selected[None] = pool_tallies(others, round_count)
     return store_tallies(selected)
 
 
@@ -161,10 +206,10 @@ def merge_periods(periods: Sequence[Period]) -> Period:
     """`periods` ascend, and there is at least one."""
     if len(periods) == 1:
         return periods[0]
-    groups: dict[CohortKey, list[_Values]] = defaultdict(list)
+    groups: dict[CohortKey, list[Tally]] = defaultdict(list)
     for period in periods:
         for key, values in period.cohorts:
-            groups[key].append(values)
+            groups[key].append(_pad_tally(values))
     round_count = sum(period.round_count for period in periods)
     return Period(
         periods[0].first_round,
@@ -172,7 +217,9 @@ def merge_periods(periods: Sequence[Period]) -> Period:
         round_count,
         periods[0].first_closed_at,
         periods[-1].last_closed_at,
-        _select_cohorts({key: add_tallies(group) for key, group in groups.items()}, round_count),
+        _select_cohorts(
+            {key: concatenate_tallies(group) for key, group in groups.items()}, round_count
+        ),
     )
 
 
@@ -182,6 +229,10 @@ def append_period(periods: list[Period], period: Period, length_seconds: int) ->
     if periods and periods[-1].first_closed_at // length_seconds == index:
         period = merge_periods([periods.pop(), period])
     periods.append(period)
+
+
+def _pad_tally(values: _Values) -> Tally:
+    return Tally._make(values + _ZEROS[len(values) :])
 
 
 def _add_values(values: Iterable[Any]) -> Any:

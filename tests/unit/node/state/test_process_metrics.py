@@ -3,19 +3,11 @@
 import subprocess
 import sys
 
-import pytest
-
 from protoblend.node.state.process_metrics import NodeProcessCollector
-from tests.support.promises import BrokenPromiseError, check_promise
 
 FRONT_END = "import time\nwhile time.process_time() < 0.5: pass\nprint(flush=True)\ninput()"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="cpu_counter_decreases: the CPU time of a front end that has exited leaves the sum",
-)
 def test_cpu_counter_does_not_decrease_when_a_front_end_exits():
     def read_cpu_seconds():
         families = {family.name: family for family in collector.collect()}
@@ -29,5 +21,4 @@ def test_cpu_counter_does_not_decrease_when_a_front_end_exits():
         before_seconds = read_cpu_seconds()
         process.communicate(b"\n")
     after_seconds = read_cpu_seconds()
-    with check_promise():
-        assert after_seconds >= before_seconds
+    assert after_seconds >= before_seconds

@@ -68,6 +68,10 @@ class BlendSource:
         job.add_waiter(site_id, waiter)
         return True
 
+    def is_computing(self, round_number: int) -> bool:
+        """Return whether this node has not finished its own shards of that closed round."""
+        return self._scheduler.computed_round < round_number
+
     async def _fetch_blend(self, job: RoundJob, site_id: str) -> Blend:
         """Nodes finish their own sites at about the same time, and a transfer is then cheapest."""
         if not self._list_holders(job.round, site_id):

@@ -58,6 +58,7 @@ class _Poll:
         self.after = max(query.after, 0)
         self.deadline = time.monotonic() + min(query.wait_seconds, limit_seconds)
         self.is_fetch = not query.wait_seconds
+        # The first round whose blends were still to come on arrival. Their latency is measured.
         self.arrival_round = 0
         # A retained round that has no blends, because one of its uploads is lost.
         self.lost_round = 0
@@ -113,6 +114,7 @@ class Delivery:
         self._released_round = 0
         # The last delivered round, and the monotonic time of its close.
         self._close_time = 0, 0.0
+        self._start_time = time.monotonic()
 
     @property
     def has_backlog(self) -> bool:
@@ -125,7 +127,7 @@ class Delivery:
         call.on_end = poll.end
 
         def check_first(state: ClusterState) -> None:
-            poll.arrival_round = state.round
+            poll.arrival_round = self._find_first_pending_round(state)
             self._check_poll(poll)
 
         follower = self._follower
@@ -165,6 +167,17 @@ class Delivery:
             self._abandoned.keep_blend((poll.round, poll.call.site_id), poll.future)
         elif poll.future is not None:
             poll.future.cancel()
+
+    def _find_first_pending_round(self, state: ClusterState) -> int:
+        """Return the newest closed round while this node computes it, or else the open round."""
+        number = state.round - 1
+        if (closed := state.closed_rounds.get(number)) and self._source.is_computing(number):
+            overdue_seconds = max(closed.closed_at - closed.closes_at, 0.0)
+            age_seconds = self._clock.get_seconds_since_close(number) - overdue_seconds
+            # A restarted node computes a round again whose blends may have been ready in time.
+            if age_seconds <= time.monotonic() - self._start_time:
+                return number
+        return state.round
 
     def _check_poll(self, poll: _Poll, lost_error: ProblemError | None = None) -> None:
         self._follower.require_quorum()

@@ -5,6 +5,7 @@ import numpy as np
 from protoblend.node.state.rounds.index import Rows
 from protoblend.node.state.views.site_table import Mask, SiteTable
 from protoblend.node.state.views.site_tags import DEVICE_FAULTS
+from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.reports import MAX_RELIABLE_ERROR
 
 # By the value of `STATUS_TAG`.
@@ -17,6 +18,7 @@ _REASONS = {
 
 def select_unreliable_sites(table: SiteTable) -> Mask:
     has_reason = table.select_sites(lambda profile: profile.status in _REASONS)
+    has_reason[list(table.stored_reasons)] = True
     return has_reason | (table.summaries["error"] > MAX_RELIABLE_ERROR)
 
 
@@ -25,6 +27,9 @@ def rank_unreliable_sites(table: SiteTable) -> Rows:
     rows = np.flatnonzero(table.is_recent & select_unreliable_sites(table))
     is_faulty = table.select_sites(lambda profile: profile.status in DEVICE_FAULTS)[rows]
     errors = np.where(is_faulty, np.inf, table.summaries["error"][rows])
+    # These were among the fleet's worst, so they follow the faulty devices, in their stored order.
+    for rank, row in enumerate(reversed(table.stored_reasons)):
+        errors[np.searchsorted(rows, row)] = CLASS_COUNT + rank
     return rows[np.argsort(-errors, kind="stable")]
 
 
@@ -34,4 +39,4 @@ def describe_unreliable_site(table: SiteTable, row: int) -> str:
         _REASONS.get(table.get_profile(row).status),
         f"Its held-out error is {error:.2f} people" if error > MAX_RELIABLE_ERROR else None,
     )
-    return ". ".join(filter(None, reasons))
+    return table.stored_reasons.get(row) or ". ".join(filter(None, reasons))

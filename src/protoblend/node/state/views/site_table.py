@@ -3,7 +3,7 @@
 A table is never changed once it is built, so a thread may read it.
 """
 
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +14,7 @@ from protoblend.node.state.rounds.index import Rows
 from protoblend.node.state.views.site_tags import get_cohort
 from protoblend.node.state.views.summaries import SUMMARY, Profile, Summaries
 from protoblend.protocol.admin import Cohort
+from protoblend.protocol.reports import UnreliableSite
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
 
 Mask = NDArray[np.bool_]
@@ -43,6 +44,8 @@ class SiteTable(NamedTuple):
     # Indices into `cohorts`, which is sorted.
     cohort_codes: NDArray[np.int32]
     cohorts: list[tuple[str, str]]
+    # By row, why the last report lists a site of `select_expired_sites` as unreliable. Worst first.
+    stored_reasons: dict[int, str]
 
     def get_site_id(self, row: int) -> str:
         return bytes.decode(self.sites.site_ids[row])
@@ -59,6 +62,10 @@ class SiteTable(NamedTuple):
 
     def select_sites(self, predicate: Callable[[Profile], bool]) -> Mask:
         return np.fromiter(map(predicate, self.profiles), bool).take(self.summaries["profile"])
+
+    def select_expired_sites(self) -> Mask:
+        """Return the sites of the last day whose upload this node could no longer read."""
+        return self.is_recent & self.select_sites(lambda profile: not profile.space)
 
     def number_profiles(self, get_key: Callable[[Profile], Hashable]) -> Rows:
         """Return a number for each site, which is equal where the keys of the profiles are."""
@@ -126,6 +133,7 @@ class TableBuilder:
         first_recent_round: int,
         is_participating: Mask,
         enrolled_cohorts: list[Cohort],
+        unreliable_sites: Sequence[UnreliableSite] = (),
     ) -> SiteTable:
         profiles = self._drop_unused_profiles()
         # Each distinct pair of a profile and an enrolled cohort is resolved once.
@@ -138,7 +146,7 @@ class TableBuilder:
         ]
         codes = {cohort: code for code, cohort in enumerate(sorted(set(resolved)))}
         key_codes = np.array([codes[cohort] for cohort in resolved], np.int32)
-        return SiteTable(
+        table = SiteTable(
             round_number,
             self._sites,
             is_participating,
@@ -147,7 +155,14 @@ class TableBuilder:
             profiles,
             key_codes.take(np.searchsorted(unique_keys, keys)),
             list(codes),
+            {},
         )
+        is_expired = table.select_expired_sites()
+        rows = table.find_rows(site.site_id for site in unreliable_sites).tolist()
+        for row, site in zip(rows, unreliable_sites, strict=True):
+            if row >= 0 and is_expired[row]:
+                table.stored_reasons[row] = site.reason
+        return table
 
     def _drop_unused_profiles(self) -> list[Profile]:
         """Bound the memory of a fleet whose tags keep changing. Code 0 stays the empty profile."""

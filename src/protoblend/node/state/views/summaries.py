@@ -59,7 +59,9 @@ def summarize_uploads(rows: Rows, uploads: Iterable[Upload]) -> Summaries:
         profile = *get_cohort(tags), upload.space, upload.dimension, mode, status
         class_mask = sum([1 << label for label in upload.classes])
         code = codes.setdefault(profile, len(codes))
-        records.append((code, class_mask, parse_gain(tags), parse_error(tags)))
+        # One class calibrates no site. Release 0.2.0 sends no status, and a fault replaces it.
+        gain = math.nan if len(upload.classes) == 1 and status != "ok" else parse_gain(tags)
+        records.append((code, class_mask, gain, parse_error(tags)))
     return _pack_summaries(rows, records, list(map(Profile._make, codes)))
 
 

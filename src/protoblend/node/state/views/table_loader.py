@@ -4,6 +4,9 @@ Only uploads whose digest has changed are summarized again. See journal/site-tab
 """
 
 import asyncio
+import contextlib
+from collections import defaultdict
+from collections.abc import AsyncIterator
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +16,7 @@ from protoblend.commit_log.outcomes import DAY_SECONDS
 from protoblend.commit_log.state import ClusterState
 from protoblend.node.state.rounds.index import ReceiptIndex, Rows
 from protoblend.node.state.rounds.results import RoundResults
+from protoblend.node.state.views.restored_rounds import RestoredRounds
 from protoblend.node.state.views.site_table import (
     Enrollment,
     Mask,
@@ -28,6 +32,7 @@ from protoblend.node.state.views.summaries import (
     summarize_cohorts,
     summarize_uploads,
 )
+from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.sketches import STRATUM, compute_sketch
 from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG, Upload
 from protoblend.replication.follower import LogFollower
@@ -63,6 +68,7 @@ class TableLoader:
         self._follower = follower
         self._results = results
         self._summarizer = summarizer
+        self._restored_rounds = RestoredRounds(results)
         self._lock = asyncio.Lock()
         self._table: SiteTable | None = None
         self._sources = _Sources(np.empty(0, np.int64), np.empty(0, np.uint64))
@@ -87,6 +93,7 @@ class TableLoader:
             )
             absent_parts = await self._summarize_absent_sites(sites, changes.outdated_rows)
             first_recent_round = find_first_recent_round(self._follower.state, round_number)
+            unreliable_sites = self._follower.state.outcomes.get_shortlists().unreliable_sites
 
             def build_table() -> SiteTable:
                 builder = changes.builder
@@ -97,6 +104,7 @@ class TableLoader:
                     first_recent_round,
                     changes.is_participating,
                     self._follower.state.cohorts,
+                    unreliable_sites,
                 )
 
             self._table = await asyncio.to_thread(build_table)
@@ -108,7 +116,8 @@ class TableLoader:
         parts = [read_enrollment(state, [])]
         async for site_ids in iterate_batches(list(state.sites), _SITES_PER_BATCH):
             parts.append(read_enrollment(state, site_ids))
-        return await asyncio.to_thread(merge_enrollments, parts)
+        sites = await asyncio.to_thread(merge_enrollments, parts)
+        return await self._restored_rounds.add_latest_rounds(state, sites)
 
     def _find_changes(self, round_number: int, sites: Enrollment, index: ReceiptIndex) -> _Changes:
         previous, row_count = self._table, len(sites.site_ids)
@@ -142,12 +151,12 @@ class TableLoader:
 
     async def _summarize_absent_sites(self, sites: Enrollment, rows: Rows) -> list[Summaries]:
         state, parts, is_missing = self._follower.state, [], np.ones(len(sites.site_ids), bool)
-        site_ids = (sites.site_ids[row].decode() for row in rows)
-        async for uploads in self._results.iterate_latest_uploads(state, site_ids):
+        async for uploads in self._iterate_latest_uploads(sites, rows):
             upload_rows = match_rows(sites.site_ids, np.array(list(uploads), np.bytes_))
             parts.append(summarize_uploads(upload_rows, uploads.values()))
             is_missing[upload_rows] = False
-        if len(rows := rows[is_missing[rows]]):
+        rows = rows[is_missing[rows]]
+        if len(rows := rows[~_select_pooled_rounds(state, sites.latest_rounds[rows])]):
             # The sketch outlives the upload, and has a hash of its tags.
             cohorts = _index_known_cohorts(state)
             async for batch in iterate_batches(rows, _SITES_PER_BATCH):
@@ -159,6 +168,27 @@ class TableLoader:
                 }
                 parts.append(summarize_cohorts(np.array(list(found)), list(found.values())))
         return parts
+
+    async def _iterate_latest_uploads(
+        self, sites: Enrollment, rows: Rows
+    ) -> AsyncIterator[dict[str, Upload]]:
+        state, site_ids = self._follower.state, list[str]()
+        restored_ids: dict[int, list[str]] = defaultdict(list)
+        async for batch in iterate_batches(rows, _SITES_PER_BATCH):
+            for row in batch:
+                if state.latest_rounds.get(site_id := sites.site_ids[row].decode()):
+                    site_ids.append(site_id)
+                else:
+                    restored_ids[int(sites.latest_rounds[row])].append(site_id)
+        async for uploads in self._results.iterate_latest_uploads(state, site_ids):
+            yield uploads
+        for round_number, site_ids in restored_ids.items():
+            with contextlib.suppress(ProblemError):
+                index = await self._results.load_index(round_number)
+                async for batch_ids in iterate_batches(site_ids, _SITES_PER_BATCH):
+                    index_rows = index.find_rows(batch_ids)
+                    async for uploads in self._results.iterate_uploads(index, index_rows):
+                        yield uploads
 
 
 def find_first_recent_round(state: ClusterState, round_number: int) -> int:
@@ -172,6 +202,15 @@ def find_first_recent_round(state: ClusterState, round_number: int) -> int:
         next(n for n, item in state.closed_rounds.items() if item.closed_at >= start_time),
         next((p.first_round for p in periods if p.first_closed_at >= start_time), round_number),
     )
+
+
+def _select_pooled_rounds(state: ClusterState, rounds: NDArray[np.int64]) -> Mask:
+    """Return whether pooled cohorts existed in each round. Their hashes may equal any other."""
+    is_pooled = np.zeros(len(rounds), bool)
+    for period in state.outcomes.list_periods() if len(rounds) else ():
+        if any(key is None for key, _ in period.cohorts):
+            is_pooled |= (period.first_round <= rounds) & (rounds <= period.last_round)
+    return is_pooled
 
 
 def _index_known_cohorts(state: ClusterState) -> dict[int, tuple[str, str] | None]:

@@ -3,18 +3,16 @@
 import asyncio
 from unittest.mock import Mock
 
-import pytest
-
 from protoblend.node.state.delivery.long_poll import Delivery
 from protoblend.runtime.tasks import run_periodically
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.unit.node.state.delivery.test_long_poll import Node, run_iterations
 
 
-async def count_observations(is_poll_early):
+async def count_observations(is_poll_early, is_computing=True, seconds_since_close=2.0):
     node, metrics = Node(has_live_job=True), Mock()
-    node.state.closed_rounds[1] = Mock()
-    clock = Mock(get_seconds_since_close=lambda _: 2.0)
+    node.state.closed_rounds[1] = Mock(closes_at=600.0, closed_at=602.0)
+    node.is_computing = lambda _: is_computing
+    clock = Mock(get_seconds_since_close=lambda _: seconds_since_close)
     node.delivery = Delivery(node, node, node, node, clock, metrics, 900)
     if is_poll_early:
         node.start_poll("a")
@@ -31,14 +29,15 @@ async def count_observations(is_poll_early):
     return metrics.observe_close_to_blend.call_count
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="late_blend_is_not_measured: a poll that arrives after the close is left out, even if "
-    "it is held",
-)
 async def test_poll_that_arrives_during_the_computation_is_measured():
     assert await count_observations(is_poll_early=True) == 1
     observation_count = await count_observations(is_poll_early=False)
-    with check_promise():
-        assert observation_count == 1
+    assert observation_count == 1
+
+
+async def test_poll_that_arrives_after_the_computation_is_not_measured():
+    assert await count_observations(is_poll_early=False, is_computing=False) == 0
+
+
+async def test_restarted_node_does_not_measure_a_round_that_closed_before_its_start():
+    assert await count_observations(is_poll_early=False, seconds_since_close=500.0) == 0

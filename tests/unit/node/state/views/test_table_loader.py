@@ -4,8 +4,11 @@ import numpy as np
 import pytest
 
 from protoblend.commit_log import commands
+from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.node.state.rounds.shards import get_shard_map
+from protoblend.node.state.views.reliability import rank_unreliable_sites
 from protoblend.node.state.views.report.recorder import summarize_round
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.site_tables import MemoryCluster, create_site_upload
 
 BUSES = {f"bus-{index}": create_site_upload("bus", gain=index / 100) for index in range(30)}
@@ -106,3 +109,36 @@ async def test_nodes_share_a_large_request_and_the_caller_covers_a_missing_one(
     assert node.read_count / len(uploads) == pytest.approx(expected_share, abs=0.05)
     gains = table.summaries["gain"][table.find_rows(uploads)]
     assert gains.tolist() == [n % 30 / 100 for n in range(9000)]
+
+
+@pytest.mark.parametrize("restore_count", [1, 2])
+async def test_absent_sites_keep_their_round_cohort_and_list_entries_after_a_restore(restore_count):
+    cluster, node = start_cluster()
+    state = cluster.state
+    await cluster.record_round(node, BUSES)
+    await cluster.record_round(node, HOTELS | {"bus-3": create_site_upload("tram", error=5)})
+    expected = state.outcomes.get_shortlists()
+    assert (len(expected.visits), expected.unreliable_site_count) == (20, 1)
+    for _ in range(restore_count):
+        create_initial_state(state.settings, state.membership, cluster.time, state)
+        table = await cluster.record_round(cluster.start_node(), HOTELS)
+    site_ids = ["bus-0", "bus-3", "new"]
+    assert list_room_types(table, site_ids) == ["bus", "tram", ""]
+    assert table.sites.latest_rounds[table.find_rows(site_ids)].tolist() == [1, 2, 0]
+    assert state.outcomes.get_shortlists() == expected
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="restart_shortens_unreliable_list: the state names only 20 of the sites whose uploads "
+    "have expired",
+)
+async def test_a_restarted_node_names_every_unreliable_site_whose_upload_has_expired():
+    cluster, node = start_cluster(upload_retention_rounds=2)
+    for uploads in (dict.fromkeys(BUSES, create_site_upload("bus", error=3)), {}, {}, {}):
+        table = await cluster.record_round(node, uploads)
+    assert len(rank_unreliable_sites(table)) == len(BUSES)
+    table = await cluster.start_node().tables.load_table(4)
+    with check_promise():
+        assert len(rank_unreliable_sites(table)) == len(BUSES)

@@ -3,6 +3,7 @@
 import bisect
 import collections
 import itertools
+import math
 import time
 
 import msgspec
@@ -52,7 +53,7 @@ class Activity:
         self._store = store
         self._metrics = metrics
         self._samples = collections.deque([self._read_counters()], _WINDOW_SAMPLE_COUNT)
-        self._sample_time = time.monotonic()
+        self._start_time = self._sample_time = time.monotonic()
 
     def sample_counters(self) -> None:
         """Take a sample if one is due."""
@@ -69,7 +70,12 @@ class Activity:
             uploads,
             refusals,
             dict(self._metrics.latency_counts_by_round),
-            NodeLoad(uploads.total(), self._scheduler.computed_round, self._store.get_free_bytes()),
+            NodeLoad(
+                uploads.total(),
+                self._scheduler.computed_round,
+                self._store.get_free_bytes(),
+                time.monotonic() - self._start_time,
+            ),
         )
 
     async def create_overview(self) -> Overview:
@@ -88,22 +94,39 @@ class Activity:
                 latency_counts.setdefault(round_number, collections.Counter()).update(counts)
         state = self._follower.current_state
         silent_names = [summary.name for summary in status.nodes if summary.pid is None]
+        node_urls = _map_node_urls(self._status.list_addresses())
+        loads = {name: activity.load for name, activity in activities.items()}
+
+        def list_missing_nodes(round_number: int) -> list[str]:
+            is_known = state is not None and round_number in state.closed_rounds
+            age_seconds = self._clock.get_seconds_since_close(round_number) if is_known else 0.0
+            return [
+                node.name
+                for node in status.nodes
+                if node.name not in loads
+                or (loads[node.name].uptime_seconds or math.inf) < age_seconds
+            ]
+
         return Overview(
             status=status,
             health=describe_health(status.nodes, silent_names, has_quorum=status.has_quorum),
-            node_urls=_map_node_urls(self._status.list_addresses()),
+            node_urls={
+                name: url for name, url in node_urls.items() if name not in status.removed_names
+            },
             summarized_round=state.outcomes.newest_round if state else 0,
             registry_revision=state.revision if state else 0,
             seconds_until_close=self._clock.get_seconds_until_close() if state else None,
             duration_seconds=state.open_round.record.duration_seconds if state else None,
             rounds=list_round_summaries(state)[-RECENT_ROUND_COUNT:] if state else [],
             latencies=[
-                _summarize_latencies(round_number, latency_counts[round_number])
+                _summarize_latencies(
+                    round_number, latency_counts[round_number], list_missing_nodes(round_number)
+                )
                 for round_number in sorted(latency_counts)[-RECENT_ROUND_COUNT:]
             ],
             uploads=uploads,
             refusals=dict(refusals.most_common()),
-            loads={name: activity.load for name, activity in activities.items()},
+            loads=loads,
         )
 
     def _read_counters(self) -> tuple[_Counts, _Counts]:
@@ -129,8 +152,12 @@ def _read_counts(counter: prometheus_client.Counter) -> _Counts:
     )
 
 
-def _summarize_latencies(round_number: int, counts: collections.Counter[float]) -> RoundLatency:
+def _summarize_latencies(
+    round_number: int, counts: collections.Counter[float], missing_nodes: list[str]
+) -> RoundLatency:
     latencies = sorted(counts)
     totals = list(itertools.accumulate(counts[latency] for latency in latencies))
-    quantiles = [latencies[bisect.bisect_left(totals, q * totals[-1])] for q in (0.5, 0.99, 1)]
-    return RoundLatency(round_number, totals[-1], *quantiles)
+    p50, p99, maximum = [
+        latencies[bisect.bisect_left(totals, q * totals[-1])] for q in (0.5, 0.99, 1)
+    ]
+    return RoundLatency(round_number, totals[-1], p50, p99, maximum, missing_nodes)

@@ -23,12 +23,16 @@ class RoundLatency(msgspec.Struct):
     p50_seconds: float
     p99_seconds: float
     max_seconds: float
+    # Nodes that do not answer, or have started since the close. Their sites may be missing.
+    missing_nodes: list[str] = []
 
 
 class NodeLoad(msgspec.Struct):
     upload_count: int
     computed_round: int
     free_disk_bytes: int
+    # The node's counts start then, if that is within the hour. None from release 0.3.0 or earlier.
+    uptime_seconds: float | None = None
 
 
 class Overview(msgspec.Struct, kw_only=True):

@@ -1,9 +1,10 @@
 """Builds a report from the stored periods. Every node builds the same one from the same state."""
 
 import math
+import statistics
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from typing import Any
+from typing import NamedTuple
 
 import msgspec
 
@@ -16,8 +17,15 @@ from protoblend.commit_log.outcomes import (
     Tally,
     add_tallies,
     merge_periods,
+    pool_tallies,
+    store_tallies,
 )
 from protoblend.commit_log.state import ClusterState
+from protoblend.node.state.views.report.gains import (
+    compute_gain_change,
+    compute_margin,
+    compute_sample_size,
+)
 from protoblend.node.state.views.report.summary import MIN_GAIN, build_summary
 from protoblend.protocol.reports import (
     FleetReport,
@@ -28,33 +36,40 @@ from protoblend.protocol.reports import (
     Verdict,
 )
 
-_NORMAL_QUANTILE = 1.96
-# Student's t at 97.5% for 1 to 4 degrees of freedom. Above, 1.96 + 3 / degrees is within 2%.
-_T_QUANTILES = (12.71, 4.30, 3.18, 2.78)
 _DECIMAL_COUNT = 4
 # A larger change of the gain that is within its margin is no evidence that the gain is steady.
 _MAX_STEADY_CHANGE = 0.1
 _MIN_POINT_COUNT = 24
 
-# The tallies of a period by cohort. The fleet's is under `_FLEET`.
-_Tallies = dict[CohortKey | str, Tally]
 _FLEET = "fleet"
+# A cohort, or `_FLEET`.
+_GroupKey = CohortKey | str
+
+
+class _Tallies(NamedTuple):
+    """Consecutive periods, by group."""
+
+    totals: dict[_GroupKey, Tally]
+    # The tally of each period in which the group had a site.
+    series: dict[_GroupKey, list[Tally]]
 
 
 def build_report(history: list[Period], shortlists: Shortlists, start_time: float) -> FleetReport:
     """Report on the periods of `history` that end at or after Unix time `start_time`."""
-    periods = _drop_unused_cohorts([item for item in history if item.last_closed_at >= start_time])
+    periods = _drop_pending_sites([item for item in history if item.last_closed_at >= start_time])
     total, newest = _merge_tallies(periods), _merge_tallies(periods[-1:])
     split_index = _find_middle_index(periods)
     halves = _merge_tallies(periods[:split_index]), _merge_tallies(periods[split_index:])
-    points = [(period, _merge_tallies([period])) for period in _resample_periods(periods)]
+    points = [(group, _merge_tallies(group)) for group in _group_periods(periods)]
+    changes = _compute_gain_changes(*halves)
     site_counts: Counter[CohortKey | str] = Counter()
-    for key, tally in newest.items():
-        site_counts[key if key in total else None] += tally.enrolled_count
+    for key, tally in newest.totals.items():
+        site_counts[key if key in total.totals else None] += tally.enrolled_count
 
     def build_group(key: CohortKey | str) -> GroupOutcome:
         outcome = _compute_outcome(total, key)
-        change, trend = _compute_trend(*(_compute_outcome(half, key) for half in halves))
+        change = changes.get(key)
+        trend = _judge_trend(change, *(_compute_outcome(half, key) for half in halves))
         room_type, hardware = key if isinstance(key, tuple) else ("", "")
         return GroupOutcome(
             **msgspec.structs.asdict(outcome),
@@ -65,14 +80,14 @@ def build_report(history: list[Period], shortlists: Shortlists, start_time: floa
             gain_change=change,
             trend=trend,
             history=[
-                _build_point(period, _compute_outcome(tallies, key))
-                for period, tallies in points
-                if key in tallies
+                _build_point(group, _compute_outcome(tallies, key))
+                for group, tallies in points
+                if key in tallies.totals
             ],
             site_count=site_counts[key],
         )
 
-    fleet, *cohorts = map(build_group, total)
+    fleet, *cohorts = map(build_group, total.totals)
     return FleetReport(
         summary=build_summary(fleet, cohorts, periods, shortlists.unreliable_site_count),
         round_count=sum(period.round_count for period in periods),
@@ -96,26 +111,32 @@ def select_shortlists(state: ClusterState) -> Shortlists:
     )
 
 
-def _drop_unused_cohorts(periods: list[Period]) -> list[Period]:
-    """Drop the cohorts that never took part and have no site left.
+def _drop_pending_sites(periods: list[Period]) -> list[Period]:
+    """Limit each cohort to its largest size in the newest period or one in which it took part.
 
-    Sites are in such a cohort from their enrollment until their first upload brings their tags.
+    Its other sites were in it from their enrollment until their first upload brought their tags.
     """
-    used_keys = {key for period in periods[-1:] for key, _ in period.cohorts}
+    max_sizes: dict[CohortKey, int] = defaultdict(int)
     for period in periods:
-        if any(key not in used_keys for key, _ in period.cohorts):
-            tallies = period.get_tallies()
-            used_keys.update(key for key in tallies if tallies[key].participating_count)
-    return [
-        msgspec.structs.replace(
-            period, cohorts=tuple(item for item in period.cohorts if item[0] in used_keys)
-        )
-        for period in periods
-    ]
+        for key, tally in period.get_tallies().items():
+            if tally.participating_count or period is periods[-1]:
+                size = math.ceil(tally.enrolled_count / tally.round_count)
+                max_sizes[key] = max(max_sizes[key], size)
+
+    def limit_cohorts(period: Period) -> Period:
+        tallies = {
+            key: tally._replace(enrolled_count=min(tally.enrolled_count, size * tally.round_count))
+            for key, tally in period.get_tallies().items()
+            if (size := max_sizes[key])
+        }
+        return msgspec.structs.replace(period, cohorts=store_tallies(tallies))
+
+    return list(map(limit_cohorts, periods))
 
 
 def _compute_outcome(tallies: _Tallies, key: CohortKey | str) -> Outcome:
-    tally, round_count = tallies.get(key) or Tally(), tallies[_FLEET].round_count
+    tally, round_count = tallies.totals.get(key) or Tally(), tallies.totals[_FLEET].round_count
+    margin = compute_margin(tally, compute_sample_size(tallies.series.get(key, [])))
     participating_count, measured_count = tally.participating_count, tally.measured_count
     unchanged_count = measured_count - tally.helped_count - tally.hurt_count
     return Outcome(
@@ -124,7 +145,7 @@ def _compute_outcome(tallies: _Tallies, key: CohortKey | str) -> Outcome:
         measured_site_count=_compute_rounded_ratio(measured_count, round_count) or 0.0,
         participation=_compute_rounded_ratio(participating_count, tally.enrolled_count),
         gain=_compute_rounded_ratio(tally.gain_sum, measured_count),
-        gain_margin=_compute_margin(tally),
+        gain_margin=None if margin is None else round(margin, _DECIMAL_COUNT),
         helped_share=_compute_rounded_ratio(tally.helped_count, participating_count),
         hurt_share=_compute_rounded_ratio(tally.hurt_count, participating_count),
         unchanged_share=_compute_rounded_ratio(unchanged_count, participating_count),
@@ -144,19 +165,6 @@ def _compute_rounded_ratio(numerator: float, denominator: int) -> float | None:
     return round(numerator / denominator, _DECIMAL_COUNT) + 0.0 if denominator else None
 
 
-def _compute_margin(tally: Tally) -> float | None:
-    """A site repeats its gain in every round, so the sample size is the sites in one round."""
-    site_count = math.ceil(tally.measured_count / max(tally.round_count, 1))
-    if site_count < 2:
-        return None
-    mean = tally.gain_sum / tally.measured_count
-    variance = max(tally.squared_gain_sum / tally.measured_count - mean**2, 0.0)
-    degrees = site_count - 1
-    is_listed = degrees <= len(_T_QUANTILES)
-    quantile = _T_QUANTILES[degrees - 1] if is_listed else _NORMAL_QUANTILE + 3 / degrees
-    return round(quantile * math.sqrt(variance / degrees), _DECIMAL_COUNT)
-
-
 def _judge_gain(outcome: Outcome) -> Verdict:
     if outcome.gain is None:
         return "unmeasured"
@@ -165,26 +173,44 @@ def _judge_gain(outcome: Outcome) -> Verdict:
     return "helping" if outcome.gain > 0 else "hurting"
 
 
-def _compute_trend(earlier: Outcome, later: Outcome) -> tuple[float | None, Trend]:
-    if earlier.gain is None or later.gain is None:
-        return None, "unknown"
-    change = round(later.gain - earlier.gain, _DECIMAL_COUNT)
-    if earlier.gain_margin is None or later.gain_margin is None:
-        return change, "unknown"
+def _compute_gain_changes(earlier: _Tallies, later: _Tallies) -> dict[_GroupKey, float]:
+    """The fleet's change is the mean over the sites of the cohorts whose change is known."""
+    changes: dict[_GroupKey, float] = {}
+    weights = []
+    for key, first in earlier.series.items():
+        second = later.series.get(key, [])
+        if key != _FLEET and (change := compute_gain_change(first, second)) is not None:
+            changes[key] = change
+            weights.append(min(compute_sample_size(first), compute_sample_size(second)))
+    if changes:
+        changes[_FLEET] = statistics.fmean(changes.values(), weights)
+    return {key: round(change, _DECIMAL_COUNT) + 0.0 for key, change in changes.items()}
+
+
+def _judge_trend(change: float | None, earlier: Outcome, later: Outcome) -> Trend:
+    if change is None or earlier.gain_margin is None or later.gain_margin is None:
+        return "unknown"
     if abs(change) <= max(math.hypot(earlier.gain_margin, later.gain_margin), MIN_GAIN):
-        return change, "steady" if abs(change) <= _MAX_STEADY_CHANGE else "unknown"
-    return change, "improving" if change > 0 else "worsening"
+        return "steady" if abs(change) <= _MAX_STEADY_CHANGE else "unknown"
+    return "improving" if change > 0 else "worsening"
 
 
 def _merge_tallies(periods: Sequence[Period]) -> _Tallies:
-    if not periods:
-        return {_FLEET: Tally()}
-    cohorts = merge_periods(periods).get_tallies()
-    # The rounds in which the fleet had a site.
-    round_count = sum(max((int(tally[0]) for _, tally in p.cohorts), default=0) for p in periods)
-    tallies: _Tallies = {_FLEET: add_tallies(cohorts.values())._replace(round_count=round_count)}
-    tallies.update(cohorts.items())
-    return tallies
+    cohorts = merge_periods(periods).get_tallies() if periods else {}
+    series: dict[_GroupKey, list[Tally]] = defaultdict(list)
+    for period in periods:
+        if not (tallies := period.get_tallies()):
+            continue
+        # The rounds in which the fleet had a site.
+        round_count = max(tally.round_count for tally in tallies.values())
+        series[_FLEET].append(pool_tallies(tallies.values(), round_count))
+        for key in [key for key in tallies if key and key in cohorts]:
+            series[key].append(tallies.pop(key))
+        if tallies:
+            series[None].append(pool_tallies(tallies.values(), round_count))
+    totals: dict[_GroupKey, Tally] = {_FLEET: add_tallies(series[_FLEET])}
+    totals.update(cohorts.items())
+    return _Tallies(totals, series)
 
 
 def _find_middle_index(periods: Sequence[Period]) -> int:
@@ -193,18 +219,23 @@ def _find_middle_index(periods: Sequence[Period]) -> int:
     return min(range(len(counts) + 1), key=lambda i: abs(sum(counts[:i]) - sum(counts[i:])))
 
 
-def _resample_periods(periods: list[Period]) -> list[Period]:
-    """Merge `periods` into days, or else into hours, unless that leaves too few for a chart."""
+def _group_periods(periods: list[Period]) -> list[list[Period]]:
+    """Group `periods` into days, or else into hours, unless that leaves too few for a chart."""
     for length_seconds in (DAY_SECONDS, HOUR_SECONDS):
         groups: dict[float, list[Period]] = defaultdict(list)
         for period in periods:
             groups[period.first_closed_at // length_seconds].append(period)
         if len(groups) >= _MIN_POINT_COUNT:
-            return list(map(merge_periods, groups.values()))
-    return periods
+            return list(groups.values())
+    return [[period] for period in periods]
 
 
-def _build_point(period: Period, outcome: Outcome) -> PeriodOutcome:
-    fields: dict[str, Any] = msgspec.structs.asdict(period)
-    del fields["cohorts"]
-    return PeriodOutcome(**fields, **msgspec.structs.asdict(outcome))
+def _build_point(periods: list[Period], outcome: Outcome) -> PeriodOutcome:
+    return PeriodOutcome(
+        **msgspec.structs.asdict(outcome),
+        first_closed_at=periods[0].first_closed_at,
+        last_closed_at=periods[-1].last_closed_at,
+        first_round=periods[0].first_round,
+        last_round=periods[-1].last_round,
+        round_count=sum(period.round_count for period in periods),
+    )

@@ -5,17 +5,17 @@ once this node has computed its blends, and takes the event loop for some millis
 """
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 
-from protoblend.commit_log.commands import RecordOutcomes, RecordReport
+from protoblend.commit_log.commands import FEATURE_LEVEL_0_3_1, RecordOutcomes, RecordReport
 from protoblend.commit_log.outcomes import Shortlists
 from protoblend.node.state.rounds.results import RoundResults
-from protoblend.node.state.views.reliability import describe_unreliable_site, rank_unreliable_sites
+from protoblend.node.state.views.report.shortlists import build_shortlists
 from protoblend.node.state.views.report.tallies import build_period
-from protoblend.node.state.views.report.visits import plan_visits
 from protoblend.node.state.views.site_table import SiteTable
 from protoblend.node.state.views.table_loader import TableLoader
-from protoblend.protocol.reports import UnreliableSite
+from protoblend.protocol.errors import ProblemError
 from protoblend.replication.follower import LogFollower
 
 # A round before the newest is indexed again, so a longer backlog is skipped.
@@ -23,7 +23,6 @@ _MAX_BACKLOG_ROUND_COUNT = 16
 # Sites fetch their blends first. The delay is at most a quarter of a round.
 _DELAY_SECONDS_PER_SITE = 0.0005
 _MAX_DELAY_SECONDS = 60.0
-_MAX_UNRELIABLE_SITE_COUNT = 20
 
 
 class OutcomeRecorder:
@@ -38,6 +37,7 @@ class OutcomeRecorder:
         self._results = results
         self._tables = tables
         self._is_responsible = is_responsible
+        self._previous_table: SiteTable | None = None
 
     async def record_outcomes(self) -> None:
         state = self._follower.state
@@ -51,24 +51,37 @@ class OutcomeRecorder:
                     limit_seconds = state.open_round.record.duration_seconds / 4
                     delay_seconds = closed.site_count * _DELAY_SECONDS_PER_SITE
                     await asyncio.sleep(min(delay_seconds, limit_seconds, _MAX_DELAY_SECONDS))
-                table = await self._tables.load_table(number)
-                command = await asyncio.to_thread(
-                    summarize_round, table, closed.closed_at, state.feature_level
-                )
+                command = await self.create_command(number, closed.closed_at)
                 await self._follower.submit_or_raise(command)
+
+    async def create_command(
+        self, round_number: int, closed_at: float
+    ) -> RecordOutcomes | RecordReport:
+        state, previous = self._follower.state, self._previous_table
+        stored = state.outcomes.get_shortlists()
+        if previous is None or previous.round != state.outcomes.newest_round:
+            previous = None
+            # That round may have expired or be lost.
+            with contextlib.suppress(ProblemError):
+                if state.outcomes.newest_round:
+                    previous = await self._tables.load_table(state.outcomes.newest_round)
+        self._previous_table = table = await self._tables.load_table(round_number)
+        return await asyncio.to_thread(
+            summarize_round, table, closed_at, state.feature_level, previous or table, stored
+        )
 
 
 def summarize_round(
-    table: SiteTable, closed_at: float, feature_level: int
+    table: SiteTable,
+    closed_at: float,
+    feature_level: int,
+    previous: SiteTable | None = None,
+    stored: Shortlists | None = None,
 ) -> RecordOutcomes | RecordReport:
-    period, visits = build_period(table, closed_at), plan_visits(table)
+    """`previous` and `stored` are the table and the lists of the last summarized round."""
+    is_paired = feature_level >= FEATURE_LEVEL_0_3_1
+    period = build_period(table, closed_at, previous if is_paired else None)
+    shortlists = build_shortlists(table, previous or table, stored or Shortlists())
     if feature_level < RecordReport.feature_level:
-        return RecordOutcomes(period=period.drop_accuracy(), visits=visits)
-    rows = rank_unreliable_sites(table)
-    unreliable_sites = [
-        UnreliableSite(
-            table.get_site_id(row), *table.get_cohort(row), describe_unreliable_site(table, row)
-        )
-        for row in rows[:_MAX_UNRELIABLE_SITE_COUNT]
-    ]
-    return RecordReport(period=period, shortlists=Shortlists(visits, unreliable_sites, len(rows)))
+        return RecordOutcomes(period=period.drop_accuracy(), visits=shortlists.visits)
+    return RecordReport(period=period, shortlists=shortlists)

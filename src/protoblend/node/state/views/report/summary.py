@@ -62,7 +62,7 @@ def _describe_outcomes(fleet: GroupOutcome, cohorts: list[GroupOutcome]) -> list
             f"The gain is {fleet.trend}: {fleet.gain_change:+.2f} from the earlier half of the "
             "rounds to the later half."
         )
-    ranked = sorted((c for c in cohorts if c.scope == "cohort"), key=lambda c: c.gain or 0)
+    ranked = sorted(cohorts, key=lambda c: c.gain or 0)
     for opening, selected in [
         ("It helps", [cohort for cohort in reversed(ranked) if cohort.verdict == "helping"]),
         ("It hurts", [cohort for cohort in ranked if cohort.verdict == "hurting"]),
@@ -79,9 +79,7 @@ def _describe_accuracy(
     sentences = []
     if fleet.error is not None:
         ranked = sorted(
-            (cohort.error, format_cohort(cohort.room_type, cohort.hardware))
-            for cohort in cohorts
-            if cohort.scope == "cohort" and cohort.error is not None
+            (cohort.error, _format_group(cohort)) for cohort in cohorts if cohort.error is not None
         )
         ends = [f"{error:.2f} for {name}" for error, name in ranked]
         extent = f": from {ends[0]} to {ends[-1]}" if len(ends) > 1 else ""
@@ -105,9 +103,15 @@ def _describe_device_faults(periods: Sequence[Period]) -> list[str]:
     ]
 
 
+def _format_group(cohort: GroupOutcome) -> str:
+    if cohort.scope == "other":
+        return "the pooled smaller cohorts"
+    return format_cohort(cohort.room_type, cohort.hardware)
+
+
 def _join_cohorts(cohorts: list[GroupOutcome]) -> str:
     names = [
-        f"{format_cohort(cohort.room_type, cohort.hardware)} ({cohort.gain:+.2f})"
+        f"{_format_group(cohort)} ({cohort.gain:+.2f})"
         for cohort in cohorts[:_MAX_NAMED_COHORT_COUNT]
     ]
     other_count = len(cohorts) - len(names)

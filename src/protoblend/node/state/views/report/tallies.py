@@ -5,11 +5,12 @@ from numpy.typing import NDArray
 
 from protoblend.commit_log.outcomes import MAX_COHORT_COUNT, CohortKey, Period, Tally, store_tallies
 from protoblend.node.state.views.reliability import select_unreliable_sites
-from protoblend.node.state.views.site_table import Mask, SiteTable
+from protoblend.node.state.views.site_table import Mask, SiteTable, match_rows
 from protoblend.node.state.views.site_tags import DEVICE_FAULTS
 
 
-def build_period(table: SiteTable, closed_at: float) -> Period:
+def build_period(table: SiteTable, closed_at: float, previous: SiteTable | None = None) -> Period:
+    """With `previous`, the table of the last summarized round, add the fields of level 4."""
     is_present = table.is_participating
     is_enrolled = is_present | table.sites.has_token
     sizes = np.bincount(table.cohort_codes[is_enrolled], minlength=len(table.cohorts))
@@ -47,6 +48,27 @@ def build_period(table: SiteTable, closed_at: float) -> Period:
         count_sites(is_present & select_unreliable_sites(table)),
         strict=True,
     )
-    tallies = zip(keys, (Tally(1, *values) for values in columns), strict=True)
-    cohorts = store_tallies({key: tally for key, tally in tallies if tally.enrolled_count})
+    tallies = dict(zip(keys, (Tally(1, *values) for values in columns), strict=True))
+    if previous is not None:
+        changes = gains - _find_previous_gains(table, previous)
+        # An absent site counts as unchanged, and adds its whole change when it returns.
+        is_paired = table.is_recent & ~np.isnan(changes)
+        sums = zip(keys, sum_values(is_paired, changes), count_sites(is_paired), strict=True)
+        for key, change_sum, site_count in sums:
+            change, has_gain = change_sum / max(site_count, 1), tallies[key].measured_count > 0
+            tallies[key] = tallies[key]._replace(
+                unmeasured_round_count=int(not has_gain),
+                paired_round_count=1,
+                gain_change=change,
+                cumulative_change_sum=change if has_gain else 0.0,
+            )
+    cohorts = store_tallies({key: tally for key, tally in tallies.items() if tally.enrolled_count})
     return Period(table.round, table.round, 1, closed_at, closed_at, cohorts)
+
+
+def _find_previous_gains(table: SiteTable, previous: SiteTable) -> NDArray[np.float64]:
+    rows = match_rows(previous.sites.site_ids, table.sites.site_ids)
+    # A table that is built late has the later upload of a site that was absent from its round.
+    is_later = ~previous.is_participating & (previous.sites.latest_rounds > previous.round)
+    # Row -1 selects the appended NaN.
+    return np.append(np.where(is_later, np.nan, previous.summaries["gain"]), np.nan)[rows]

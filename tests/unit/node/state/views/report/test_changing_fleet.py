@@ -7,7 +7,6 @@ import pytest
 from protoblend.commit_log.outcomes import MAX_COHORT_COUNT
 from protoblend.node.state.views.report.builder import build_report, select_shortlists
 from protoblend.protocol.sketches import STRATUM, compute_sketch
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.site_tables import MemoryCluster, create_site_upload
 
 
@@ -51,98 +50,51 @@ def create_largest_cohorts():
     }
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="report_margin_ignores_new_gains: the sample size is divided by rounds in which no "
-    "site had a gain",
-)
 async def test_verdict_follows_sites_that_have_just_started_to_measure():
     measured = [create_cohort("bus", 12, gain=-1)] * 2
     assert (await run_rounds(measured)).fleet.verdict == "hurting"
     report = await run_rounds([create_cohort("bus", 12)] * 24 + measured)
-    with check_promise():
-        assert report.fleet.verdict == "hurting"
+    assert report.fleet.verdict == "hurting"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="absent_cohort_loses_verdict: the sample size is divided by rounds that the cohort "
-    "missed",
-)
 async def test_cohort_keeps_its_verdict_while_it_is_absent():
     hotels = create_cohort("hotel", 5, gain=0.1)
     buses = {f"bus-{n}": create_site_upload("bus", (0, 1), gain=-0.35 - n / 20) for n in range(3)}
     assert find_cohort(await run_rounds([hotels | buses] * 4), "bus").verdict == "hurting"
     report = await run_rounds([hotels | buses] * 4 + [hotels] * 2)
-    with check_promise():
-        assert find_cohort(report, "bus").verdict == "hurting"
+    assert find_cohort(report, "bus").verdict == "hurting"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="absent_sites_change_trend: the trend compares the means of different sets of sites",
-)
 async def test_absent_sites_do_not_change_the_trend():
     hotels, buses = create_cohort("hotel", 20, gain=0.05), create_cohort("bus", 20, gain=0.5)
     assert (await run_rounds([hotels | buses] * 8)).fleet.trend == "steady"
     report = await run_rounds([hotels | buses] * 4 + [hotels] * 4)
-    with check_promise():
-        assert report.fleet.trend in ("steady", "unknown")
+    assert report.fleet.trend in ("steady", "unknown")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="restart_empties_site_lists: a restarted node forgets the absent sites whose uploads "
-    "have expired",
-)
 async def test_restart_keeps_the_absent_sites_in_the_lists_of_the_last_day():
     rounds = [create_cohort("bus", 9, gain=0.1, error=3)] + [create_cohort("hotel", 3)] * 4
     expected = await run_rounds(rounds, upload_retention_rounds=2)
     assert expected.unreliable_site_count == 9
     report = await run_rounds(rounds, restart_index=4, upload_retention_rounds=2)
-    with check_promise():
-        assert report.unreliable_site_count == 9
+    assert report.unreliable_site_count == 9
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="error_range_omits_pooled_cohorts: the summary's range leaves out the cohorts beyond "
-    "the 64 largest",
-)
 async def test_error_range_covers_the_pooled_cohorts():
     report = await run_rounds([create_largest_cohorts() | create_cohort("ferry", 1, 0.1, error=8)])
     assert [cohort.error for cohort in report.cohorts if cohort.scope == "other"] == [8]
     (sentence,) = (line for line in report.summary if "counting error is" in line)
-    with check_promise():
-        assert "to 0.50" not in sentence
+    assert "to 0.50" not in sentence
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="untagged_enrollment_lowers_participation: a new untagged site brings back the rounds "
-    "before the fleet's first upload",
-)
 async def test_enrolling_untagged_sites_lowers_the_participation_only_by_their_share():
     buses = create_cohort("bus", 100)
     rounds = [{}, {}, *[buses] * 4]
     assert (await run_rounds(rounds)).fleet.participation == 1
     report = await run_rounds(rounds, silent_ids=["new-0", "new-1"])
-    with check_promise():
-        assert report.fleet.participation > 0.95
+    assert report.fleet.participation > 0.95
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="silent_site_joins_wrong_cohort: a silent site's cohort is recovered from an 11-bit "
-    "hash of its tags",
-)
 async def test_silent_site_of_a_pooled_cohort_is_not_counted_in_another():
     def get_hash(upload):
         return compute_sketch(upload) & STRATUM.pack_value(-1)
@@ -159,20 +111,100 @@ async def test_silent_site_of_a_pooled_cohort_is_not_counted_in_another():
 
     assert await list_site_counts(None) == {3}
     site_counts = await list_site_counts(4)
-    with check_promise():
-        assert site_counts == {3}
+    assert site_counts == {3}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="old_uncalibrated_gain_distorts_verdict: a site of release 0.2.0 sends no status, so "
-    "its uncalibrated gain counts",
-)
 async def test_gain_of_a_site_with_one_class_and_no_status_does_not_change_the_verdict():
     buses = create_cohort("bus", 6, gain=0.2)
     uncalibrated = create_site_upload("bus", (9,), gain=-9, status="uncalibrated")
     assert (await run_rounds([buses | {"old": uncalibrated}])).fleet.verdict == "helping"
     report = await run_rounds([buses | {"old": create_site_upload("bus", (9,), gain=-9)}])
-    with check_promise():
-        assert report.fleet.verdict == "helping"
+    assert report.fleet.verdict == "helping"
+
+
+def create_buses(name, gain):
+    return {f"{name}-{key}": upload for key, upload in create_cohort("bus", 20, gain).items()}
+
+
+@pytest.mark.parametrize("half_round_count", [1, 4, 30])
+async def test_sites_that_come_and_go_within_a_cohort_do_not_change_the_trend(half_round_count):
+    day, night = create_buses("day", 0.5), create_buses("night", 0.05)
+    for earlier, later in [(day | night, night), (night, day | night), (day, night)]:
+        report = await run_rounds([earlier] * half_round_count + [later] * half_round_count)
+        for group in (report.fleet, find_cohort(report, "bus")):
+            assert (group.trend, group.gain_change) == ("steady", 0)
+
+
+@pytest.mark.parametrize("restart_index", [None, 4])
+async def test_falling_gains_show_although_better_sites_join(restart_index):
+    later = create_buses("old", 0.1) | create_buses("new", 0.9)
+    report = await run_rounds([create_buses("old", 0.5)] * 4 + [later] * 4, (), restart_index)
+    assert (report.fleet.trend, report.fleet.gain_change) == ("worsening", -0.4)
+
+
+async def test_change_during_an_absence_counts_once():
+    before, after = (create_buses("day", gain) | create_buses("night", gain) for gain in (0.5, 0.1))
+    report = await run_rounds([before] * 4 + [create_buses("night", 0.1)] + [after] * 3)
+    assert report.fleet.gain_change == pytest.approx((-0.2 - 3 * 0.4) / 4)
+
+
+@pytest.mark.parametrize("change_index", [1, 8, 21, 40])
+async def test_merging_rounds_into_hours_keeps_the_change_of_a_constant_fleet(change_index):
+    gains = [0.5] * change_index + [0.1] * (60 - change_index)
+    report = await run_rounds([create_cohort("bus", 5, gain) for gain in gains])
+    expected = (sum(gains[30:]) - sum(gains[:30])) / 30
+    assert report.fleet.gain_change == pytest.approx(expected, abs=1e-4)
+
+
+async def test_rounds_without_a_gain_do_not_change_the_margin_after_they_are_merged():
+    measured, unmeasured = create_cohort("bus", 3, gain=-0.4), create_cohort("bus", 3)
+    expected = (await run_rounds([measured])).fleet.gain_margin
+    report = await run_rounds([unmeasured, measured] + [unmeasured] * 45)
+    assert report.fleet.gain_margin == find_cohort(report, "bus").gain_margin == expected > 0
+
+
+async def test_one_round_of_many_sites_adds_no_confidence_to_the_gain_of_one_site():
+    single = create_cohort("bus", 1, gain=0.5)
+    report = await run_rounds([single] * 35 + [create_cohort("bus", 12, gain=-0.02) | single])
+    assert report.fleet.verdict == "unclear"
+
+
+async def test_level_3_stores_no_new_field_and_compares_only_cohorts_of_equal_size():
+    cluster, hotels = MemoryCluster(), create_cohort("hotel", 5, gain=0.1, error=1)
+    night = hotels | create_buses("night", 0.05)
+    day = night | create_buses("day", 0.5)
+    cluster.enroll_sites(day)
+    cluster.state.feature_level, node = 3, cluster.start_node()
+    for uploads in [day] * 22 + [night] * 22:
+        await cluster.record_round(node, uploads)
+    periods = cluster.state.outcomes.list_periods()
+    assert {len(values) for period in periods for _, values in period.cohorts} == {12, 16}
+    report = build_report(periods, select_shortlists(cluster.state), 0)
+    assert (report.fleet.trend, find_cohort(report, "bus").trend) == ("steady", "unknown")
+
+
+@pytest.mark.parametrize("last_error", [None, 3, 1])
+async def test_restart_changes_no_list_of_more_absent_sites_than_the_report_names(last_error):
+    buses = {f"bus-{n}": create_site_upload("bus", error=3 + n / 10) for n in range(30)}
+    rounds = [buses] + [create_cohort("hotel", 3, error=2.5)] * 6
+    if last_error:
+        rounds.append(create_cohort("bus", 30, error=last_error))
+    expected = await run_rounds(rounds, upload_retention_rounds=2)
+    assert expected.unreliable_site_count == (3 if last_error == 1 else 33)
+    assert await run_rounds(rounds, restart_index=4, upload_retention_rounds=2) == expected
+
+
+@pytest.mark.parametrize(("later_gain", "trend"), [(0.5, "steady"), (0.1, "worsening")])
+async def test_trend_over_several_days_of_buses_that_stop_at_night(later_gain, trend):
+    cluster, hotels = MemoryCluster(), create_cohort("hotel", 20, gain=0.05)
+    cluster.enroll_sites(hotels | create_cohort("bus", 20))
+    node = cluster.start_node()
+    for hour in range(0, 8 * 24, 2):
+        buses = create_cohort("bus", 20, 0.5 if hour < 4 * 24 else later_gain)
+        await cluster.record_round(node, hotels | (buses if 6 <= hour % 24 < 20 else {}), 7200)
+    assert cluster.state.outcomes.days
+    report = build_report(
+        cluster.state.outcomes.list_periods(), select_shortlists(cluster.state), 0
+    )
+    assert report.fleet.trend == trend
+    assert report.fleet.gain_change == pytest.approx((later_gain - 0.5) / 2)

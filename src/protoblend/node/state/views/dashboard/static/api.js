@@ -14,6 +14,7 @@ export class ProblemError extends Error {
 }
 
 export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
+export const isTokenAccepted = () => sessionStorage.getItem(ACCEPTED_KEY) !== null;
 export const saveToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 
 export function deleteToken() {
@@ -22,13 +23,18 @@ export function deleteToken() {
 }
 
 export async function fetchJson(path, timeoutSeconds = 10) {
+  const savedToken = sessionStorage.getItem(TOKEN_KEY);
   // A header cannot hold every character that can be pasted. A valid token is left as it is.
-  const token = (sessionStorage.getItem(TOKEN_KEY) ?? "").replace(/[^ -~]/g, "?");
+  const token = (savedToken ?? "").replace(/[^ -~]/g, "?");
   const response = await fetch(`../v1/admin/${path}`, {
     headers: { Authorization: `Bearer ${token}` },
     cache: "no-store",
     signal: AbortSignal.timeout(1000 * timeoutSeconds),
   });
+  // The answer says nothing about a token that was entered meanwhile.
+  if (hasToken() && sessionStorage.getItem(TOKEN_KEY) !== savedToken) {
+    return fetchJson(path, timeoutSeconds);
+  }
   if ([401, 403].includes(response.status)) {
     throw new AuthenticationError(
       sessionStorage.getItem(ACCEPTED_KEY)

@@ -43,6 +43,10 @@ export async function refreshExplanation({ status }) {
     setContent("explanation", createPlaceholder(site ? "Loading…" : prompt));
   }
   if (!site || selection.isRefused) return;
+  // A browser removes these from a URL's path. No site has such an ID.
+  if ([".", ".."].includes(site)) {
+    return setContent("explanation", createPlaceholder(`site '${site}' is not enrolled`));
+  }
   if (!status.has_commit_log) return setContent("explanation", createPlaceholder(UNKNOWN_ROUNDS));
   if (selection.explanation) renderExplanation(selection.explanation);
   const round = selection.explanation?.site.latest_round ?? 0;

@@ -6,6 +6,7 @@ import {
   deleteToken,
   fetchJson,
   hasToken,
+  isTokenAccepted,
   saveToken,
 } from "./api.js";
 import { createElement, getElement, setContent } from "./dom.js";
@@ -102,11 +103,15 @@ function describeOutage(error) {
     error instanceof ProblemError
       ? `This node cannot serve the dashboard: ${error.message}.`
       : "This node does not answer, so the page is out of date.";
+  if (error instanceof ProblemError && !isTokenAccepted()) {
+    return [`${sentence} It has not accepted the token, so check that too.`];
+  }
   return links.length ? [`${sentence} Open it on another node:`, ...links] : [sentence];
 }
 
 function renderSession() {
-  getElement("sign-in").hidden = hasToken();
+  // Without a quorum, a node cannot tell a mistyped token from a new one, and refuses neither.
+  getElement("sign-in").hidden = hasToken() && (isTokenAccepted() || getElement("banner").hidden);
   getElement("sign-out").hidden = !hasToken();
 }
 

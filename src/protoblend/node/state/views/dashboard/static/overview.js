@@ -15,6 +15,7 @@ import {
 } from "./dom.js";
 
 const MAX_LATENCY_SECONDS = 60;
+const WINDOW_SECONDS = 3600;
 const FAILURE_CODES = ["unavailable", "overloaded", "disk_full", "internal_error"];
 
 // `deadline` is on the browser's monotonic clock, so a wrong wall clock does not matter.
@@ -94,6 +95,9 @@ function renderNodes({ status, loads }) {
   setContent("nodes", createTable(headings, rows));
 }
 
+const describeMissingNodes = ({ missing_nodes: names }) =>
+  names?.length ? `. Sites served by ${names.join(", ")} may be missing` : "";
+
 function renderLatencies(latencies) {
   const newest = latencies.at(-1);
   if (!newest) {
@@ -109,7 +113,7 @@ function renderLatencies(latencies) {
   setContent(
     "latency-note",
     `Round ${newest.round}: ${formatCount(newest.site_count)} sites, ` +
-      `slowest ${formatSeconds(newest.max_seconds)}`,
+      `slowest ${formatSeconds(newest.max_seconds)}${describeMissingNodes(newest)}`,
   );
   const slowest = Math.max(...latencies.map((latency) => latency.max_seconds));
   const step = 2 * 10 ** Math.floor(Math.log10(slowest / 2));
@@ -117,7 +121,7 @@ function renderLatencies(latencies) {
   const columns = latencies.map((latency) => {
     const values = ["max", "p99", "p50"].map((name) => [name, latency[`${name}_seconds`]]);
     const summary = values.map(([name, seconds]) => `${name} ${formatSeconds(seconds)}`).join(", ");
-    const label = `Round ${latency.round}: ${summary}`;
+    const label = `Round ${latency.round}: ${summary}${describeMissingNodes(latency)}`;
     return createElement(
       "div",
       { class: "column", role: "img", title: label },
@@ -157,5 +161,11 @@ function renderOutcomes({ status, uploads, refusals, loads }) {
     .map(({ name }) => name)
     .filter((name) => !Object.hasOwn(loads, name));
   const note = `Counts and latencies leave out ${missing.join(", ")}, which did not answer.`;
-  setContent("outcomes-note", missing.length ? note : "");
+  const starts = Object.entries(loads)
+    .filter(([, load]) => (load.uptime_seconds ?? Infinity) < WINDOW_SECONDS)
+    .map(([name, load]) => `${name} (${Math.ceil(load.uptime_seconds / 60)} min ago)`)
+    .sort();
+  const startNote = `Counts leave out what came before the start of ${starts.join(", ")}.`;
+  const notes = [missing.length && note, starts.length && startNote];
+  setContent("outcomes-note", notes.filter(Boolean).join(" "));
 }

@@ -1,0 +1,67 @@
+"""The margin and the trend of a mean gain, over rounds whose sets of sites differ.
+
+See journal/paired-gain-trend.md.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from protoblend.commit_log.outcomes import Tally, concatenate_tallies
+
+_NORMAL_QUANTILE = 1.96
+# Student's t at 97.5% for 1 to 4 degrees of freedom. Above, 1.96 + 3 / degrees is within 2%.
+_T_QUANTILES = (12.71, 4.30, 3.18, 2.78)
+# Unpaired halves are compared only if their measured sites per round differ by at most this share.
+_MAX_SITE_COUNT_DIFFERENCE = 0.05
+
+
+def compute_sample_size(tallies: Iterable[Tally]) -> float:
+    """Return Kish's effective number of sites behind the mean gain of one group's periods.
+
+    A site repeats its gain, so its weight is its number of rounds. The smaller rounds are assumed
+    to hold subsets of the larger ones' sites, which gives the lowest result.
+    """
+    round_counts: Counter[int] = Counter()
+    for tally in tallies:
+        if tally.measured_count:
+            site_count, remainder = divmod(tally.measured_count, tally.measured_round_count)
+            round_counts[site_count] += tally.measured_round_count - remainder
+            round_counts[site_count + 1] += remainder
+    weight, previous_count, weight_sum, squared_weight_sum = round_counts.total(), 0, 0, 0
+    for site_count, round_count in sorted(round_counts.items()):
+        weight_sum += (site_count - previous_count) * weight
+        squared_weight_sum += (site_count - previous_count) * weight**2
+        weight, previous_count = weight - round_count, site_count
+    return weight_sum**2 / squared_weight_sum if weight_sum else 0.0
+
+
+def compute_margin(tally: Tally, sample_size: float) -> float | None:
+    """Return the half-width of the mean gain's 95% interval, or None for a single site."""
+    if (degrees := sample_size - 1) <= 0 or not tally.measured_count:
+        return None
+    mean = tally.gain_sum / tally.measured_count
+    variance = max(tally.squared_gain_sum / tally.measured_count - mean**2, 0.0)
+    is_listed = degrees <= len(_T_QUANTILES)
+    quantile = _T_QUANTILES[math.ceil(degrees) - 1] if is_listed else _NORMAL_QUANTILE + 3 / degrees
+    return quantile * math.sqrt(variance / degrees)
+
+
+def compute_gain_change(earlier: Sequence[Tally], later: Sequence[Tally]) -> float | None:
+    """Return by how much one cohort's sites changed their own gains, or None if that is unknown."""
+    first, second = concatenate_tallies(earlier), concatenate_tallies(later)
+    if not first.measured_count or not second.measured_count:
+        return None
+    if all(tally.is_paired for tally in (*earlier, *later) if tally.measured_count):
+        return (
+            first.gain_change
+            + second.cumulative_change_sum / second.measured_round_count
+            - first.cumulative_change_sum / first.measured_round_count
+        )
+    site_counts = (
+        total.measured_count / sum(tally.measured_round_count for tally in half)
+        for total, half in [(first, earlier), (second, later)]
+    )
+    if not math.isclose(*site_counts, rel_tol=_MAX_SITE_COUNT_DIFFERENCE):
+        return None
+    return second.gain_sum / second.measured_count - first.gain_sum / first.measured_count
