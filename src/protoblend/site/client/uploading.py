@@ -43,22 +43,24 @@ class Uploader:
     async def send_upload(self, build_upload: Callable[[], Upload | Awaitable[Upload]]) -> Receipt:
         """Return once an upload is the site's highest sequence in the round that accepted it."""
         async with self._lock:
-            await self._request_receipt(is_lookup=True)
+            outcome = await self._request_receipt(is_lookup=True)
             refusal_counts: collections.Counter[int] = collections.Counter()
             while True:
                 round_number, algorithm_version = await self._schedule.get_open_round()
                 built = build_upload()
                 upload = await built if isinstance(built, Awaitable) else built
                 upload = downgrade_upload(upload, algorithm_version)
-                if self._get_effective_receipt(round_number, upload):
+                if receipt := self._get_effective_receipt(round_number, upload):
                     # The cached round may have been closed early.
                     current = await self._schedule.fetch_current_round()
-                    if receipt := self._get_effective_receipt(current.round, upload):
+                    if not self._get_effective_receipt(current.round, upload):
+                        continue
+                    if outcome == Acknowledged(receipt) or await self._is_held(receipt, upload):
                         return receipt
-                    continue
                 await self._save_pending(round_number, upload)
-                await self._request_receipt(is_lookup=False)
-                if receipt := self._get_effective_receipt(round_number, upload):
+                outcome = await self._request_receipt(is_lookup=False)
+                receipt = self._get_effective_receipt(round_number, upload)
+                if receipt and outcome == Acknowledged(receipt):
                     return receipt
                 # One refusal in a round is routine. More mean that a clone competes for sequences.
                 if refusal_count := refusal_counts[round_number]:
@@ -75,6 +77,13 @@ class Uploader:
         sequence = self._state.get_highest_sequence(round_number)
         receipt = Receipt(self._site_id, round_number, sequence, compute_upload_digest(upload))
         return receipt if receipt == self._state.outbox.last_receipt else None
+
+    async def _is_held(self, receipt: Receipt, upload: Upload) -> bool:
+        """Look up a saved `receipt`, which may come from a cluster that has been replaced."""
+        request = build_receipt_request(
+            self._site_id, receipt.round, receipt.sequence, upload, is_lookup=True
+        )
+        return (await self._dispatcher.send_request(request)).receipt == receipt
 
     async def _save_pending(self, round_number: int, upload: Upload) -> None:
         outbox = self._state.outbox

@@ -49,6 +49,16 @@ async def test_acknowledged_upload_is_not_sent_again_after_restart(cluster, crea
     assert cluster.count_requests("PUT") == 1
 
 
+@pytest.mark.parametrize("is_key_taken", [False, True])
+async def test_receipt_of_a_replaced_cluster_is_not_reused(
+    cluster, create_client, uploads, is_key_taken
+):
+    await create_client().send_upload(uploads[0])
+    cluster.uploads = {(1, 1): uploads[1]} if is_key_taken else {}
+    receipt = await create_client().send_upload(uploads[0])
+    assert cluster.uploads.get((receipt.round, receipt.sequence)) == uploads[0]
+
+
 async def test_outbox_is_on_disk_before_the_upload_arrives(cluster, client, create_client, uploads):
     outcomes = []
 
