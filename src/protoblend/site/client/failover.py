@@ -28,6 +28,7 @@ from protoblend.site.client.requests import (
 )
 from protoblend.site.client.routing import NodeRanking
 from protoblend.site.client.transport import Attempt, Transport, enable_keepalive, is_request_sent
+from protoblend.site.client.uplink import Uplink
 from protoblend.site.errors import ClusterUnavailableError
 
 # Given the nodes that have an attempt in flight, returns when another attempt should start.
@@ -137,6 +138,7 @@ class Dispatcher:
     def __init__(self, transport: Transport, ranking: NodeRanking) -> None:
         self.ranking = ranking
         self._transport = transport
+        self._uplink = Uplink()
         self._attempts: dict[asyncio.Task[Attempt], str] = {}
         self._watches: dict[str, asyncio.Task[Attempt]] = {}
         self._latencies = defaultdict[str, timing.LatencyEstimate](timing.LatencyEstimate)
@@ -279,16 +281,10 @@ class Dispatcher:
     async def _run_attempt(
         self, request: Request[Any], url: str, headers: dict[str, str]
     ) -> Attempt:
-        method, timeout_seconds = "PUT" if request.body else "GET", request.timeout_seconds
-        send_request = functools.partial(self._transport.send_request, url, method, request.path)
         if request.kind != "watch" and url in self._watches:
             await asyncio.wait([self._watches[url]], timeout=_WATCH_END_TIMEOUT_SECONDS)
-        attempt = None
-        if request.delta and self._accepts_deltas:
-            delta_headers = {**request.delta.headers, **headers}
-            attempt = await send_request(request.delta.body, timeout_seconds, delta_headers)
-        if attempt is None or is_delta_refused(attempt):
-            attempt = await send_request(request.body, timeout_seconds, headers)
+        send = functools.partial(self._send_to_node, request, url, headers)
+        attempt = await (self._uplink.run_attempt(send) if request.kind == "upload" else send())
         if request.kind in ("round", "watch") and attempt.status == 200:
             self._accepts_deltas = DELTA_UPLOADS_HEADER in attempt.headers
         if attempt.status is None:
@@ -300,6 +296,18 @@ class Dispatcher:
         if attempt.headers.get("Connection") == "close" and attempt.status == 503:
             self.ranking.record_disconnection(url)
         return attempt
+
+    async def _send_to_node(
+        self, request: Request[Any], url: str, headers: dict[str, str]
+    ) -> Attempt:
+        method, timeout_seconds = "PUT" if request.body else "GET", request.timeout_seconds
+        send_request = functools.partial(self._transport.send_request, url, method, request.path)
+        if request.delta and self._accepts_deltas:
+            delta_headers = {**request.delta.headers, **headers}
+            attempt = await send_request(request.delta.body, timeout_seconds, delta_headers)
+            if not is_delta_refused(attempt):
+                return attempt
+        return await send_request(request.body, timeout_seconds, headers)
 
     def _accept_answer(
         self, request: Request[Answer], attempt: Attempt, overtaken_urls: Sequence[str]

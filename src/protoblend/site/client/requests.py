@@ -28,6 +28,7 @@ from protoblend.site.errors import AuthenticationError, BlendExpiredError, Reque
 
 Answer = TypeVar("Answer")
 
+UPLOAD_TIMEOUT_SECONDS = 30.0
 # A larger delta is not worth the node's read of its base.
 _MAX_DELTA_FRACTION = 0.85
 _REFUSAL_TYPES: dict[str, type[RequestRefusedError]] = {
@@ -143,7 +144,7 @@ def build_receipt_request(
             base_key = f"{receipt.round}/{receipt.sequence}"
             digest = compute_upload_digest(upload)
             delta = Delta({BASE_UPLOAD_HEADER: base_key, UPLOAD_DIGEST_HEADER: digest}, delta_body)
-    return Request("upload", path, 30.0, parse_response, body, delta=delta)
+    return Request("upload", path, UPLOAD_TIMEOUT_SECONDS, parse_response, body, delta=delta)
 
 
 def build_blend_request(site_id: str, after: int, wait_seconds: int) -> Request[Blend | None]:

@@ -8,6 +8,7 @@ An explicit proxy only tunnels that connection.
 import asyncio
 import contextlib
 import socket
+import struct
 import time
 import weakref
 from collections.abc import Callable, Collection, Mapping
@@ -32,8 +33,11 @@ KEEPALIVE_SECONDS = 1500.0
 # Probes for `enable_keepalive`. Not every system has each option.
 _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 4, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 4}
 
-# The socket of each task whose request has been sent.
+# The socket and the transport of each task whose request has been sent.
 _request_sockets = weakref.WeakKeyDictionary[asyncio.Task[Any], socket.socket]()
+_request_transports = weakref.WeakKeyDictionary[asyncio.Task[Any], asyncio.Transport]()
+# Of each task whose request is in flight.
+_request_timeouts: dict[asyncio.Task[Any], asyncio.Timeout] = {}
 
 
 class Attempt(msgspec.Struct, frozen=True, kw_only=True):
@@ -72,6 +76,7 @@ class _Response(aiohttp.ClientResponse):
     async def start(self, connection: aiohttp.connector.Connection) -> aiohttp.ClientResponse:
         if connection.transport and (task := asyncio.current_task()):
             _request_sockets[task] = connection.transport.get_extra_info("socket")
+            _request_transports[task] = connection.transport
         return await super().start(connection)
 
 
@@ -95,6 +100,23 @@ def enable_keepalive(task: asyncio.Task[Attempt]) -> None:
         connection = _request_sockets[task]
         set_options()
         task.add_done_callback(set_options)
+
+
+def expire_request(task: asyncio.Task[Attempt]) -> None:
+    """Make the request of `task` time out now. After a disconnection, aiohttp would resend it."""
+    if (timeout := _request_timeouts.get(task)) and not timeout.expired():
+        timeout.reschedule(0)
+
+
+def _reset_connection(task: asyncio.Task[Attempt]) -> None:
+    """Discard the rest of a request's body, which the kernel would still send after a close."""
+    if task in _request_transports and _request_sockets[task] is not None:
+        with contextlib.suppress(OSError, ValueError):
+            zero_linger = struct.pack("ii", 1, 0)
+            _request_sockets[task].setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, zero_linger)
+        # In some Python versions, a closed TLS transport raises `AttributeError`.
+        with contextlib.suppress(AttributeError):
+            _request_transports[task].abort()
 
 
 def _parse_proxy_url(url: str) -> str:
@@ -148,20 +170,29 @@ class Transport:
         status, content = None, b""
         headers: Mapping[str, str] = {}
         error: str | None = "cancelled"
+        task = asyncio.current_task()
+        assert task is not None
+        # That of the task's previous request may serve another task by now.
+        _request_transports.pop(task, None)
         try:
-            async with self._get_session(node_url).request(
-                method,
-                node_url + path,
-                data=body,
-                headers=request_headers,
-                proxy=self._proxy,
-                allow_redirects=False,
-                timeout=aiohttp.ClientTimeout(timeout_seconds, connect=CONNECT_TIMEOUT_SECONDS),
-            ) as response:
+            async with (
+                asyncio.timeout(None) as _request_timeouts[task],
+                self._get_session(node_url).request(
+                    method,
+                    node_url + path,
+                    data=body,
+                    headers=request_headers,
+                    proxy=self._proxy,
+                    allow_redirects=False,
+                    timeout=aiohttp.ClientTimeout(timeout_seconds, connect=CONNECT_TIMEOUT_SECONDS),
+                ) as response,
+            ):
                 content = await response.read()
                 status, headers, error = response.status, response.headers, None
         except TimeoutError:
             error = "timeout"
+            if body:
+                _reset_connection(task)
         except aiohttp.ClientHttpProxyError as exception:
             error = f"the proxy answered {exception.status} {exception.message}"
         except aiohttp.ClientResponseError as exception:
@@ -170,6 +201,7 @@ class Transport:
         except (aiohttp.ClientError, OSError) as exception:
             error = str(getattr(exception, "os_error", exception)) or type(exception).__name__
         finally:
+            _request_timeouts.pop(task, None)
             attempt = Attempt(
                 site_id=self._site_id,
                 method=method,
