@@ -118,6 +118,7 @@ class MockCluster:
         # A watch of one of these nodes is held.
         self.computing_nodes = []
         self.algorithm_version = 1
+        self.expected_blend_seconds = 0.0
         self.extra_round_headers = {}
         self._closed = asyncio.Event()
 
@@ -165,7 +166,11 @@ class MockCluster:
             await asyncio.sleep(0.02)
         remaining_seconds = max(0.0, self.close_time - time.monotonic())
         current = CurrentRound(self.round, 1.8e9 + remaining_seconds, remaining_seconds, 1)
-        current = msgspec.structs.replace(current, algorithm_version=self.algorithm_version)
+        current = msgspec.structs.replace(
+            current,
+            algorithm_version=self.algorithm_version,
+            expected_blend_seconds=self.expected_blend_seconds,
+        )
         owners = ", ".join(node.url for node in self.owners)
         headers = {OWNERS_HEADER: owners} | self.extra_round_headers
         return build_message_response(current, headers=headers, request=request)

@@ -6,6 +6,8 @@ node holds while the polled one is alive and computing. See journal/hedging.md a
 """
 
 import asyncio
+import contextlib
+import functools
 import math
 import random
 import time
@@ -18,8 +20,13 @@ from protoblend.site.client.requests import Watch, build_blend_request
 from protoblend.site.client.schedule import RoundSchedule
 from protoblend.site.client.timing import LatencyEstimate
 
-# Below the idle timeouts of common NAT gateways and load balancers.
-MAX_POLL_SECONDS = 210
+# An operator can close a round at any time, so a silent node must be noticed well within 60 s.
+MAX_POLL_SECONDS = 40
+# Before the scheduled close, a poll is watched once it has outlasted its `wait` by the minimum,
+# and hedged at a random time up to the maximum.
+MIN_OVERDUE_SECONDS, MAX_OVERDUE_SECONDS = 2.0, 8.0
+# The last poll starts at least this long before the scheduled close.
+MIN_POLL_LEAD_SECONDS = 10
 # A poll outlasts the scheduled close by this much, so that it does not expire just then.
 POLL_MARGIN_SECONDS = 30
 # Nearer to the close, a handshake would compete with other sites' uploads.
@@ -42,6 +49,8 @@ CHECK_TIMEOUT_SECONDS = 4.0
 MIN_SILENCE_LIMIT_SECONDS, MAX_SILENCE_LIMIT_SECONDS = 2.0, 30.0
 # The limit while the node is reported to compute. A second node can still answer within 60 s.
 COMPUTE_LIMIT_SECONDS = 45.0
+# The last watch expires at a random time within this period after that limit.
+LAST_WATCH_SPREAD_SECONDS = 6.0
 # Without a second connection, a hedge costs a handshake, and waits one to two times this range.
 MIN_UNWATCHED_SECONDS, MAX_UNWATCHED_SECONDS = 5.0, 20.0
 
@@ -78,9 +87,10 @@ class BlendPoll:
         blend = None
         while blend is None:
             await self._dispatcher.close_spare_connections()
-            request = build_blend_request(site_id, self._round - 1, self._choose_wait_seconds())
+            wait_seconds = self._choose_wait_seconds()
             blend = await self._dispatcher.send_request(
-                request, wait_for_hedge=self._wait_for_hedge
+                build_blend_request(site_id, self._round - 1, wait_seconds),
+                wait_for_hedge=functools.partial(self._wait_for_hedge, wait_seconds),
             )
         # A round that an operator closed early has no known latency.
         if is_before_close and self._get_seconds_until_close() < 1:
@@ -94,9 +104,8 @@ class BlendPoll:
     def _choose_wait_seconds(self) -> int:
         remaining_seconds = max(0, math.ceil(self._get_seconds_until_close()))
         wait_seconds = remaining_seconds + POLL_MARGIN_SECONDS
-        if wait_seconds > MAX_POLL_SECONDS:
-            # The last poll never starts at the close.
-            lead_seconds = random.randint(POLL_MARGIN_SECONDS, 3 * POLL_MARGIN_SECONDS)
+        if remaining_seconds > MAX_POLL_SECONDS:
+            lead_seconds = int(random.uniform(MIN_POLL_LEAD_SECONDS, MAX_POLL_SECONDS))
             wait_seconds = min(MAX_POLL_SECONDS, remaining_seconds - lead_seconds)
         is_on_owner = self._ranking.owner_urls[:1] in ([], self._ranking.rank_nodes()[:1])
         will_connect = not is_on_owner and self._ranking.get_overload_seconds() < remaining_seconds
@@ -105,11 +114,13 @@ class BlendPoll:
             return min(wait_seconds, math.ceil(WINDOW_FRACTION * remaining_seconds) + 1)
         return wait_seconds
 
-    async def _wait_for_hedge(self, polled_urls: Sequence[str]) -> None:
+    async def _wait_for_hedge(self, wait_seconds: int, polled_urls: Sequence[str]) -> None:
         start_time = time.monotonic()
         if self._get_seconds_until_close() > MIN_CONNECTION_LEAD_SECONDS:
             self._opener.start_opening()
-        if await self._test_idle_standby(polled_urls):
+        if self._get_seconds_until_close() > wait_seconds + MAX_OVERDUE_SECONDS:
+            await self._wait_until_overdue(wait_seconds, polled_urls)
+        elif await self._test_idle_standby(polled_urls):
             delay_seconds = random.uniform(
                 MIN_HEDGE_DELAY_SECONDS,
                 _clamp(self._usual_seconds, MIN_HEDGE_DELAY_SECONDS, MAX_WATCH_DELAY_SECONDS),
@@ -119,6 +130,21 @@ class BlendPoll:
                 delay_seconds = MIN_HEDGE_DELAY_SECONDS
             await asyncio.sleep(max(0, self._get_seconds_until_close()) + delay_seconds)
             await self._watch_polled_node(polled_urls, start_time)
+
+    async def _wait_until_overdue(self, wait_seconds: int, polled_urls: Sequence[str]) -> None:
+        """Return when a poll that expires before the scheduled close needs a hedge."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(wait_seconds + MIN_OVERDUE_SECONDS):
+                if not await self._test_idle_standby(polled_urls):
+                    return
+                await asyncio.Event().wait()
+        # The node has failed, or it computes a round that was closed early.
+        delay_seconds = random.uniform(0, MAX_OVERDUE_SECONDS - MIN_OVERDUE_SECONDS)
+        if url := self._find_standby(polled_urls):
+            watch = Watch(polled_urls[-1], math.ceil(delay_seconds))
+            await self._check_polled_nodes(url, polled_urls, watch)
+        else:
+            await asyncio.sleep(delay_seconds)
 
     async def _test_idle_standby(self, polled_urls: Sequence[str]) -> bool:
         """Replace a connection that a gateway has dropped. Return as `_check_polled_nodes` does."""
@@ -147,9 +173,12 @@ class BlendPoll:
             return
         while url := self._find_standby(polled_urls):
             check_time = time.monotonic()
-            watch = Watch(
-                polled_urls[-1], round(wait_seconds * random.uniform(MIN_WATCH_FRACTION, 1))
+            end_seconds = COMPUTE_LIMIT_SECONDS + random.uniform(0, LAST_WATCH_SPREAD_SECONDS)
+            watch_seconds = min(
+                round(wait_seconds * random.uniform(MIN_WATCH_FRACTION, 1)),
+                max(0, math.ceil(end_seconds - get_silence_seconds())),
             )
+            watch = Watch(polled_urls[-1], watch_seconds)
             if not await self._check_polled_nodes(url, polled_urls, watch):
                 return
             if not self._ranking.is_connected(url):
@@ -165,19 +194,33 @@ class BlendPoll:
         self._dispatcher.enable_keepalive()
         limit_seconds = _clamp(late_seconds, MIN_UNWATCHED_SECONDS, MAX_UNWATCHED_SECONDS)
         delay_seconds = max(0, limit_seconds - get_silence_seconds())
-        await asyncio.sleep(delay_seconds + random.uniform(0, limit_seconds))
+        max_seconds = min(
+            delay_seconds + limit_seconds, COMPUTE_LIMIT_SECONDS - get_silence_seconds()
+        )
+        await asyncio.sleep(random.uniform(min(delay_seconds, max_seconds), max_seconds))
 
     async def _connect_standby(self, polled_urls: Sequence[str], start_time: float) -> bool:
         """Open a missing second connection. Return as `_check_polled_nodes` does."""
         urls = [url for url in self._ranking.rank_nodes() if url not in polled_urls]
-        # After a failure, other sites may still need their first connection.
-        is_recovering = self._ranking.get_suspect_seconds() or self._ranking.get_overload_seconds()
-        if not urls or self._find_standby(polled_urls) or is_recovering:
+        if (
+            not urls
+            or self._find_standby(polled_urls)
+            or self._is_recovering(*polled_urls, urls[0])
+        ):
             return True
         self._dispatcher.enable_keepalive()
         delay_seconds = random.uniform(MIN_CONNECT_DELAY_SECONDS, MAX_CONNECT_DELAY_SECONDS)
         await asyncio.sleep(max(start_time, self._close_time) + delay_seconds - time.monotonic())
         return await self._check_polled_nodes(urls[0], polled_urls)
+
+    def _is_recovering(self, *urls: str) -> bool:
+        """Whether other sites may still need their first connection to the nodes at `urls`."""
+        ranking = self._ranking
+        if ranking.get_overload_seconds() or any(map(ranking.has_failed_recently, urls)):
+            return True
+        # Where blends are always this late, every site that has lost its standby would connect.
+        is_silence_usual = self._schedule.expected_blend_seconds > MIN_CONNECT_DELAY_SECONDS / 2
+        return is_silence_usual and ranking.get_suspect_seconds() > 0
 
     def _find_standby(self, polled_urls: Sequence[str]) -> str | None:
         urls = filter(self._ranking.is_connected, self._ranking.rank_nodes())

@@ -36,7 +36,9 @@ class NodeRanking:
         random.shuffle(self._configured_urls)
         self.owner_urls: list[str] = []
         self._failed_at: dict[str, float] = {}
-        self._latest_failure_time = self._overload_time = -math.inf
+        # Unlike `_failed_at`, these stay when the node answers again.
+        self._latest_failure_times: dict[str, float] = {}
+        self._overload_time = -math.inf
         self._answered_at: dict[str, float] = {}
 
     def rank_nodes(self) -> list[str]:
@@ -51,7 +53,12 @@ class NodeRanking:
 
     def get_suspect_seconds(self) -> float:
         """Return the time until the latest failure of any node is `SUSPECT_SECONDS` old."""
-        return max(0, self._latest_failure_time + SUSPECT_SECONDS - time.monotonic())
+        failure_time = max(self._latest_failure_times.values(), default=-math.inf)
+        return max(0, failure_time + SUSPECT_SECONDS - time.monotonic())
+
+    def has_failed_recently(self, url: str) -> bool:
+        """Whether the node failed within `SUSPECT_SECONDS`, even if it has answered since."""
+        return time.monotonic() - self._latest_failure_times.get(url, -math.inf) < SUSPECT_SECONDS
 
     def get_overload_seconds(self) -> float:
         """Return the time until the latest shed handshake is `OVERLOAD_SECONDS` old."""
@@ -75,7 +82,7 @@ class NodeRanking:
                 self.owner_urls = [parse_node_url(entry) for entry in owners_header.split(",")]
 
     def record_failure(self, url: str) -> None:
-        self._failed_at[url] = self._latest_failure_time = time.monotonic()
+        self._failed_at[url] = self._latest_failure_times[url] = time.monotonic()
         self.record_disconnection(url)
 
     def record_disconnection(self, url: str) -> None:

@@ -15,6 +15,8 @@ class RoundSchedule:
     def __init__(self, dispatcher: Dispatcher, state: SiteState) -> None:
         # How often the round number has jumped so far that the cluster may have been restored.
         self.restore_count = 0
+        # How long the previous round's blends took.
+        self.expected_blend_seconds = 0.0
         self._highest_round = 0
         self._dispatcher = dispatcher
         self._state = state
@@ -60,6 +62,8 @@ class RoundSchedule:
         if current.round >= self._round:
             self._round, self._algorithm_version = current.round, current.algorithm_version
             self._close_time = time.monotonic() + current.seconds_until_close
+        # A node that has just restarted reports 0.
+        self.expected_blend_seconds = current.expected_blend_seconds or self.expected_blend_seconds
         return current
 
     async def get_open_round(self) -> tuple[int, int]:

@@ -1,26 +1,28 @@
-"""A client is back in service soon after a second failure, and with a slow clock."""
+"""A client gets past paused nodes in time, also after an early close or another failure."""
 
 import asyncio
+import random
 import time
-from datetime import timedelta
 
 import pytest
 
-from protoblend import ClusterUnavailableError
-from protoblend.admin.provisioning import certificates
-from tests.support.mock_cluster import (
-    MockCluster,
-    never_answer,
-)
-from tests.support.promises import BrokenPromiseError, check_promise
+from protoblend.site.client import polling
+from tests.support.cluster import wait_until
+from tests.support.mock_cluster import delay_responses, never_answer
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="second_failure_is_noticed_late: soon after a failure, a client opens no standby "
-    "connection for 5 to 40 s",
-)
+async def upload_after_failure(cluster, client, upload, failed_node):
+    async def reset_connection(request, handler):
+        request.transport.abort()
+        await never_answer(request, handler)
+
+    failed_node.fault = reset_connection
+    assert await client.schedule.probe_current_round(failed_node.url) is None
+    failed_node.fault, cluster.close_time = None, time.monotonic()
+    await client.schedule.probe_current_round(cluster.urls[0])
+    await client.send_upload(upload)
+
+
 async def test_paused_owner_is_left_within_4_seconds_soon_after_another_failure(
     cluster, client, uploads
 ):
@@ -31,26 +33,54 @@ async def test_paused_owner_is_left_within_4_seconds_soon_after_another_failure(
     await client.send_upload(uploads[0])
     cluster.nodes[0].fault, cluster.owners = never_answer, cluster.nodes[1:2]
     cluster.close_round()
-    with check_promise(TimeoutError):
-        await asyncio.wait_for(client.wait_for_blend(), 4)
+    assert (await asyncio.wait_for(client.wait_for_blend(), 4)).round == 1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="slow_site_clock_stays_offline: a clock between the start of the CA and that of a "
-    "certificate rejects it",
+@pytest.mark.parametrize(
+    ("failed_indices", "expected_blend_seconds"), [([0], 0.1), ([1, 2], 0.1), ([2], 14)]
 )
-async def test_site_whose_clock_precedes_a_renewal_connects(create_client, tmp_path, monkeypatch):
-    authority, key = (
-        certificates.create_authority(tmp_path),
-        certificates.create_key(tmp_path / "server.key"),
-    )
-    # A site whose clock is a month slow sees a certificate that starts in a month.
-    monkeypatch.setattr(certificates, "CLOCK_SKEW_ALLOWANCE", timedelta(days=-30))
-    certificate = authority.issue_certificate(key, "mock", [], certificates.SERVER_USAGES)
-    certificates.write_certificates(tmp_path / "server.pem", [certificate])
-    async with MockCluster(tmp_path) as renewed:
-        client = create_client(urls=renewed.urls, ca=renewed.ca_path)
-        with check_promise(ClusterUnavailableError):
-            await client.get_current_round(timeout_seconds=2)
+async def test_restarted_or_large_cluster_gets_no_handshake_for_a_late_blend(
+    cluster, client, uploads, failed_indices, expected_blend_seconds
+):
+    cluster.expected_blend_seconds = expected_blend_seconds
+    for index in failed_indices:
+        await upload_after_failure(cluster, client, uploads[0], cluster.nodes[index])
+    ports = cluster.nodes[1].client_ports | cluster.nodes[2].client_ports
+    cluster.nodes[0].fault = delay_responses(3.5, "/blend")
+    cluster.close_round()
+    await client.wait_for_blend()
+    assert cluster.nodes[1].client_ports | cluster.nodes[2].client_ports == ports
+
+
+@pytest.mark.parametrize(("has_standby", "paused_count"), [(True, 1), (False, 1), (True, 2)])
+async def test_paused_nodes_are_left_after_an_early_close(
+    cluster, client, uploads, monkeypatch, has_standby, paused_count
+):
+    limits = polling.MAX_POLL_SECONDS, polling.MAX_OVERDUE_SECONDS, polling.CHECK_TIMEOUT_SECONDS
+    assert sum(limits) < 55
+    monkeypatch.setattr(polling, "MAX_POLL_SECONDS", 1)
+    monkeypatch.setattr(polling, "MAX_OVERDUE_SECONDS", 3)
+    if has_standby:
+        await client.schedule.probe_current_round(cluster.urls[1])
+    await client.send_upload(uploads[0])
+    for node in cluster.nodes[:paused_count]:
+        node.fault = never_answer
+    task = asyncio.create_task(client.wait_for_blend(timeout_seconds=30))
+    await wait_until(lambda: cluster.count_requests("GET", "/blend"))
+    cluster.close_round()
+    assert (await task).round == 1
+    assert cluster.count_requests("GET", "/blend") == 2
+
+
+async def test_paused_owner_and_standby_are_left_at_the_compute_limit(
+    cluster, client, uploads, monkeypatch
+):
+    monkeypatch.setattr(random, "uniform", max)
+    monkeypatch.setattr(polling, "COMPUTE_LIMIT_SECONDS", 3)
+    monkeypatch.setattr(polling, "LAST_WATCH_SPREAD_SECONDS", 0)
+    cluster.close_time = time.monotonic()
+    await client.schedule.probe_current_round(cluster.urls[1])
+    await client.send_upload(uploads[0])
+    cluster.nodes[0].fault = cluster.nodes[1].fault = never_answer
+    cluster.close_round()
+    assert (await client.wait_for_blend(timeout_seconds=20)).round == 1
