@@ -7,6 +7,7 @@ journal/certificate-cutoff.md.
 
 import contextlib
 import ssl
+import time
 import weakref
 from collections.abc import Collection
 from typing import Any, NamedTuple
@@ -15,6 +16,7 @@ import aiohttp
 from aiohttp.connector import Connection
 
 from protoblend.protocol.certificates import parse_cutoff_name
+from protoblend.site.client.tls import may_skip_date_check, record_verification_error
 
 
 class OutdatedCertificateError(aiohttp.ClientConnectionError):
@@ -25,6 +27,7 @@ class _ServerCertificate(NamedTuple):
     issuer_name: str
     subject_name: str
     start_time: int
+    end_time: int
     cutoff_time: int
 
 
@@ -38,15 +41,20 @@ class CutoffConnector(aiohttp.TCPConnector):
         super().__init__(**options)
         self._cutoff_times = cutoff_times
         self._exempt_names = exempt_names
+        self._context: ssl.SSLContext = options["ssl"]
         self._certificates = weakref.WeakKeyDictionary[object, _ServerCertificate]()
         # The CA's own certificate announces the cutoff time to a client that has met no node yet.
         # The context of the package truststore cannot list its certificates.
         with contextlib.suppress(NotImplementedError):
-            for fields in options["ssl"].get_ca_certs():
+            for fields in self._context.get_ca_certs():
                 self._raise_cutoff_time(_parse_certificate(fields))
 
     async def connect(self, *arguments: Any, **options: Any) -> Connection:
-        connection = await super().connect(*arguments, **options)
+        try:
+            connection = await super().connect(*arguments, **options)
+        except aiohttp.ClientConnectorCertificateError as error:
+            record_verification_error(self._context, error.certificate_error)
+            raise
         try:
             self._check_certificate(self._get_certificate(connection))
         except aiohttp.ClientError:
@@ -63,6 +71,8 @@ class CutoffConnector(aiohttp.TCPConnector):
         return self._certificates[connection.protocol]
 
     def _check_certificate(self, certificate: _ServerCertificate) -> None:
+        if may_skip_date_check(self._context) and certificate.end_time < time.time():
+            raise OutdatedCertificateError(f"{certificate.subject_name}: certificate has expired")
         cutoff_time = self._cutoff_times.get(certificate.issuer_name, 0)
         if (
             certificate.start_time < cutoff_time
@@ -87,5 +97,6 @@ def _parse_certificate(fields: dict[str, Any]) -> _ServerCertificate:
         issuer.get("commonName", ""),
         subject.get("commonName", ""),
         ssl.cert_time_to_seconds(fields["notBefore"]),
+        ssl.cert_time_to_seconds(fields["notAfter"]),
         max(map(parse_cutoff_name, names), default=0),
     )

@@ -8,10 +8,14 @@ CertificateAuthority = str | PathLike[str] | ssl.SSLContext
 
 # OpenSSL's X509_V_FLAG_NO_CHECK_TIME, for which the ssl module has no name.
 _NO_CHECK_TIME = 0x200000
+# X509_V_ERR_CERT_NOT_YET_VALID. OpenSSL checks a certificate's dates only after its signature.
+_NOT_YET_VALID_CODE = 9
+# For how long, on the site's wall clock, that error suspends OpenSSL's date check.
+_SLOW_CLOCK_SECONDS = 3600.0
 
 
 class _SiteContext(ssl.SSLContext):
-    # The start of the CA's own certificate.
+    # A clock before this Unix time is slow. At first, the start of the CA's own certificate.
     earliest_time = 0.0
 
 
@@ -28,7 +32,7 @@ def create_ssl_context(ca_path: str | PathLike[str]) -> ssl.SSLContext:
 
 
 def update_date_check(context: ssl.SSLContext) -> None:
-    """Ignore validity dates while the clock is earlier than the CA's own certificate.
+    """Ignore validity dates while the clock is earlier than a certificate of the CA.
 
     Such a clock is provably wrong, and would reject every node. Signatures and host names are
     always verified. Call this before each request: a TLS transport such as aiofastnet uses the
@@ -38,6 +42,18 @@ def update_date_check(context: ssl.SSLContext) -> None:
         flags = int(context.verify_flags)
         if (time.time() < context.earliest_time) != bool(flags & _NO_CHECK_TIME):
             context.verify_flags = ssl.VerifyFlags(flags ^ _NO_CHECK_TIME)
+
+
+def record_verification_error(context: ssl.SSLContext, error: Exception) -> None:
+    """A certificate that the CA has signed, and that has not started, proves the clock slow."""
+    is_not_yet_valid = getattr(error, "verify_code", None) == _NOT_YET_VALID_CODE
+    if isinstance(context, _SiteContext) and is_not_yet_valid:
+        context.earliest_time = max(context.earliest_time, time.time() + _SLOW_CLOCK_SECONDS)
+
+
+def may_skip_date_check(context: ssl.SSLContext) -> bool:
+    """Whether the caller must check for expiry itself."""
+    return isinstance(context, _SiteContext)
 
 
 def resolve_ssl_context(ca: CertificateAuthority) -> ssl.SSLContext:

@@ -98,6 +98,34 @@ async def test_expired_certificate_is_refused_once_the_clock_is_set(
             await client.get_current_round(timeout_seconds=0.5)
 
 
+async def test_clock_before_a_renewal_connects_but_refuses_expired_and_foreign_certificates(
+    create_client, cluster, tmp_path, monkeypatch
+):
+    def create_cluster(start_days, end_days):
+        monkeypatch.setattr(certificates, "CLOCK_SKEW_ALLOWANCE", timedelta(days=-start_days))
+        monkeypatch.setattr(certificates, "CERTIFICATE_LIFETIME", timedelta(days=end_days))
+        certificate = authority.issue_certificate(key, "mock", [], certificates.SERVER_USAGES)
+        certificates.write_certificates(tmp_path / "server.pem", [certificate])
+        return MockCluster(tmp_path)
+
+    authority = certificates.create_authority(tmp_path)
+    key = certificates.create_key(tmp_path / "server.key")
+    context, foreign_context = map(create_ssl_context, (tmp_path / "ca.pem", cluster.ca_path))
+    default_flags = foreign_context.verify_flags
+    # A site whose clock is a month slow sees a certificate that starts in a month.
+    async with create_cluster(30, 700) as renewed:
+        assert (await create_client(urls=renewed.urls, ca=context).get_current_round(2)).round == 1
+        with pytest.raises(ClusterUnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+            await create_client(urls=renewed.urls, ca=foreign_context).get_current_round(1)
+    assert foreign_context.verify_flags == default_flags
+    async with create_cluster(-5, -1) as expired:
+        with pytest.raises(ClusterUnavailableError, match="certificate has expired"):
+            await create_client(urls=expired.urls, ca=context).get_current_round(1)
+        assert expired.count_requests("GET") == 0
+    with pytest.raises(ClusterUnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+        await create_client(ca=context).get_current_round(1)
+
+
 def create_unverified_context():
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
