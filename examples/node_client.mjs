@@ -4,6 +4,7 @@
 //
 // The token is in $PROTOBLEND_TOKEN. docs/api.md explains each rule. Firmware should
 // also save its pending upload, its last blend and `cutoffTimes`, which this example does not.
+// It sends one request at a time, so it leaves a paused node only after a timeout. Rule 12 is faster.
 
 import { createHash } from "node:crypto";
 import { once } from "node:events";
@@ -14,7 +15,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { checkServerIdentity } from "node:tls";
 import { fileURLToPath } from "node:url";
 
-const POLL_SECONDS = 120;
+// A round can close at any time. These limits get past two paused nodes within 60 s of the close.
+const POLL_SECONDS = 30;
+const POLL_TIMEOUT_SECONDS = 40;
+const CONNECT_TIMEOUT_SECONDS = 10;
+const UPLOAD_TIMEOUT_SECONDS = 30;
 
 function encodeInteger(value, sizeBytes) {
   const bytes = Buffer.alloc(sizeBytes);
@@ -86,6 +91,12 @@ class SiteClient {
       headers: { Authorization: `Bearer ${this.token}`, "Content-Type": "application/json" },
       signal: AbortSignal.timeout(timeoutSeconds * 1000),
     });
+    request.once("socket", (socket) => {
+      if (request.reusedSocket) return;
+      const abort = () => request.destroy(Error("the TLS handshake timed out"));
+      const timer = setTimeout(abort, CONNECT_TIMEOUT_SECONDS * 1000).unref();
+      socket.once("secureConnect", () => clearTimeout(timer));
+    });
     const [response] = await once(request.end(body && JSON.stringify(body)), "response");
     const { statusCode: status, headers } = response;
     if (status === 204) response.resume();
@@ -93,9 +104,9 @@ class SiteClient {
   }
 
   // Repeats the request, moving from node to node, until `isAnswer` accepts a response.
-  async sendRequest(path, isAnswer, { body, timeoutSeconds = 15 } = {}) {
+  async sendRequest(path, isAnswer, { body, getTimeoutSeconds = () => 15 } = {}) {
     for (let retryCount = 0; ; retryCount++) {
-      const response = await this.sendOnce(path, body, timeoutSeconds).catch((error) => ({
+      const response = await this.sendOnce(path, body, getTimeoutSeconds()).catch((error) => ({
         headers: {},
         body: { detail: error.message },
       }));
@@ -114,7 +125,14 @@ class SiteClient {
 
   async getOpenRound() {
     const { body } = await this.sendRequest("/v1/rounds/current", ({ body }) => body.round > 0);
+    this.closeTime = performance.now() / 1000 + body.seconds_until_close;
     return body.round;
+  }
+
+  // If a poll spans the scheduled close, its timeout counts from then: the node needs time to compute.
+  getPollTimeoutSeconds() {
+    const remainingSeconds = Math.max(0, this.closeTime - performance.now() / 1000);
+    return POLL_TIMEOUT_SECONDS + (remainingSeconds <= POLL_SECONDS ? Math.ceil(remainingSeconds) : 0);
   }
 
   async sendUpload(upload) {
@@ -126,7 +144,7 @@ class SiteClient {
       const { headers, body } = await this.sendRequest(
         `/v1/sites/${this.siteId}/rounds/${round}/uploads/${sequence}`,
         ({ body }) => isReceipt(body) || ["round_closed", "sequence_conflict"].includes(body.code),
-        { body: upload },
+        { body: upload, getTimeoutSeconds: () => UPLOAD_TIMEOUT_SECONDS },
       );
       const highestSequence = Number(headers["protoblend-highest-sequence"] ?? 0);
       if (isReceipt(body) && highestSequence <= sequence) return body;
@@ -140,7 +158,7 @@ class SiteClient {
       const { status, body } = await this.sendRequest(
         `/v1/sites/${this.siteId}/blend?after=${round - 1}&wait=${POLL_SECONDS}`,
         ({ status, body }) => status === 204 || (body.site_id === this.siteId && body.round >= round),
-        { timeoutSeconds: POLL_SECONDS + 45 },
+        { getTimeoutSeconds: () => this.getPollTimeoutSeconds() },
       );
       if (status === 200) return body;
     }

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import socket
 import subprocess
 from dataclasses import replace
 from pathlib import Path
@@ -13,9 +14,49 @@ from protoblend.admin.provisioning import certificates
 from protoblend.protocol.messages import JSON_MEDIA_TYPE
 from protoblend.protocol.uploads import encode_upload
 from tests.support.cluster import wait_until
-from tests.support.mock_cluster import SITE_ID, TOKEN, answer_with
+from tests.support.mock_cluster import SITE_ID, TOKEN, answer_with, never_answer
 
 EXAMPLE_PATH = Path(__file__).parents[4] / "examples/node_client.mjs"
+
+
+def start_example(cluster, urls, upload, directory, *node_options):
+    (directory / "upload.json").write_bytes(encode_upload(upload, JSON_MEDIA_TYPE))
+    command = ["node", *node_options, EXAMPLE_PATH, "upload.json", SITE_ID, cluster.ca_path, *urls]
+    options = {"cwd": directory, "env": os.environ | {"PROTOBLEND_TOKEN": TOKEN}, "timeout": 60}
+    return asyncio.create_task(asyncio.to_thread(subprocess.check_output, command, **options))
+
+
+async def test_nodejs_example_passes_two_paused_nodes_within_60_seconds(cluster, uploads, tmp_path):
+    async def pause_at_early_close(request, handler):
+        if request.path.endswith("/blend"):
+            cluster.close_round()
+            await never_answer(request, handler)
+        return await handler(request)
+
+    # Starts at the first URL, runs timeouts 10 times as fast, and logs those that end a request.
+    (tmp_path / "timers.cjs").write_text("""
+        Math.random = () => 0;
+        const https = require("node:https"), { request } = https, startTimer = setTimeout;
+        let expiredMilliseconds;
+        globalThis.setTimeout = (callback, milliseconds) =>
+          startTimer(() => { expiredMilliseconds = milliseconds; callback(); }, milliseconds / 10);
+        AbortSignal.timeout = (milliseconds) => {
+          const controller = new AbortController();
+          setTimeout(() => controller.abort(), milliseconds).unref();
+          return controller.signal;
+        };
+        https.request = (...parameters) => request(...parameters).once("error", () =>
+          require("node:fs").appendFileSync("timeouts.txt", `${expiredMilliseconds} `));
+    """)
+    cluster.nodes[0].fault = pause_at_early_close
+    with socket.create_server(("127.0.0.1", 0)) as paused_server:
+        paused_url = f"https://127.0.0.1:{paused_server.getsockname()[1]}"
+        urls = [cluster.urls[0], paused_url, cluster.urls[1]]
+        output = await start_example(cluster, urls, uploads[0], tmp_path, "-r", "./timers.cjs")
+    assert json.loads(output)["blend"]["round"] == 1
+    timeouts_milliseconds = list(map(int, (tmp_path / "timeouts.txt").read_text().split()))
+    assert len(timeouts_milliseconds) >= 2
+    assert sum(timeouts_milliseconds[:2]) <= 55_000
 
 
 async def test_nodejs_example_survives_failures_and_a_lost_outbox(cluster, uploads, tmp_path):
@@ -28,10 +69,7 @@ async def test_nodejs_example_survives_failures_and_a_lost_outbox(cluster, uploa
     await cluster.nodes[0].stop()
     cluster.nodes[1].fault = answer_with(lambda: web.Response(text="<html>Log in</html>"))
     cluster.nodes[2].fault = close_round_before_upload
-    (tmp_path / "upload.json").write_bytes(encode_upload(uploads[0], JSON_MEDIA_TYPE))
-    command = ["node", EXAMPLE_PATH, "upload.json", SITE_ID, cluster.ca_path, *cluster.urls]
-    options = {"cwd": tmp_path, "env": os.environ | {"PROTOBLEND_TOKEN": TOKEN}, "timeout": 60}
-    task = asyncio.create_task(asyncio.to_thread(subprocess.check_output, command, **options))
+    task = start_example(cluster, cluster.urls, uploads[0], tmp_path)
     await wait_until(lambda: task.done() or cluster.count_requests("GET", "/blend"))
     cluster.close_round()
     result = json.loads(await task)
