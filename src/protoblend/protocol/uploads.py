@@ -116,12 +116,13 @@ def create_upload(
     mean = _convert_unlabelled_mean(unlabelled_mean, unlabelled_count, rows.shape[1])
     order = sorted(range(len(classes)), key=classes.__getitem__)
     return Upload(
-        space=space,
+        # `str.__str__` converts a subclass, such as `numpy.str_`, which msgspec cannot encode.
+        space=str.__str__(space),
         dimension=rows.shape[1] or len(mean),
         classes=tuple(int(classes[index]) for index in order),
         sample_counts=tuple(int(sample_counts[index]) for index in order),
         prototypes=rows.take(order, axis=0).tobytes(),
-        tags=dict(sorted((tags or {}).items())),
+        tags={str.__str__(key): str.__str__(tags[key]) for key in sorted(tags)} if tags else {},
         unlabelled_mean=mean.tobytes(),
         unlabelled_count=int(unlabelled_count or 0),
     )
@@ -206,7 +207,7 @@ def encode_canonical(upload: Upload) -> bytes:
         _CANONICAL_HEADER.pack(magic, upload.dimension, class_count, len(upload.tags)),
         struct.pack(f"<{class_count}B{len(counts)}I", *upload.classes, *counts),
     ]
-    for text in (upload.space, *(text for tag in upload.tags.items() for text in tag)):
+    for text in (upload.space, *(text for tag in sorted(upload.tags.items()) for text in tag)):
         encoded = text.encode()
         parts += (_STRING_LENGTH.pack(len(encoded)), encoded)
     parts += (upload.prototypes, upload.unlabelled_mean)
@@ -333,6 +334,8 @@ def _validate_tags(tags: Mapping[str, str]) -> None:
     if len(tags) > limits.MAX_TAG_COUNT:
         _reject_upload(f"tags has {len(tags)} entries; the limit is {limits.MAX_TAG_COUNT}")
     for key, value in tags.items():
+        if not (isinstance(key, str) and isinstance(value, str)):
+            _reject_upload(f"tags[{key!r:.40}] is {value!r:.40}; keys and values must be strings")
         if max(len(key), len(value)) > limits.MAX_TAG_LENGTH:
             _reject_upload(
                 f"tags[{key[:40]!r}] has a key of {len(key)} and a value of {len(value)} "

@@ -105,3 +105,22 @@ def test_a_damaged_body_is_refused_or_valid(media_type, data):
         return
     assert np.isfinite(upload.get_prototypes()).all()
     assert uploads.decode_canonical(uploads.encode_canonical(upload)) == upload
+
+
+def test_numpy_strings_are_encoded_as_strings():
+    tags = {np.str_(key): np.str_(value) for key, value in BODY["tags"].items()}
+    upload = uploads.create_upload(**BODY | {"space": np.str_(BODY["space"]), "tags": tags})
+    assert uploads.encode_upload(upload) == uploads.encode_upload(decode_json())
+
+
+@pytest.mark.parametrize("tags", [{"floor": 3}, {3: "floor"}, {"floor": b"3"}, {"floor": None}])
+def test_a_tag_that_is_no_string_is_refused(tags):
+    with pytest.raises(ProblemError, match="must be strings"):
+        uploads.create_upload(**BODY | {"tags": tags})
+
+
+def test_a_tag_that_is_added_later_gives_the_digest_of_the_node():
+    upload = decode_json()
+    upload.tags["building"] = "north"
+    received = uploads.decode_upload(uploads.encode_upload(upload), MSGPACK_MEDIA_TYPE)
+    assert uploads.compute_upload_digest(upload) == uploads.compute_upload_digest(received)
