@@ -40,12 +40,6 @@ def test_one_lost_upload_leaves_the_other_sites_their_blends(start_cluster):
         assert status == 200, body
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="recover_drops_open_round: recover starts from a checkpoint, and drops later uploads "
-    "that the survivor holds",
-)
 async def test_recovery_keeps_the_open_round_of_the_survivor(start_cluster, new_directory):
     local = start_cluster()
     option, tokens = ["--cluster", local.directory], enroll_sites(local.cluster)
@@ -61,10 +55,12 @@ async def test_recovery_keeps_the_open_round_of_the_survivor(start_cluster, new_
     run_cli("recover", new_directory, *option, "--trust-survivor-tokens")
     recovered = load_cluster(new_directory)
     assert_receipts_exist(recovered, tokens, closed_receipts)
-    path = "/v1/sites/{site_id}/rounds/{round}/uploads/{sequence}".format(**receipts[0])
-    response = call_until_answered(recovered, tokens[receipts[0]["site_id"]], "GET", path)
-    with check_promise():
-        assert response == (200, receipts[0])
+    assert_receipts_exist(recovered, tokens, receipts)
+    result = run_cli_json("rounds", "verify", "--cluster", new_directory, "--round", 2)
+    assert result["checked_site_count"] == len(tokens)
+    # The lost majority may have served another blend under that version.
+    assert call_until_answered(recovered, tokens["bus-0"], "GET", "/v1/sites/bus-0/blend")[0] == 204
+    assert run_round(recovered, tokens)[0]["round"] > 3
 
 
 def test_one_lost_upload_leaves_other_spaces_their_blends(start_cluster):

@@ -192,7 +192,10 @@ def _finish_restore(restoration: "Restoration") -> None:
     cluster = restoration.cluster
     print_line(f"{cluster.directory} has the state of {format_time(restoration.saved_at)}.")
     print_line("What may be lost:")
-    print_line(f"- Acknowledged uploads of round {restoration.first_lost_round} and later rounds.")
+    lost_uploads = f"Acknowledged uploads of round {restoration.first_lost_round} and later rounds"
+    if count := restoration.kept_receipt_count:
+        lost_uploads += f", except the first {format_count(count, 'upload')}"
+    print_line(f"- {lost_uploads}.")
     if restoration.last_expired_round is not None:
         print_line(f"- Uploads of round {restoration.last_expired_round} and earlier rounds.")
     if rounds := restoration.incomplete_rounds:

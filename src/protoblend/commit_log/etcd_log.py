@@ -85,6 +85,18 @@ def _verify_items(items: Iterable[_KeyValue]) -> None:
             raise UnavailableError(f"etcd revision {item.mod_revision} fails its checksum")
 
 
+def _get_key_prefix(cluster_id: str) -> bytes:
+    return f"protoblend/1/{cluster_id}/".encode()
+
+
+def decode_entry(cluster_id: str, key: bytes, value: bytes) -> bytes | None:
+    """Return the log entry that an etcd item holds, if any. Raises `ValueError` for damage."""
+    data = value[:-_CHECKSUM_SIZE_BYTES]
+    if _append_checksum(key, data) != value:
+        raise ValueError("an etcd item fails its checksum")
+    return data if key.startswith(_get_key_prefix(cluster_id) + b"entries/") else None
+
+
 def _verify_member(header: _Header, checkpoint_range: _Range, after_index: int) -> None:
     """`checkpoint_range` covers the checkpoint. Its count ignores any filter by revision."""
     if not checkpoint_range.count or header.revision < after_index:
@@ -104,7 +116,7 @@ class EtcdLog:
         count_voters: Callable[[], int],
     ) -> None:
         self._client = client
-        prefix = f"protoblend/1/{cluster_id}/".encode()
+        prefix = _get_key_prefix(cluster_id)
         self._count_voters = count_voters
         self._writer_prefix = prefix + f"entries/{writer_name}/".encode()
         self._append_numbers = itertools.count()

@@ -30,7 +30,7 @@ def recover_cluster(
     *,
     trusts_tokens: bool,
 ) -> Restoration:
-    """Start a new cluster from the newest checkpoint and every segment that a survivor holds.
+    """Start a new cluster from every committed log entry and segment that a survivor holds.
 
     `survivor_directories` are bundles with their data, by default those in `old_cluster`. They
     are only read. Local nodes of the old cluster are stopped.
@@ -55,8 +55,10 @@ def recover_cluster(
             )
         LocalCluster(old_cluster.directory).stop()
         saved_at, batches = get_change_time(disks.state), _merge_segments(disks.stores)
-        source = RestoreSource(disks.state, saved_at, batches, later)
-        return create_restored_cluster(source, directory, config, scratch_directory)
+        source = RestoreSource(disks.state, saved_at, batches, later, has_open_round=True)
+        restoration = create_restored_cluster(source, directory, config, scratch_directory)
+        restoration.notes.extend(disks.log_failures)
+        return restoration
 
 
 def _merge_segments(stores: Sequence[SegmentStore]) -> Iterator[RecordBatch]:

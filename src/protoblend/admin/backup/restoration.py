@@ -22,6 +22,7 @@ from protoblend.admin.client.saved_registry import save_registry
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import bundles
 from protoblend.admin.provisioning.ports import is_listening
+from protoblend.commit_log.commands import CloseRound
 from protoblend.commit_log.initial_state import choose_first_round, reserve_first_round
 from protoblend.commit_log.snapshots import encode_state
 from protoblend.commit_log.state import ClusterState
@@ -44,6 +45,8 @@ class RestoreSource(NamedTuple):
     later: LaterRegistry
     # The backup's copy of the cluster directory.
     backup_directory: Path | None = None
+    # Whether `batches` include the uploads of the open round.
+    has_open_round: bool = False
 
 
 class Restoration(NamedTuple):
@@ -51,8 +54,10 @@ class Restoration(NamedTuple):
     later: LaterRegistry
     # When the state was saved, in Unix seconds.
     saved_at: float
-    # The round that was open then. Its uploads and those of later rounds are not restored.
+    # The round that was open then. Later uploads to it, and later rounds, are not restored.
     first_lost_round: int
+    # The number of its receipts that are restored.
+    kept_receipt_count: int
     # The last of the leading rounds that have no stored upload. They are treated as expired.
     last_expired_round: int | None
     # Later rounds that lack a record.
@@ -96,8 +101,13 @@ def create_restored_cluster(
     for key, records in source.batches:
         for store in stores:
             store.append(key, records)
-    last_expired_round, incomplete_rounds = _check_rounds(state, stores[0])
     first_lost_round = state.round
+    kept_receipt_count = state.open_round.upload_count if source.has_open_round else 0
+    if kept_receipt_count:
+        # The old cluster may have closed it with more uploads, so no blend of it is served.
+        closed_at = min(time.time(), state.open_round.record.closes_at)
+        state.apply(CloseRound(round=state.round, closed_at=closed_at, is_scheduled=False))
+    last_expired_round, incomplete_rounds = _check_rounds(state, stores[0])
     reserve_first_round(
         state, choose_first_round(later.highest_round, source.saved_at, time.time())
     )
@@ -119,6 +129,7 @@ def create_restored_cluster(
         later,
         source.saved_at,
         first_lost_round,
+        kept_receipt_count,
         last_expired_round,
         incomplete_rounds,
         notes,

@@ -10,8 +10,9 @@ from typing import NamedTuple
 
 import msgspec
 
+from protoblend.admin.backup.stored_log import iterate_committed_entries
 from protoblend.admin.errors import AdminError
-from protoblend.commit_log.commands import decode_command
+from protoblend.commit_log.commands import SealRound, decode_command
 from protoblend.commit_log.interface import CompactedError
 from protoblend.commit_log.registry import Registry
 from protoblend.commit_log.snapshots import decode_state
@@ -20,7 +21,7 @@ from protoblend.commit_log.state import ClusterState
 from protoblend.commit_log.voters import Membership, get_majority_size
 from protoblend.config.cluster import DEFAULT_FILES, Cluster
 from protoblend.config.node import NODE_CONFIG_FILE, ConfigError, load_node_bundle
-from protoblend.membership.disk.identity import Progress, read_disk_record
+from protoblend.membership.disk.identity import MEMBER_DIRECTORY, Progress, read_disk_record
 from protoblend.protocol.errors import UnavailableError
 from protoblend.storage.parts import find_newest_checkpoint
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
@@ -43,12 +44,14 @@ class _Disk(NamedTuple):
 
 class Disks(NamedTuple):
     stores: list[SegmentStore]
-    # From the newest intact checkpoint and, on a one-node cluster, the log entries after it.
+    # From the newest intact checkpoint and the committed log entries after it.
     state: ClusterState | None
     # Whether a majority of the aggregators has an intact last checkpoint.
     is_majority: bool = False
     # The log index of that checkpoint.
     checkpoint_index: int = 0
+    # A sentence on each commit log that could not be read to its end.
+    log_failures: Sequence[str] = ()
 
     def has_every_revocation(self, newest: Registry, recorded_index: int) -> bool:
         """Return whether the disks are sure to hold every confirmed revocation.
@@ -89,6 +92,7 @@ def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory:
         return Disks(stores, None)
     newest_disk, (log_index, payload) = max(found.items(), key=lambda pair: pair[1][0])
     state = decode_saved_state(payload)
+    log_failures = []
     if cluster.config.commit_log == "sqlite":
         # SQLite writes to a database that it opens after a crash, so it gets a copy.
         with tempfile.TemporaryDirectory(dir=scratch_directory) as directory:
@@ -97,6 +101,12 @@ def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory:
                     shutil.copyfile(path, Path(directory, path.name))
             path = Path(directory, _LOG_FILE)
             asyncio.run(_apply_log(path, cluster.config.cluster_id, state, log_index))
+    else:
+        # The log of a disk that `state` does not list may be that of another founding.
+        disk_ids = {voter.disk_id for voter in state.membership.all_voters.values()}
+        voter_disks = (d for d in disks if d.progress and d.progress.disk_id in disk_ids)
+        log_disks = list(dict.fromkeys([newest_disk, *voter_disks]))
+        log_failures = _apply_etcd_logs(log_disks, cluster.config.cluster_id, state, log_index)
     intact_disks = [d for d in found if found[d][0] == d.store.list_numbers("checkpoint")[-1]]
     intact_names = _identify_owners(intact_disks, state.membership)
     # Either list of aggregators may be out of date. A worker's disk counts in neither.
@@ -104,7 +114,7 @@ def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory:
         len(intact_names & names) >= get_majority_size(len(names))
         for names in ({node.name for node in cluster.aggregators}, set(state.membership.voters))
     )
-    return Disks(stores, state, is_majority, log_index)
+    return Disks(stores, state, is_majority, log_index, log_failures)
 
 
 def _open_disks(cluster: Cluster, directories: Sequence[Path]) -> list[_Disk]:
@@ -149,5 +159,27 @@ async def _apply_log(path: Path, cluster_id: str, state: ClusterState, log_index
     ):
         while (page := await log.read(log_index)).entries:
             for entry in page.entries.values():
-                state.apply(decode_command(entry))
+                _apply_entry(state, entry)
             log_index = page.last_index
+
+
+def _apply_etcd_logs(
+    disks: list[_Disk], cluster_id: str, state: ClusterState, log_index: int
+) -> list[str]:
+    """Continue each disk's log where the one before it ends. Return `Disks.log_failures`."""
+    failures = []
+    for disk in disks:
+        directory = disk.store.directory.parent / MEMBER_DIRECTORY
+        try:
+            for index, entry in iterate_committed_entries(directory, cluster_id, log_index):
+                _apply_entry(state, entry)
+                log_index = index
+        except (OSError, ValueError, msgspec.DecodeError) as error:
+            failures.append(f"Cannot read the whole commit log in {directory}: {error}.")
+    return failures
+
+
+def _apply_entry(state: ClusterState, entry: bytes) -> None:
+    """A round stays unsealed, with its receipts, because no survivor may hold its manifest."""
+    if not isinstance(command := decode_command(entry), SealRound):
+        state.apply(command)

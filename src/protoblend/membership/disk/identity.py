@@ -21,6 +21,7 @@ from protoblend.protocol.admin import NodeAddress
 from protoblend.runtime.files import create_directory, sync_path, write_file
 from protoblend.storage.segments import SEGMENT_DIRECTORY
 
+MEMBER_DIRECTORY = "etcd/member"
 _FORMAT_VERSION = 1
 _PROGRESS_FILE = "progress"
 # A restore that skips unchanged files must find the sentinel changed too.
@@ -84,8 +85,8 @@ def read_disk_record(data_directory: Path) -> DiskRecord | None:
 class Disk:
     def __init__(self, data_directory: Path, cluster_id: str) -> None:
         self.directory = data_directory
-        self.etcd_directory = data_directory / "etcd"
-        self._member_directory = self.etcd_directory / "member"
+        self._member_directory = data_directory / MEMBER_DIRECTORY
+        self.etcd_directory = self._member_directory.parent
         self._cluster_id = cluster_id
         self._member_file: _MemberFile | None = None
         self.record = DiskRecord(cluster_id=cluster_id, phase="lost", progress=Progress(""))

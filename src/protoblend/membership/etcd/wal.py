@@ -1,18 +1,31 @@
-"""A checksum of etcd's current write-ahead log file.
+"""Reads etcd's write-ahead log, and keeps a checksum of its current file.
 
 etcd takes a truncated or zeroed WAL for a torn write, repairs it silently, and then votes without
 the entries that it had acknowledged. The checksum lets the guard notice first. etcd itself
 refuses to start if an earlier file is damaged.
 """
 
+import contextlib
 import os
 import zlib
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
+from protoblend.membership.etcd.protobuf import Message, parse_message
+
 # A frame is a little-endian u64 (low 56 bits: record size; next 3 bits: padding), then the record.
 _FRAME_HEADER_SIZE_BYTES = 8
+# Far above etcd's limit for a request.
+_MAX_RECORD_SIZE_BYTES = 64 << 20
+_ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD = 2, 3, 5
+# Field numbers in etcd's `Record` and `Snapshot`, and in Raft's `Entry` and `HardState`.
+_RECORD_TYPE, _RECORD_DATA = 1, 3
+_SNAPSHOT_INDEX, _SNAPSHOT_TERM = 1, 2
+_ENTRY_TYPE, _ENTRY_TERM, _ENTRY_INDEX, _ENTRY_DATA = 1, 2, 3, 4
+_COMMIT_INDEX = 3
 
 
 class WalPosition(msgspec.Struct, frozen=True):
@@ -29,11 +42,7 @@ def find_wal_position(directory: Path, previous: WalPosition | None) -> WalPosit
     start = previous if previous and previous.file_name == path.name else WalPosition("", 0, 0)
     offset = start.offset
     with path.open("rb") as file:
-        next_offset = file.seek(offset)
-        while header := int.from_bytes(file.read(_FRAME_HEADER_SIZE_BYTES), "little"):
-            offset = next_offset
-            next_offset += _FRAME_HEADER_SIZE_BYTES + header % 2**56 + (header >> 56 & 7)
-            file.seek(min(next_offset, 2**40))
+        offset = max((frame[0] for frame in _iterate_frames(file, offset)), default=offset)
         os.fdatasync(file.fileno())
     return WalPosition(path.name, offset, _extend_checksum(path, start, offset))
 
@@ -44,7 +53,70 @@ def verify_wal_position(directory: Path, position: WalPosition | None) -> bool:
     return _extend_checksum(path, WalPosition("", 0, 0), position.offset) == position.checksum
 
 
+def read_committed_requests(directory: Path, after_index: int) -> Iterator[bytes]:
+    """Yield the requests above Raft index `after_index` whose commit the member has recorded.
+
+    Raises `ValueError` at a missing entry.
+    """
+    entries: dict[int, Message] = {}
+    commit_index = 0
+    paths = sorted(directory.glob("*.wal"))
+    while len(paths) > 1 and _parse_first_index(paths[1]) <= after_index:
+        del paths[0]
+    for record_type, message in _iterate_records(paths):
+        if record_type == _STATE_RECORD:
+            commit_index = message.integers.get(_COMMIT_INDEX, 0)
+        elif record_type == _ENTRY_RECORD and message.integers.get(_ENTRY_INDEX, 0) > after_index:
+            # A new leader's entry replaces an uncommitted one with the same index.
+            entries[message.integers[_ENTRY_INDEX]] = message
+        elif record_type == _SNAPSHOT_RECORD:
+            index = message.integers.get(_SNAPSHOT_INDEX, 0)
+            term = entries[index].integers.get(_ENTRY_TERM) if index in entries else None
+            # A leader's snapshot replaces the whole log.
+            if index > after_index and term != message.integers.get(_SNAPSHOT_TERM):
+                entries.clear()
+    for index in range(after_index + 1, commit_index + 1):
+        if (entry := entries.get(index)) is None:
+            raise ValueError(f"etcd's write-ahead log lacks entry {index}")
+        # The other types change etcd's membership.
+        if not entry.integers.get(_ENTRY_TYPE):
+            yield entry.strings.get(_ENTRY_DATA, b"")
+
+
+def _iterate_records(paths: Iterable[Path]) -> Iterator[tuple[int, Message]]:
+    """Yield the type and content of each record, up to the first that is torn."""
+    with contextlib.suppress(ValueError):
+        for path in paths:
+            with path.open("rb") as file:
+                for frame in _iterate_frames(file, 0):
+                    yield _parse_content(_read_record(file, *frame))
+
+
+def _read_record(file: BinaryIO, offset: int, size_bytes: int) -> Message:
+    file.seek(offset + _FRAME_HEADER_SIZE_BYTES)
+    return parse_message(file.read(min(size_bytes, _MAX_RECORD_SIZE_BYTES)))
+
+
+def _parse_content(record: Message) -> tuple[int, Message]:
+    data = record.strings.get(_RECORD_DATA, b"")
+    return record.integers.get(_RECORD_TYPE, 0), parse_message(data)
+
+
+def _iterate_frames(file: BinaryIO, offset: int) -> Iterator[tuple[int, int]]:
+    """Yield each frame's offset and record size."""
+    file.seek(offset)
+    while header := int.from_bytes(file.read(_FRAME_HEADER_SIZE_BYTES), "little"):
+        yield offset, header % 2**56
+        offset += _FRAME_HEADER_SIZE_BYTES + header % 2**56 + (header >> 56 & 7)
+        file.seek(min(offset, 2**40))
+
+
 def _extend_checksum(path: Path, start: WalPosition, end_offset: int) -> int:
     with path.open("rb") as file:
         file.seek(start.offset)
         return zlib.crc32(file.read(end_offset - start.offset), start.checksum)
+
+
+def _parse_first_index(path: Path) -> int:
+    """A file's name ends with the Raft index after the last entry of the file before it."""
+    return int(path.stem.rpartition("-")[2], 16)

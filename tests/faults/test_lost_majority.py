@@ -1,0 +1,76 @@
+"""What `recover` keeps of a survivor's commit log."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from protoblend.admin.backup.survivors import read_disks
+from protoblend.commit_log.commands import CommitUploads, UploadReference, encode_command
+from protoblend.commit_log.etcd_log import EtcdLog
+from protoblend.protocol.errors import UnavailableError
+from tests.support.cluster import wait_until
+from tests.support.faults.etcd import open_etcd_client
+from tests.support.operations import run_round, send_uploads
+
+
+def read_survivor(cluster, name, tmp_path):
+    config = cluster.local.cluster
+    return read_disks(config, [config.get_bundle_directory(name)], tmp_path)
+
+
+async def test_an_upload_that_only_the_leader_logged_gets_no_receipt(create_cluster, tmp_path):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    await asyncio.to_thread(send_uploads, config, tokens)
+    upload = UploadReference("bus", 2, bytes(32), "test")
+    entry = encode_command(CommitUploads(round=1, epoch=0, uploads=[upload]))
+    (leader,) = await cluster.choose_nodes("leader")
+    async with open_etcd_client(cluster, leader) as etcd:
+        log = EtcdLog(etcd, config.config.cluster_id, "test", lambda: 3)
+        await log.write_filler()
+        async with cluster.pause_nodes(*cluster.list_others(leader), node=False):
+            with pytest.raises(UnavailableError):
+                await log.append(entry, 0)
+            await cluster.kill_nodes(*cluster.names)
+    (wal_path,) = cluster.get_data_directory(leader).glob("etcd/member/wal/*.wal")
+    assert entry in wal_path.read_bytes()
+    disks = read_survivor(cluster, leader, tmp_path)
+    assert list(disks.state.open_round.get_site_receipts("bus")) == [1]
+    assert not disks.log_failures
+
+
+async def test_commits_after_the_checkpoint_and_the_database_are_kept(create_cluster, tmp_path):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus", "shop"])
+    await cluster.kill_nodes("node3")
+    copy = await cluster.copy_data_directory("node1")
+    await asyncio.to_thread(run_round, config, tokens)
+    (_, receipt) = await asyncio.to_thread(send_uploads, config, tokens)
+    await asyncio.to_thread(send_uploads, config, tokens, 2)
+    await cluster.admin.change_sites(["shop"], "revoke")
+    await wait_until(lambda: not read_survivor(cluster, "node1", tmp_path).state.unsealed_rounds)
+    async with open_etcd_client(cluster, "node1") as etcd:
+        # A member writes its commit index to the file with the next entry.
+        for _ in range(2):
+            await EtcdLog(etcd, config.config.cluster_id, "test", lambda: 3).write_filler()
+    await cluster.kill_nodes("node1", "node2")
+    directory = cluster.get_data_directory("node1")
+    for path in [*directory.glob("segments/*.checkpoint*"), *directory.glob("segments/*.manif*")]:
+        path.unlink()
+    for path in [*copy.glob("segments/*.checkpoint*"), copy / "etcd/member/snap/db"]:
+        shutil.copyfile(path, directory / path.relative_to(copy))
+
+    disks = read_survivor(cluster, "node1", tmp_path)
+    assert disks.state.unsealed_rounds[1].upload_count == 2
+    assert (disks.state.round, disks.state.open_round.upload_count) == (2, 4)
+    assert not disks.state.has_token("shop")
+    assert not disks.log_failures
+
+    # An entry decides the outcomes of later ones, so none may be skipped.
+    (wal_path,) = directory.glob("etcd/member/wal/*.wal")
+    digest = disks.state.open_round.get_payload_key("shop", receipt["sequence"])[1]
+    wal_path.write_bytes(wal_path.read_bytes().replace(digest, digest[::-1]))
+    disks = read_survivor(cluster, "node1", tmp_path)
+    assert (disks.state.round, disks.state.open_round.upload_count) == (2, 1)
+    assert "fails its checksum" in disks.log_failures[0]
