@@ -1,6 +1,7 @@
 """One site's wrong values must not reach the classes that healthy sites hold."""
 
 import numpy as np
+import pytest
 
 from protoblend.protocol.blends import COMPACT_TAG
 from protoblend.protocol.uploads import create_upload
@@ -11,6 +12,7 @@ from tests.support.linear_sites import (
     create_cohort,
     create_linear_upload,
 )
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.unit.aggregation.fleets import compute_blends
 
 # The true values are below 10, and a site's noise is 0.05.
@@ -92,3 +94,16 @@ def test_compact_blend_of_extreme_values_decodes_in_float32():
     assert np.isfinite(decode_blend(2e37)).all()
     values = decode_blend(2e38)
     assert np.isfinite(values).all()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="small_error_of_sole_holder_passes: only a slope of about five steps is refused",
+)
+def test_moderately_wrong_class_of_a_sole_holder_is_not_passed_on():
+    uploads = create_cohort("bus", range(40), range(4), BUS_TAGS)
+    uploads |= create_cohort("bus", [41], range(5), BUS_TAGS, faults=[((4, 0), 10)])
+    error = compute_max_error("bus", compute_blends(uploads).values(), range(5))
+    with check_promise():
+        assert error < MAX_ERROR
