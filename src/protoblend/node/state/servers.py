@@ -55,7 +55,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
             node.bundle, status, replication.role, replica, replication.repairer, is_kernel_verified
         )
     )
-    registry.register(RoundCollector(follower, heartbeats, clock, rounds.scheduler))
+    registry.register(RoundCollector(follower, clock, rounds.scheduler))
     activity = Activity(
         status, views.live_nodes, follower, clock, rounds.scheduler, replication.store, node.metrics
     )

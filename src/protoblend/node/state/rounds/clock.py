@@ -14,6 +14,8 @@ from protoblend.replication.follower import LogFollower
 
 # The estimate of the other nodes' clocks can change during a wait.
 _MAX_WAIT_SECONDS = 0.5
+# The wall clocks can shorten a round by this much if the node saw the round open.
+_CLOCK_TOLERANCE_SECONDS = 5.0
 
 
 class RoundClock:
@@ -24,15 +26,29 @@ class RoundClock:
         self._heartbeats = heartbeats
         self._timed_deadline = 0, 0.0
         self._monotonic_deadline = 0.0
+        self._saw_round_open = False
 
     def get_seconds_until_close(self) -> float:
         """The round is due by a majority's wall clocks, or else by this node's monotonic one."""
+        return max(0.0, min(self._get_remaining_seconds()))
+
+    def get_overdue_seconds(self) -> float:
+        wall_seconds, _ = self._get_remaining_seconds()
+        return max(0.0, -wall_seconds)
+
+    def _get_remaining_seconds(self) -> tuple[float, float]:
+        """Return the time until the close by the wall clocks, and by the monotonic clock."""
         record = self._follower.state.open_round.record
+        wall_seconds = record.closes_at - self._heartbeats.get_cluster_time()
         if (record.round, record.closes_at) != self._timed_deadline:
             self._timed_deadline = record.round, record.closes_at
             self._monotonic_deadline = time.monotonic() + record.duration_seconds
-        wall_seconds = record.closes_at - self._heartbeats.get_cluster_time()
-        return max(0.0, min(wall_seconds, self._monotonic_deadline - time.monotonic()))
+            elapsed_seconds = record.duration_seconds - wall_seconds
+            self._saw_round_open = abs(elapsed_seconds) <= _CLOCK_TOLERANCE_SECONDS
+        monotonic_seconds = self._monotonic_deadline - time.monotonic()
+        if self._saw_round_open:
+            wall_seconds = max(wall_seconds, monotonic_seconds - _CLOCK_TOLERANCE_SECONDS)
+        return wall_seconds, monotonic_seconds
 
     def get_seconds_since_close(self, round_number: int) -> float:
         """Count from the scheduled close, or from an earlier close by an operator."""

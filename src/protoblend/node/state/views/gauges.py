@@ -13,7 +13,6 @@ from prometheus_client.registry import Collector
 
 from protoblend.commit_log.state import ClusterState
 from protoblend.config.node import NodeBundle
-from protoblend.membership.heartbeats import FailureDetector
 from protoblend.membership.roles import Role
 from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.node.state.rounds.scheduler import Scheduler
@@ -122,12 +121,10 @@ class RoundCollector(Collector):
     def __init__(
         self,
         follower: LogFollower,
-        heartbeats: FailureDetector,
         clock: RoundClock,
         scheduler: Scheduler,
     ) -> None:
         self._follower = follower
-        self._heartbeats = heartbeats
         self._clock = clock
         self._scheduler = scheduler
 
@@ -137,7 +134,6 @@ class RoundCollector(Collector):
 
     def _list_gauges(self, state: ClusterState) -> list[_Gauge]:
         receipts, closed_round = state.open_round, state.newest_closed_round
-        overdue_seconds = self._heartbeats.get_cluster_time() - receipts.record.closes_at
         pending_seconds = 0.0
         if closed_round is not None and self._scheduler.computed_round < closed_round:
             pending_seconds = self._clock.get_seconds_since_close(closed_round)
@@ -148,7 +144,7 @@ class RoundCollector(Collector):
             (
                 "round_overdue_seconds",
                 "Time since the open round should have closed.",
-                max(0.0, overdue_seconds),
+                self._clock.get_overdue_seconds(),
             ),
             (
                 "computed_round",
