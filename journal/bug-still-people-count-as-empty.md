@@ -13,7 +13,9 @@ constant was added or changed.
 
 **Tried.** The same rule against a blend alone raised the MAE of empty rows in `rooms` from 0.46 to 1.76.
 Trusting a class 0 from the blend or from extrapolation took one of 24 empty `motion` rooms for one
-person. An unlabelled class 0 may therefore lie anywhere from half a step off class 1.
+person. Trusting an extrapolated class 1 counted 2 of 120 empty rooms as over 16 people, which only the
+full table of generated fleets showed. An unlabelled class 0 may therefore lie anywhere from half a
+step off the lowest labelled class.
 
 **Cost.** After a change of gain by 2 dB, one of 32 recorded sites takes its empty room for people.
 See also [wrong-counts](wrong-counts.md).

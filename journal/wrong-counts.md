@@ -30,9 +30,9 @@ Whole Wi-CaL days with 0 / 30 / 100 labels, both with algorithm version 3. The f
 
 ## With algorithm version 4
 
-Sites without labels then scored 1.97 on occupied rows and 0.78 on empty ones, and the earlier model
+With its first rule for room types, sites without labels scored 1.97 on occupied rows and 0.78 on empty ones, and the earlier model
 lost as much on the saved states. Most of it is one link of eight. Version 3 let the other room's links join its three
 peers. Without them, its blend puts the empty room at eight people, and that link's empty room is hardly
 quieter than a crowd: its gap is 0.8 to 2.3, and that of always crowded rooms up to 2.1. Accepting a
 small gap anywhere on the curve took empty rows of `shop` from 1.08 to 0.75, but `crowded` from 2.00 to
-2.79, so it was undone. The intervals of that link include 0.
+2.79, so it was undone. Version 4 now admits another type with a like count curve, and scores 1.77 and 0.11.

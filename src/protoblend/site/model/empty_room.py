@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.site.model.arrays import Booleans, Floats, compute_squared_distances
+from protoblend.site.model.arrays import Booleans, Floats, Integers, compute_squared_distances
 from protoblend.site.model.curve import (
     LabelledCurve,
     compute_class_positions,
@@ -101,7 +101,7 @@ def find_empty_room(
     if gap < np.interp(support, (0, 1), (parameters.wide_quiet_gap, parameters.min_quiet_gap)):
         return None, np.zeros(len(rows), bool)
     labels = site.own_labels
-    nearest_count, log_odds = _find_nearest_count(rise, curve, metric, 0 in labels, parameters)
+    nearest_count, log_odds = _find_nearest_count(rise, curve, metric, labels, parameters)
     # People who keep still are quiet too, but their rows lie at the labelled mean of their count.
     if log_odds > parameters.quiet_evidence and nearest_count <= labels.max(initial=0):
         return None, np.zeros(len(rows), bool)
@@ -115,7 +115,7 @@ def _find_nearest_count(
     rise: Floats,
     curve: LabelledCurve,
     metric: Metric,
-    has_empty_label: bool,
+    labels: Integers,
     parameters: Parameters,
 ) -> tuple[int, float]:
     """Return the count nearest to the row `curve.means[0] + rise`, and its log odds against 0.
@@ -127,10 +127,10 @@ def _find_nearest_count(
     residuals = metric.whiten_noise(curve.means[:-1] - curve.means[0] - rise)
     distances = np.linalg.norm(residuals, axis=1) + 1e-30
     empty_distance = distances[0]
-    if not has_empty_label:
-        # Class 0 may then lie anywhere that is at least half a step from class 1.
-        step = np.linalg.norm(metric.whiten_noise(curve.means[2] - curve.means[1]))
-        empty_distance = min(empty_distance, max(distances[1], step / 2))
+    if lowest := int(labels.min(initial=len(distances) - 1)):
+        # An unlabelled class 0 may lie anywhere from half a step off the lowest labelled class.
+        step = np.linalg.norm(metric.whiten_noise(curve.means[lowest + 1] - curve.means[lowest]))
+        empty_distance = min(distances[:lowest].min(), max(distances[lowest], step / 2))
     dimension = min(parameters.effective_dimension, len(rise))
     return int(distances.argmin()), float(dimension * np.log(empty_distance / distances.min()))
 

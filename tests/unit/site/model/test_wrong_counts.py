@@ -244,3 +244,12 @@ def test_single_feature_without_a_signal_gets_a_wide_interval():
         model.apply_blend(create_blend(model.encoder, 1e-7 * np.arange(21)[:, None]))
         _, low, high = model.count_rows(generator.normal(size=(300, 1)), in_order=False)
         assert np.mean(high - low) > 10, f"seed {seed}"
+
+
+@pytest.mark.parametrize("index", [80, 93])
+def test_empty_room_is_not_a_still_crowd_at_a_site_with_only_high_labels(index):
+    site = GENERATORS["motion"](SCENARIOS["mostly_empty"], 401, index)
+    assert site.train.labels.min() > 10
+    model = train_model(site.train.features, site.train.labels)
+    model.add_unlabelled_rows(np.vstack([site.history.features, site.test.features[:150]]))
+    assert model.estimate_counts(site.test.features).counts[site.test.labels == 0].mean() < 0.15
