@@ -149,6 +149,9 @@ def test_restore_keeps_later_withdrawals(start_cluster, new_directory, tmp_path,
         local.kill_node(name)
     if source == "directory":
         shutil.rmtree(local.directory / "node1/data")
+        # Without a disk, a revocation through the API would be missed.
+        result = run_cli("restore", path, new_directory, "--nodes", 1, expected_status=1)
+        assert "cannot find every revocation" in result.stderr
 
     flags = ["--trust-backup-tokens"] if source == "directory" else []
     run_cli("restore", path, new_directory, "--nodes", 1, *flags)

@@ -19,9 +19,10 @@ from tests.compatibility import released_files
 from tests.compatibility.released_files import AGENTS, FEATURE_COUNT, STRATEGIES
 from tests.support.cluster import print_node_logs, run_cli, run_cli_json
 from tests.support.operations import assert_receipts_exist, call_until_answered, run_round
+from tests.support.released import RELEASED_COMMITS
 
 
-@pytest.fixture(scope="module", params=released_files.PORTS)
+@pytest.fixture(scope="module", params=RELEASED_COMMITS)
 def version(request):
     return request.param
 

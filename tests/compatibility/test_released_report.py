@@ -4,6 +4,7 @@ import contextlib
 
 from protoblend.admin.provisioning.bundles import plan_cluster
 from protoblend.admin.provisioning.launcher import LocalCluster
+from protoblend.commit_log.commands import NEWEST_VERSIONS
 from tests.support.api_client import ApiClient, create_upload_body
 from tests.support.cluster import (
     MANUAL_ROUND_SECONDS,
@@ -60,7 +61,10 @@ async def test_the_history_opens_from_the_log_and_from_a_backup(tmp_path):
         local.wait_until_ready()
         assert read_totals(directory) == expected
         await wait_until(
-            lambda: api.call_admin("GET", "/v1/admin/versions")["current"]["feature_level"] >= 3
+            lambda: (
+                api.call_admin("GET", "/v1/admin/versions")["current"]["feature_level"]
+                == NEWEST_VERSIONS.feature_level
+            )
         )
         await run_round(api)
         report = read_totals(directory)

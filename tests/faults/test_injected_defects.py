@@ -1,5 +1,6 @@
 """The history checker must fail when a real node has a deliberate bug."""
 
+import collections
 import contextlib
 
 import pytest
@@ -35,18 +36,29 @@ def append_segments(source_directory, target_directory):
                 file.write(path.read_bytes())
 
 
-def has_recorded_an_older_blend(cluster):
-    """Return whether a running site has received an older blend after a newer one."""
-    newest_rounds = {}
-    batches = History(cluster.local.directory / "history").get_part(0).read_batches()
+def count_old_blends(cluster):
+    """Count the outdated blends recorded so far, by rule, without the checker's code."""
+    exchanges, counts = [], collections.Counter()
     # The site process may be writing the last batch.
     with contextlib.suppress(HistoryError):
-        for exchange in (exchange for batch in batches for exchange in batch.exchanges):
-            if exchange.kind == "blend" and exchange.status == 200:
-                if exchange.answer_round < newest_rounds.get(exchange.site_id, 0):
-                    return True
-                newest_rounds[exchange.site_id] = exchange.answer_round
-    return False
+        for batch in History(cluster.local.directory / "history").get_part(0).read_batches():
+            exchanges += batch.exchanges
+    blends = [item for item in exchanges if item.kind == "blend" and item.status == 200]
+    receipts = [item for item in exchanges if item.kind == "upload" and item.is_success]
+
+    def list_earlier_rounds(answers, request, site_id=None):
+        earlier = (item for item in answers if item.finished_at < request.started_at)
+        return [item.answer_round for item in earlier if site_id in (None, item.site_id)]
+
+    for blend in blends:
+        closed_round = max(list_earlier_rounds(blends, blend), default=0)
+        joined_rounds = list_earlier_rounds(receipts, blend, blend.site_id)
+        held_round = max(list_earlier_rounds(blends, blend, blend.site_id), default=0)
+        counts[Rule.VERSION_REGRESSION] += blend.answer_round < held_round
+        counts[Rule.STALE_BLEND] += any(
+            blend.answer_round < round_number <= closed_round for round_number in joined_rounds
+        )
+    return counts
 
 
 async def test_acknowledgement_before_replication_is_caught(create_cluster):
@@ -85,14 +97,23 @@ async def test_defect_that_needs_mixed_uploads_is_caught(create_cluster, defect,
 async def test_stale_read_is_caught(create_cluster):
     cluster = await start_defective_cluster(create_cluster, "stale-read")
     faulty_node = cluster.random.choice(cluster.names)
-    async with run_failing_load(cluster) as load:
+    rules = Rule.STALE_BLEND, Rule.VERSION_REGRESSION
+
+    async def miss_one_close():
+        """Return whether the defect took effect. On a busy machine, no site may ask in time."""
         await load.wait_for_moment("before-close")
         await cluster.injectors[faulty_node].inject_faults(defect=True)
-        # Do not wait for every site's blend: a site that always asks the faulty node for the open
-        # round gets no receipt until the defect ends.
-        await wait_until(lambda: has_recorded_an_older_blend(cluster))
+        await load.wait_for_moment("at-close")
         cluster.injectors[faulty_node].set_faults()
-    assert {Rule.STALE_BLEND, Rule.VERSION_REGRESSION} <= load.report.violation_counts.keys()
+        await load.wait_for_full_round()
+        counts = count_old_blends(cluster)
+        return all(counts[rule] for rule in rules)
+
+    async with run_failing_load(cluster) as load:
+        await wait_until(miss_one_close)
+    expected_counts = count_old_blends(cluster)
+    for rule in rules:
+        assert load.report.violation_counts[rule] >= expected_counts[rule] > 0
 
 
 async def test_vote_from_an_empty_disk_is_caught(create_cluster):

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from protoblend.admin.client.transport import NodeUnreachableError
 from tests.support.cluster import wait_until
 from tests.support.faults import disks
 from tests.support.faults.load import MOMENTS, run_load
@@ -14,6 +15,15 @@ from tests.support.faults.scenarios import create_matrix, isolate_recent_uploads
 OBSERVATION_SECONDS = 5.0
 # The log line that marks each step. The learner is marked by its WAL instead.
 REJOIN_STEPS = {"guard": "disk status is new", "backfill": "fetching the retained", "learner": ""}
+
+
+async def is_answering(cluster, name):
+    """A node sheds the connections that have queued while its front ends started."""
+    try:
+        await cluster.admin.get_status(name, timeout_seconds=30)
+    except NodeUnreachableError:
+        return False
+    return True
 
 
 @pytest.mark.parametrize(
@@ -52,6 +62,7 @@ async def test_disk_is_damaged_while_the_other_holders_are_down(create_cluster, 
             await cluster.damage_disk(faulty_node, damage, copy)
             cluster.start_nodes(faulty_node, *laggards)
             await wait_until(lambda: all(map(cluster.get_etcd_pid, laggards)))
+            await wait_until(lambda: is_answering(cluster, laggards[0]))
             deadline = time.monotonic() + OBSERVATION_SECONDS
             while time.monotonic() < deadline:
                 if damage in disks.DAMAGES_TO_VOTES:

@@ -30,14 +30,16 @@ def count_connections(cluster, names):
 
 
 @pytest.mark.parametrize(
-    ("client", "handshake_seconds"), create_matrix(("sdk", "plain"), (0, 0.06), quick=["sdk-0.06"])
+    ("client", "handshake_seconds"),
+    create_matrix(("sdk", "plain", "plain-without-backoff"), (0, 0.06), quick=["sdk-0.06"]),
 )
 async def test_fleet_reconnects_after_every_node_restarts(
     create_cluster, client, handshake_seconds
 ):
     cluster, site_count = await create_cluster(node_options=NODE_OPTIONS), 450
-    options = {"plain_fraction": float(client == "plain"), "round_interval_seconds": 5}
-    async with run_load(cluster, site_count=site_count, plain_backs_off=True, **options) as load:
+    options = {"plain_fraction": float(client != "sdk"), "round_interval_seconds": 5}
+    options["plain_backs_off"] = client == "plain"
+    async with run_load(cluster, site_count=site_count, **options) as load:
         await load.wait_for_first_close()
         with load.declare_outage():
             async with PROCESS_FAULTS["kill"](cluster, *cluster.names):

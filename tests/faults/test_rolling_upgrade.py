@@ -135,3 +135,36 @@ async def test_an_upgrade_loses_nothing_and_fails_no_round(
     # An upload that misses the last round enters the next one, whose blends nobody waits for.
     last_round = History(directory / "history").read_header().last_round
     assert all(row.checked_blend_count for row in load.report.rounds if row.round <= last_round)
+
+
+@pytest.mark.fault_matrix
+async def test_an_upgrade_from_0_1_0_through_0_2_0_fails_no_round(tmp_path, seed):
+    directory = tmp_path / "cluster"
+    arguments = "--workers", 1, "--round-interval", MANUAL_ROUND_SECONDS, "--detach"
+    run_cli("cluster", "up", directory, *arguments, env=create_released_environment("0.1.0"))
+    local = LocalCluster(directory)
+
+    def restart_node(name, environment):
+        local.stop([name])
+        local.start_node(name, environment)
+        local.wait_until_ready([name])
+
+    async def upgrade_nodes(environment, expected_versions):
+        for name in local.node_names:
+            await load.wait_for_moment("before-close")
+            await asyncio.to_thread(restart_node, name, environment)
+            await load.wait_for_full_round()
+        await wait_until(lambda: not list(directory.glob("*/token.secret")))
+        await load.wait_for_full_round()
+        assert (await admin.get_versions()).current == expected_versions
+
+    try:
+        async with (
+            AdminClient(local.cluster, retry_seconds=60) as admin,
+            run_load(FaultCluster(local, admin, None, seed)) as load,
+        ):
+            await upgrade_nodes(create_released_environment("0.2.0"), RELEASED_VERSIONS["0.2.0"])
+            await upgrade_nodes(None, NEWEST_VERSIONS)
+    finally:
+        local.stop()
+        print_node_logs(local)

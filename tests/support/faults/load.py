@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import re
 
 from protoblend.simulation.history.files import History
 from protoblend.simulation.history.violations import BLEND_DEADLINE_SECONDS
@@ -26,7 +25,6 @@ _DEFAULT_OPTIONS = {
     "round_count": 1000,
     "stall_timeout_seconds": 75.0,
 }
-_COMPLETED_ROUND = re.compile(r"Round (\d+) closed")
 
 
 class Load:
@@ -40,8 +38,7 @@ class Load:
             seed=cluster.seed,
             **_DEFAULT_OPTIONS | options,
         )
-        self._simulation = Simulation(self._options, self._record_progress)
-        self._completed_round = 0
+        self._simulation = Simulation(self._options, log_step)
         self._first_round = 0
         self.declare_outage = self._simulation.declare_outage
 
@@ -58,11 +55,9 @@ class Load:
         await self._simulation.wait_for_round(0, 0.0)
 
     async def wait_for_full_round(self):
-        """Wait until every site has completed a round that opens after this call.
+        """Wait until every site holds the blend of a round that opens after this call.
 
-        A site whose upload missed that round's close completes it without a new blend.
-
-        This is the availability promise, so it fails 60 s after that round's scheduled close.
+        This is the availability promise, so it fails 60 s after the next round's scheduled close.
         """
         await self.wait_for_blends(await self.get_open_round() + 1)
 
@@ -70,7 +65,7 @@ class Load:
         log_step(f"waiting for the blends of round {round_number}")
 
         def has_every_site_received_its_blend():
-            return self._completed_round >= round_number
+            return self._simulation.get_oldest_blend_round() >= round_number
 
         timeout_seconds = 2 * self._options.round_interval_seconds + BLEND_DEADLINE_SECONDS
         await wait_until(has_every_site_received_its_blend, timeout_seconds, 0.02)
@@ -92,11 +87,6 @@ class Load:
             task.cancel()
             with contextlib.suppress(asyncio.CancelledError):
                 await task
-
-    def _record_progress(self, message):
-        log_step(message)
-        if match := _COMPLETED_ROUND.match(message):
-            self._completed_round = int(match[1])
 
 
 @contextlib.asynccontextmanager

@@ -47,6 +47,13 @@ def test_values_are_within_half_a_level(media_type, scale, algorithm_version):
     assert (errors <= np.ptp(rows, axis=0) / 510 + 1e-6).all()
 
 
+def test_rows_stay_float32_if_a_level_would_overflow():
+    rows = np.random.default_rng(0).uniform(-1, 1, (21, 37)) * np.finfo(np.float32).max
+    blend = compact_rows(rows)
+    assert blend.compact_prototypes == b""
+    np.testing.assert_array_equal(blend.get_prototypes(), rows.astype(np.float32))
+
+
 def test_rows_stay_float32_if_levels_are_larger_or_too_coarse():
     rows = np.random.default_rng(0).normal(size=(21, 16)).astype(np.float32)
     rows[20] *= 1e4

@@ -128,6 +128,9 @@ class Coordinator:
             await asyncio.sleep(control.closes_at - seconds_before_close - self.get_time())
         return control.first_round + offset
 
+    def get_oldest_blend_round(self) -> float:
+        return float(min(process.blend_round for process in self._shared.processes))
+
     def finish_after(self, extra_round_count: int) -> None:
         self._control.round_limit = self._control.open_round + extra_round_count
 

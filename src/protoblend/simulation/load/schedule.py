@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
 from protoblend.simulation.load.options import SimulationOptions
-from protoblend.simulation.load.shared_state import FINISHED_STEP, Control
+from protoblend.simulation.load.shared_state import Control
 
 
 class RoundPlan:
@@ -36,6 +37,25 @@ class UploadWindow:
     duration_seconds: float
 
 
+class _SiteMinimum:
+    """The minimum of one value for each site. Few values are distinct."""
+
+    def __init__(self) -> None:
+        self._values: dict[str, float] = {}
+        self._counts: Counter[float] = Counter()
+
+    def set_value(self, site_id: str, value: float) -> None:
+        self._counts[value] += 1
+        if (previous := self._values.get(site_id)) is not None:
+            self._counts[previous] -= 1
+            if not self._counts[previous]:
+                del self._counts[previous]
+        self._values[site_id] = value
+
+    def get_minimum(self) -> float:
+        return min(self._counts, default=math.inf)
+
+
 class Schedule:
     """Releases the sites round by round. Times are those of `get_time`."""
 
@@ -45,8 +65,8 @@ class Schedule:
         self._open_round = 0
         self._window_changed = asyncio.Event()
         self._round_changed = asyncio.Event()
-        self._site_steps: dict[str, float] = {}
-        self._step_counts: Counter[float] = Counter()
+        self._steps = _SiteMinimum()
+        self._blend_rounds = _SiteMinimum()
 
     def publish_window(self, window: UploadWindow) -> None:
         self.window = window
@@ -78,12 +98,14 @@ class Schedule:
 
     def set_step(self, site_id: str, step: float) -> None:
         """Record what the site does next, in the terms of `ProcessProgress.step`."""
-        self._step_counts[step] += 1
-        if (previous_step := self._site_steps.get(site_id)) is not None:
-            self._step_counts[previous_step] -= 1
-            if not self._step_counts[previous_step]:
-                del self._step_counts[previous_step]
-        self._site_steps[site_id] = step
+        self._steps.set_value(site_id, step)
 
     def get_slowest_step(self) -> float:
-        return min(self._step_counts, default=FINISHED_STEP)
+        return self._steps.get_minimum()
+
+    def set_blend_round(self, site_id: str, round_number: float) -> None:
+        """Record which blend the site holds, in the terms of `ProcessProgress.blend_round`."""
+        self._blend_rounds.set_value(site_id, round_number)
+
+    def get_oldest_blend_round(self) -> float:
+        return self._blend_rounds.get_minimum()

@@ -33,12 +33,15 @@ class ProcessProgress(ctypes.Structure):
     # The earliest step that any of its sites has yet to complete: a round's number while it
     # uploads, and that number plus `BLEND_STEP` while it waits for the blend.
     step: float
+    # The oldest round among the blends that its online sites hold, or 0 while one has none.
+    blend_round: float
     receipt_count: int
     blend_count: int
 
     _fields_ = (
         ("is_ready", ctypes.c_bool),
         ("step", ctypes.c_double),
+        ("blend_round", ctypes.c_double),
         ("receipt_count", ctypes.c_int64),
         ("blend_count", ctypes.c_int64),
     )

@@ -1,6 +1,7 @@
 """One simulated site's life: upload, wait for the blend and, as a bus, go offline and return."""
 
 import contextlib
+import math
 import random
 from collections import deque
 from collections.abc import Awaitable, Iterator
@@ -56,6 +57,7 @@ class SimulatedSite:
     async def run(self, plan: RoundPlan) -> None:
         departure_index = self._profile.last_online_round_index
         round_number = self._first_round = plan.first_round
+        self._schedule.set_blend_round(self.site_id, 0)
         while round_number <= plan.last_round:
             self._schedule.set_step(self.site_id, round_number)
             window = await self._schedule.wait_for_window(round_number)
@@ -121,15 +123,18 @@ class SimulatedSite:
             blend = await call
         self._recorder.add_operation(kind, self.site_id, started_at, blend.round if blend else 0)
         if blend:
+            self._schedule.set_blend_round(self.site_id, blend.round)
             self.workload.accept_blend(blend, blend.round == self._first_round)
             self._context.progress.blend_count += 1
 
     @contextlib.contextmanager
     def _record_offline_period(self) -> Iterator[None]:
         started_at = self._recorder.get_time()
+        self._schedule.set_blend_round(self.site_id, math.inf)
         try:
             yield
         finally:
+            self._schedule.set_blend_round(self.site_id, 0)
             self._recorder.add_operation("offline", self.site_id, started_at)
 
     def _get_upload_count(self, is_scheduled: bool) -> int:

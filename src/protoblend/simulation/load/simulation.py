@@ -70,6 +70,10 @@ class Simulation:
         """
         return await self._coordinator.wait_for_round(index, seconds_before_close)
 
+    def get_oldest_blend_round(self) -> float:
+        """Return the oldest round among the online sites' blends, or 0 while one has none."""
+        return self._coordinator.get_oldest_blend_round()
+
     def finish_after(self, extra_round_count: int) -> None:
         """End after the open round and this many more, unless `round_count` ends the run first."""
         self._coordinator.finish_after(extra_round_count)

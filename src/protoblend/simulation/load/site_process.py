@@ -137,6 +137,7 @@ class _SiteProcess:
         while not control.is_stopping and self._shared.get_slowest_step() < FINISHED_STEP:
             self._lags_seconds.append(await self._wait_for_tick())
             self._progress.step = self._schedule.get_slowest_step()
+            self._progress.blend_round = self._schedule.get_oldest_blend_round()
             # The coordinator writes the round last, so its times are at least as new.
             open_round = control.open_round
             closes_at, duration_seconds = control.closes_at, control.duration_seconds

@@ -50,6 +50,16 @@ def test_settings_digest_changes_with_what_an_operator_can_correct():
     assert compute_blend(site_count=5).settings_digest == compute_blend().settings_digest
 
 
+@pytest.mark.parametrize(("version", "digest_count"), [(2, 2), (3, 1), (4, 1)])
+def test_excluded_sites_change_the_settings_digest_only_in_version_2(version, digest_count):
+    """From version 3 on, `first_valid_round` marks a withdrawal."""
+    blends = (
+        compute_blend(algorithm_version=version, excluded_sites=site_ids)
+        for site_ids in ((), ("site-3",))
+    )
+    assert len({blend.settings_digest for blend in blends}) == digest_count
+
+
 @pytest.mark.parametrize("media_type", [JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE])
 def test_optional_fields_survive_both_encodings(media_type):
     blend = compute_blend()

@@ -94,6 +94,7 @@ def test_version_3_takes_a_similar_name_for_a_misspelling_if_the_signal_is_typic
 ):
     groups = [("ship", ship_count, []), ("shop", 40, range(11)), *others]
     assert get_classes(prepare_fleet(groups, ["hotel_room", "ship"], algorithm_version=3)) == ()
+    assert get_classes(prepare_fleet(groups, ["hotel_room", "ship"])) == ()
     assert get_classes(prepare_fleet(groups, ["hotel_room"])) == ()
     prepared = prepare_fleet(groups, ["hotel_room"], algorithm_version=3)
     assert get_classes(prepared) == tuple(range(11))
@@ -106,6 +107,7 @@ def test_misspelled_tag_finds_peers_in_version_3_if_their_signal_is_alike(name, 
     groups = [(name, 1, own_classes), ("bus", 3, range(21)), ("hotel_room", 3, range(3))]
     assert get_classes(prepare_fleet(groups, algorithm_version=3)) == tuple(range(21))
     assert get_classes(prepare_fleet(groups, [name] * 100, algorithm_version=3)) == ()
+    assert get_classes(prepare_fleet(groups)) == tuple(range(21) if name == "Bus" else own_classes)
 
 
 @pytest.mark.parametrize(
