@@ -5,10 +5,14 @@ failed, and the choice. Figures and module names are those of the time; [the doc
 describe the present. "An earlier prototype" and "the design study" are throwaway programs that are
 not in this repository.
 
+Each `bug-*.md` file records one bug: who found it, how it showed, its cause, its fix and its test.
+
 ## Counting at a site
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [wrong-counts](wrong-counts.md) | Counts that were confidently wrong | |
+| [label-ledger](label-ledger.md) | Which source gave which label | |
 | [block-means](block-means.md) | Telling slow noise from a span of counts, and each parameter's effect | |
 | [crowded-rooms](crowded-rooms.md) | Crowded and empty rooms without labels, and the cost of a count | In part, by [block-means](block-means.md) |
 | [whole-day-model](whole-day-model.md) | Adapting through whole days, statuses and the filter | In part, by [crowded-rooms](crowded-rooms.md) and [block-means](block-means.md) |
@@ -23,6 +27,7 @@ not in this repository.
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [algorithm-version-4](algorithm-version-4.md) | Room types, distant cohorts and faulty sites | |
 | [peer-rule](peer-rule.md) | The default strategy | |
 | [unlabelled-peers](unlabelled-peers.md) | Peers of sites without labels | In part, by [room-types](room-types.md) |
 | [room-types](room-types.md) | Sharing only where it helps | In part, by [new-room-types](new-room-types.md) |
@@ -48,6 +53,7 @@ not in this repository.
 | [unchanged-uploads](unchanged-uploads.md) | Storing a repeated upload once | |
 | [stale-uploads](stale-uploads.md) | Stale and duplicate uploads | |
 | [disk-guard](disk-guard.md) | Keeping an empty or old disk from voting | |
+| [founding](founding.md) | Founding a cluster only once | |
 | [rejoin-speed](rejoin-speed.md) | Filling an empty disk | |
 | [failure-or-loss](failure-or-loss.md) | Telling a failure from lost data | |
 | [feature-levels](feature-levels.md) | Rolling upgrades. Nodes of level 1 no longer run beside new ones | |
@@ -89,6 +95,9 @@ not in this repository.
 | Entry | Subject | Superseded |
 |---|---|---|
 | [operations](operations.md) | The operators' tools | |
+| [admin-preconditions](admin-preconditions.md) | Admin changes that run at the same time | |
+| [restore-sources](restore-sources.md) | Which cluster a restore takes its tokens from | |
+| [restored-round-numbers](restored-round-numbers.md) | The first round after a restore | |
 | [load-balancers](load-balancers.md) | Nodes behind one URL | |
 | [credentials](credentials.md) | Tokens that no bundle reveals | In part, by [token-disclosure](token-disclosure.md) |
 | [token-disclosure](token-disclosure.md) | Who may have a token, and what a restore may assume | |
@@ -101,6 +110,7 @@ not in this repository.
 |---|---|---|
 | [dashboard](dashboard.md) | The fleet view and the checks for suspect sites | In part, by [site-table](site-table.md) |
 | [outcome-report](outcome-report.md) | The report on whether sharing helps | In part, by [site-table](site-table.md) |
+| [paired-gain-trend](paired-gain-trend.md) | A trend that absent sites do not move | |
 | [site-table](site-table.md) | Site summaries behind the report and the dashboard | |
 | [labelling-visits](labelling-visits.md) | Choosing sites to label by similarity | By [labelling-rule](labelling-rule.md) |
 | [labelling-rule](labelling-rule.md) | Choosing them by a simple rule | |
