@@ -38,3 +38,15 @@ was read.
 
 A block-level snapshot preserves inodes. If every node that saw the newer state is unreachable too,
 the node votes. Detecting that needs an answer from all nodes at every start.
+
+No guard keeps both P1 and P4 here. Take three nodes, of which node 3 is down, and a time t.
+
+1. Node 2 loses power at t, and node 1 fails for good. Nodes 2 and 3 start. They are a majority with intact
+   disks, so P4 requires them to close the open round and serve its blends.
+2. The device of node 2 is copied at t. Nodes 1 and 2 acknowledge an upload, and stop. The device is rolled
+   back, and nodes 2 and 3 start.
+
+Every byte that nodes 2 and 3 can read, and every message that they get, is the same in both histories. So
+they serve in the second too, and close the round without the acknowledged upload. A second counter in the
+bundle's directory would help only if that is on a device that was not rolled back, which it is not by
+default. Sites could be witnesses, but the only one that holds the receipt may be offline.

@@ -2,10 +2,12 @@
 
 import asyncio
 import json
+import shutil
 
 import pytest
 
-from protoblend.admin.errors import AdminError
+from protoblend.membership.etcd.database import open_database
+from tests.support.cluster import wait_until
 from tests.support.operations import (
     call_until_answered,
     send_uploads,
@@ -24,11 +26,14 @@ def check_receipt(config, token, receipt, node_name=None):
 async def restart_without_node1(cluster):
     """It is correct for node2 and node3 to wait for node1, which then starts too."""
     cluster.start_nodes("node2", "node3")
-    try:
-        await cluster.wait_until_ready()
-    except AdminError:
+
+    def is_waiting():
+        return cluster.count_log_lines("node2", "waiting to rejoin")
+
+    await wait_until(lambda: is_waiting() or cluster.local.is_ready("node2"), 180)
+    if is_waiting():
         cluster.start_nodes("node1")
-        await cluster.wait_until_ready()
+    await cluster.wait_until_ready()
 
 
 @pytest.mark.xfail(
@@ -49,13 +54,22 @@ async def test_upload_survives_the_rollback_of_one_device(create_cluster):
     check_receipt(config, tokens["bus"], receipt, "node2")
 
 
-@pytest.mark.xfail(
+def has_applied_upload(member_directory, digest):
+    with open_database(member_directory) as database:
+        return any(digest in value for _, value in database.iterate_items(b"key"))
+
+
+UNAPPLIED_TAIL_MARK = pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="damaged_wal_tail: damage to the entries since the last progress record looks like a "
-    "torn write",
+    reason="damaged_wal_tail: damage to entries that etcd's database lacks looks like a torn write",
 )
-async def test_upload_survives_damage_to_the_end_of_one_write_ahead_log(create_cluster):
+
+
+@pytest.mark.parametrize(
+    "damage", ["tail", "entry", pytest.param("unapplied-tail", marks=UNAPPLIED_TAIL_MARK)]
+)
+async def test_upload_survives_damage_to_the_end_of_one_write_ahead_log(create_cluster, damage):
     cluster = await create_cluster(has_proxies=True)
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
     # node3 stores the payload, but only node1 and node2 have the commit.
@@ -65,14 +79,20 @@ async def test_upload_survives_damage_to_the_end_of_one_write_ahead_log(create_c
     await cluster.require_refusal("node3", 1)
     await cluster.wait_until_ready(*holders)
     directory = cluster.get_data_directory("node2") / "etcd/member"
+    copy = await cluster.copy_data_directory("node2")
     # While its node is paused, the member of node2 votes, and no progress is recorded.
     async with cluster.pause_nodes("node2", etcd=False):
         (receipt,) = await asyncio.to_thread(send_uploads, config, tokens)
+        digest = bytes.fromhex(receipt["digest"])
+        await wait_until(lambda: has_applied_upload(directory, digest))
         await cluster.kill_nodes(*cluster.names)
+    if damage == "unapplied-tail":
+        # As if the member had been killed before its next write to the database.
+        shutil.copyfile(copy / "etcd/member/snap/db", directory / "snap/db")
     position = json.loads((directory / "progress").read_bytes().partition(b" ")[2])["wal_position"]
     with (directory / "wal" / position["file_name"]).open("r+b") as file:
-        file.seek(position["offset"])
-        file.write(bytes(1 << 20))
+        file.seek(file.read().index(digest) if damage == "entry" else position["offset"])
+        file.write(bytes(len(digest) if damage == "entry" else 1 << 20))
     cluster.network.heal_links()
     await restart_without_node1(cluster)
     check_receipt(config, tokens["bus"], receipt, "node2")

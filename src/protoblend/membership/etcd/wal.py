@@ -6,6 +6,8 @@ refuses to start if an earlier file is damaged.
 """
 
 import contextlib
+import functools
+import itertools
 import os
 import zlib
 from collections.abc import Iterable, Iterator
@@ -22,7 +24,7 @@ _FRAME_HEADER_SIZE_BYTES = 8
 _MAX_RECORD_SIZE_BYTES = 64 << 20
 _ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD = 2, 3, 5
 # Field numbers in etcd's `Record` and `Snapshot`, and in Raft's `Entry` and `HardState`.
-_RECORD_TYPE, _RECORD_DATA = 1, 3
+_RECORD_TYPE, _RECORD_CRC, _RECORD_DATA = 1, 2, 3
 _SNAPSHOT_INDEX, _SNAPSHOT_TERM = 1, 2
 _ENTRY_TYPE, _ENTRY_TERM, _ENTRY_INDEX, _ENTRY_DATA = 1, 2, 3, 4
 _COMMIT_INDEX = 3
@@ -51,6 +53,32 @@ def verify_wal_position(directory: Path, position: WalPosition | None) -> bool:
     if position is None or not (path := directory / position.file_name).exists():
         return False
     return _extend_checksum(path, WalPosition("", 0, 0), position.offset) == position.checksum
+
+
+def find_last_index(directory: Path, verified: WalPosition) -> int:
+    """Return the last Raft index that remains once etcd has cut off a damaged end of the log."""
+    path = max(directory.glob("*.wal"))
+    verified_offset = verified.offset if verified.file_name == path.name else 0
+    last_index = _parse_first_index(path) - 1
+    with path.open("rb") as file:
+        frames = list(_iterate_frames(file, 0))
+        # The first record only holds the CRC of the files before it.
+        count = max(sum(offset < verified_offset for offset, _ in frames), 1)
+        records = (_read_record(file, *frame) for frame in frames[count - 1 :])
+        with contextlib.suppress(ValueError):
+            for previous, record in itertools.pairwise(records):
+                data = record.strings.get(_RECORD_DATA, b"")
+                checksum = _compute_crc32c(data, previous.integers.get(_RECORD_CRC, 0))
+                if checksum != record.integers.get(_RECORD_CRC):
+                    break
+                count += 1
+        for frame in reversed(frames[1:count]):
+            record_type, message = _parse_content(_read_record(file, *frame))
+            if record_type == _ENTRY_RECORD:
+                return max(last_index, message.integers.get(_ENTRY_INDEX, 0))
+            if record_type == _SNAPSHOT_RECORD:
+                last_index = max(last_index, message.integers.get(_SNAPSHOT_INDEX, 0))
+    return last_index
 
 
 def read_committed_requests(directory: Path, after_index: int) -> Iterator[bytes]:
@@ -115,6 +143,22 @@ def _extend_checksum(path: Path, start: WalPosition, end_offset: int) -> int:
     with path.open("rb") as file:
         file.seek(start.offset)
         return zlib.crc32(file.read(end_offset - start.offset), start.checksum)
+
+
+def _compute_crc32c(data: bytes, checksum: int) -> int:
+    """The standard library lacks this polynomial. A start checks only a second of records."""
+    table, value = _create_crc32c_table(), checksum ^ 0xFFFFFFFF
+    for byte in data:
+        value = table[(value ^ byte) & 0xFF] ^ value >> 8
+    return value ^ 0xFFFFFFFF
+
+
+@functools.cache
+def _create_crc32c_table() -> list[int]:
+    table = list(range(256))
+    for _ in range(8):
+        table = [value >> 1 ^ (0x82F63B78 if value & 1 else 0) for value in table]
+    return table
 
 
 def _parse_first_index(path: Path) -> int:
