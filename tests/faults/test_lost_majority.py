@@ -6,12 +6,14 @@ import shutil
 import pytest
 
 from protoblend.admin.backup.survivors import read_disks
+from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.commit_log.commands import CommitUploads, UploadReference, encode_command
 from protoblend.commit_log.etcd_log import EtcdLog
+from protoblend.config.cluster import load_cluster
 from protoblend.protocol.errors import UnavailableError
-from tests.support.cluster import wait_until
+from tests.support.cluster import run_cli, wait_until
 from tests.support.faults.etcd import open_etcd_client
-from tests.support.operations import run_round, send_uploads
+from tests.support.operations import assert_receipts_exist, run_round, send_uploads
 
 
 def read_survivor(cluster, name, tmp_path):
@@ -74,3 +76,27 @@ async def test_commits_after_the_checkpoint_and_the_database_are_kept(create_clu
     disks = read_survivor(cluster, "node1", tmp_path)
     assert (disks.state.round, disks.state.open_round.upload_count) == (2, 1)
     assert "fails its checksum" in disks.log_failures[0]
+
+
+async def test_disks_that_are_emptied_in_use_name_the_recovery(create_cluster, tmp_path):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    receipts = await asyncio.to_thread(send_uploads, config, tokens)
+    await asyncio.to_thread(assert_receipts_exist, config, tokens, receipts, "node3")
+    async with cluster.pause_nodes("node1", "node2"):
+        for name in ("node1", "node2"):
+            await cluster.damage_disk(name, "empty")
+
+    async def has_advice():
+        summary = await cluster.get_own_summary("node1")
+        return summary and "`protoblend recover`" in summary.detail
+
+    await wait_until(has_advice)
+    directory = tmp_path / "recovered"
+    options = "--cluster", config.directory, "--trust-survivor-tokens"
+    try:
+        await asyncio.to_thread(run_cli, "recover", directory, *options)
+        await asyncio.to_thread(assert_receipts_exist, load_cluster(directory), tokens, receipts)
+    finally:
+        if directory.exists():
+            LocalCluster(directory).stop()

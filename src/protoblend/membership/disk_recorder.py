@@ -39,6 +39,8 @@ class DiskStateRecorder:
         # Set by the supervisor. The cluster's version is saved with the next progress.
         self.etcd_program_version: MinorVersion = ()
         self.etcd_cluster_version: MinorVersion = ()
+        # Set by `LearnerHandshake`, and not saved.
+        self.learner_id = self.confirmed_learner_id = 0
         self._founding = founding
         self._has_started = self._has_snapshot = False
         self._founding_obstacle: str | None = None
@@ -61,6 +63,8 @@ class DiskStateRecorder:
             self._has_started,
             self._has_snapshot,
             self._founding_obstacle,
+            self.learner_id,
+            self.confirmed_learner_id,
         )
 
     def find_fork(self) -> str | None:

@@ -9,7 +9,7 @@ from collections.abc import Callable, Mapping
 from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.admission import Admission
-from protoblend.membership.disk.guard import Action, Decision, decide_start
+from protoblend.membership.disk.guard import Action, Decision, decide_start, has_lost_majority
 from protoblend.membership.disk.identity import Progress, create_disk_id
 from protoblend.membership.disk_recorder import DiskStateRecorder
 from protoblend.membership.etcd.comparison import MemberComparator, Verdict
@@ -18,6 +18,7 @@ from protoblend.membership.etcd.members import EtcdMembers
 from protoblend.membership.etcd.process import EtcdProcess, find_etcd_program
 from protoblend.membership.etcd.versions import find_version_conflict
 from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, FailureDetector
+from protoblend.membership.learner_handshake import LearnerHandshake
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError
 from protoblend.runtime.tasks import sleep_coarsely
@@ -38,6 +39,10 @@ _CHECK_INTERVAL_SECONDS = 1.0
 _COMPARISON_INTERVAL_SECONDS = 60.0
 # One stale read of a deposed leader must not cost a rejoin.
 _MAX_DIFFERENCE_COUNT = 3
+_LOST_MAJORITY_ADVICE = (
+    "no majority of the aggregators has its data, so put their data directories back, or run "
+    "`protoblend recover`, or `protoblend restore` if no disk survives"
+)
 
 
 class Supervisor:
@@ -64,6 +69,9 @@ class Supervisor:
         self._members = members
         self._admission = admission
         self._list_aggregators = list_aggregators
+        self._handshake = LearnerHandshake(recorder, heartbeats, members)
+        # Whether the last learner stopped before it answered with its identifier.
+        self._has_learner_failed = False
         self._crash_count = 0
         self._admission_time = time.monotonic() - _ADMISSION_INTERVAL_SECONDS
 
@@ -74,6 +82,9 @@ class Supervisor:
         await self._wait_for_reports()
         if self._admission.is_removed():
             self._set_waiting_reason("this node was removed from the cluster; stop it")
+            return
+        if self._handshake.confirm_stopped_member():
+            self._set_waiting_reason("waiting for another node's new etcd member to start")
             return
         action, reason = self._decide_start()
         if action is Action.WAIT:
@@ -153,6 +164,8 @@ class Supervisor:
         is_crashing = self._crash_count >= _MAX_CRASH_COUNT
         if decision.action is Action.START and is_crashing and self._admission.has_quorum():
             return Decision(Action.INVALIDATE, "the etcd member crashes on these files, or differs")
+        if decision.action is Action.REJOIN and has_lost_majority(names, {**reports, name: own}):
+            return Decision(Action.REJOIN, f"{decision.reason}; {_LOST_MAJORITY_ADVICE}")
         return decision
 
     async def _rejoin(self, reason: str) -> None:
@@ -176,7 +189,13 @@ class Supervisor:
         await self._verify_program()
         await asyncio.to_thread(self._recorder.disk.delete_etcd_state)
         learner_id, peer_urls = await self._members.replace_own_member()
-        await self._run_member(peer_urls, is_new=False, learner_id=learner_id)
+        try:
+            # The handshake may stop a member that is only slow, so the first attempt omits it.
+            if self._has_learner_failed:
+                await self._handshake.announce_learner(learner_id)
+            await self._run_member(peer_urls, is_new=False, learner_id=learner_id)
+        finally:
+            self._handshake.end_announcement()
 
     async def _run_member(
         self, peer_urls: Mapping[str, str], *, is_new: bool, learner_id: int | None = None
@@ -192,13 +211,17 @@ class Supervisor:
         watchdog = asyncio.create_task(self._wait_until_member_hangs())
         comparison = asyncio.create_task(self._wait_until_member_differs())
         filler = asyncio.create_task(self._write_while_learner(learner_id))
+        staleness = asyncio.create_task(self._handshake.wait_until_member_is_stale())
         try:
             while (exit_status := process.get_exit_status()) is None:
                 if recorder.status is None or watchdog.done() or process.is_outdated():
                     break
-                if recorder.find_fork() or comparison.done():
+                if recorder.find_fork() or comparison.done() or staleness.done():
                     break
+                if learner_id is not None and recorder.disk.has_wal():
+                    self._handshake.end_announcement()
                 if learner_id is not None and learner_id == await self._get_member_id():
+                    self._handshake.end_announcement()
                     learner_id = None
                 if learner_id is None and not recorder.is_disk_trusted and recorder.disk.has_wal():
                     await recorder.trust_disk()
@@ -214,6 +237,8 @@ class Supervisor:
             comparison.cancel()
             watchdog.cancel()
             filler.cancel()
+            staleness.cancel()
+            self._has_learner_failed = learner_id is not None
             recorder.distrust_disk()
             await process.stop()
         if is_different:

@@ -31,6 +31,9 @@ class DiskReport(msgspec.Struct, frozen=True):
     has_started: bool = False
     has_snapshot: bool = False
     founding_obstacle: str | None = None
+    # See `LearnerHandshake`. 0 means no learner, and None that the node takes no part.
+    learner_id: int = 0
+    confirmed_learner_id: int | None = None
 
     @property
     def is_active(self) -> bool:
@@ -101,6 +104,12 @@ def decide_start(
         ):
             return Decision(Action.START, "every aggregator answers and no disk is behind")
     return Decision(Action.REJOIN, "the files were copied, restored or had their owner changed")
+
+
+def has_lost_majority(aggregator_names: Collection[str], reports: Mapping[str, DiskReport]) -> bool:
+    """Return whether too few disks hold an etcd member, even if each unreachable one does."""
+    lost_count = sum(name in reports and not reports[name].is_active for name in aggregator_names)
+    return len(aggregator_names) - lost_count < get_majority_size(len(aggregator_names))
 
 
 def find_fork_observer(name: str, own: DiskReport, reports: Mapping[str, DiskReport]) -> str | None:

@@ -1,0 +1,28 @@
+# A member that was cut off from the quorum blocked a rejoin
+
+**Found by** the fault tests.
+
+**Symptom.** Of five nodes, one reaches only a node with an empty disk. That node repeats its rejoin every
+5 s until the partition heals.
+
+**Cause.** A new etcd member takes its identifier from the first member that answers, in the order of their
+URLs. The stale member gives out the removed one. It cannot be left out of `--initial-cluster`, which etcd
+compares with the member list.
+
+**Fix.** After one failed attempt, the joining node announces its learner in its heartbeats. Each other
+node makes a linearizable read through its own member, which then knows the learner. If the read fails, it
+stops the member until the learner has started. The joining node waits up to 10 s for these confirmations.
+The first attempt has no handshake, so an ordinary rejoin never stops a member that is only slow.
+
+**What remains.** The stale member's node must hear the announcement. It does not if it is paused, runs
+0.3.0, or is reachable only at etcd's peer port. The others have a quorum meanwhile.
+
+**Test.** `tests/faults/test_stale_member.py`, in which the remaining case is expected to fail.
+
+## The wait for an only holder is kept
+
+A rejoin needs a majority of the others, and that includes a node that stored each acknowledged upload. So
+it waits for a node that is down only if that copy is damaged too. The others serve meanwhile. Finishing
+would report the disk as complete, which tells the operator that the next disk may be replaced, and that
+may be the one with the last copy. `tests/faults/test_absent_holder.py` shows that the wait ends when the
+holder returns, or starts with an empty disk.
