@@ -49,5 +49,5 @@ upload is ever unsettled, and the list became one row.
 - **A clock in 1970 breaks TLS before it breaks rounds.** Taking rounds from the server was not
   enough, because every certificate is then "not yet valid". Never checking dates would accept
   expired certificates for ever. The client skips the date check only while its clock is earlier
-  than the CA's own certificate, which proves the clock wrong. A clock that is wrong but later than
-  that can still reject a certificate; the site then counts offline until its clock is set.
+  than the CA's own certificate, which proves the clock wrong. A later clock
+  needed [another proof](bug-slow-site-clock-stays-offline.md).

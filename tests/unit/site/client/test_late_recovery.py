@@ -9,6 +9,7 @@ import pytest
 from protoblend.site.client import polling
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import delay_responses, never_answer
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 async def upload_after_failure(cluster, client, upload, failed_node):
@@ -84,3 +85,26 @@ async def test_paused_owner_and_standby_are_left_at_the_compute_limit(
     cluster.nodes[0].fault = cluster.nodes[1].fault = never_answer
     cluster.close_round()
     assert (await client.wait_for_blend(timeout_seconds=20)).round == 1
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="early_close_in_last_poll: in its last poll, a site counts its limits from the "
+    "scheduled close",
+)
+async def test_two_paused_nodes_are_left_in_time_after_a_slightly_early_close(
+    cluster, client, uploads, monkeypatch
+):
+    """The limits, the 40 s until the scheduled close and the 60 s deadline are divided by 10."""
+    monkeypatch.setattr(random, "uniform", max)
+    for name, value in list(vars(polling).items()):
+        if name.endswith("_SECONDS"):
+            monkeypatch.setattr(polling, name, value / 10)
+    await client.send_upload(uploads[0])
+    cluster.close_time = time.monotonic() + 4
+    await client.schedule.probe_current_round(cluster.urls[1])
+    cluster.nodes[0].fault = cluster.nodes[1].fault = never_answer
+    cluster.close_round()
+    with check_promise(TimeoutError):
+        await asyncio.wait_for(client.wait_for_blend(), 6)
