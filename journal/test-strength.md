@@ -1,7 +1,7 @@
 # The strength of changed tests
 
-Each test that changed after 0.2.0 was compared with its former version: does it still fail on
-everything that failed it before, and if not, was the former expectation wrong?
+Each test below was compared with its former version: does it still fail on everything that failed
+it before, and if not, was the former expectation wrong?
 
 ## Weakened between 0.2.0 and 0.3.0
 
@@ -45,5 +45,6 @@ is still inferred. The test now waits for no site while the defect is on.
 | Four tests of local training were deleted | Correct: so was the training, and trained state has a compatibility test |
 | Checkpoint fallback, rolling upgrade, determinism, the dashboard's outage, `test_count_depends_on_no_later_row`, the tolerance in `test_robustness.py` | Stricter |
 | The defect `empty-disk-vote` also disables the check for forks | As strict: the checker is under test, and the loss must happen |
+| Expected failures for a stale member, a damaged end of the write-ahead log, and stepped clocks | The fixed cases pass. The first two keep an expected failure for the case that remains |
 | Constructors, mocks, HAProxy's check, and a first upload in `test_site.py` and `test_spaces.py` | Set-up only |
 | `test_disk_is_damaged_while_the_other_holders_are_down` waits for the node's first answer | It failed on a busy machine, because a starting node sheds connections that have queued for 1 s. The observation is as long as before |
