@@ -24,7 +24,7 @@ list, which now varies with who is online.
 
 A rotation counts as a withdrawal, because the cluster cannot tell the site's uploads from a thief's.
 `include` still waits for the next round, because an upload in the open one may predate the repair. A
-restore always voids, since its snapshot does not know who took part later. An upgrade sets the
+restore voids [unless it knows that no site was withdrawn](bug-restore-expires-retained-blend.md). An upgrade sets the
 round if the registry shows an earlier withdrawal.
 
 **Cost.** One withdrawal makes every site drop its retained blend, and not only those that had the site

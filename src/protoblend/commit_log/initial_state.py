@@ -4,13 +4,10 @@ from protoblend.commit_log.commands import FEATURE_LEVEL, NEWEST_VERSIONS
 from protoblend.commit_log.latest_rounds import LatestRounds
 from protoblend.commit_log.latest_uploads import LatestUploads
 from protoblend.commit_log.receipts import RoundReceipts
-from protoblend.commit_log.state import ClusterState
+from protoblend.commit_log.state import MIN_RESTORE_ROUND_GAP, ClusterState
 from protoblend.commit_log.voters import Membership
 from protoblend.protocol.admin import Versions
 from protoblend.protocol.rounds import NEWEST_ALGORITHM_VERSION, RoundRecord, RoundSettings
-
-# Covers the rounds that a wrong clock hides: 12 days of the shortest rounds.
-_MIN_RESTORE_ROUND_GAP = 1 << 20
 
 
 def choose_first_round(highest_round: int, saved_at: float, now: float) -> int:
@@ -22,7 +19,7 @@ def choose_first_round(highest_round: int, saved_at: float, now: float) -> int:
     if (now_ms := int(now * 1000)) > highest_round:
         return now_ms
     # The age of the saved state tells two restores of it apart. It may be negative.
-    return highest_round + _MIN_RESTORE_ROUND_GAP + int((now - saved_at) * 1000) % (1 << 32)
+    return highest_round + MIN_RESTORE_ROUND_GAP + int((now - saved_at) * 1000) % (1 << 32)
 
 
 def reserve_first_round(snapshot: ClusterState, round_number: int) -> None:
@@ -36,9 +33,12 @@ def reserve_first_round(snapshot: ClusterState, round_number: int) -> None:
 def get_min_first_round(snapshot: ClusterState | None) -> int:
     if snapshot is None:
         return 1
-    # A snapshot of release 0.3.0 or earlier has the old cluster's open round.
-    is_placeholder = not snapshot.open_round.record.closes_at
-    return snapshot.round + (0 if is_placeholder else _MIN_RESTORE_ROUND_GAP)
+    return snapshot.round + (0 if _has_reserved_round(snapshot) else MIN_RESTORE_ROUND_GAP)
+
+
+def _has_reserved_round(snapshot: ClusterState) -> bool:
+    """A snapshot of release 0.3.0 or earlier has the old cluster's open round."""
+    return not snapshot.open_round.record.closes_at
 
 
 def create_initial_state(
@@ -65,7 +65,9 @@ def create_initial_state(
         state.min_token_generation = first_round
         state.checkpoint_digests, state.checkpoint_bases = {}, {}
         state.raise_versions(NEWEST_VERSIONS)
-        # The snapshot knows neither the later withdrawals nor the sites behind later blends.
-        state.first_valid_round = first_round
+        # The restore that reserves a round also checks for later withdrawals. After a lower first
+        # round, a withdrawal could not tell that the cluster was restored.
+        if not _has_reserved_round(snapshot) or first_round < MIN_RESTORE_ROUND_GAP:
+            state.first_valid_round = first_round
     state.start_round(first_round, now, now + state.settings.round_interval_seconds)
     return state

@@ -37,6 +37,8 @@ _REMEMBERED_REQUEST_COUNT = 1024
 _MIN_ROUND_FRACTION = 0.25
 # Later versions need the sketches that only `CommitReceipts` carries.
 _MAX_VERSION_WITHOUT_SKETCHES = 2
+# A restore skips the rounds that a wrong clock may hide: 12 days of the shortest rounds.
+MIN_RESTORE_ROUND_GAP = 1 << 20
 
 
 STALE_EPOCH = Refusal("the membership changed meanwhile")
@@ -232,6 +234,11 @@ class ClusterState(Registry, kw_only=True):
         is_changed = previous != (self.feature_level, self.settings)
         if is_changed and self.feature_level >= commands.FEATURE_LEVEL_0_3_1:
             self.change_revisions.record_shared_change()
+
+    @property
+    def first_restored_round(self) -> int:
+        """About the first round after the last restore, where token generations start, or 0."""
+        return self.min_token_generation * (self.min_token_generation >= MIN_RESTORE_ROUND_GAP)
 
     def _upgrade_registry(self) -> None:
         """Assume the worst case for the disclosures and withdrawals that level 2 did not record."""
@@ -476,7 +483,12 @@ class ClusterState(Registry, kw_only=True):
             return
         self._exclude_from_open_round(filter(self.open_round.get_site_receipts, site_ids))
         latest_rounds = (self.latest_rounds.get(site_id, -1) for site_id in site_ids)
-        if max(latest_rounds, default=-1) >= self.first_valid_round:
+        # A restore forgets `latest_rounds`.
+        has_restored_blends = (
+            self.feature_level >= commands.FEATURE_LEVEL_0_3_1
+            and self.first_valid_round < self.first_restored_round
+        )
+        if any(has_restored_blends or number >= self.first_valid_round for number in latest_rounds):
             self.first_valid_round = self.round
 
     def _exclude_from_open_round(self, site_ids: Iterable[str]) -> None:

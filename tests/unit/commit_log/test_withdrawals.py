@@ -3,8 +3,9 @@
 import msgspec
 import pytest
 
+from protoblend.admin.backup.registry_merge import copy_registry, may_lack_withdrawals
 from protoblend.commit_log import commands
-from protoblend.commit_log.initial_state import create_initial_state
+from protoblend.commit_log.initial_state import create_initial_state, reserve_first_round
 from protoblend.commit_log.snapshots import decode_state, encode_state
 from protoblend.protocol.admin import Versions
 from tests.unit.commit_log.test_state import (
@@ -89,3 +90,23 @@ def test_a_restore_voids_earlier_blends():
     old_state = create_fleet()
     state = create_initial_state(old_state.settings, old_state.membership, 1.8e9, old_state)
     assert close_round(state) == ((), 1_800_000_000_000)
+
+
+@pytest.mark.parametrize("action", ACTIONS)
+def test_blends_that_a_restore_keeps_are_voided_by_the_next_withdrawal(action):
+    old_state = create_fleet()
+    close_round(old_state, "st")
+    reserve_first_round(old_state, 1_800_000_000_000)
+    state = create_initial_state(old_state.settings, old_state.membership, 1.8e9, old_state)
+    assert close_round(state) == ((), msgspec.UNSET)
+    change_site(state, action)
+    assert close_round(state) == ((), 1_800_000_000_001)
+
+
+@pytest.mark.parametrize("action", ACTIONS)
+def test_restore_finds_a_withdrawal_after_the_backup(action):
+    registry = copy_registry(state := create_fleet())
+    state.apply(create_enrollment("u"))
+    assert not may_lack_withdrawals(registry, state)
+    change_site(state, action)
+    assert may_lack_withdrawals(registry, state)

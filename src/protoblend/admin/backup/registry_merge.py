@@ -31,6 +31,25 @@ def list_missing_changes(registry: Registry, other: Registry) -> list[AuditRecor
     return [entry for entry in _list_missing_entries(registry, other) if entry.action in actions]
 
 
+def may_lack_withdrawals(registry: Registry, later: Registry) -> bool:
+    """Return whether `later` may have withdrawn a site since `registry`."""
+    entries, actions = (
+        _list_missing_entries(registry, later),
+        {*_TOKEN_WITHDRAWALS, "sites exclude"},
+    )
+    return (
+        # The audit log drops its oldest entries.
+        later.revision - registry.revision > len(entries)
+        or any(entry.action in actions for entry in entries)
+        or not later.excluded_sites <= registry.excluded_sites
+        or any(
+            (other := later.sites.get(site_id)) is None
+            or (other.revoked, other.token_generation) != (site.revoked, site.token_generation)
+            for site_id, site in registry.sites.items()
+        )
+    )
+
+
 def merge_registry(registry: Registry, other: Registry) -> list[str]:
     """Add the changes of `other` to `registry`. Return the commands that could not be added.
 

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from protoblend.admin.backup import lineage
 from protoblend.admin.backup.histories import History
 from protoblend.admin.backup.later_registry import LaterRegistry
+from protoblend.admin.backup.registry_merge import may_lack_withdrawals
 from protoblend.admin.backup.restored_bundles import write_restored_bundles
 from protoblend.admin.client.saved_registry import save_registry
 from protoblend.admin.errors import AdminError
@@ -85,6 +86,8 @@ def create_restored_cluster(
     if config is None:
         _require_stopped_nodes(old_cluster)
         config = replace(old_cluster.config, cluster_id=bundles.create_cluster_id())
+    has_every_change = later.is_complete and not later.omissions
+    voids_blends = not has_every_change or may_lack_withdrawals(state, later.registry)
     state.adopt_registry(later.registry)
     staging_directory = scratch_directory / "new"
     staging_directory.mkdir()
@@ -111,6 +114,8 @@ def create_restored_cluster(
     reserve_first_round(
         state, choose_first_round(later.highest_round, source.saved_at, time.time())
     )
+    if voids_blends:
+        state.first_valid_round = state.round
     snapshot = encode_state(state)
     bundles.write_restore_snapshot(cluster, snapshot)
     save_registry(staging_directory, snapshot)

@@ -132,6 +132,10 @@ class SiteModel:
         return self._state.encoder
 
     @property
+    def sample_window(self) -> SampleWindow:
+        return self._state.window
+
+    @property
     def tags_digest(self) -> str:
         """Identifies the tags of the last upload that was built. Empty if they are unknown."""
         return self._state.tags_digest
@@ -314,8 +318,10 @@ class SiteModel:
         encoder, history = state.encoder, state.history
         latest = None if self.mode == "none" else convert_blend(blend, encoder)
         if latest is None:
-            is_expired = history and history.is_expired(blend.round)
-            self._state = state.drop_blends() if is_expired else state
+            remaining = history and history.apply_empty_blend(blend.round)
+            if remaining is not history:
+                state = state._replace(history=remaining) if remaining else state.drop_blends()
+            self._state = state
             return
         if history and history.is_minor_update(blend.round, latest):
             return

@@ -1,7 +1,7 @@
 """A site's latest blend, and the best of its earlier ones."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -12,6 +12,8 @@ from protoblend.site.model.arrays import ClassMeans, Floats
 _SUPPORT_DECAY = 0.997
 # If all later blends are empty, the last one expires after this many rounds, which are 11 days.
 _MAX_AGE_ROUND_COUNT = 1584
+# A larger step is no age: a restored cluster numbers its first round by Unix milliseconds.
+_MAX_ROUND_STEP = 20_000
 # A fit is most of a round's CPU time. A blend in which no class moves by this share of the step
 # between two counts is therefore applied only every few rounds.
 _MINOR_STEP_SHARE = 0.1
@@ -47,9 +49,12 @@ class BlendHistory:
         changes = np.linalg.norm(blend.means - self.latest.means, axis=1)
         return bool(len(steps) and changes.max() < _MINOR_STEP_SHARE * np.median(steps))
 
-    def is_expired(self, round_number: int) -> bool:
+    def apply_empty_blend(self, round_number: int) -> "BlendHistory | None":
+        """Return the history after a round without peers, or None if it has expired."""
+        if round_number - self.round > _MAX_ROUND_STEP:
+            return replace(self, round=round_number)
         # The rounds of another cluster may be lower.
-        return abs(round_number - self.round) > _MAX_AGE_ROUND_COUNT
+        return None if abs(round_number - self.round) > _MAX_AGE_ROUND_COUNT else self
 
     def convert_coordinates(self, convert: Callable[[Floats], Floats]) -> "BlendHistory":
         """Return the same blends in other coordinates. Fleet deviations are dropped."""

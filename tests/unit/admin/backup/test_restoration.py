@@ -80,3 +80,16 @@ def test_node_options_and_the_operators_certificate_are_kept(machine, prod, is_d
     assert bundle.config.listen_host == "localhost"
     assert bundle.resolve_path(bundle.config.files.server_certificate).read_bytes() == certificate
     assert f"data_directory = '{prod.data_directory}'" in machine.restoration.notes[0]
+
+
+@pytest.mark.parametrize("event", [None, "revoke", "exclude", "lost disk"])
+def test_restore_voids_blends_only_if_a_site_may_have_been_withdrawn(machine, prod, event):
+    prod.issue_token("peer")
+    backup = prod.create_backup()
+    if event in ("revoke", "exclude"):
+        prod.change_site(event, "peer")
+    prod.stop()
+    if event == "lost disk":
+        prod.lose_disk()
+    restored = machine.restore_backup(backup, prod, trusts=event == "lost disk")
+    assert restored.state.first_valid_round == (restored.first_round if event else 0)

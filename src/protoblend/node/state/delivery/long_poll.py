@@ -198,7 +198,7 @@ class Delivery:
         # Only a restore or a deletion leaves a site that has held a blend without a closed round.
         elif (
             not latest_round
-            and 0 < poll.after < state.first_valid_round - 1
+            and 0 < poll.after < max(state.first_valid_round, state.first_restored_round) - 1
             and not state.open_round.get_site_receipts(site_id)
         ):
             raise ProblemError(
