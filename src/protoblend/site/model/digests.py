@@ -52,16 +52,22 @@ class DigestLog(NamedTuple):
             chunks.append(DigestChunk(start, values[order], order.astype(np.uint16), checksum))
         return DigestLog(tuple(chunks), self.length + len(digests))
 
-    def find_same_rows(self, digests: Integers) -> Integers:
-        """Return the logged digests whose row hash is that of one of `digests`."""
-        lowest = np.unique(digests & ~LABEL_MASK)
+    def find_same_rows(self, digests: Integers, mask: int = LABEL_MASK) -> Integers:
+        """Return the logged digests that differ from one of `digests` only in the low `mask`."""
+        lowest = np.unique(digests & ~mask)
         matches = [lowest[:0]]
         for _, values, _, _ in self.chunks:
             starts = values.searchsorted(lowest)
-            is_found = values.take(starts, mode="clip") & ~LABEL_MASK == lowest
-            stops = values.searchsorted(lowest[is_found] | LABEL_MASK, "right")
+            is_found = values.take(starts, mode="clip") & ~mask == lowest
+            stops = values.searchsorted(lowest[is_found] | mask, "right")
             matches += map(values.__getitem__, map(slice, starts[is_found], stops))
         return np.concatenate(matches)
+
+    def get_last_digests(self, count: int) -> Integers:
+        """Return up to `count` of the latest digests, in order of arrival."""
+        start = self.length - count
+        chunks = tuple(chunk for chunk in self.chunks if chunk.start + len(chunk.offsets) > start)
+        return DigestLog(chunks).to_array()[-count:]
 
     def to_array(self) -> Integers:
         """Return all digests in order of arrival."""

@@ -9,10 +9,8 @@ digests of the blocks: a row that is added again is published only in the block 
 A correction never moves a sample to another block.
 """
 
-import hashlib
 import heapq
 import itertools
-import struct
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -30,6 +28,15 @@ from protoblend.site.model.arrays import (
     sort_columns,
 )
 from protoblend.site.model.digests import LABEL_BITS, LABEL_MASK, DigestLog
+from protoblend.site.model.sample_identity import (
+    encode_rows,
+    find_coarse_rows,
+    find_logged_rows,
+    find_stuck_rows,
+    hash_rows,
+    match_times,
+)
+from protoblend.site.model.unlabelled import find_flat_rows
 
 BLOCK_SIZE = MIN_SAMPLE_COUNT
 WINDOW_SIZE = 2048
@@ -46,11 +53,8 @@ _CORRUPTION_RATIO = 12.0
 _BATCH_SIZE = 512
 # In a retired block, this stands for no row.
 _NO_DIGEST = 0
-# By number of decimals: up to this many features, two measurements can be equal by chance. Such a
-# row is coarse, and its time is part of its identity. See journal/bug-equal-rows-lose-labels.md.
-_MAX_COARSE_FEATURE_COUNTS = (32, 8, 3, 2)
-# Larger values have few decimals only because they are float32.
-_MAX_COARSE_VALUE = 1e5
+# A flat row is outside a class beyond this multiple of the median distance from the class's median.
+_DEAD_DISTANCE_RATIO = 4.0
 
 
 def create_sample_dtype(feature_count: int) -> np.dtype[np.void]:
@@ -100,32 +104,50 @@ class SampleWindow:
     ) -> "tuple[SampleWindow, int]":
         """Return the window in which each row has its last label, and how many samples changed."""
         new = _create_samples(rows, labels, times, min_label)
-        digests = self._identify_rows(rows, new["time"]) | new["label"] & LABEL_MASK
-        hashes, labelled = digests >> LABEL_BITS, np.flatnonzero(new["label"] != NO_LABEL)
-        known_hashes = self.log.find_same_rows(digests) >> LABEL_BITS
-        added = labelled[_mark_first_occurrences(hashes[labelled], known_hashes)]
-        window = self._append_samples(new[added], digests[added]) if len(added) else self
+        hashes = hash_rows(rows, new["time"])
+        is_new = ~find_logged_rows(self.log, rows, new["time"], hashes) & (new["label"] != NO_LABEL)
+        is_new[list(self._match_samples(rows, new["time"], hashes))] = False
+        added = np.flatnonzero(is_new)[_mark_first_occurrences(hashes[is_new], hashes[:0])]
+        # A stuck sensor's row enters only the log, so that it is also ignored when it is repeated.
+        samples = new[added]
+        samples["label"][find_stuck_rows(self.log, samples["features"], hashes[added])] = NO_LABEL
+        added_count = int((samples["label"] != NO_LABEL).sum())
+        digests = hashes[added] | samples["label"] & LABEL_MASK
+        window = self._append_samples(samples, digests) if len(added) else self
         if len(added) == len(new):
-            return window, len(added)
-        last = np.flatnonzero(_mark_first_occurrences(hashes[::-1], hashes[:0])[::-1])
-        current = np.flatnonzero(window.samples["status"] != _SUPERSEDED)
-        _, old_indices, new_indices = np.intersect1d(
-            window.digests[current] >> LABEL_BITS, hashes[last], return_indices=True
-        )
-        indices, corrected = current[old_indices], new["label"][last[new_indices]]
-        is_changed = window.samples["label"][indices] != corrected
-        if is_changed.any():
+            return window, added_count
+        corrected = window.samples["label"].copy()
+        for row_index, indices in window._match_samples(rows, new["time"], hashes).items():
+            # Of several equal samples, a label repeats any one, or else corrects the latest label.
+            if (label := new["label"][row_index]) not in corrected[indices]:
+                corrected[indices[corrected[indices] == corrected[indices[-1]]]] = label
+        if (is_changed := window.samples["label"] != corrected).any():
             window = replace(window, samples=window.samples.copy())
-            window.samples["label"][indices] = corrected
-        is_changed &= window.samples["index"][indices] < self.log.length
-        return window, len(added) + int(is_changed.sum())
+            window.samples["label"] = corrected
+        is_changed &= window.samples["index"] < self.log.length
+        return window, added_count + int(is_changed.sum())
 
     def find_samples(self, rows: NDArray[np.float32], times: Floats) -> list[np.void | None]:
         """Return the sample of each row, unless it has none or that is withdrawn."""
-        indices = np.flatnonzero(self._is_current)
-        known = dict(zip((self.digests[indices] & ~LABEL_MASK).tolist(), indices, strict=True))
-        hashes = self._identify_rows(rows, times).tolist()
-        return [self.samples[known[value]] if value in known else None for value in hashes]
+        samples: list[np.void | None] = [None] * len(rows)
+        is_current = self._is_current
+        for row_index, indices in self._match_samples(rows, times, hash_rows(rows, times)).items():
+            for index in indices[is_current[indices]][-1:]:
+                samples[row_index] = self.samples[index]
+        return samples
+
+    def find_known_rows(
+        self, rows: NDArray[np.float32], times: Floats
+    ) -> tuple[Booleans, Booleans]:
+        """Mark the rows that were added since the last reset, and those only in retired blocks."""
+        hashes, retired = hash_rows(rows, times), self.retired_digests & ~LABEL_MASK
+        is_added = find_logged_rows(self.log, rows, times, hashes)
+        is_added[list(self._match_samples(rows, times, hashes))] = True
+        return is_added, ~is_added & (np.isin(hashes, retired) | np.isin(hash_rows(rows), retired))
+
+    def compute_current_digests(self) -> Integers:
+        """Return the digest of each sample of `select_current`, with its present label."""
+        return np.asarray((self.digests & ~LABEL_MASK | self.samples["label"])[self._is_current])
 
     def select_current(self) -> NDArray[np.void]:
         """Return each row's one sample, unless it is withdrawn."""
@@ -137,7 +159,7 @@ class SampleWindow:
     ) -> "SampleWindow":
         """Return a window with exactly these blocks, which may have been published already."""
         samples = _create_samples(features, labels, times)
-        digests = _hash_rows(samples["features"]) | samples["label"] & LABEL_MASK
+        digests = hash_rows(samples["features"]) | samples["label"] & LABEL_MASK
         # A repeat keeps its position, so that later blocks stay the same, but is not published.
         is_original = _mark_first_occurrences(digests >> LABEL_BITS, digests[:0])
         samples["status"] = np.where(is_original, _ORIGINAL, _CORRECTION)
@@ -160,8 +182,8 @@ class SampleWindow:
         timed_rows = itertools.chain(own_rows, other_rows)
         while batch := list(itertools.islice(timed_rows, _BATCH_SIZE)):
             times, rows = map(np.array, zip(*batch, strict=True))
-            new_hashes = _hash_rows(rows[:, indices], times)
-            for hashes in _hash_rows(rows, times), _hash_rows(rows):
+            new_hashes = hash_rows(rows[:, indices], times)
+            for hashes in hash_rows(rows, times), hash_rows(rows):
                 for index in np.flatnonzero(np.isin(hashes, known_hashes)):
                     renamed.setdefault(int(hashes[index]), int(new_hashes[index]))
         log = DigestLog().append_digests(_rename_digests(logged, renamed))
@@ -210,17 +232,30 @@ class SampleWindow:
         is_published = np.isin(self.samples["index"][blocks[:, 0]], published["index"])
         return np.asarray(self.samples[blocks[is_published]])
 
-    def _identify_rows(self, rows: NDArray[np.float32], times: Floats) -> Integers:
-        """Return the digests without labels. Versions up to 0.3.0 left the time out of each."""
-        hashes = _hash_rows(rows, times)
-        if _find_coarse_rows(rows).any():
-            is_kept = self.samples["status"] != _SUPERSEDED
-            is_kept &= np.isin(self.samples["time"], times)
-            samples = self.samples[is_kept]
-            timed_hashes = _hash_rows(samples["features"], samples["time"]).tolist()
-            stored_hashes = (self.digests[is_kept] & ~LABEL_MASK).tolist()
-            hashes = _rename_digests(hashes, dict(zip(timed_hashes, stored_hashes, strict=True)))
-        return hashes
+    def _match_samples(
+        self, rows: NDArray[np.float32], times: Floats, hashes: Integers
+    ) -> dict[int, Integers]:
+        """Return, by row index, the indices of the samples that may be that row's measurement."""
+        is_kept, is_coarse = self.samples["status"] != _SUPERSEDED, find_coarse_rows(rows)
+        own_hashes, own_times = self.digests & ~LABEL_MASK, self.samples["time"]
+        matches = {
+            int(index): np.flatnonzero(is_kept & (own_hashes == hashes[index]))
+            for index in np.flatnonzero(~is_coarse & np.isin(hashes, own_hashes[is_kept]))
+        }
+        if not is_coarse.any():
+            return matches
+        groups: dict[bytes, list[int]] = {}
+        for index, content in enumerate(encode_rows(self.samples["features"])):
+            groups.setdefault(content, []).append(index)
+        latest_time = np.fmax.reduce(own_times, initial=-np.inf)
+        for index, content in enumerate(encode_rows(rows)):
+            if is_coarse[index] and content in groups:
+                indices = np.array(groups[content])
+                indices = indices[is_kept[indices]]
+                is_match = match_times(rows[index], times[index], own_times[indices], latest_time)
+                if is_match.any():
+                    matches[index] = indices[is_match]
+        return matches
 
     @property
     def _is_current(self) -> Booleans:
@@ -234,6 +269,9 @@ class SampleWindow:
 
     def _append_samples(self, new: NDArray[np.void], new_digests: Integers) -> "SampleWindow":
         new["index"] = self.log.length + np.arange(len(new))
+        log = self.log.append_digests(new_digests)
+        if not (is_labelled := new["label"] != NO_LABEL).all():
+            new, new_digests = new[is_labelled], new_digests[is_labelled]
         indices = np.concatenate([self.samples["index"], new["index"]])
         digests = np.concatenate([self.digests, new_digests])
         row_hashes = digests >> LABEL_BITS
@@ -245,12 +283,27 @@ class SampleWindow:
         if (new["status"] == _CORRECTION).any():
             is_latest = _mark_first_occurrences(row_hashes[::-1], row_hashes[:0])[::-1]
             samples["status"][~is_latest[is_retained]] = _SUPERSEDED
-        log = self.log.append_digests(new_digests)
         return SampleWindow(samples, digests[is_retained], log, self.retired_digests)
 
     @cached_property
     def _is_unusable(self) -> Booleans:
-        return np.asarray(self._find_corrupt() | (self.samples["label"] == NO_LABEL))
+        is_withdrawn = self.samples["label"] == NO_LABEL
+        return np.asarray(self._find_corrupt() | self._find_dead() | is_withdrawn)
+
+    def _find_dead(self) -> Booleans:
+        """Mark the flat samples, such as rows of zeros, that lie outside every class's others."""
+        features, labels = self.samples["features"], self.samples["label"]
+        if not (is_flat := find_flat_rows(features)).any():
+            return is_flat
+        counts = np.bincount(labels[~is_flat & (labels != NO_LABEL)], minlength=1)
+        # An empty room may give only flat rows.
+        is_dead = is_flat & (np.where(labels == 0, counts[0], counts.max()) >= BLOCK_SIZE)
+        for label in np.flatnonzero(counts >= BLOCK_SIZE):
+            rows = features[~is_flat & (labels == label)].astype(np.float64)
+            center = np.median(rows, axis=0)
+            limit = _DEAD_DISTANCE_RATIO * np.median(np.linalg.norm(rows - center, axis=1))
+            is_dead[is_dead] = np.linalg.norm(features[is_dead] - center, axis=1) > limit
+        return np.asarray(is_dead)
 
     def _find_corrupt(self) -> Booleans:
         """Mark the samples with a value far outside the range of its feature in every class."""
@@ -306,25 +359,6 @@ def _select_retained(queues: Integers, expiries: Integers) -> Booleans:
             is_retained[heapq.heappop(max(heaps, key=len))[1]] = False
             sample_count -= BLOCK_SIZE
     return is_retained
-
-
-def _hash_rows(rows: NDArray[np.float32], times: Floats | None = None) -> Integers:
-    """Return digests whose label bits are 0. That of a coarse row also covers its time, if any."""
-    # Adding zero turns -0.0 into 0.0.
-    contents = [row.tobytes() for row in rows + np.float32(0)]
-    if times is not None:
-        for index in np.flatnonzero(_find_coarse_rows(rows) & ~np.isnan(times)):
-            contents[index] += struct.pack("<d", times[index])
-    hashes = b"".join(hashlib.blake2b(content, digest_size=8).digest() for content in contents)
-    return np.asarray(np.frombuffer(hashes, "<i8") & ~LABEL_MASK)
-
-
-def _find_coarse_rows(rows: NDArray[np.float32]) -> Booleans:
-    decimal_count = sum(rows.shape[1] <= count for count in _MAX_COARSE_FEATURE_COUNTS) - 1
-    if decimal_count < 0:
-        return np.zeros(len(rows), bool)
-    is_rounded = rows.astype(np.float64).round(decimal_count).astype(np.float32) == rows
-    return np.asarray((is_rounded & (np.abs(rows) < _MAX_COARSE_VALUE)).all(axis=1))
 
 
 def _rename_digests(digests: Integers, new_hashes: dict[int, int]) -> Integers:

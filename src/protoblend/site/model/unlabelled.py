@@ -89,12 +89,11 @@ class UnlabelledRows(NamedTuple):
     ) -> "tuple[UnlabelledRows, Booleans, Booleans]":
         """Return the next state, and which `features` are stuck and which are flat.
 
-        A flat row has one value, such as 0, in every feature. No repeated or flat row is accepted.
+        No repeated or flat row is accepted.
         """
-        repeat_counts, is_flat = np.zeros(len(features), np.int64), np.zeros(len(features), bool)
+        repeat_counts, is_flat = np.zeros(len(features), np.int64), find_flat_rows(features)
         if features.shape[1] >= _MIN_CHECKED_FEATURE_COUNT:
             repeat_counts = self._count_repeats(features)
-            (features == features[:, :1]).all(axis=1, out=is_flat)
         state = self
         if adds_rows and len(features):
             state = self._replace(last_row=features[-1].copy(), repeat_count=int(repeat_counts[-1]))
@@ -133,6 +132,12 @@ class UnlabelledRows(NamedTuple):
         is_changed = (features != np.concatenate([self.last_row[None], features])[:-1]).any(axis=1)
         starts = np.where(is_changed, positions, -1 - self.repeat_count)
         return np.asarray(positions - np.maximum.accumulate(starts))
+
+
+def find_flat_rows(features: NDArray[np.float32]) -> Booleans:
+    """Mark the rows that have one value, such as 0, in every feature."""
+    is_flat = (features == features[:, :1]).all(axis=1)
+    return np.asarray(is_flat & (features.shape[1] >= _MIN_CHECKED_FEATURE_COUNT))
 
 
 def split_runs(rows: _Rows) -> _Rows:
