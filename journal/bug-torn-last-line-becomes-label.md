@@ -9,12 +9,12 @@ from 12 to 1, in label files too.
 
 | Last cell | In a file | On the agent's pipe |
 |---|---|---|
-| A label | It is the first digit of an earlier label | It is 1 or 2 |
+| A label | [Never](bug-complete-label-file-refused.md) | It is the first digit of an earlier label |
 | A time, or a feature that lost more than decimals | It is shorter than all of 8 or more earlier ones | It is shorter than an earlier one |
 
 Refusing every unterminated line was rejected: many editors and programs save files that way.
 
-**Limit.** A file that is cut within its first label above 9 has the same bytes as a complete file, and
+**Limit.** A file that is cut within a label above 9 has the same bytes as a complete file, and
 is read as one.
 
 **Tests.** `tests/unit/site/agent/test_truncation.py`.

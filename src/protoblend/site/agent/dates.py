@@ -20,13 +20,15 @@ _DATE_PATTERNS = [
     )
 ]
 _CLOCK = re.compile(
-    r"""(?P<prefix>[T ,]+|[_-]) (?P<hour>\d\d|\d(?!\d))
+    r"""(?P<prefix>[T\s,@]+|[-_/:.|]) (?P<hour>\d\d|\d(?!\d))
     (?: (?P<separator>[-:._h]?) (?P<minute>\d\d)
         (?: (?P=separator) (?P<second>\d\d) (?:[.,:_](?P<fraction>\d+))? )? )?
-    \s? (?P<half_day>[AP]M)? \s? (?P<utc>UTC|GMT|Z)? (?P<offset>[-+]\d\d(?::?\d\d)?)?""",
+    \s? (?P<half_day>[AP]M)? \s? (?P<utc>UTC|GMT|Z)?
+    (?P<offset>\+\d\d:\d\d:00|[-+]\d\d(?::?\d\d)?)?""",
     re.IGNORECASE | re.VERBOSE,
 )
 _MIN_OFFSET, _MAX_RANGE = timedelta(hours=-12), timedelta(hours=12)
+_MAX_OVERNIGHT_RANGE = timedelta(hours=3)
 
 
 def starts_with_date(text: str) -> bool:
@@ -64,7 +66,10 @@ def may_be_range(text: str, time: datetime, previous_offset: timedelta | None) -
     # After `T`, it is ISO 8601 unless it starts where the previous range would end.
     if clock["prefix"].upper() == "T" and previous_offset != -start:
         return False
-    return timedelta() < (-offset - start) % timedelta(1) <= _MAX_RANGE
+    # An evening with an American offset is more common than a range through the night.
+    is_overnight = -offset < start and previous_offset != -start
+    max_range = _MAX_OVERNIGHT_RANGE if is_overnight else _MAX_RANGE
+    return timedelta() < (-offset - start) % timedelta(1) <= max_range
 
 
 def _split_date(text: str) -> tuple[date, str]:

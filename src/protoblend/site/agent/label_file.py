@@ -67,14 +67,14 @@ def read_label_file(
             time_zone,
             is_file=True,
             is_explicit=bool(options.time),
+            date_name=header.names[indices[0]],
         )
         for indices in time_columns
     ]
     sites = {i: "" for i, x in enumerate(header_cells) if " ".join(split_name(x)) in _SITE_NAMES}
     line_numbers, labels, times, fold_seconds = list[int](), [], [], []
     last_index = len(header.names) - 1
-    is_label_last = last_index == header.label_index
-    detector = TruncationDetector(records.delimiter, is_label=is_label_last, is_file=True)
+    detector = TruncationDetector(records.delimiter, is_label=False, is_file=True)
     for record in records:
         line_number, text, _ = record
         if header.is_comment(text, records.delimiter):
@@ -92,7 +92,7 @@ def read_label_file(
                         f"{header.names[index]} is {cells[index][:40]!r}, but {site[:40]!r} in "
                         "earlier rows; keep only the rows of this site"
                     )
-            if is_label_last or any(last_index in indices for indices in time_columns):
+            if any(last_index in indices for indices in time_columns):
                 detector.check_record(record)
             labels.append(parse_label(cells[header.label_index], records.delimiter))
             times.append(

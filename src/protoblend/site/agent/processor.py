@@ -51,6 +51,7 @@ class RowProcessor:
         self._store = store
         self._legacy_row_digests = np.frombuffer(store.legacy_row_digests or b"", "S8")
         self._reports_arrival_times = reports_arrival_times and not reader.is_file
+        self._has_reported_incomplete_time = False
         self._last_time: float | None = None
         self._feature_indices: slice | list[int] = slice(None)
         # None once counters are no longer looked for.
@@ -118,7 +119,7 @@ class RowProcessor:
 
     def _learn_rows(self, rows: Sequence[Row]) -> None:
         labels = np.array([row.label for row in rows])
-        has_times = all(row.time is not None for row in rows)
+        has_times = all(row.time is not None and not row.time_warning for row in rows)
         times = np.array([row.time for row in rows]) if has_times else None
         try:
             if self._site.add_samples(self._stack_features(rows), labels, times, save=False):
@@ -138,13 +139,20 @@ class RowProcessor:
         # The rows of a file were measured at an unknown time.
         arrival_time = math.nan if self._reader.is_file else round(time.time(), 3)
         times = [arrival_time if row.time is None else row.time for row in rows]
+        recorded_times = np.where([bool(row.time_warning) for row in rows], np.nan, times)
+        for row in rows:
+            if row.time_warning and not self._has_reported_incomplete_time:
+                self._has_reported_incomplete_time = True
+                _logger.warning(
+                    "later labels cannot match rows like row %d: %s", row.number, row.time_warning
+                )
         results = len(rows) * [(None, None, None, _NO_MODEL_STATUS)]
         if self._site.can_predict:
-            estimates = self._site.estimate_counts(features, times)
+            estimates = self._site.estimate_counts(features, recorded_times)
             columns = (values.tolist() for values in (*estimates, estimates.status))
             results = list(zip(*columns, strict=True))
         else:
-            self._site.add_unlabelled_rows(features, times)
+            self._site.add_unlabelled_rows(features, recorded_times)
         return [
             Count(row.number, seconds if self._reports_arrival_times else row.time, *result)
             for row, seconds, result in zip(rows, times, results, strict=True)

@@ -20,7 +20,7 @@ from protoblend.runtime.csv_records import (
 from protoblend.site.agent.cells import is_missing, is_number, parse_label, parse_number
 from protoblend.site.agent.columns import ColumnOptions, ColumnTypes, Header, format_names
 from protoblend.site.agent.headers import HeaderLine, find_first_header, match_later_header
-from protoblend.site.agent.times import AmbiguousTimeError, TimeParser
+from protoblend.site.agent.times import AmbiguousTimeError, IncompleteTimeError, TimeParser
 from protoblend.site.agent.truncation import TruncationDetector
 from protoblend.site.encoder import MAX_FEATURE_COUNT
 
@@ -46,6 +46,8 @@ class Row(NamedTuple):
     site: str | None = None
     # (name, value) of each tag column that is not empty.
     tags: tuple[tuple[str, str], ...] = ()
+    # Why `time` is only the start of the row's day. Empty if it is complete.
+    time_warning: str = ""
 
 
 class InvalidRow(NamedTuple):
@@ -202,7 +204,11 @@ class RowReader:
     def _create_time_parser(self) -> TimeParser:
         name, options = "".join(self.header.time_names[-1:]), self._options
         return TimeParser(
-            name, options.time_format, is_file=self.is_file, is_explicit=bool(options.time)
+            name,
+            options.time_format,
+            is_file=self.is_file,
+            is_explicit=bool(options.time),
+            date_name="".join(self.header.time_names[:1]),
         )
 
     def _replace_header(self, text: str, *, is_comment: bool) -> bool:
@@ -248,18 +254,25 @@ class RowReader:
             raise ValueError("the latest header lacks a feature column")
         header = self.header
         cells, features = self._parse_plain_row(text) or self._parse_any_row(text)
-        time_indices = header.time_indices
+        label = parse_label(cells[header.label_index], self._records.delimiter)
+        seconds, time_warning = None, ""
+        if header.time_indices:
+            try:
+                seconds = self._time_parser.parse_cells(cells, header.time_indices)
+            except IncompleteTimeError as error:
+                seconds, time_warning = error.day_start, str(error)
         return Row(
             row_number,
             features,
-            parse_label(cells[header.label_index], self._records.delimiter),
-            self._time_parser.parse_cells(cells, time_indices) if time_indices else None,
+            label,
+            seconds,
             self._get_site(cells),
             tuple(
                 (name, value)
                 for name, i in header.tag_indices.items()
                 if (value := cells[i].strip())
             ),
+            time_warning,
         )
 
     def _parse_plain_row(self, text: str) -> tuple[list[str], NDArray[np.float64]] | None:

@@ -48,6 +48,14 @@ class AmbiguousTimeError(ValueError):
     """The unit of a whole column is unknown, so skipping one row does not help."""
 
 
+class IncompleteTimeError(ValueError):
+    """A row has a date, whose midnight is `day_start`, but no known time of day."""
+
+    def __init__(self, message: str, day_start: float) -> None:
+        super().__init__(message)
+        self.day_start = day_start
+
+
 class _UnusableTimeError(Exception):
     """The text has a known format, but no single meaning. The argument says why."""
 
@@ -56,9 +64,9 @@ class TimeParser:
     """Parses the values of the column `name`, in `time_format` (of `strptime`) if it is given.
 
     The format "excel" means a spreadsheet's day numbers. A time without an offset is in
-    `time_zone`, unless `name` says UTC. A number is in seconds with the format "seconds", in the
-    unit that `name` ends with, or else in the largest of seconds, milliseconds, microseconds and
-    nanoseconds that gives a year before 5138.
+    `time_zone`, unless `name` or that of the date column, `date_name`, says UTC. A number is in
+    seconds with the format "seconds", in the unit that `name` ends with, or else in the largest of
+    seconds, milliseconds, microseconds and nanoseconds that gives a year before 5138.
 
     A column that starts with a possible day number is ambiguous if `is_file`. Otherwise it is a
     sensor's uptime, unless its first step is too small for that or its decimals are times of day.
@@ -73,6 +81,7 @@ class TimeParser:
         *,
         is_file: bool = False,
         is_explicit: bool = False,
+        date_name: str = "",
     ) -> None:
         # Whether a time without an offset has been parsed.
         self.has_used_time_zone = False
@@ -87,7 +96,9 @@ class TimeParser:
         self._time_format = None if time_format == "seconds" else time_format
         words = split_name(name)
         unit = "".join(words[-1:])
-        self._is_utc = bool({"utc", "gmt"} & set(words)) and not any(map(str.isdecimal, words))
+        zone_words = words if "local" in words else words + split_name(date_name)
+        self._is_utc = bool({"utc", "gmt"} & set(zone_words))
+        self._is_utc &= not any(map(str.isdecimal, zone_words))
         self._units_per_second = 1.0 if time_format == "seconds" else _UNITS_PER_SECOND.get(unit)
         self._may_be_days = not self._units_per_second and unit not in _SECOND_UNITS
         # Beside a date, `1430` is a time of day in `time`, but may be an uptime in `timestamp`.
@@ -103,9 +114,10 @@ class TimeParser:
         seconds = self.parse_time(*(cells[index].strip() for index in reversed(indices)))
         if self.has_only_dates and not self._is_explicit:
             for cell in filter(_CLOCK_CELL.fullmatch, map(str.strip, cells)):
-                raise ValueError(
+                raise IncompleteTimeError(
                     f"{self._name[:40]} has no time of day, and another column has {cell!r}; "
-                    "pass --time-column"
+                    "pass --time-column",
+                    seconds,
                 )
         return seconds
 
@@ -120,6 +132,8 @@ class TimeParser:
                 seconds = self._parse_formatted(text, date_text, self._time_format)
             else:
                 seconds = self._parse_text(self._join_texts(text, date_text))
+        except IncompleteTimeError:
+            raise
         except (ValueError, OverflowError, _UnusableTimeError) as error:
             reason = (
                 "; expected Unix time or a date that starts with the year, or pass --time-format"
@@ -165,7 +179,11 @@ class TimeParser:
         if _has_time_of_day(date_text, day) and not is_clock:
             return date_text
         if not text or (number and not self._may_be_clock):
-            raise _UnusableTimeError("has no time of day; check the row, or pass --time-column")
+            raise IncompleteTimeError(
+                f"{self._name[:40]} is {f'{date_text} {text}'.strip()[:40]!r}, which has no time "
+                "of day; check the row, or pass --time-column",
+                day.replace(tzinfo=day.tzinfo or self._time_zone).timestamp(),
+            )
         # Exports write a date as its midnight.
         time = parse_datetime(text := f"{day.date()} {text}")
         return text if time.tzinfo else time.replace(tzinfo=day.tzinfo).isoformat()

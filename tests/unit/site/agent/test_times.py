@@ -11,6 +11,8 @@ from protoblend.site.agent.columns import ColumnOptions
 from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.rows import RowReader
 from protoblend.site.agent.times import AmbiguousTimeError, TimeParser
+from protoblend.site.state.store import SiteStore
+from tests.support.agent_rows import draw_features, format_rows, parse_counts
 
 PARIS = ZoneInfo("Europe/Paris")
 TIME = int(datetime(2027, 1, 8, 14, 30, tzinfo=PARIS).timestamp())
@@ -48,6 +50,9 @@ def format_local_time(seconds):
         ("time", "2027-01-08 08:30-05:00", {}),
         ("time", "2027-01-08 03:30-10:00", {"zone": ZoneInfo("Pacific/Honolulu")}),
         ("Date,Time (UTC)", "2027-01-08,13:30", {}),
+        ("Date (UTC),Time", "2027-01-08,13:30", {}),
+        *(("time", f"2027-01-08{separator}14:30", {}) for separator in "\xa0/:.@"),
+        ("time", "2027-01-08 14:30:00+01:00:00", {}),
         ("Local time,Local date", "14:30,2027-01-08", {}),
         ("Date,Event time", "2027-01-08 00:00:00,14:30", {}),
         ("date,timestamp", f"2027-01-08,{TIME}", {}),
@@ -109,7 +114,20 @@ def test_date_column_hides_no_time_of_a_row():
         return next(iter(RowReader(io.StringIO(f"Date,{name},label,a\n2027-01-08,13:30,,1\n"))))
 
     assert read_row("Time (UTC)").time == TIME
-    assert "pass --time-column" in read_row("Uhrzeit").message
+    assert "pass --time-column" in read_row("Uhrzeit").time_warning
+
+
+@pytest.mark.parametrize(("name", "cell"), [("millis", "5000"), ("time_of_day", "09:00:00")])
+async def test_row_without_a_time_of_day_is_counted_but_not_recorded(
+    call_agent, tmp_path, name, cell
+):
+    labels = np.repeat([0, 3], 9)
+    columns = {"date": 18 * ["2027-01-08"], name: 18 * [cell]}
+    await call_agent(format_rows(draw_features(labels, 0), labels, **columns))
+    output = await call_agent(format_rows(draw_features(labels, 1), **columns))
+    assert parse_counts(output) == labels.tolist()
+    with SiteStore(tmp_path / "state") as store:
+        assert not len(store.row_history.read_times())
 
 
 @pytest.mark.parametrize("interval_seconds", [300, 1800, 3600])
@@ -183,3 +201,7 @@ def test_piped_uptimes_are_no_day_numbers(decimal_count, dtype):
         values = dtype(start + np.cumsum(random.uniform(0.1, 2, 20)))
         texts = [f"{value:.{decimal_count}f}" for value in values]
         assert list(map(TimeParser("time").parse_time, texts)) == list(map(float, texts))
+
+
+def test_evening_with_a_negative_offset_is_no_range():
+    assert TimeParser("time").parse_time("2027-01-08 18:30-05:00") == TIME + 10 * 3600

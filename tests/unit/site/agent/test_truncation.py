@@ -15,7 +15,7 @@ from tests.support.agent_rows import PipeInput
         ("label,a", "3,22.45", "3,2"),
         ("label,a", "3,22", "3,2"),
         ("label,a", "3,2.245e+01", "3,2.245"),
-        ("a,label", "0.5,12", "0.5,1"),
+        ("label,a,time", "3,0.5,2027-01-08 19:15", "3,0.5,2027-01-08 19"),
         ("label,a,time", "3,0.5,1800000000", "3,0.5,18000"),
     ],
 )
@@ -26,11 +26,25 @@ def test_torn_last_line_is_invalid(stream_type, header, line, torn_line):
         assert isinstance(list(RowReader(stream_type(text + complete_line)))[-1], Row)
 
 
-def test_label_file_that_ends_within_a_label_is_refused():
-    def read_labels(text):
-        return read_label_file(io.StringIO(text), ColumnOptions(), 900).labels.labels
+def test_pipe_that_ends_within_a_label_is_invalid():
+    def read_last_row(text):
+        return list(RowReader(PipeInput("a,label\n" + text)))[-1]
 
-    with pytest.raises(ValueError, match="line 3: the input ends within this line"):
-        read_labels("time,label\n60,11\n120,1")
-    assert read_labels("time,label\n60,11\n120,1\n") == [11, 1]
-    assert read_labels("time,label\n60,3\n120,1") == [3, 1]
+    assert "ends within this line" in read_last_row("0.5,12\n0.5,1").message
+    assert read_last_row("0.5,12\n0.5,12").label == 12
+    assert read_last_row("0.5,12\n0.5,1\n").label == read_last_row("0.5,3\n0.5,1").label == 1
+
+
+@pytest.mark.parametrize("line_end", ["\n", "\r\n"])
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize("last_label", ["1", "2", ""])
+def test_file_needs_no_last_line_end(line_end, step, last_label):
+    rows = [(f"2027-01-08 {hour}:00", "0.5", str(hour - 3)) for hour in range(13, 24)]
+    rows = [("time", "a", "label"), *rows, ("2027-01-09 0:00", "0.5", last_label)]
+    text = line_end.join(",".join(row[::step]) for row in rows)
+
+    def read_text(text):
+        labels = read_label_file(io.StringIO(text, None), ColumnOptions(), 900)
+        return labels, [(row.label, row.time) for row in RowReader(io.StringIO(text, None))]
+
+    assert read_text(text) == read_text(text + line_end)
