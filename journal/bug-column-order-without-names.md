@@ -7,8 +7,8 @@
 
 **Fix.** With an untrained encoder, having no names counts as a set of names of its own. Whichever
 kind of site comes first [defines the space](space-definitions.md), and the other gets another one.
-A trained encoder defines its inputs itself. A program without names that shared with agents must
-now pass `feature_names`, and logs a warning until then.
+A trained encoder defines its inputs itself. A new site must pass `feature_names` to share with
+agents, and logs a warning until then. [One that already shared stays](bug-nameless-site-loses-blend.md).
 
 Sites without names still share with each other, and are assumed to have one order. No check can be
 complete, because swapped columns give the same rows as a room whose signals are swapped. Refusing

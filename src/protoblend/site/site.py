@@ -29,6 +29,7 @@ from protoblend.site.labels import (
 from protoblend.site.model import CountEstimates, SiteModel
 from protoblend.site.onnx_encoder import load_encoder
 from protoblend.site.rounds import RoundRunner
+from protoblend.site.state.label_import import add_direct_samples
 from protoblend.site.state.maintenance import run_maintenance
 from protoblend.site.state.saved_model import SavedModel
 from protoblend.site.state.store import SiteStore
@@ -164,8 +165,8 @@ class Site:
         use, and the next save that succeeds includes them.
         """
         self._store.validate_process()
-        with self._state.lock_model() as model:
-            new_sample_count = model.add_samples(features, labels, times)
+        with self._state.lock_model():
+            new_sample_count = add_direct_samples(self._store, features, labels, times)
         if save:
             self.save()
         return new_sample_count

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import os
+import zlib
 
 import numpy as np
 import pytest
@@ -230,3 +231,44 @@ def test_rotation_of_an_unrelated_token_does_not_stop_a_site_whose_peers_are_off
     can_predict = can_predict_after("rotate")
     with check_promise():
         assert can_predict
+
+
+@pytest.mark.usefixtures("labelled_buses")
+@pytest.mark.parametrize("is_shuffled", [False, True])
+async def test_site_that_shared_without_names_stays_unless_a_blend_contradicts_it(
+    cluster, create_site, tmp_path, monkeypatch, is_shuffled
+):
+    cluster.algorithm_version = 3
+    # This is the order with which `match_blend_order` compares the site's own.
+    order = sorted(range(8), key=lambda index: zlib.crc32(b"%d" % index) * is_shuffled)
+    first = create_site(feature_names=NAMES, tags=BUS_TAGS, state_directory=tmp_path / "first")
+    await run_round(cluster, first)
+    with monkeypatch.context() as patch:
+        # Version 0.3.0 sent no definition for columns without names.
+        patch.setattr("protoblend.site.spaces.is_untrained_encoder", lambda _: False)
+        with create_site(tags=BUS_TAGS) as site:
+            site.add_unlabelled_rows(10 + draw_features(np.tile(LABELS, 4), 1, 8)[:, order])
+            await run_round(cluster, site)
+            assert site.can_predict
+    for _ in range(2):
+        with create_site(tags=BUS_TAGS) as site:
+            await run_round(cluster, site)
+            assert site.can_predict == (site.space == first.space) != is_shuffled
+
+
+@pytest.mark.usefixtures("labelled_buses")
+async def test_other_spelling_of_a_room_type_stops_no_count(cluster, create_site):
+    with create_site(tags=BUS_TAGS) as site:
+        await run_round(cluster, site)
+    assert create_site(tags={"room_type": "Bus"}).can_predict
+
+
+def test_round_numbers_of_a_restore_do_not_age_a_blend():
+    model = SiteModel(encoder := create_encoder(8))
+    model.apply_blend(blend := create_blend(encoder, FEATURES[::12], range(8)))
+    for week_count in range(3):
+        round_number = 1_800_000_000_000 + week_count * 7 * 144
+        model.apply_blend(
+            Blend(SITE_ID, round_number, encoder.space, "0", (), b"", (), blend.settings_digest)
+        )
+        assert model.can_predict == (week_count < 2)

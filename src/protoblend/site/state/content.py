@@ -63,6 +63,8 @@ class SiteContent:
         self.blend: Blend | None = None
         # Sorted 8-byte digests of the rows that the agent of version 0.1 learned.
         self.legacy_row_digests: bytes | None = None
+        # The int64 digests of the samples that unmerged logs have had. They outlast a reset.
+        self.merged_digests = b""
         self.label_ledger = LabelLedger()
         # The sources of version 0.3.0, until the next import of labels moves them to the ledger.
         self.released_label_sources: dict[str, ReleasedSource] = {}
@@ -125,6 +127,7 @@ class SiteContent:
             "deviations": self.blend and self.blend.fleet_deviations,
             "onnx": encoder.content if isinstance(encoder, OnnxEncoder | MissingEncoder) else None,
             "released_row_digests": self.legacy_row_digests,
+            "merged_digests": self.merged_digests or None,
         }
         if upload := self.upload:
             # Most prototypes are the same as in the previous upload.
@@ -177,6 +180,7 @@ class SiteContent:
         outbox, is_pending = decode_value("outbox", tuple[Outbox, bool]) or (Outbox(), False)
         self.outbox = msgspec.structs.replace(outbox, pending=self.upload if is_pending else None)
         self.legacy_row_digests = values.get("released_row_digests")
+        self.merged_digests = values.get("merged_digests", b"")
         self.model = self._import_model(records, values.get("onnx")) if records else None
         prefixes = _CHECKPOINT_PREFIXES if space else ()
         self._checkpoints = {prefix: _select_records(records, prefix) for prefix in prefixes}

@@ -16,9 +16,10 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from protoblend.runtime.files import write_file
+from protoblend.site.encoder import convert_features
 from protoblend.site.errors import StateError
 from protoblend.site.labels import NO_LABEL, LabelPeriods, LabelResult, find_periods, select_samples
 from protoblend.site.model import SiteModel
@@ -38,6 +39,36 @@ class _Sample(NamedTuple):
     label: int
     # Of the recorded row that it came from, which may be an equal one at another time.
     origin_index: int
+    # Whether it has no recorded row's time, so that no import has added it.
+    is_direct: bool
+
+
+def add_direct_samples(
+    store: SiteStore, features: ArrayLike, labels: ArrayLike, times: ArrayLike | None
+) -> int:
+    """Like `SiteModel.add_samples`. No source can take these labels back, even if it agrees."""
+    model, history, ledger = store.model, store.row_history, store.label_ledger
+    assert model
+    assert history
+    rows = convert_features(features, model.encoder.feature_count)
+    changed_count = model.add_samples(rows, labels, times)
+    if not ledger.hours:
+        return changed_count
+    found = model.find_samples(rows, np.full(len(rows), np.nan) if times is None else times)
+    samples = {float(sample["time"]): sample for sample in found if sample is not None}
+    sample_times = np.sort(list(samples))
+    sources = ledger.find_labels(sample_times)[1]
+    if len(sample_times := sample_times[[source is not None for source in sources]]):
+        history.write_rows()
+        # If the rows cannot be read, no import can change their samples either.
+        with contextlib.suppress(OSError):
+            periods = {
+                _create_row_period(seconds, int(samples[seconds]["label"]))
+                for seconds, row in history.read_rows(sample_times)
+                if seconds in samples and np.array_equal(row, samples[seconds]["features"])
+            }
+            store.label_ledger = ledger.add_layer(None, sorted(periods), sample_times)
+    return changed_count
 
 
 def import_labels(store: SiteStore, labels: LabelPeriods) -> LabelResult:
@@ -156,8 +187,11 @@ def _find_samples(
         for index, sample in zip(batch, found, strict=True):
             if sample is not None:
                 origin_index = _find_time(times, sample["time"])
-                origin_index = index if origin_index is None else origin_index
-                samples[index] = _Sample(int(sample["label"]), origin_index)
+                samples[index] = _Sample(
+                    int(sample["label"]),
+                    index if origin_index is None else origin_index,
+                    origin_index is None,
+                )
     return samples
 
 
@@ -175,14 +209,19 @@ def _add_sample_labels(
 ) -> LabelLedger:
     """Enter the labels that only the samples know: those of `add_samples` and of version 0.3.0."""
     layers: dict[str | None, list[Period]] = {}
-    for index, (label, origin_index) in samples.items():
-        if origin_index == index and label != labels[index]:
-            start = float(times[index])
+    permanent_labels = ledger.select_source(None).find_labels(times)[0]
+    for index, (label, origin_index, is_direct) in samples.items():
+        is_missing = label != labels[index] or (is_direct and permanent_labels[index] == NO_LABEL)
+        if origin_index == index and is_missing:
             periods = layers.setdefault(sources[index] if labels[index] == NO_LABEL else None, [])
-            periods.append(Period(start, math.nextafter(start, math.inf), label))
+            periods.append(_create_row_period(float(times[index]), label))
     for source, periods in layers.items():
         ledger = ledger.add_layer(source, periods, times)
     return ledger
+
+
+def _create_row_period(seconds: float, label: int) -> Period:
+    return Period(seconds, math.nextafter(seconds, math.inf), label)
 
 
 def submit_request(directory: Path, labels: LabelPeriods) -> LabelResult | None:

@@ -74,6 +74,13 @@ class LabelLedger(NamedTuple):
                 sources[rows][is_found] = source
         return labels, sources.tolist()
 
+    def select_source(self, source: str | None) -> Self:
+        hours = {
+            hour: [layer for layer in layers if layer.source == source]
+            for hour, layers in self.hours.items()
+        }
+        return self._replace(hours=hours)
+
     def add_import(
         self, labels: LabelPeriods, cleared: Coverage, times: NDArray[np.float64]
     ) -> Self:

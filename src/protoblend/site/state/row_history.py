@@ -21,6 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.runtime.files import SECRET_MODE, sync_path
+from protoblend.site.state.live_rows import MAX_JITTER_SECONDS, LiveRowTracker
 from protoblend.site.state.record_log import archive_file
 
 FILE_NAME = "rows.bin"
@@ -32,12 +33,6 @@ _HEADER = struct.Struct("<6sHI")
 _MAX_PENDING_SIZE_BYTES = _SCAN_SIZE_BYTES = 1 << 20
 # A row's time may be local time, which is less than this ahead of UTC.
 _MAX_ZONE_OFFSET_SECONDS = 86400
-# A row is live if its time is this near to the device's clock.
-_MAX_LIVE_DELAY_SECONDS = 60.0
-# Live rows may be out of order by this much, although the clock has not been set back.
-_MAX_JITTER_SECONDS = 5.0
-# After a longer gap between two live rows, the clock may have skipped the time between them.
-_MAX_LIVE_GAP_SECONDS = 900.0
 # XORed into the checksum of an ambiguous row.
 _AMBIGUOUS_MASK = 0xFFFFFFFF
 
@@ -76,7 +71,7 @@ class RowHistory:
         # Whether the file has the rows of an earlier model, whose successor is not saved yet.
         self._is_file_obsolete = False
         self._last_interval: int | None = None
-        self._last_live_time = math.nan
+        self._live_rows = LiveRowTracker()
         # Each row and, if it is live, the time from which the clock has advanced to it.
         self._pending_rows: list[tuple[_Row, float | None]] = []
         self._lock, self._write_lock = threading.Lock(), threading.Lock()
@@ -86,12 +81,15 @@ class RowHistory:
         """Keep the first row of each interval. A row whose time is NaN is left out."""
         now = time.time()
         for features, seconds in zip(rows, times.tolist(), strict=True):
+            if not math.isfinite(seconds):
+                continue
             with self._lock:
-                if not math.isfinite(seconds) or self._get_interval(seconds) == self._last_interval:
+                is_repeat = self._live_rows.check_repeat(seconds, features, now)
+                if is_repeat or self._get_interval(seconds) == self._last_interval:
                     continue
                 self._last_interval = self._get_interval(seconds)
                 row = _Row(seconds, features.astype("<f4"))
-                self._pending_rows.append((row, self._advance_live_time(seconds, now)))
+                self._pending_rows.append((row, self._live_rows.advance_time(seconds, now)))
             # A small row's Python objects take far more memory than its slot.
             if len(self._pending_rows) * (self._slot_format.size + 256) > _MAX_PENDING_SIZE_BYTES:
                 self.write_rows()
@@ -173,14 +171,6 @@ class RowHistory:
         max_slot_count = (MAX_SIZE_BYTES - _HEADER.size) // self._slot_format.size
         self.interval_seconds = math.ceil(RETENTION_SECONDS / max_slot_count)
         self._slot_count = math.ceil(RETENTION_SECONDS / self.interval_seconds)
-
-    def _advance_live_time(self, seconds: float, now: float) -> float | None:
-        """Return the time from which the clock has advanced to a live row, or else None."""
-        step_seconds = seconds - self._last_live_time
-        if abs(seconds - now) > _MAX_LIVE_DELAY_SECONDS or -_MAX_JITTER_SECONDS < step_seconds <= 0:
-            return None
-        previous_time, self._last_live_time = self._last_live_time, seconds
-        return previous_time if 0 < step_seconds <= _MAX_LIVE_GAP_SECONDS else seconds
 
     def _get_interval(self, seconds: float) -> int:
         return int(seconds // self.interval_seconds)
@@ -277,7 +267,7 @@ class RowHistory:
 
     def _mark_ambiguous(self, descriptor: int, start_time: float, end_time: float) -> bool:
         """Mark the rows of a period that the clock has just passed, if it has done so before."""
-        low, high = start_time - _MAX_JITTER_SECONDS, end_time + _MAX_JITTER_SECONDS
+        low, high = start_time - MAX_JITTER_SECONDS, end_time + MAX_JITTER_SECONDS
         intervals = range(self._get_interval(low), self._get_interval(high) + 1)
         slots = (self._read_slot(descriptor, interval) for interval in intervals)
         rows = [row for row in slots if row and low <= row.time <= high]

@@ -6,6 +6,7 @@ Every save is one transaction over all of it.
 import contextlib
 import logging
 import os
+import re
 from collections.abc import Mapping, Sequence
 from os import PathLike
 from pathlib import Path
@@ -31,7 +32,12 @@ from protoblend.site.state.label_ledger import LabelLedger
 from protoblend.site.state.migration import LegacyStateFiles
 from protoblend.site.state.record_log import RecordLog, archive_file
 from protoblend.site.state.row_history import RowHistory
-from protoblend.site.state.unmerged import create_unmerged_log, merge_unmerged_logs
+from protoblend.site.state.unmerged import (
+    create_unmerged_log,
+    encode_sample_digests,
+    merge_unmerged_logs,
+    save_unmerged_log,
+)
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -61,6 +67,7 @@ class SiteStore(SiteContent):
                 self._lock.acquire()
             self._load_state(self._legacy_files)
             self._merged_paths = merge_unmerged_logs(self.directory, self)
+            self._loaded_digests = encode_sample_digests(self)
             if self.model:
                 self._open_row_history(self.model)
         except BaseException:
@@ -109,7 +116,7 @@ class SiteStore(SiteContent):
         assert self.model
         previous_tags = self.upload.tags if self.upload else {}
         names = {ROOM_TYPE_TAG, HARDWARE_TAG} & tags.keys() & previous_tags.keys()
-        if any(tags[name] != previous_tags[name] for name in names):
+        if any(_fold_tag(tags, name) != _fold_tag(previous_tags, name) for name in names):
             self.model.forget_blends(keeps_mean=True)
             self.ignore_earlier_blends()
         elif not (self.upload or self.outbox.last_receipt):
@@ -152,8 +159,13 @@ class SiteStore(SiteContent):
 
     def set_definition(self, key: str, value: str) -> None:
         assert self.model
-        if self.settings.legacy_space is None:
-            space = self.model.encoder.space
+        space = self.model.encoder.space
+        # Without names, version 0.3.0 asked for the definition of an encoder, but not of columns.
+        is_new = (
+            key == SpaceDefinition(space, "columns", "").key
+            and key not in self.settings.definitions
+        )
+        if self.settings.legacy_space is None or (is_new and self._has_unnamed_columns):
             self.settings.legacy_space = space if self.upload and self.upload.space == space else ""
         self.settings.definitions[key] = value
         self._update_space_plan(keeps_blends=False)
@@ -165,7 +177,10 @@ class SiteStore(SiteContent):
         return None if plan == spaces.SpacePlan(space) else space
 
     def resolve_conflict(self, has_legacy_sites: bool) -> None:
-        """Follow the definitions, unless the site's peers send none and have its own columns."""
+        """Follow the definitions, unless the site's peers send none and have its own columns.
+
+        A site without names also stays in the space that it has shared, unless a blend contradicts.
+        """
         assert self.model
         if space := self.find_conflicting_space():
             plan, _ = self._plan_space(self.encoder)
@@ -173,7 +188,10 @@ class SiteStore(SiteContent):
                 self.encoder, self.model.encoder, plan, self.comparable_upload, self.blend
             )
             keeps_columns = bool(self.settings.legacy_space) if is_matching is None else is_matching
-            self.settings.legacy_space = space if has_legacy_sites and keeps_columns else ""
+            may_stay = has_legacy_sites or (
+                self.settings.legacy_space and self._has_unnamed_columns
+            )
+            self.settings.legacy_space = space if may_stay and keeps_columns else ""
             self._update_space_plan(keeps_blends=bool(is_matching) and not has_legacy_sites)
 
     def replace_model(self, model: SiteModel) -> None:
@@ -249,7 +267,7 @@ class SiteStore(SiteContent):
         records = self.export_records() if records is None else records
         self.detect_replacement()
         if self._unmerged_log and self.model and len(self.model.get_samples()[1]):
-            self._unmerged_log.save(records)
+            save_unmerged_log(self._unmerged_log, records, self._loaded_digests)
         self.validate_directory()
         try:
             self._lock.acquire()
@@ -274,6 +292,10 @@ class SiteStore(SiteContent):
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+    @property
+    def _has_unnamed_columns(self) -> bool:
+        return not self.settings.feature_names and is_untrained_encoder(self.encoder)
 
     def _open_row_history(self, model: SiteModel) -> RowHistory:
         feature_count, layout = model.encoder.feature_count, self.settings.row_layout
@@ -302,7 +324,7 @@ class SiteStore(SiteContent):
                 # They came from embeddings with another meaning.
                 self.model.forget_blends()
             self.ignore_earlier_blends()
-            if not self.settings.feature_names and is_untrained_encoder(self.encoder):
+            if self._has_unnamed_columns:
                 _logger.warning("pass feature_names, to share with the sites that have them")
 
     def _discard_training(self, encoder: Encoder) -> None:
@@ -349,3 +371,10 @@ class SiteStore(SiteContent):
             self.settings.site_id, outbox, blend = client_state
             self.set_outbox(outbox)
             self.set_blend(blend)
+
+
+def _fold_tag(tags: Mapping[str, str], name: str) -> list[str]:
+    """Room types that differ only in case or punctuation are the same."""
+    return (
+        re.findall(r"\d+|[^\W_]", tags[name].casefold()) if name == ROOM_TYPE_TAG else [tags[name]]
+    )

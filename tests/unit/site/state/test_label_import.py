@@ -11,6 +11,7 @@ from protoblend import create_encoder
 from protoblend.site.labels import SAMPLES_PER_LABEL_AND_HOUR, create_periods
 from protoblend.site.model import samples
 from protoblend.site.state.label_import import import_labels
+from protoblend.site.state.row_history import RowHistory
 from protoblend.site.state.store import SiteStore
 
 START = 1_800_000_000
@@ -191,15 +192,16 @@ def test_evicted_row_is_not_learned_again_after_a_feature_is_dropped(store, monk
 
 @pytest.mark.parametrize("has_restart", [False, True])
 @pytest.mark.parametrize("period_seconds", [0.5, 7])
+@pytest.mark.parametrize("offset_seconds", [0, 3600, -12600])
 def test_time_that_the_clock_passes_twice_gives_no_sample(
-    tmp_path, monkeypatch, has_restart, period_seconds
+    tmp_path, monkeypatch, has_restart, period_seconds, offset_seconds
 ):
     store = open_store(tmp_path)
     for true_count, times in enumerate(
         [np.arange(0, 200, period_seconds), np.arange(103, 300, period_seconds)]
     ):
         for seconds in START + times:
-            monkeypatch.setattr(time, "time", lambda now=seconds: now)
+            monkeypatch.setattr(time, "time", lambda now=seconds - offset_seconds: now)
             row = np.float32([[seconds - START, true_count, *range(6)]])
             store.row_history.add_rows(row, np.array([seconds]))
         if has_restart:
@@ -250,3 +252,35 @@ def test_site_waits_for_an_import_that_holds_the_directory(tmp_path, monkeypatch
     monkeypatch.setattr(time, "sleep", lambda _: importer.close())
     SiteStore(tmp_path).close()
     assert importer.is_closed
+
+
+@pytest.mark.parametrize("has_times", [False, True])
+@pytest.mark.parametrize("step", [1, -1])
+async def test_replace_keeps_direct_samples_that_agree_with_the_source(
+    create_site, has_times, step
+):
+    site, times = create_site(), START + 10 * np.arange(60)
+    rows = np.random.default_rng(0).normal(size=(60, 8))
+    site.add_unlabelled_rows(rows, times)
+    for add_label in [
+        lambda: site.add_labels([START], [3], source="door"),
+        lambda: site.add_samples(rows, 60 * [3], times if has_times else None),
+    ][::step]:
+        add_label()
+    site.close()
+    result = create_site().add_labels([START + 3600], [3], source="door", replace=True)
+    assert result.changed_sample_count == 0
+
+
+@pytest.mark.parametrize(("batch_size", "step_seconds"), [(30, 1), (150, 150)])
+def test_overlapping_or_late_batches_are_not_ambiguous(
+    tmp_path, monkeypatch, batch_size, step_seconds
+):
+    history = RowHistory(tmp_path, 256)
+    rows = np.random.default_rng(0).normal(size=(600, 256)).astype(np.float32)
+    for stop in range(batch_size, 600, step_seconds):
+        monkeypatch.setattr(time, "time", lambda now=START + stop: now)
+        indices = np.arange(stop - batch_size, stop)
+        history.add_rows(rows[indices], np.float64(START + indices))
+    assert len(times := history.read_times()) > 20
+    assert not history.find_ambiguous_rows(times).any()

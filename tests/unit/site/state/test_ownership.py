@@ -156,3 +156,37 @@ async def test_relative_paths_do_not_follow_the_working_directory(
         await asyncio.to_thread(client.send_upload, uploads[0])
     assert count_samples(tmp_path / "state") == len(LABELS)
     assert not list((tmp_path / "other").iterdir())
+
+
+@pytest.mark.parametrize("is_reset", [False, True])
+@pytest.mark.parametrize("is_copy", [False, True])
+async def test_outdated_state_under_a_mount_point_reverts_nothing(
+    create_site, volume, tmp_path, is_reset, is_copy
+):
+    hidden = tmp_path / "hidden"
+
+    def add_samples_before_mount(seed):
+        volume.rename(tmp_path / "unmounted")
+        hidden.rename(volume)
+        with create_site(state_directory=volume, feature_names=NAMES) as site:
+            site.add_samples(draw_rows(seed), LABELS)
+            with site._state._disk_lock:
+                volume.rename(hidden)
+                (tmp_path / "unmounted").rename(volume)
+
+    if is_copy:
+        shutil.copytree(volume, hidden)
+    else:
+        hidden.mkdir()
+        add_samples_before_mount(2)
+    with SiteStore(volume) as store:
+        store.model.add_samples(draw_rows(0 if is_copy else 2), LABELS + 5)
+        if is_reset:
+            store.reset(keeps_labels=False)
+            store.set_site_id(SITE_ID)
+            store.set_feature_names(NAMES)
+        store.save()
+        expected = store.model.get_samples()[1].tolist() + LABELS.tolist()
+    add_samples_before_mount(3)
+    with SiteStore(volume) as store:
+        assert store.model.get_samples()[1].tolist() == expected
