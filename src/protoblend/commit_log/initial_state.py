@@ -67,7 +67,8 @@ def create_initial_state(
         state.raise_versions(NEWEST_VERSIONS)
         # The restore that reserves a round also checks for later withdrawals. After a lower first
         # round, a withdrawal could not tell that the cluster was restored.
-        if not _has_reserved_round(snapshot) or first_round < MIN_RESTORE_ROUND_GAP:
+        is_valid = _has_reserved_round(snapshot) and snapshot.first_valid_round < snapshot.round
+        if not is_valid or first_round < MIN_RESTORE_ROUND_GAP:
             state.first_valid_round = first_round
     state.start_round(first_round, now, now + state.settings.round_interval_seconds)
     return state
