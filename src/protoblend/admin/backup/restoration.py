@@ -6,6 +6,7 @@ cluster could have reached, so that no blend version is used twice.
 """
 
 import contextlib
+import copy
 import time
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -80,7 +81,8 @@ def create_restored_cluster(
     `scratch_directory` must be on the same file system.
     """
     require_new_directory(directory)
-    state, later = source.state, source.later
+    # `source.state` may also be the old cluster's history, whose round number the link records.
+    state, later = copy.copy(source.state), source.later
     old_cluster = later.current[0].cluster
     is_rehearsal = config is not None and config.is_local
     if config is None:

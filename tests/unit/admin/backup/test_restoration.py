@@ -93,3 +93,11 @@ def test_restore_voids_blends_only_if_a_site_may_have_been_withdrawn(machine, pr
         prod.lose_disk()
     restored = machine.restore_backup(backup, prod, trusts=event == "lost disk")
     assert restored.state.first_valid_round == (restored.first_round if event else 0)
+
+
+def test_a_cluster_that_ran_after_its_recovery_is_recognized_with_a_slow_clock(machine, prod):
+    prod.stop()
+    machine.recover_cluster(prod).delete_directory()
+    machine.now -= 3600
+    token = prod.issue_token("later-site")
+    assert token in machine.recover_cluster(prod).list_tokens()
