@@ -15,3 +15,19 @@ Other sites connect after 2 to 2.9 s.
 **Test.** `test_paused_owner_is_left_within_4_seconds_soon_after_another_failure`, and against a storm
 `test_restarted_or_large_cluster_gets_no_handshake_for_a_late_blend`, in
 `tests/unit/site/client/test_late_recovery.py`.
+
+## A full restart, before and after
+
+"After" has all changes to polls and uploads. Other programs loaded the machine heavily. Every history passed
+its check.
+
+| Run | Before | After |
+|---|---|---|
+| 450 sites with 60 ms handshakes, both versions at once: connections | 508, 512, 544 | 509, 504, 524 |
+| The same: seconds until a full round | 18, 18, 18 | 18, 18, 18 |
+| 2,000 sites, both versions at once: close to last blend (s) | 11.8 | 12.0 |
+| 4,000 sites on 3 x 1 core, alternating: close to last blend (s) | 21, 27, 16 | 24, 62, 27 |
+| The same: longest stall of the driver (s) | 1.7, 4.4, 0.6 | 3.5, 23.6, 6.4 |
+
+All three alternating runs were slower after the change. Their times follow the driver's stalls, and the
+simultaneous runs show no difference, so the other load is the likely cause. No run had an idle machine.
