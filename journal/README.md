@@ -20,6 +20,7 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, it
 | [site-model](site-model.md) | The first estimator | By [recorded-csi](recorded-csi.md) |
 | [adaptation](adaptation.md) | The first adaptation to unlabelled rows | By [recorded-csi](recorded-csi.md) and [whole-day-model](whole-day-model.md) |
 | [site-model-designs](site-model-designs.md) | A shared encoder, or one that each site trains | |
+| [sample-identity](sample-identity.md) | When two rows are the same sample | |
 | [late-labels](late-labels.md) | Labels that arrive after their rows | |
 | [reset-blocks](reset-blocks.md) | Keeping samples private across a reset | |
 
@@ -132,6 +133,7 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, it
 |---|---|---|
 | [fault-testing](fault-testing.md) | The fault matrix | |
 | [continuous-integration](continuous-integration.md) | A case of every fault test file in CI, on 2 and 32 cores | |
+| [test-strength](test-strength.md) | Weakened tests, and the review of changed ones | |
 | [history-checker](history-checker.md) | Checking the promises from the clients' records | |
 | [separate-machines](separate-machines.md) | The promises on separate machines | |
 | [promise-audit](promise-audit.md) | Each promise, and what checks it | |

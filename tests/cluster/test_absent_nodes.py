@@ -93,12 +93,6 @@ async def test_upgrade_waits_for_a_stopped_worker_that_accepted_no_upload(start_
     assert is_known
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="outage_banner_links_removed_worker: the overview lists every node that was ever "
-    "heard of",
-)
 async def test_dashboard_does_not_link_to_a_removed_worker(start_cluster):
     local = start_cluster(3, 1)
     api = ApiClient(local.cluster)
@@ -134,12 +128,6 @@ def test_uploads_of_the_last_hour_survive_a_restart(start_cluster):
         assert uploads == expected
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="mistyped_token_hides_sign_in: without a quorum, an unknown token gets 503, and the "
-    "page keeps it",
-)
 def test_mistyped_token_leaves_the_sign_in_form_without_a_quorum(start_cluster, browser):  # noqa: F811
     local = start_cluster(start=False)
     local.start_node("node1")

@@ -11,7 +11,7 @@ import msgspec
 import pytest
 
 from protoblend.protocol import limits
-from protoblend.protocol.limits import RECORD_MAGIC
+from protoblend.protocol.rounds import RECORD_MAGIC
 from tests.support.api_client import (
     JSON,
     MSGPACK,

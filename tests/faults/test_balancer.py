@@ -114,3 +114,16 @@ async def test_the_balancers_probe_fails_only_where_sites_cannot_be_served(creat
     assert list_statuses("/readyz?serving=true") == [200] * 3
     await inject_fault(cluster, cluster.names[0], "cut")
     await wait_until(lambda: list_statuses("/readyz?serving=true") == [503, 200, 200], 20)
+
+
+async def test_sites_leave_a_full_node_that_reaches_too_few_others(create_cluster):
+    cluster = await create_cluster(has_proxies=True)
+    config = cluster.local.cluster
+    cluster.injectors["node1"].set_faults(free_disk_bytes=0)
+    cluster.network.block_connections(["node1"], ["node2"], ["peer_port"])
+
+    def list_statuses():
+        path = "/readyz?serving=true"
+        return [call_node(config, "", "GET", path, node_name=name)[0] for name in cluster.names]
+
+    await wait_until(lambda: list_statuses() == [503, 200, 200], 20)

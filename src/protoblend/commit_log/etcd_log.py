@@ -78,10 +78,14 @@ def _append_checksum(key: bytes, data: bytes) -> bytes:
     return data + zlib.crc32(data, zlib.crc32(key)).to_bytes(_CHECKSUM_SIZE_BYTES)
 
 
+def has_valid_checksum(key: bytes, value: bytes) -> bool:
+    return _append_checksum(key, value[:-_CHECKSUM_SIZE_BYTES]) == value
+
+
 def _verify_items(items: Iterable[_KeyValue]) -> None:
     """etcd's database has no checksums, so a member can serve a damaged item."""
     for item in items:
-        if _append_checksum(item.key, item.value[:-_CHECKSUM_SIZE_BYTES]) != item.value:
+        if not has_valid_checksum(item.key, item.value):
             raise UnavailableError(f"etcd revision {item.mod_revision} fails its checksum")
 
 
@@ -92,7 +96,7 @@ def _get_key_prefix(cluster_id: str) -> bytes:
 def decode_entry(cluster_id: str, key: bytes, value: bytes) -> bytes | None:
     """Return the log entry that an etcd item holds, if any. Raises `ValueError` for damage."""
     data = value[:-_CHECKSUM_SIZE_BYTES]
-    if _append_checksum(key, data) != value:
+    if not has_valid_checksum(key, value):
         raise ValueError("an etcd item fails its checksum")
     return data if key.startswith(_get_key_prefix(cluster_id) + b"entries/") else None
 

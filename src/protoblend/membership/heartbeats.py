@@ -113,7 +113,7 @@ class FailureDetector:
         heartbeats = {name: node.get_live_heartbeat() for name, node in self.nodes.items()}
         return {name: heartbeat for name, heartbeat in heartbeats.items() if heartbeat is not None}
 
-    def get_majority_failure(self) -> str | None:
+    def get_majority_failure(self, *, counts_own_disk: bool = True) -> str | None:
         """Return why this node cannot store or fetch records through a majority, if it cannot."""
         aggregators = self._list_aggregators()
         silent_names = [
@@ -121,7 +121,8 @@ class FailureDetector:
             for address in aggregators
             if (node := self.nodes.get(address.name)) is not None and not node.is_live
         ]
-        if len(aggregators) - len(silent_names) >= get_majority_size(len(aggregators)):
+        disk_count = len(aggregators) - len(silent_names) - (not counts_own_disk)
+        if disk_count >= get_majority_size(len(aggregators)):
             return None
         return f"no majority of aggregators answers at its peer_port: not {', '.join(silent_names)}"
 

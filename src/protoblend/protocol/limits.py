@@ -6,8 +6,6 @@ MIN_UNLABELLED_COUNT = 256
 MAX_SAMPLE_COUNT = 2**32 - 1
 MAX_DIMENSION = 1024
 MAX_BODY_SIZE_BYTES = 1 << 20
-# Starts each record of a segment file, so no upload may contain it.
-RECORD_MAGIC = b"\xf7PBSEG1\n"
 BODY_TIMEOUT_SECONDS = 30.0
 MAX_IDENTIFIER_LENGTH = 64
 MAX_TAG_COUNT = 16

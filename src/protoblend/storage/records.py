@@ -9,7 +9,7 @@ import os
 import struct
 from collections.abc import Callable, Iterator, Mapping
 
-from protoblend.protocol.limits import RECORD_MAGIC
+from protoblend.protocol.rounds import RECORD_MAGIC
 
 _HEADER = struct.Struct("<8sI32s")
 # After this many damaged records that overlap a later header, a scan skips the other overlapping

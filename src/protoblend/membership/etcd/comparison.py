@@ -12,12 +12,16 @@ from collections.abc import Callable
 import msgspec
 
 from protoblend.commit_log.etcd_client import EtcdClient
+from protoblend.commit_log.etcd_log import has_valid_checksum
 from protoblend.commit_log.interface import CompactedError
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import UnavailableError
 
 _KEY_RANGE = {"key": b"protoblend/", "range_end": b"protoblend0"}
+# The values can take tens of megabytes, so only their checksums are verified, locally.
+_KEYS_ONLY = {**_KEY_RANGE, "keys_only": True}
+_LOCAL_READ_TIMEOUT_SECONDS = 10.0
 # Outside `_KEY_RANGE`, and never written.
 _ABSENT_KEY = b"protoblend"
 
@@ -64,12 +68,13 @@ class MemberComparator:
             # This goes through Raft without making a revision, also while the quota is exceeded. A
             # member answers it only once it has stopped skipping entries.
             await own.call("kv/deleterange", {"key": _ABSENT_KEY}, dict)
-            is_applying = True
+            is_applying, damaged = True, await self._read_damaged_items()
         except UnavailableError:
-            is_applying = False
+            is_applying, damaged = False, _Range(_Header(0))
         verdicts = [Verdict.EQUAL]
         tasks = [
-            asyncio.create_task(_compare_pair(own, self._connect_member(node))) for node in others
+            asyncio.create_task(_compare_pair(own, self._connect_member(node), damaged))
+            for node in others
         ]
         try:
             for task in asyncio.as_completed(tasks):
@@ -84,19 +89,31 @@ class MemberComparator:
         is_outvoted = verdicts.count(Verdict.DIFFERENT) >= majority_size
         return Verdict.DIFFERENT if is_outvoted else Verdict.UNKNOWN
 
+    async def _read_damaged_items(self) -> _Range:
+        url = self._own_address.format_url(self._own_address.etcd_client_port)
+        result = await self._client.call_member(
+            url, "kv/range", _KEY_RANGE, _Range, _LOCAL_READ_TIMEOUT_SECONDS
+        )
+        items = [item for item in result.kvs if not has_valid_checksum(item.key, item.value)]
+        return _Range(result.header, items)
+
     def _connect_member(self, node: NodeAddress) -> EtcdClient:
         return self._client.select_members(lambda: [node.format_url(node.etcd_client_port)])
 
 
-async def _compare_pair(own: EtcdClient, other: EtcdClient) -> Verdict:
+async def _compare_pair(own: EtcdClient, other: EtcdClient, damaged: _Range) -> Verdict:
     """Each read is linearizable, so equal members report revisions that never fall."""
     with contextlib.suppress(UnavailableError, CompactedError):
         earlier = await other.call("kv/range", {"key": _ABSENT_KEY}, _Range)
-        actual = await own.call("kv/range", _KEY_RANGE, _Range)
+        actual = await own.call("kv/range", _KEYS_ONLY, _Range)
         later = await other.call("kv/range", {"key": _ABSENT_KEY}, _Range)
         revision = actual.header.revision
         if not earlier.header.revision <= revision <= later.header.revision:
             return Verdict.DIFFERENT
-        expected = await other.call("kv/range", {**_KEY_RANGE, "revision": revision}, _Range)
+        for item in damaged.kvs:
+            request = {"key": item.key, "revision": damaged.header.revision}
+            if (await other.call("kv/range", request, _Range)).kvs != [item]:
+                return Verdict.DIFFERENT
+        expected = await other.call("kv/range", {**_KEYS_ONLY, "revision": revision}, _Range)
         return Verdict.EQUAL if actual.kvs == expected.kvs else Verdict.DIFFERENT
     return Verdict.UNKNOWN

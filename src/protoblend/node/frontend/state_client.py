@@ -111,7 +111,7 @@ class StateClient:
         should_stay = failure.code is ErrorCode.OVERLOADED or (
             failure.code is ErrorCode.UNAVAILABLE and self._is_outage_shared()
         )
-        if failure.code is ErrorCode.UNAVAILABLE and self.is_isolated():
+        if failure.code in (ErrorCode.UNAVAILABLE, ErrorCode.DISK_FULL) and self.is_isolated():
             request.keeps_alive = False
         send_failure(request, failure, {RETRY_HERE_HEADER: "1"} if should_stay else None)
 

@@ -8,7 +8,7 @@ from protoblend.node.http import inputs
 from protoblend.node.ipc import messages
 from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, UPLOAD_DIGEST_HEADER, decode_delta
 from protoblend.protocol.errors import ErrorCode, ProblemError
-from protoblend.protocol.limits import RECORD_MAGIC
+from protoblend.protocol.rounds import RECORD_MAGIC
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.uploads import (
     compute_digest,

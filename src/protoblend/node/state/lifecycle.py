@@ -80,7 +80,7 @@ class SiteLifecycle:
         return time.monotonic() < self._idle_time + limit_seconds
 
     def get_isolation_reason(self) -> str | None:
-        """Return why sites should leave this node. A failing disk or a shared outage is none."""
+        """Return why sites should leave this node. A shared outage is no reason."""
         return None if self._is_outage_shared() else self._get_cut_off_reason()
 
     async def publish_status(self) -> None:
@@ -120,7 +120,12 @@ class SiteLifecycle:
         )
 
     def _get_cut_off_reason(self) -> str | None:
-        return self._get_unavailable_reason() or self._heartbeats.get_majority_failure()
+        reason = self._get_unavailable_reason() or self._heartbeats.get_majority_failure()
+        if reason or self._role.get_disk_failure() is None:
+            return reason
+        # Sites stay unless a ready node can take them.
+        has_ready_node = any(node.ready for node in self._heartbeats.get_live_heartbeats().values())
+        return self._heartbeats.get_majority_failure(counts_own_disk=not has_ready_node)
 
     def _get_unavailable_reason(self) -> str | None:
         return self._role.get_waiting_reason() or self._follower.failure

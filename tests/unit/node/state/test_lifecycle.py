@@ -36,6 +36,9 @@ class Node:
     def send_statuses(self, record, reason, urls, *, is_outage_shared, is_cut_off):
         self._status = SimpleNamespace(urls=urls, is_outage_shared=is_outage_shared)
 
+    def get_disk_failure(self):
+        return None
+
     def is_saturated(self):
         return self.has_busy_front_ends
 

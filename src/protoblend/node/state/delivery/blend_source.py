@@ -23,6 +23,7 @@ from protoblend.storage.blend_cache import AsyncBlendCache
 _OWNER_HEDGE_DELAY_SECONDS = 0.1
 # Below the timeout of the `BlendFetcher` that waits.
 _LATE_OWNER_TIMEOUT_SECONDS = 0.25
+_OWNER_POLL_INTERVAL_SECONDS = 0.25
 _CACHE_TIMEOUT_SECONDS = 10.0
 # After an outage, most sites may still need the previous round. It stays in memory while they ask.
 _RETIRED_IDLE_SECONDS = 1.0
@@ -65,6 +66,8 @@ class BlendSource:
         job = self._scheduler.start_newest_job()
         if job is None or job.round != round_number or self._list_holders(round_number, site_id):
             return False
+        if self._depends_on_owner(site_id):
+            return False
         job.add_waiter(site_id, waiter)
         return True
 
@@ -74,11 +77,18 @@ class BlendSource:
 
     async def _fetch_blend(self, job: RoundJob, site_id: str) -> Blend:
         """Nodes finish their own sites at about the same time, and a transfer is then cheapest."""
+        while self._depends_on_owner(site_id) and not self._list_holders(job.round, site_id):
+            await asyncio.sleep(_OWNER_POLL_INTERVAL_SECONDS)
         if not self._list_holders(job.round, site_id):
             await job.wait_for_assigned_sites()
         key, owner = BlendKey(job.round, site_id), self._find_other_owner(site_id)
         blend = await self._fetcher.request_blend(key, owner) if owner else None
         return blend or await self._compute_blend(key)
+
+    def _depends_on_owner(self, site_id: str) -> bool:
+        """The job of a node whose kernel fails never finishes."""
+        is_serving = self._node_name in self._owners.serving_nodes
+        return not is_serving and self._find_other_owner(site_id) is not None
 
     def _find_other_owner(self, site_id: str) -> NodeAddress | None:
         addresses = (node.address for node in self._owners.get_owners(site_id)[:1])

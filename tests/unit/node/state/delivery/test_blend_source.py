@@ -39,6 +39,7 @@ class Node:
         self.job, self.retired_jobs, self.computed_round = Job(1), [], 1
         self.state = SimpleNamespace(newest_closed_round=1, oldest_upload_round=1, latest_rounds={})
         self.owner = SimpleNamespace(address=OWNER, computed_round=1)
+        self.serving_nodes = {"node": self, "owner": self.owner}
         self.owner_blends, self.sent_blends = {}, []
         cache = AsyncBlendCache(BlendCache(directory / "cache", str))
         self.source = blend_source.BlendSource("node", self, self, self, self, cache, self)
@@ -125,3 +126,12 @@ async def test_blends_are_cached_although_two_rounds_close_before_that(node):
     node.close_round()
     await node.source.cache_absent_site_blends()
     assert (node.retired_jobs, node.sent_blends) == ([], [absent_blend])
+
+
+async def test_a_node_that_cannot_compute_waits_only_for_the_owner(node):
+    node.serving_nodes, node.owner.computed_round = {"owner": node.owner}, 0
+    assert not node.source.try_add_waiter(1, "a", None)
+    request = node.source.request_blend(1, "a")
+    assert not (await asyncio.wait([request], timeout=0.05))[0]
+    node.owner_blends, node.owner.computed_round = {(1, "a"): create_blend(1, "a", "owner")}, 1
+    assert (await asyncio.wait_for(request, 10)).space == "owner"
