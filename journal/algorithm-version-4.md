@@ -83,6 +83,16 @@ were taken before the comparison of the previous section was added.
 | 4,000 full uploads | 1.06, 0.99, 1.00 | 1.08, 1.12, 1.15 |
 | 100,000 typical uploads, one run | 18.4 | 25.4 |
 
+## Corrections before the release
+
+An independent test found [unlike peers](bug-local-scale-admits-unlike-peer.md),
+[rejected healthy holders](bug-screening-rejects-healthy-holders.md),
+[errors across gaps](bug-gap-multiplies-tolerated-error.md) and
+[hidden peers](bug-empty-room-labels-hide-labelled-peers.md). After their fixes, both properties have the
+counts above, and the demo's error is 1.951. No MAE rose in `deployment` (20 and 200 sites), `six_sites` or
+`faulty` (100 sites). CPU seconds for 4,000 typical uploads, alternately: 0.60, 0.66 and 0.59 before, and
+0.54, 0.66 and 0.54 after.
+
 ## Left open
 
 - [Cells miss small cohorts](bug-cells-miss-small-cohorts.md).

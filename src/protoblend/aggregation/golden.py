@@ -21,7 +21,7 @@ GOLDEN_DIGESTS = {
     1: "fb6c47febecbb20609f930c46f0f3dd3a48c5489526bb699442caf62f3f58cf2",
     2: "f77b45d35d2b643758a424a781c0d1e75d8563f7a379ad9a4841331934866e15",
     3: "245ff65c8b8f3e2d48804e9ebb28ad75a47720ae4a322615f83fdcc281078c20",
-    4: "9d6a82b608301c88260102080ecd5fe3e4d1e7117fe80c70aa3ccab7a08cc411",
+    4: "798bee48643485c1340f79232de7873316d0e6c0c5717662d5e2987b91603b56",
 }
 _COHORT_COUNT = 5
 
@@ -90,6 +90,7 @@ def _build_irregular_uploads() -> dict[str, Upload]:
     # Most room types have one site.
     uploads = _build_uploads("pilot", 7, 19, 1.0, separation=2)
     uploads |= _build_uploads("faulty", 60, 19, 1.0, separation=3, has_means=True)
+    uploads |= _build_uploads("vacant", 90, 19, 1.0, separation=3, has_means=True)
     return uploads | _build_uploads("uneven", 60, 19, 1.0, separation=3)
 
 
@@ -129,6 +130,9 @@ def _build_uploads(
         # A cohort with a larger spread than the others, and one too far for its levels.
         if space == "uneven":
             rows = rows * (8 if cohort == 1 else 1) + (2**29 if cohort == 3 else 0)
+        # Most sites hold only class 0, and are nearer to each other than to the other holders.
+        if space == "vacant" and site >= 15:
+            counts[1:], rows = 0, rows + 6 * noise[cohort, 0, 1:]
         # Tags-only sites match both tags, or the room type alone.
         classes = np.flatnonzero(counts >= 3) if site % 13 != 1 else np.arange(0)
         tags = {ROOM_TYPE_TAG: str(cohort), HARDWARE_TAG: str(site % 7 if site % 2 else 0)}

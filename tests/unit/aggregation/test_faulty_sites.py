@@ -70,6 +70,62 @@ def test_wrong_class_of_a_sole_holder_is_not_passed_on():
     check_healthy_blends(uploads, range(5), [((4, 0), 9999)], classes=range(5))
 
 
+@pytest.mark.parametrize("value", [-60, 30])
+@pytest.mark.parametrize("classes", [[0, 1, 2, 3], [0, 10]])
+def test_gap_between_classes_does_not_multiply_the_tolerated_error(classes, value):
+    uploads = create_cohort("bus", range(10), classes, BUS_TAGS)
+    healthy = create_cohort("bus", [41], [*classes, 15], BUS_TAGS)
+    assert 15 in compute_blends(uploads | healthy)["bus-0"].classes
+    check_healthy_blends(uploads, [*classes, 15], [(-1, value)], classes=range(21))
+
+
+def create_saturating_fleet(class_lists, half_count):
+    """Return the true rows and the uploads. `half_count` people cause half of the full signal."""
+    rng = np.random.default_rng(0)
+    curve = np.outer(20 * (1 - 0.5 ** (np.arange(21) / half_count)), rng.normal(size=16))
+    return curve, {
+        f"shop-{index}": create_upload(
+            "default",
+            list(classes),
+            [30] * len(classes),
+            curve[classes] + rng.normal(0, 0.05, (len(classes), 16)),
+            BUS_TAGS,
+        )
+        for index, classes in enumerate(class_lists)
+    }
+
+
+@pytest.mark.parametrize(("holder_count", "half_count"), [(1, 2), (1, 3.5), (2, 0.2), (2, 3.5)])
+def test_healthy_holders_of_a_saturating_curve_are_kept(holder_count, half_count):
+    class_lists = [range(10, 15)] * 10 + [range(21)] * holder_count
+    curve, uploads = create_saturating_fleet(class_lists, half_count)
+    for blend in list(compute_blends(uploads).values())[:10]:
+        assert blend.classes == tuple(range(21))
+        assert np.abs(blend.get_prototypes() - curve).max() < MAX_ERROR
+
+
+@pytest.mark.parametrize("holder_count", [1, 2])
+def test_wrong_low_class_is_removed_even_if_two_holders_agree(holder_count):
+    uploads = create_cohort("bus", range(10), range(10, 15), BUS_TAGS)
+    uploads |= create_cohort(
+        "bus", range(20, 20 + holder_count), range(15), BUS_TAGS, faults=[(0, 9999)]
+    )
+    assert compute_max_error("bus", [compute_blends(uploads)["bus-0"]], range(21)) < MAX_ERROR
+
+
+@pytest.mark.parametrize("has_mean", [True, False])
+@pytest.mark.parametrize("hotel_count", [0, 12])
+def test_faulty_one_of_two_labelled_sites_reaches_no_blend(hotel_count, has_mean):
+    uploads = create_cohort("hotel", range(hotel_count), range(4), HOTEL_TAGS, has_mean=has_mean)
+    uploads |= create_cohort("ferry", [0], range(4), BUS_TAGS, has_mean=has_mean)
+    faults = [(slice(None), 1000 * uploads["ferry-0"].get_prototypes())]
+    uploads |= create_cohort("ferry", [1], range(4), BUS_TAGS, has_mean=False, faults=faults)
+    uploads |= create_cohort("ferry", [2], [], BUS_TAGS, has_mean=has_mean)
+    assert {
+        blend.classes for site_id, blend in compute_blends(uploads).items() if "ferry" in site_id
+    } == {()}
+
+
 def test_compact_blend_resolves_the_correct_classes_beside_a_huge_one():
     classes = [0, 1, 2, 4]
     uploads = create_cohort("hotel", range(20), classes, HOTEL_TAGS | {COMPACT_TAG: ""})
@@ -107,3 +163,15 @@ def test_moderately_wrong_class_of_a_sole_holder_is_not_passed_on():
     error = compute_max_error("bus", compute_blends(uploads).values(), range(5))
     with check_promise():
         assert error < MAX_ERROR
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="steep_sole_holder_is_rejected: a step far beyond a logarithmic curve's looks faulty",
+)
+def test_sole_holder_whose_first_person_causes_the_whole_signal_is_kept():
+    uploads = create_saturating_fleet([range(10, 15)] * 10 + [range(21)], 0.2)[1]
+    classes = compute_blends(uploads)["shop-0"].classes
+    with check_promise():
+        assert classes == tuple(range(21))

@@ -50,6 +50,42 @@ def test_several_one_of_a_kind_sites_are_not_taken_for_a_cohort(has_tags):
     assert {blend.classes for blend in prepare_round(uploads).compute_blends(names)} == {()}
 
 
+@pytest.mark.parametrize("has_mean", [True, False])
+@pytest.mark.parametrize("classes", [range(11), range(3, 11)])
+@pytest.mark.parametrize("tags", [{}, BUS_TAGS, BUS_TAGS | {"hardware": "ap2"}])
+def test_two_isolated_sites_are_not_taken_for_a_cohort(tags, classes, has_mean):
+    uploads = create_cohort("hotel", range(12), range(4), HOTEL_TAGS, has_mean=has_mean)
+    uploads |= create_cohort("bus", [0], range(4), BUS_TAGS, offset=30, has_mean=has_mean)
+    for offset in (-40, 35):
+        uploads |= create_cohort("suite", [0], classes, tags, offset=offset, has_mean=has_mean)
+        blends = prepare_round(uploads).compute_blends(["bus-0", "suite-0"])
+        assert [blend.classes for blend in blends] == [(), ()]
+
+
+def test_one_room_type_on_unrelated_hardware_is_not_taken_for_a_cohort():
+    uploads = create_cohort("hotel", range(40), range(4), HOTEL_TAGS, dimension=64)
+    names = [f"ap{index}" for index in range(7)]
+    for name in names:
+        uploads[name] = create_linear_upload(
+            name, 0, range(4), BUS_TAGS | {"hardware": name}, dimension=64
+        )
+    assert {blend.classes for blend in prepare_round(uploads).compute_blends(names)} == {()}
+
+
+def test_limit_of_two_distant_similar_sites_admits_no_unlike_site():
+    uploads = create_cohort("hotel", range(40), range(4), HOTEL_TAGS)
+    uploads |= create_cohort("bus", [0], range(4), BUS_TAGS, offset=100)
+    uploads |= create_cohort("bus", [1], range(4), BUS_TAGS, offset=110)
+    uploads |= create_cohort("suite", [0], range(8), {}, offset=89)
+    explanations = prepare_round(uploads).explain_blend("bus-0")
+    assert {peer.site_id for item in explanations for peer in item.peers} == {"bus-1"}
+
+
+def test_cohort_whose_noise_hides_its_curve_keeps_its_peers():
+    buses = create_cohort("bus", range(20), range(4), BUS_TAGS, noise=3)
+    check_bus_blends(buses, create_cohort("hotel", range(60), range(4), HOTEL_TAGS, offset=50))
+
+
 def test_identical_uploads_leave_another_cohort_its_peers():
     upload = create_linear_upload("hotel", 0, range(4), HOTEL_TAGS)
     hotels = {f"hotel-{index}": upload for index in range(20)}

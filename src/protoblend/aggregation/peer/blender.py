@@ -1,5 +1,7 @@
 """The `peer` strategy: each site gets a blend of its nearest holders of each class."""
 
+from collections.abc import Iterator
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -11,8 +13,7 @@ from protoblend.aggregation.peer.blending.calibration import OwnRows
 from protoblend.aggregation.peer.blending.tiles import Reach, Tile, blend_tile
 from protoblend.aggregation.peer.cold_start import count_contributors
 from protoblend.aggregation.peer.search.distances import SITE_MASK, decode_distances
-from protoblend.aggregation.peer.search.local_scales import ScaleQueries
-from protoblend.aggregation.peer.search.refinement import compute_refined_keys
+from protoblend.aggregation.peer.search.local_scales import LocalScales, ScaleQueries
 from protoblend.aggregation.peer.search.room_types import MIN_PEER_COUNT, SiteTypes
 from protoblend.aggregation.peer.search.signatures import list_uploaded_rows
 from protoblend.aggregation.peer.search.type_classifier import NO_TYPE
@@ -101,6 +102,9 @@ class PeerBlender:
             else:
                 blend = self._space.tag_blender.get_blend(self._get_tags(site))
                 _copy_blend(blend, 0, blends, query)
+        if cell != _TAGS_ONLY_CELL:
+            for query, tile, index in self._blend_occupied(sites, cell, panels, blends.support):
+                _copy_blend(tile.blends, index, blends, query)
         return blends
 
     def explain_site(self, site: int) -> list[ClassPeers]:
@@ -117,6 +121,10 @@ class PeerBlender:
             tile = self._space.tag_blender.empty_tile
             if not self._has_classes[site]:
                 tile = self._space.tag_blender.compute_tile(self._get_tags(site))
+        if cell != _TAGS_ONLY_CELL:
+            panels = self._space.pack_candidates(cell)
+            for _, replacement, _ in self._blend_occupied(sites, cell, panels, tile.blends.support):
+                tile = replacement
         if tile.selection.counts.any():
             cutoff = rule.Neighborhood(*tile.neighborhoods[0]).cutoff
             reason = f"no holder is similar enough: none is within distance {cutoff:.4g}"
@@ -141,23 +149,67 @@ class PeerBlender:
         tags, types = self._table.tags[site], self._space.room_types
         return types.correct_tags(self._room_types.indices[site], tags) if types else tags
 
-    def _compare_sites(self, sites: Integers, cell: int, panels: Panels) -> tuple[Integers, Floats]:
+    def _select_own_rows(self, sites: Integers) -> OwnRows:
+        queries = self._rows.select_sites(sites)
+        return OwnRows(queries.addresses, queries.weights, self._inverse_counts[sites])
+
+    def _blend_occupied(
+        self, sites: Integers, cell: int, panels: Panels, support: Floats
+    ) -> Iterator[tuple[int, Tile, int]]:
+        """Search again for the `sites` whose `support` has no occupied class.
+
+        Peers that hold only class 0 can push all others past the cutoff, so this search omits them.
+        Yields an index into `sites`, a tile with a better blend, and the blend's index in it.
+        """
+        if (scales := self._space.occupied_scales) is None:
+            return
+        for queries in split_evenly(np.flatnonzero(~support[:, 1:].any(axis=1)), TILE_SIZE):
+            output = allocate_tile(len(queries), self._table.dimension)
+            tile = self._blend_sites(sites[queries], cell, panels, output, scales)
+            is_refused = self._find_refused(sites[queries], tile)
+            for index, query in enumerate(queries.tolist()):
+                mask, has_peers = int(self._table.class_masks[sites[query]]), support[query, 0] > 0
+                # A labelled site without class 0 keeps its only source of that class.
+                loses_class = mask and not mask & 1 and has_peers and not output.support[index, 0]
+                if output.support[index, 1:].any() and not (is_refused[index] or loses_class):
+                    yield query, tile, index
+                elif has_peers and not mask & rule.OCCUPIED_MASK:
+                    tag_tile = self._space.tag_blender.compute_tile(
+                        self._get_tags(int(sites[query])),
+                        self._select_own_rows(sites[[query]]),
+                        bool(self._table.find_offset_only(sites[[query]])[0]),
+                    )
+                    if tag_tile.blends.support[0, 1:].any():
+                        yield query, tag_tile, 0
+
+    def _compare_sites(
+        self, sites: Integers, cell: int, panels: Panels, scales: LocalScales | None = None
+    ) -> tuple[Integers, Floats]:
         """Return the keys and the distance limits of `sites`, before any preference."""
         space, limits = self._space, self._distance_limits[sites]
         queries, indices = self._rows.select_sites(sites), self._reference_indices[sites]
-        keys = compute_refined_keys(space.signatures, panels, queries, indices, self._parameters)
+        scales = scales or space.local_scales
+        keys = scales.compute_keys(panels, queries, indices)
         if space.fleet.algorithm_version >= 4:
             has_types = space.room_types and self._parameters.room_type_penalty > 0
             types = self._room_types.indices[sites] if has_types else np.full(len(sites), NO_TYPE)
-            scale_queries = ScaleQueries(queries, types, self._noise[sites], limits)
-            limits = space.local_scales.raise_limits(scale_queries, keys, cell, panels)
+            masks = self._table.class_masks[sites]
+            scale_queries = ScaleQueries(queries, masks, types, self._noise[sites], limits)
+            limits = scales.raise_limits(scale_queries, keys, cell, panels)
         return keys, limits
 
-    def _blend_sites(self, sites: Integers, cell: int, panels: Panels, output: TileBlends) -> Tile:
+    def _blend_sites(
+        self,
+        sites: Integers,
+        cell: int,
+        panels: Panels,
+        output: TileBlends,
+        scales: LocalScales | None = None,
+    ) -> Tile:
         queries, peers = self._rows.select_sites(sites), panels.group_sites.ravel()
         fleet, types, parameters = self._space.fleet, self._space.room_types, self._parameters
-        keys, limits = self._compare_sites(sites, cell, panels)
-        own = OwnRows(queries.addresses, queries.weights, self._inverse_counts[sites])
+        keys, limits = self._compare_sites(sites, cell, panels, scales)
+        own = self._select_own_rows(sites)
         is_offset_only = self._table.find_offset_only(sites)
         if types is None:
             reach = Reach(limits, np.ones(len(sites)))

@@ -2,6 +2,7 @@
 
 import functools
 from collections import defaultdict
+from typing import NamedTuple
 
 import numpy as np
 
@@ -10,12 +11,13 @@ from protoblend.aggregation.native.jit import compile_kernel
 from protoblend.aggregation.panels import build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.calibration import OwnRows
+from protoblend.aggregation.peer.blending.curves import is_faulty_pair
 from protoblend.aggregation.peer.blending.screening import MIN_MEDIAN_COUNT
 from protoblend.aggregation.peer.blending.tiles import Fleet, Reach, Tile, blend_tile
-from protoblend.aggregation.peer.search.distances import SITE_MASK
+from protoblend.aggregation.peer.search.distances import SITE_MASK, decode_distances
 from protoblend.aggregation.peer.search.refinement import compute_refined_keys
 from protoblend.aggregation.peer.search.room_types import RoomTypes
-from protoblend.aggregation.peer.search.selection import Selection
+from protoblend.aggregation.peer.search.selection import Selection, list_smallest_keys
 from protoblend.aggregation.peer.search.signatures import Centroids, Signatures
 from protoblend.aggregation.peer.search.space_statistics import compute_bandwidths
 from protoblend.aggregation.quantization import PeerRows
@@ -73,6 +75,26 @@ def list_required_tags(tags: dict[str, str]) -> list[tuple[Tag, ...]]:
     return [required, required[:1]] if len(keys) == 2 else [required]
 
 
+class _Search(NamedTuple):
+    """Peers, their keys from their median, and the scales of their limit and of their weights."""
+
+    peers: Integers
+    keys: Integers
+    limit_scale: float
+    fleet_scale: float
+
+
+class _Match(NamedTuple):
+    """The peers that match some tags, and their blend for an unlabelled site."""
+
+    search: _Search
+    blend: TileBlends
+
+    @property
+    def has_occupied_class(self) -> bool:
+        return bool(self.blend.support[0, 1:].any())
+
+
 class TagBlender:
     """Gives a site the blend of the median peer that has its tags. Thread-safe.
 
@@ -93,29 +115,45 @@ class TagBlender:
         self._fleet = fleet
         self._room_types = room_types
         # By required tags. None if too few peers match them.
-        self._blends: dict[tuple[Tag, ...], TileBlends | None] = {}
+        self._matches: dict[tuple[Tag, ...], _Match | None] = {}
 
     @functools.cached_property
     def empty_tile(self) -> Tile:
         """A blend with no class."""
-        return self._blend_keys(np.empty(0, np.int64), np.empty((1, 0), np.int64), 0.0)
+        peers, keys = np.empty(0, np.int64), np.empty((1, 0), np.int64)
+        return self._blend_keys(_Search(peers, keys, 0.0, self._fleet.scale))
 
     def get_blend(self, site_tags: dict[str, str]) -> TileBlends:
         """Return the blend of a site that holds no class. Sites with equal tags share it."""
-        for tags in list_required_tags(site_tags):
-            if tags not in self._blends:
-                tile = self._blend_median(self._find_peers(tags))
-                self._blends[tags] = tile.blends if tile else None
-            if blend := self._blends[tags]:
-                return blend
-        return self.empty_tile.blends
+        match = self._find_match(site_tags)
+        return match.blend if match else self.empty_tile.blends
 
-    def compute_tile(self, site_tags: dict[str, str]) -> Tile:
-        """Return the blend of `get_blend` with its holders and weights, which are not cached."""
-        for tags in list_required_tags(site_tags):
-            if tile := self._blend_median(self._find_peers(tags)):
-                return tile
+    def compute_tile(
+        self, site_tags: dict[str, str], own: OwnRows | None = None, is_offset_only: bool = True
+    ) -> Tile:
+        """Return the blend of `get_blend`, fitted to `own`, with its holders and weights."""
+        if match := self._find_match(site_tags):
+            return self._blend_keys(match.search, own, is_offset_only)
         return self.empty_tile
+
+    def _find_match(self, site_tags: dict[str, str]) -> _Match | None:
+        """Return the first match. From algorithm version 4, prefer one with an occupied class."""
+        fallback = None
+        for tags in list_required_tags(site_tags):
+            if tags not in self._matches:
+                self._matches[tags] = self._match_tags(tags)
+            match = self._matches[tags]
+            if match and (match.has_occupied_class or self._table.algorithm_version < 4):
+                return match
+            fallback = fallback or match
+        return fallback
+
+    def _match_tags(self, tags: tuple[Tag, ...]) -> _Match | None:
+        match = self._blend_median(peers := self._find_peers(tags))
+        if self._table.algorithm_version < 4 or (match and match.has_occupied_class):
+            return match
+        is_occupied = self._table.class_masks[peers] & rule.OCCUPIED_MASK != 0
+        return self._blend_median(peers[is_occupied], uses_own_scale=True) or match
 
     @functools.cached_property
     def _peers_by_tag(self) -> dict[Tag, Integers]:
@@ -138,13 +176,16 @@ class TagBlender:
             peers = peers[others.take(others.searchsorted(peers), mode="clip") == peers]
         return peers
 
-    def _blend_median(self, peers: Integers) -> Tile | None:
+    def _blend_median(self, peers: Integers, uses_own_scale: bool = False) -> _Match | None:
         """Blend the `peers` nearest to their median, which a minority of wrong tags cannot move.
 
         Returns None if fewer than `min_cold_start_peers` sites would be behind the blend.
+        With `uses_own_scale`, a small fleet scale does not give the nearest peer all the weight.
         """
         parameters = self._fleet.parameters
         if len(peers) < parameters.min_cold_start_peers:
+            return None
+        if self._table.algorithm_version >= 4 and is_faulty_pair(self._fleet.curves, peers):
             return None
         if self._table.algorithm_version >= 2:
             max_count = max(parameters.all_pairs_limit, parameters.candidate_count)
@@ -160,13 +201,23 @@ class TagBlender:
             self._signatures, panels, centroid.rows, np.array([-1]), parameters
         )
         scale = max(self._fleet.scale, rule.compute_finite_median(compute_bandwidths(keys)))
-        tile = self._blend_keys(panels.group_sites.ravel(), keys, scale)
-        min_count = int(parameters.min_cold_start_peers)
-        return tile if count_contributors(tile, np.array([0]), min_count)[0] == min_count else None
+        min_count, fleet_scale = int(parameters.min_cold_start_peers), self._fleet.scale
+        if uses_own_scale:
+            distance = float(decode_distances(list_smallest_keys(keys, min_count))[0, -1])
+            fleet_scale = min(max(fleet_scale, 2 * distance), scale)
+        search = _Search(panels.group_sites.ravel(), keys, scale, fleet_scale)
+        tile = self._blend_keys(search)
+        if count_contributors(tile, np.array([0]), min_count)[0] < min_count:
+            return None
+        return _Match(search, tile.blends)
 
-    def _blend_keys(self, peers: Integers, keys: Integers, scale: float) -> Tile:
-        limits = rule.compute_distance_limits(scale, np.zeros(1), self._fleet.parameters)
+    def _blend_keys(
+        self, search: _Search, own: OwnRows | None = None, is_offset_only: bool = True
+    ) -> Tile:
+        peers, keys, limit_scale, fleet_scale = search
+        fleet = self._fleet._replace(scale=fleet_scale)
+        limits = rule.compute_distance_limits(limit_scale, np.zeros(1), fleet.parameters)
         output = allocate_tile(1, self._table.dimension)
-        own = OwnRows(np.zeros((1, CLASS_COUNT), np.int64), *np.zeros((2, 1, CLASS_COUNT)))
-        reach, is_offset_only = Reach(limits, np.ones(1)), np.ones(1, np.bool_)
-        return blend_tile(self._fleet, own, peers, keys, reach, is_offset_only, output)
+        own = own or OwnRows(np.zeros((1, CLASS_COUNT), np.int64), *np.zeros((2, 1, CLASS_COUNT)))
+        reach = Reach(limits, np.ones(1))
+        return blend_tile(fleet, own, peers, keys, reach, np.array([is_offset_only]), output)

@@ -14,6 +14,8 @@ from protoblend.aggregation.native.jit import compile_inline, compile_subroutine
 
 # A site's bandwidth is its distance to the peer of this rank, or to the farthest of fewer peers.
 BANDWIDTH_RANK = 3
+# The class mask of every count but 0.
+OCCUPIED_MASK = ~1
 # The typical magnitude of a class is the median over this many nearest holders.
 _MAGNITUDE_SAMPLE_SIZE = 5
 # Stands in for a distance of 0 as a divisor.
@@ -31,6 +33,7 @@ _SUFFICIENT_PEER_EVIDENCE = 6.0
 # For a site without labels, the bandwidth and the distance limit grow by these multiples.
 _BANDWIDTH_GROWTH = 1.5
 _LIMIT_GROWTH = 3.0
+MAX_LIMIT_FACTOR = 1 + _LIMIT_GROWTH
 # The share of `room_type_penalty` that applies if the fleet's means do not confirm its tags.
 _UNVERIFIED_PENALTY_SHARE = 0.003
 

@@ -11,13 +11,13 @@ from protoblend.aggregation.native.jit import compile_kernel, map_ranges, start_
 from protoblend.aggregation.panels import Panels, build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.alignment import summarize_sites
-from protoblend.aggregation.peer.blending.screening import measure_curves
+from protoblend.aggregation.peer.blending.curves import is_faulty_pair, measure_curves
 from protoblend.aggregation.peer.blending.targets import HOLDER_DTYPE
 from protoblend.aggregation.peer.blending.tiles import Fleet
 from protoblend.aggregation.peer.cold_start import TagBlender
 from protoblend.aggregation.peer.search.cells import Cells, CentroidSearch
 from protoblend.aggregation.peer.search.distances import SITE_MASK
-from protoblend.aggregation.peer.search.local_scales import LocalScales
+from protoblend.aggregation.peer.search.local_scales import LocalScales, ScaleSites, index_cohorts
 from protoblend.aggregation.peer.search.room_types import RoomTypes
 from protoblend.aggregation.peer.search.signatures import Signatures
 from protoblend.aggregation.peer.search.space_statistics import (
@@ -73,8 +73,22 @@ class PeerSpace:
             and is_scale_between_types(types.indices[signatures.peers])
         )
         site_types = types.indices if types else np.full(len(noise), NO_TYPE)
-        slopes = self.fleet.curves.slopes
-        self.local_scales = LocalScales(signatures, site_types, noise, slopes, parameters)
+        scale_sites = ScaleSites(
+            table.class_masks,
+            site_types,
+            noise,
+            self.fleet.curves.slopes,
+            *index_cohorts(table, site_types, signatures.peers),
+            self.fleet.curves.feature_weights,
+        )
+        self.local_scales = LocalScales(signatures, scale_sites, parameters)
+        # For a second search without the peers that hold only class 0. None if it cannot differ.
+        self.occupied_scales: LocalScales | None = None
+        occupied_count = np.count_nonzero(table.class_masks[signatures.peers] & rule.OCCUPIED_MASK)
+        if table.algorithm_version >= 4 and 0 < occupied_count < len(signatures.peers):
+            self.occupied_scales = LocalScales(
+                signatures, scale_sites, parameters, rule.OCCUPIED_MASK
+            )
         self.tag_blender = TagBlender(table, signatures, statistics.peer_rows, self.fleet, types)
 
     @functools.cached_property
@@ -128,15 +142,18 @@ def _describe_fleet(
     arrays = table.addresses, rows.weights, inverse_counts, rows.squared_norms, holders
     map_ranges(functools.partial(_fill_holders, *arrays), site_count, BATCH_SIZE, thread_count)
     screened = table if table.algorithm_version >= 4 else table.select_sites(np.arange(0))
+    curves = measure_curves(screened, rows.quantizer.feature_weights, thread_count)
+    # The scale of two peers is their distance, which would admit a faulty one.
+    has_scale = table.algorithm_version < 4 or not is_faulty_pair(curves, statistics.sample)
     return Fleet(
         table.algorithm_version,
         rule.widen_cutoff(parameters, statistics.fleet_scale, statistics.typical_distance),
-        statistics.fleet_scale,
+        statistics.fleet_scale if has_scale else 0.0,
         np.minimum(rows.quantizer.feature_weights, MAX_FLOAT32).astype(np.float32),
         table.class_masks.astype(np.int32),
         holders,
         summarize_sites(table, rows.weights, rows.quantizer, parameters.alignment, thread_count),
-        measure_curves(screened, rows.quantizer.feature_weights, thread_count),
+        curves,
     )
 
 

@@ -13,20 +13,25 @@ The alignment would carry a wrong row to its holder's other classes. So a holder
 is not aligned, if it fails a check, or has a doubtful row that nothing can check.
 """
 
-import functools
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.aggregation.arithmetic import Floats, Integers, Rows, compute_row_distance
-from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine, map_ranges
+from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine
 from protoblend.aggregation.native.simd import (
     LANE_COUNT,
     count_trailing_zeros,
     match_bits,
     match_range,
     view_row,
+)
+from protoblend.aggregation.peer.blending.curves import (
+    Curves,
+    TypicalCurve,
+    is_curve_steep,
+    measure_curve,
 )
 from protoblend.aggregation.peer.search.distances import (
     NO_PEER_KEY,
@@ -35,7 +40,6 @@ from protoblend.aggregation.peer.search.distances import (
     encode_key,
 )
 from protoblend.aggregation.peer.search.selection import Selection, insert_key
-from protoblend.aggregation.sites import SiteTable
 from protoblend.protocol.limits import CLASS_COUNT
 
 # The median of this many rows is between two correct ones, whatever the third is.
@@ -45,25 +49,13 @@ MIN_MEDIAN_COUNT = 3
 _MAX_DEVIATION_RATIO = 16.0
 # That limit grows by up to this factor for a row with fewer samples than the nearest holders'.
 _MAX_NOISE_RATIO = 16.0
-# A holder's slope over the typical step.
-_MAX_SLOPE_RATIO = 25.0
+# The limits of a curve grow by this factor for a row on which two holders agree. It is finite,
+# since two sites can have the same fault.
+_CONFIRMED_TOLERANCE = 64.0
 # Without a typical step, a holder is suspect beyond this slope over the distance between sites.
 _MAX_UNCHECKED_SLOPE_RATIO = 1024.0
 # The typical step is the median over this many nearest peers that have two classes.
 _STEP_SAMPLE_SIZE = 7
-_MIN_SITES_PER_THREAD = 256
-
-
-class Curves(NamedTuple):
-    """The reference sites' prototypes, and the results of `_measure_curve` for each site."""
-
-    # `[site, class]`
-    addresses: Integers
-    sample_counts: Floats
-    # `[site]`
-    steps: Floats
-    slopes: Floats
-    feature_weights: Floats
 
 
 class Candidates(NamedTuple):
@@ -87,16 +79,8 @@ class _Workspace(NamedTuple):
     holder_keys: Integers
     median_row: Rows
     values: Floats
-
-
-def measure_curves(table: SiteTable, feature_weights: Floats, thread_count: int) -> Curves:
-    site_count = len(table.addresses)
-    steps, slopes = np.empty((2, site_count))
-    curves = Curves(table.addresses, table.sample_counts, steps, slopes, feature_weights)
-    measure_range = functools.partial(_measure_curves, curves, table.mean_addresses)
-    range_size = max(-(-site_count // thread_count), _MIN_SITES_PER_THREAD)
-    map_ranges(measure_range, site_count, range_size, thread_count)
-    return curves
+    # `[result of measure_curve, sampled site]`
+    curve_sample: Floats
 
 
 def screen_holders(
@@ -113,40 +97,10 @@ def screen_holders(
         np.empty(_STEP_SAMPLE_SIZE, np.int64),
         np.empty(MIN_MEDIAN_COUNT, np.int64),
         np.empty(len(curves.feature_weights), np.float32),
-        np.empty(selection.keys.shape[2] + _STEP_SAMPLE_SIZE),
+        np.empty(max(selection.keys.shape[2], CLASS_COUNT)),
+        np.empty((3, _STEP_SAMPLE_SIZE + 1)),
     )
     _screen_holders(curves, own_addresses, candidates, selection, is_suspect, work)
-
-
-@compile_kernel
-def _measure_curves(curves: Curves, mean_addresses: Integers, start: int, stop: int) -> None:
-    weights = curves.feature_weights
-    for site in range(start, stop):
-        curves.steps[site], slope = _measure_curve(curves.addresses[site], weights)
-        # A site may be near by its mean alone, which is at most all counts away from any class.
-        for address in curves.addresses[site]:
-            if address != 0 and mean_addresses[site] != 0:
-                distance = compute_row_distance(address, mean_addresses[site], weights)
-                slope = max(slope, distance / (CLASS_COUNT * CLASS_COUNT))
-                break
-        curves.slopes[site] = slope
-
-
-@compile_subroutine
-def _measure_curve(addresses: Integers, feature_weights: Floats) -> tuple[float, float]:
-    """Return a site's step and its slope, which are 0 if it has fewer than two classes.
-
-    They are the largest squared distance between its adjacent classes, in all and for each person.
-    """
-    step, slope, previous = 0.0, 0.0, -1
-    for label in range(CLASS_COUNT):
-        if addresses[label] != 0:
-            if previous >= 0:
-                size = compute_row_distance(addresses[label], addresses[previous], feature_weights)
-                gap = label - previous
-                step, slope = max(step, size), max(slope, size / (gap * gap))
-            previous = label
-    return step, slope
 
 
 @compile_kernel
@@ -160,13 +114,12 @@ def _screen_holders(
 ) -> None:
     for query in range(len(own_addresses)):
         own, mark = own_addresses[query], query + 1
-        spacing, step = _measure_neighborhood(curves, own, selection, query, work)
-        max_slope = _MAX_SLOPE_RATIO * (step + spacing)
-        if step == 0:
-            max_slope = _MAX_UNCHECKED_SLOPE_RATIO * spacing
+        typical = _measure_neighborhood(curves, own, selection, query, work)
+        spacing, step = typical.spacing, typical.step
         for label in range(CLASS_COUNT):
             keys = selection.keys[label, query, : selection.counts[label, query]]
             has_median, count = len(keys) >= MIN_MEDIAN_COUNT, 0
+            are_agreed = False
             if has_median:
                 _measure_excesses(curves, keys, label, spacing, work)
             elif len(keys) > 0 and _find_holders(candidates, query, label, work.holder_keys):
@@ -175,25 +128,29 @@ def _screen_holders(
                 wide_spacing += step / _MAX_DEVIATION_RATIO
                 _measure_excesses(curves, work.holder_keys, label, wide_spacing, work)
                 has_median = True
+            elif len(keys) > 0 and work.holder_keys[1] < work.holder_keys[2]:
+                are_agreed = _are_rows_close(curves, work.holder_keys, label, typical)
             for rank in range(len(keys)):
-                site = keys[rank] & SITE_MASK
-                is_steep = curves.slopes[site] > max_slope
-                # The distance has already checked a class that the site holds.
-                is_wrong = is_steep and step > 0 and own[label] == 0
+                site, is_wrong = keys[rank] & SITE_MASK, False
+                if step > 0:
+                    is_steep = is_curve_steep(curves, site, typical, 0.0, 1.0)
+                else:
+                    is_steep = curves.slopes[site] > _MAX_UNCHECKED_SLOPE_RATIO * spacing
                 if has_median:
                     is_wrong = work.values[rank] > 0
+                # The distance has already checked a class that the site holds.
+                elif is_steep and step > 0 and own[label] == 0:
+                    tolerance = _CONFIRMED_TOLERANCE if are_agreed else 1.0
+                    is_wrong = is_curve_steep(curves, site, typical, typical.first_label, tolerance)
                 if is_steep or is_wrong:
                     work.suspect_marks[site] = mark
                 if not is_wrong:
                     keys[count] = keys[rank]
                     count += 1
             selection.counts[label, query] = count
-            if count == 2:
-                first, second = keys[0] & SITE_MASK, keys[1] & SITE_MASK
-                rows = curves.addresses[:, label]
-                distance = compute_row_distance(rows[first], rows[second], curves.feature_weights)
-                if distance > _MAX_DEVIATION_RATIO * spacing + step:
-                    work.suspect_marks[first] = work.suspect_marks[second] = mark
+            if count == 2 and not _are_rows_close(curves, keys, label, typical):
+                for key in keys[:count]:
+                    work.suspect_marks[key & SITE_MASK] = mark
         for label in range(CLASS_COUNT):
             for rank in range(selection.counts[label, query]):
                 site = selection.keys[label, query, rank] & SITE_MASK
@@ -201,14 +158,22 @@ def _screen_holders(
 
 
 @compile_subroutine
+def _are_rows_close(curves: Curves, keys: Integers, label: int, typical: TypicalCurve) -> bool:
+    """Return whether the holders of the first two `keys` agree on the class `label`."""
+    rows, first, second = curves.addresses[:, label], keys[0] & SITE_MASK, keys[1] & SITE_MASK
+    distance = compute_row_distance(rows[first], rows[second], curves.feature_weights)
+    return distance <= _MAX_DEVIATION_RATIO * typical.spacing + typical.step
+
+
+@compile_subroutine
 def _measure_neighborhood(
     curves: Curves, own_addresses: Integers, selection: Selection, query: int, work: _Workspace
-) -> tuple[float, float]:
-    """Return the distance to the second nearest peer, or the only one, and the typical step.
+) -> TypicalCurve:
+    """Return the typical curve, with the distance to the second nearest peer or the only one.
 
-    The step is at least the site's own. It is 0 unless two sites have one.
+    Its step and slope are at least the site's own. They are 0 unless two sites have a step.
     """
-    nearest_keys, curve_keys, steps = work.nearest_keys, work.curve_keys, work.values
+    nearest_keys, curve_keys, sample = work.nearest_keys, work.curve_keys, work.curve_sample
     nearest_keys[:], curve_keys[:] = NO_PEER_KEY, NO_PEER_KEY
     for label in range(CLASS_COUNT):
         for key in selection.keys[label, query, : selection.counts[label, query]]:
@@ -217,14 +182,26 @@ def _measure_neighborhood(
             _insert_distinct_key(key, nearest_keys)
             if curves.steps[key & SITE_MASK] > 0:
                 _insert_distinct_key(key, curve_keys)
-    steps[0] = own_step = _measure_curve(own_addresses, curves.feature_weights)[0]
-    count = 1 if own_step > 0 else 0
+    step, slope, first_label = measure_curve(own_addresses, curves.feature_weights, work.values)
+    # The count of classes from the first one up, which is large where the step is.
+    span = float(CLASS_COUNT - first_label) if step > 0 else 0.0
+    sample[0, 0], sample[1, 0], sample[2, 0] = step, slope, span
+    count = 1 if step > 0 else 0
     for key in curve_keys:
         if key < NO_PEER_KEY:
-            steps[count] = curves.steps[key & SITE_MASK]
+            site = key & SITE_MASK
+            sample[0, count], sample[1, count] = curves.steps[site], curves.class_slopes[site]
+            sample[2, count] = CLASS_COUNT - curves.first_labels[site]
             count += 1
     spacing = decode_distance(nearest_keys[1 if nearest_keys[1] < NO_PEER_KEY else 0])
-    return spacing, max(own_step, _find_lower_median(steps[:count])) if count >= 2 else 0.0
+    if count < 2:
+        return TypicalCurve(0.0, 0.0, 0.0, spacing)
+    return TypicalCurve(
+        max(step, _find_lower_median(sample[0, :count])),
+        max(slope, _find_lower_median(sample[1, :count])),
+        CLASS_COUNT - max(span, _find_lower_median(sample[2, :count])),
+        spacing,
+    )
 
 
 @compile_subroutine

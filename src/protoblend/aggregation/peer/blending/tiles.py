@@ -20,6 +20,7 @@ from protoblend.aggregation.peer.blending.calibration import (
     allocate_calibration,
     calibrate_blend,
 )
+from protoblend.aggregation.peer.blending.curves import Curves
 from protoblend.aggregation.peer.blending.masking import (
     MAX_UNMASKED_WEIGHT,
     find_dominant_holder,
@@ -27,9 +28,7 @@ from protoblend.aggregation.peer.blending.masking import (
     round_support,
 )
 from protoblend.aggregation.peer.blending.screening import (
-    MIN_MEDIAN_COUNT,
     Candidates,
-    Curves,
     screen_holders,
 )
 from protoblend.aggregation.peer.blending.targets import (
@@ -245,7 +244,7 @@ def _finish_blend(fleet: Fleet, own: OwnRows, query: int, tile: Tile, work: _Wor
                 tile.selection.counts[label, query],
             )
             # A suspect holder's other classes must not set the noise of a row that was checked.
-            is_checked = count >= MIN_MEDIAN_COUNT or own.addresses[query, label] != 0
+            is_checked = count > 1 or own.addresses[query, label] != 0
             mask_class(
                 work.blend[label],
                 fleet.holders[:, key & SITE_MASK],

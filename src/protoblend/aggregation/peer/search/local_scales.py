@@ -2,9 +2,10 @@
 
 From algorithm version 4, a site whose peers are far by the fleet scale also gets the scale of the
 nearest sites of its room type. Those of a one-of-a-kind site are much nearer to others than to it,
-so it still abstains.
+or belong to no cohort themselves, so it still abstains.
 """
 
+from collections import Counter
 from typing import NamedTuple
 
 import numpy as np
@@ -20,7 +21,8 @@ from protoblend.aggregation.peer.search.type_classifier import NO_TYPE, Flags
 from protoblend.aggregation.peer.search.type_limits import limit_other_types
 from protoblend.aggregation.peer.search.unlike_curves import remove_unlike_curves
 from protoblend.aggregation.quantization import SiteRows
-from protoblend.aggregation.sites import TILE_SIZE, split_evenly
+from protoblend.aggregation.sites import TILE_SIZE, SiteTable, split_evenly
+from protoblend.protocol.uploads import HARDWARE_TAG
 
 # A site needs a local scale if its bandwidth exceeds this share of its distance limit.
 _MAX_BANDWIDTH_SHARE = 0.5
@@ -31,12 +33,17 @@ _MAX_NEIGHBOR_RATIO = 4.0
 # However uniform a room type is, its scale is at least this share of the squared distance that
 # one person adds.
 _MIN_SLOPE_SHARE = 1 / 32
+# This many peers with one room type and hardware are a cohort unless their curves differ.
+_MIN_UNCHECKED_COHORT_SIZE = 3
+# This many are one even if they do: noise can hide the common curve from every pair.
+_MIN_NOISY_COHORT_SIZE = 6
 
 
 class ScaleQueries(NamedTuple):
     """`[query]`: the sites whose limits may be raised."""
 
     rows: SiteRows
+    class_masks: Integers
     types: Integers
     # The result of `compute_noise`.
     noise: Floats
@@ -44,64 +51,146 @@ class ScaleQueries(NamedTuple):
     limits: Floats
 
 
+class ScaleSites(NamedTuple):
+    """`[reference site]`"""
+
+    class_masks: Integers
+    types: Integers
+    noise: Floats
+    slopes: Floats
+    # The results of `index_cohorts`.
+    cohorts: Integers
+    cohort_sizes: Integers
+    # `[feature]`
+    feature_weights: Floats
+
+
+def index_cohorts(table: SiteTable, types: Integers, peers: Integers) -> tuple[Integers, Integers]:
+    """Return an index of each site's room type and hardware, and the count of `peers` with both.
+
+    Both are 0 for a site that is no peer or has no type.
+    """
+    peers = peers[types[peers] != NO_TYPE]
+    hardware = (table.tags[site].get(HARDWARE_TAG) for site in peers.tolist())
+    pairs = list(zip(types[peers].tolist(), hardware, strict=True))
+    counts = Counter(pairs)
+    indices = {pair: index for index, pair in enumerate(counts, 1)}
+    cohorts, sizes = np.zeros((2, len(types)), np.int64)
+    cohorts[peers] = [indices[pair] for pair in pairs]
+    sizes[peers] = [counts[pair] for pair in pairs]
+    return cohorts, sizes
+
+
 class LocalScales:
-    """`types`, `noise` and `slopes` have a value for each reference site. Thread-safe."""
+    """Scales among the peers that hold a class of `class_mask`. Thread-safe."""
 
     def __init__(
         self,
         signatures: Signatures,
-        types: Integers,
-        noise: Floats,
-        slopes: Floats,
+        sites: ScaleSites,
         parameters: rule.PeerParameters,
+        class_mask: int | None = None,
     ) -> None:
-        self._signatures, self._parameters = signatures, parameters
-        self._types, self._noise, self._slopes = types, noise, slopes
+        self._signatures, self._sites, self._parameters = signatures, sites, parameters
+        self._class_mask = class_mask
         # By cell and reference site: the site's bandwidth among the cell's candidates.
         self._bandwidths: dict[int, dict[int, float]] = {}
+
+    def compute_keys(self, panels: Panels, queries: SiteRows, own_sites: Integers) -> Integers:
+        """Return the result of `compute_refined_keys` for the holders of `class_mask`."""
+        keys = compute_refined_keys(self._signatures, panels, queries, own_sites, self._parameters)
+        if self._class_mask is not None:
+            masks = self._sites.class_masks[panels.group_sites.ravel()]
+            keys[:, masks & self._class_mask == 0] = NO_PEER_KEY
+        return keys
 
     def raise_limits(
         self, queries: ScaleQueries, keys: Integers, cell: int, panels: Panels
     ) -> Floats:
-        """Return the distance limits of `queries`, which have `keys` to the `panels` of `cell`."""
+        """Return the distance limits of `queries`, which have `keys` to the `panels` of `cell`.
+
+        Also removes the `keys` to unlike sites that the limit of a small cohort would admit.
+        """
         bandwidths = decode_distances(list_smallest_keys(keys, rule.BANDWIDTH_RANK)[:, -1])
-        if not len(far := np.flatnonzero(bandwidths > _MAX_BANDWIDTH_SHARE * queries.limits)):
+        far = np.flatnonzero(bandwidths > _MAX_BANDWIDTH_SHARE * queries.limits)
+        if not len(far) or not keys.size:
             return queries.limits
-        keys, types, peer_types = (
-            keys[far],
-            queries.types[far],
-            self._types[panels.group_sites.ravel()],
-        )
-        limit_other_types(keys, types, peer_types, np.zeros(len(far)), False)
-        keys, is_neighbor = _find_neighbors(keys, _NEIGHBOR_COUNT)
-        # Without a room type, only the curves tell a cohort from several one-of-a-kind sites.
-        similar_keys, weights = keys.copy(), panels.rows.quantizer.feature_weights
-        is_checked = is_neighbor & (types[:, None] == NO_TYPE)
+        far_keys, types, peers = keys[far], queries.types[far], panels.group_sites.ravel()
+        limit_other_types(far_keys, types, self._sites.types[peers], np.zeros(len(far)), False)
+        far_keys, is_neighbor = _find_neighbors(far_keys, _NEIGHBOR_COUNT)
+        sites = far_keys & SITE_MASK
+        # Without a room type, only the curves show that a site belongs to its neighbors' cohort.
+        is_untyped = (types[:, None] == NO_TYPE) | (self._sites.types[sites] == NO_TYPE)
         rows = queries.rows.select_sites(far)
-        remove_unlike_curves(similar_keys, is_checked, rows, self._signatures.rows, weights)
-        unlike_counts = (similar_keys != keys).sum(axis=1)
-        is_neighbor[2 * unlike_counts > is_neighbor.sum(axis=1)] = False
-        sites = keys[is_neighbor] & SITE_MASK
-        scales = _compute_medians(self._measure_bandwidths(sites, cell, panels), is_neighbor, 0.0)
-        slopes = _compute_medians(self._slopes[sites], is_neighbor, 0.0)
+        unlike_counts = self._mark_unlike(rows, far_keys, is_neighbor & is_untyped).sum(axis=1)
+        is_neighbor &= ~is_untyped | (2 * unlike_counts <= is_neighbor.sum(axis=1))[:, None]
+        bandwidths = self._measure_bandwidths(sites[is_neighbor], cell, panels)
+        is_neighbor[np.nonzero(is_neighbor)] = bandwidths > 0
+        sites, neighbor_counts = sites[is_neighbor], is_neighbor.sum(axis=1)
+        scales = _compute_medians(bandwidths[bandwidths > 0], is_neighbor, 0.0)
+        slopes = _compute_medians(self._sites.slopes[sites], is_neighbor, 0.0)
         # The slope of a sole neighbor may be faulty.
-        slopes[(is_neighbor.sum(axis=1) < 2) | (types == NO_TYPE)] = 0.0
+        slopes[(neighbor_counts < 2) | (types == NO_TYPE)] = 0.0
         scales = np.maximum(scales, _MIN_SLOPE_SHARE * slopes)
-        noise = queries.noise[far] / _compute_medians(self._noise[sites], is_neighbor, 1.0)
-        local_limits = np.zeros(len(queries.limits))
-        local_limits[far] = rule.compute_distance_limits(scales, noise, self._parameters)
-        return np.maximum(queries.limits, local_limits)
+        noise = queries.noise[far] / _compute_medians(self._sites.noise[sites], is_neighbor, 1.0)
+        limits = np.zeros(len(queries.limits))
+        limits[far] = rule.compute_distance_limits(scales, noise, self._parameters)
+        is_small = (neighbor_counts < rule.BANDWIDTH_RANK) & (limits[far] > queries.limits[far])
+        if len(small := far[is_small]):
+            self._remove_unlike_peers(queries, small, keys, peers, limits)
+        return np.maximum(queries.limits, limits)
+
+    def _remove_unlike_peers(
+        self,
+        queries: ScaleQueries,
+        indices: Integers,
+        keys: Integers,
+        peers: Integers,
+        local_limits: Floats,
+    ) -> None:
+        """For the queries at `indices`, remove the `keys` past the fleet limit to unlike curves."""
+        selected_keys = keys[indices]
+        distances = decode_distances(selected_keys)
+        is_checked = (
+            (distances > queries.limits[indices, None])
+            & (distances <= rule.MAX_LIMIT_FACTOR * local_limits[indices, None])
+            & _mark_comparable(queries.class_masks[indices], self._sites.class_masks[peers])
+        )
+        is_unlike = self._mark_unlike(queries.rows.select_sites(indices), selected_keys, is_checked)
+        keys[indices] = np.where(is_unlike, NO_PEER_KEY, selected_keys)
+
+    def _mark_unlike(self, queries: SiteRows, keys: Integers, is_checked: Flags) -> Flags:
+        similar_keys, weights = keys.copy(), self._sites.feature_weights
+        remove_unlike_curves(similar_keys, is_checked, queries, self._signatures.rows, weights)
+        return np.asarray(similar_keys != keys)
 
     def _measure_bandwidths(self, sites: Integers, cell: int, panels: Panels) -> Floats:
+        """Return the bandwidth of each of `sites` within its cohort, or 0 if it has no cohort."""
         known = self._bandwidths.setdefault(cell, {})
         missing = sorted({site for site in sites.tolist() if site not in known})
         for block in split_evenly(np.array(missing, np.int64), TILE_SIZE):
-            queries = self._signatures.select_queries(block)
-            keys = compute_refined_keys(self._signatures, panels, queries, block, self._parameters)
+            keys = self.compute_keys(panels, self._signatures.select_queries(block), block)
             keys, is_neighbor = _find_neighbors(keys, rule.BANDWIDTH_RANK)
-            bandwidths = decode_distances((keys * is_neighbor).max(axis=1))
+            is_member = self._mark_members(block, keys, is_neighbor)
+            bandwidths = decode_distances((keys * is_member).max(axis=1))
             known.update(zip(block.tolist(), bandwidths.tolist(), strict=True))
         return np.array([known[site] for site in sites.tolist()])
+
+    def _mark_members(self, sites: Integers, keys: Integers, is_neighbor: Flags) -> Flags:
+        """Mark the neighbors whose curves or tags put them in the cohort of each of `sites`."""
+        masks, cohorts, neighbors = self._sites.class_masks, self._sites.cohorts, keys & SITE_MASK
+        is_comparable = _mark_comparable(masks[sites], masks[neighbors])
+        rows = self._signatures.select_queries(sites)
+        is_unlike = self._mark_unlike(rows, keys, is_neighbor & is_comparable)
+        sizes = self._sites.cohort_sizes[neighbors] * (cohorts[sites, None] == cohorts[neighbors])
+        is_member = np.where(is_comparable, ~is_unlike, sizes >= _MIN_UNCHECKED_COHORT_SIZE)
+        return np.asarray(is_neighbor & (is_member | (sizes >= _MIN_NOISY_COHORT_SIZE)))
+
+
+def _mark_comparable(class_masks: Integers, peer_masks: Integers) -> Flags:
+    """Return `[query, peer]`: whether both share the two classes that a curve needs."""
+    shared = class_masks[:, None] & peer_masks
+    return np.asarray(shared & (shared - 1) != 0)
 
 
 def _find_neighbors(keys: Integers, count: int) -> tuple[Integers, Flags]:

@@ -1,0 +1,67 @@
+"""Sites that have labelled only their empty room must not hide the holders of other classes."""
+
+import numpy as np
+import pytest
+
+from tests.support.linear_sites import BUS_TAGS, HOTEL_TAGS, create_cohort, create_linear_upload
+from tests.support.promises import BrokenPromiseError, check_promise
+from tests.unit.aggregation.fleets import compute_blends, prepare_round
+
+CLASSES = tuple(range(11))
+
+
+def create_buses(seed, has_mean):
+    """Return each bus's gain and the uploads. Three hold CLASSES, 10 none, and 30 class 0."""
+    gains, uploads = np.random.default_rng(seed).uniform(-2, 2, 43), {}
+    for index, classes in enumerate([CLASSES] * 3 + [()] * 10 + [(0,)] * 30):
+        options = {"offset": gains[index], "noise": 0.1, "has_mean": has_mean}
+        uploads |= create_cohort("bus", [index], classes, BUS_TAGS, **options)
+    return gains, uploads
+
+
+@pytest.mark.parametrize("has_mean", [True, False])
+@pytest.mark.parametrize("seed", range(4))
+def test_sites_without_occupied_labels_get_the_classes_of_their_type(seed, has_mean):
+    gains, uploads = create_buses(seed, has_mean)
+    blends = list(compute_blends(uploads).values())
+    assert {blend.classes for blend in blends[3:]} == {CLASSES}
+    true_rows = create_linear_upload("bus", 0, CLASSES, {}, noise=0).get_prototypes()
+    for blend, gain in zip(blends[13:], gains[13:], strict=True):
+        assert np.abs(blend.get_prototypes() - true_rows - gain).mean() < 1
+
+
+@pytest.mark.parametrize("has_mean", [True, False])
+def test_single_blend_and_its_explanation_match_the_batch(has_mean):
+    uploads = create_buses(0, has_mean)[1]
+    prepared = prepare_round(uploads)
+    for site_id, blend in compute_blends(uploads).items():
+        assert prepared.compute_blends([site_id]) == [blend]
+        explanations = prepared.explain_blend(site_id)
+        assert (
+            tuple(label for label, item in enumerate(explanations) if item.peers) == blend.classes
+        )
+
+
+@pytest.mark.parametrize("has_mean", [True, False])
+def test_type_with_only_empty_rooms_gets_no_class_of_another_type(has_mean):
+    buses = create_cohort("bus", range(10), [0], BUS_TAGS, has_mean=has_mean)
+    buses |= create_cohort("bus", [10], [], BUS_TAGS, has_mean=has_mean)
+    hotels = create_cohort("hotel", range(10), CLASSES, HOTEL_TAGS, has_mean=has_mean)
+    blends = prepare_round(buses | hotels).compute_blends(list(buses))
+    assert {blend.classes for blend in blends} == {(0,)}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="empty_rooms_shrink_distance_limit: sites with only class 0 still set the fleet scale",
+)
+def test_site_with_occupied_labels_and_another_gain_keeps_its_peers():
+    uploads = create_cohort("bus", range(2), CLASSES, BUS_TAGS)
+    uploads |= create_cohort("bus", [2], range(3), BUS_TAGS, offset=2)
+    uploads |= create_cohort("bus", [3], CLASSES, BUS_TAGS, offset=-2)
+    assert compute_blends(uploads)["bus-2"].classes == CLASSES
+    uploads |= create_cohort("bus", range(10, 40), [0], BUS_TAGS, offset=2)
+    classes = compute_blends(uploads)["bus-2"].classes
+    with check_promise():
+        assert classes == CLASSES
