@@ -48,3 +48,38 @@ is still inferred. The test now waits for no site while the defect is on.
 | Expected failures for a stale member, a damaged end of the write-ahead log, and stepped clocks | The fixed cases pass. The first two keep an expected failure for the case that remains |
 | Constructors, mocks, HAProxy's check, and a first upload in `test_site.py` and `test_spaces.py` | Set-up only |
 | `test_disk_is_damaged_while_the_other_holders_are_down` waits for the node's first answer | It failed on a busy machine, because a starting node sheds connections that have queued for 1 s. The observation is as long as before |
+
+## Second review
+
+An independent review of the changes above, and of later ones.
+
+| Test | Verdict |
+|---|---|
+| `test_hidden_rollbacks.py` started node1 as soon as node2 logged its wait, instead of after 180 s | **Weaker:** a node that logs the wait and then votes would pass. Both other nodes must now stay unready for 15 s. A later vote is not observed |
+| The same file waits for etcd's database before it damages the log | As strict: `unapplied-tail` is the former case, and is still expected to fail |
+| `test_truncation.py` accepts a file's last label 1 after 11 | **Weaker, on purpose:** a complete file has the same bytes. It is a known issue. The refusal of a label file is tested again, with a cut time, which showed that short files are not checked |
+| The tests that were deleted with local training | **A gap:** one was the only direct test of `reorder_inputs`, which has its own now |
+| `test_look_ahead.py` has 40 sites | The same assertion, but it would pass without a blend. The counts must now vary |
+| `test_date_column_hides_no_time_of_a_row` expects a warning | Intended. A new test requires that the row is counted and not recorded |
+| The ramp in `test_unlabelled.py` | Its bounds are still below those of 0.2.0. The former formula holds for a varying count, with 10 seeds |
+| People who keep still, and attenuation | Stricter: more cases, any status, and 0.1 instead of 0.25 |
+| `wait_for_full_round`, and the stale read | Stricter, with the same timeouts |
+| The wait for a first answer in `test_lost_disks.py` | As strict: the history covers that wait too |
+| Stepped clocks, a slow site clock, a second failure, the stale member and the recovered open round | The same limits, and more assertions |
+| `test_damaged_members.py` | Unchanged, but the disk guard may now catch skipped entries before the comparison does. `repeats` and `test_comparison.py` cover that |
+| The tests of restores, withdrawals, label imports, mounts, foreign blends and the Node.js example | Only additions and set-up |
+
+## Promises that are weaker than in 0.3.0
+
+| The documents now say | Verdict |
+|---|---|
+| A majority whose disks stall or fail fsync serves no blend | A known issue, with an expected failure |
+| A damaged inode needs `fsck` | The same |
+| Receipts stay longer after a change of the retentions | The same |
+| A site can take drift for a move; a restart removes a node's counts | The same |
+| A rejoin waits for a record's last possible holder | Needed for P1. A known issue |
+| A misspelled room type gets no blend | It cannot be told from another type with a similar name. A known issue |
+| A restore can void sites' blends | Needed for withdrawals. A known issue |
+| Eight reserved bytes are refused; a slow clock skips the CA's expiry; piped day numbers can be an uptime | Known issues |
+| With rounds under 13 s, a restart can fall into a round's last 10 s | No bug: such a round has almost no other time |
+| `trains_locally` trains nothing; a new site without names shares only with its like | Intended, with upgrade steps |

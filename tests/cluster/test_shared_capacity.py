@@ -50,25 +50,26 @@ def test_delta_against_other_content_does_not_commit_a_third_content(api):
         )
 
 
-def test_revoking_the_sites_that_take_every_definition_frees_one(api):
-    def define_space(site_id, space):
-        path, body = (
-            f"/v1/sites/{site_id}/space-definition",
-            {"space": space, "subject": "columns", "value": "a"},
-        )
-        response = api.send_request("PUT", path, body, token=api.tokens[site_id])
-        assert response.status == 200, response.body
-        return response.message["value"]
+def define_space(api, site_id, space, value="a"):
+    path = f"/v1/sites/{site_id}/space-definition"
+    body = {"space": space, "subject": "columns", "value": value}
+    response = api.send_request("PUT", path, body, token=api.tokens[site_id])
+    assert response.status == 200, response.body
+    return response.message["value"]
 
-    faulty_ids = [
-        api.enroll_site() for _ in range(MAX_DEFINITION_COUNT // MAX_DEFINITIONS_PER_SITE)
-    ]
-    for site_id in faulty_ids:
+
+def take_every_definition(api):
+    site_ids = [api.enroll_site() for _ in range(MAX_DEFINITION_COUNT // MAX_DEFINITIONS_PER_SITE)]
+    for site_id in site_ids:
         for index in range(MAX_DEFINITIONS_PER_SITE):
-            assert define_space(site_id, f"{site_id}-{index}") == "a"
-    api.change_sites(faulty_ids, "revoke")
+            assert define_space(api, site_id, f"{site_id}-{index}") == "a"
+    return site_ids
+
+
+def test_revoking_the_sites_that_take_every_definition_frees_one(api):
+    api.change_sites(take_every_definition(api), "revoke")
     api.close_round()
-    value = define_space(api.enroll_site(), "healthy")
+    value = define_space(api, api.enroll_site(), "healthy")
     assert value == "a"
 
 
@@ -91,3 +92,55 @@ def test_requests_without_a_token_are_limited(api):
     assert 401 in statuses
     with check_promise():
         assert 429 in statuses
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="few_sites_take_every_definition: 16 sites can define all 256 spaces until they are "
+    "withdrawn",
+)
+def test_faulty_sites_leave_a_definition_for_a_healthy_one(start_cluster):
+    api = ApiClient(start_cluster(1).cluster)
+    take_every_definition(api)
+    value = define_space(api, api.enroll_site(), "healthy")
+    with check_promise():
+        assert value == "a"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="first_definition_is_final: a space keeps the definition of a site that was revoked",
+)
+def test_definition_of_a_revoked_site_can_be_replaced(start_cluster):
+    api = ApiClient(start_cluster(1).cluster)
+    faulty_id = api.enroll_site()
+    assert define_space(api, faulty_id, "shared", "wrong") == "wrong"
+    api.change_sites([faulty_id], "revoke")
+    api.close_round()
+    value = define_space(api, api.enroll_site(), "shared", "right")
+    with check_promise():
+        assert value == "right"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="few_sites_take_every_space: 64 sites can fill the spaces of a round until they are "
+    "withdrawn",
+)
+def test_faulty_sites_leave_a_healthy_one_its_space(start_cluster):
+    def send_upload(site_id, space):
+        upload = create_upload(space, [0], [3], np.ones((1, 4)))
+        return put_whole(api, site_id, (api.get_open_round(), 1), upload).status
+
+    api = ApiClient(start_cluster(1).cluster)
+    healthy_id = api.enroll_site()
+    assert send_upload(healthy_id, "healthy") == 201
+    api.close_round()
+    for index in range(64):
+        send_upload(api.enroll_site(), f"faulty-{index}")
+    status = send_upload(healthy_id, "healthy")
+    with check_promise():
+        assert status == 201

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+import time
 
 import pytest
 
@@ -13,6 +14,8 @@ from tests.support.operations import (
     send_uploads,
 )
 from tests.support.promises import BrokenPromiseError, check_promise
+
+OBSERVATION_SECONDS = 15.0
 
 
 def check_receipt(config, token, receipt, node_name=None):
@@ -32,6 +35,11 @@ async def restart_without_node1(cluster):
 
     await wait_until(lambda: is_waiting() or cluster.local.is_ready("node2"), 180)
     if is_waiting():
+        # A node that logs its wait could still vote, and form a majority with node3.
+        deadline = time.monotonic() + OBSERVATION_SECONDS
+        while time.monotonic() < deadline:
+            assert not any(map(cluster.local.is_ready, ("node2", "node3")))
+            await asyncio.sleep(0.2)
         cluster.start_nodes("node1")
     await cluster.wait_until_ready()
 

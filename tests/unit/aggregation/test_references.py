@@ -14,9 +14,11 @@ from protoblend.aggregation import (
     select_references,
     validate_parameters,
 )
+from protoblend.aggregation.sites import NO_HOLDER_REASON
 from protoblend.protocol.rounds import RoundRecord
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.uploads import create_upload
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.unit.aggregation.fleets import (
     STRATEGIES,
     build_uploads,
@@ -152,3 +154,49 @@ def test_aggregate_chooses_the_same_set(strategy):
     blends = compute_blends(build_uploads(prototypes, sample_counts), **fields)
     for rows, support, blend in zip(*result, blends.values(), strict=True):
         assert rows[support > 0].tobytes() == blend.prototypes
+
+
+@pytest.fixture(scope="module")
+def unsampled_holder_uploads():
+    """Only one of 100 similar sites holds class 3, and it is not among 10 references."""
+    prototypes, _ = generate_fleet(100, 16, cohort_count=1)
+    for index in range(1, 100):
+        sample_counts = np.zeros(prototypes.shape[:2], int)
+        sample_counts[:, :3] = sample_counts[index, 3] = 30
+        uploads = build_uploads(prototypes, sample_counts)
+        if format_site_id(index) not in select_uploads(create_record(10), uploads):
+            return uploads
+    pytest.fail("every holder of class 3 is a reference")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="sample_misses_rare_holders: a sampled reference set leaves out the few holders of a "
+    "class",
+)
+def test_sampled_reference_set_fills_a_rare_class(unsampled_holder_uploads):
+    def count_filled_sites(reference_count):
+        parameters = {"reference_count": reference_count}
+        blends = compute_blends(unsampled_holder_uploads, parameters=parameters)
+        return sum(3 in blend.classes for blend in blends.values())
+
+    assert count_filled_sites(100) > 1
+    filled_count = count_filled_sites(10)
+    with check_promise():
+        assert filled_count > 1
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="explain_denies_unsampled_holder: an explanation knows only the holders in the "
+    "reference set",
+)
+def test_explanation_does_not_deny_an_unsampled_holder(unsampled_holder_uploads):
+    prepared = PreparedRound(create_record(10), unsampled_holder_uploads, "")
+    explanations = prepared.explain_blend(format_site_id(0))
+    reasons = {item.label: item.unfilled_reason for item in explanations}
+    assert reasons[4] == NO_HOLDER_REASON
+    with check_promise():
+        assert reasons[3] != NO_HOLDER_REASON

@@ -26,5 +26,7 @@ def test_count_of_a_new_site_depends_on_no_later_row():
         run_evaluation(MemoryFleet([site, *others]), ["peer"], process_count=1).predictions["peer"]
         for site in (first, replace(first, test_features=features))
     )
+    # Without a blend, the counts would be constant and trivially equal.
+    assert np.ptp(original[:100]) > 0
     changed_count = np.count_nonzero(original[:100] != changed[:100])
     assert changed_count == 0

@@ -11,6 +11,7 @@ from protoblend.replication.retention import delete_expired_segments
 from protoblend.storage.parts import find_fallback_checkpoint, split_payload
 from protoblend.storage.segments import SegmentKey, SegmentStore
 from tests.support.devices import damage_inode
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.scripted import Clock
 
 
@@ -57,3 +58,17 @@ def test_the_previous_checkpoint_is_found(tmp_path, monkeypatch):
         store.append(SegmentKey("checkpoint", index), split_payload(b"state %d" % index))
     damage_inode(monkeypatch, tmp_path / "2.checkpoint")
     assert find_fallback_checkpoint(store).payload == b"state 1"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="damaged_inode_needs_fsck: a segment has one file name, which only fsck can free",
+)
+async def test_the_damaged_segment_is_repaired(cluster, monkeypatch):
+    node, digests = cluster.nodes["c"], await cluster.commit_uploads(["s1", "s2"])
+    await cluster.close_round()
+    damage_inode(monkeypatch, node.get_path("uploads", 1))
+    with check_promise(UnavailableError):
+        await node.repairer.repair()
+        assert node.store.list_digests(SegmentKey("uploads", 1)) == digests

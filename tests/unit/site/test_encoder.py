@@ -50,3 +50,10 @@ def test_encoder_file_round_trip(tmp_path):
 def test_invalid_encoder_is_refused(create, message):
     with pytest.raises(ValueError, match=message):
         create()
+
+
+def test_reordered_inputs_give_the_same_embedding():
+    encoder = create_encoder(3, 2)
+    reordered = encoder.reorder_inputs([2, 0, 1], "reordered")
+    assert reordered.space == "reordered"
+    assert np.allclose(reordered.encode([[7, 3, 5]]), encoder.encode([[3, 5, 7]]))

@@ -8,6 +8,7 @@ import zlib
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from protoblend import RequestRefusedError, SiteModel, StateError, create_encoder
 from protoblend.aggregation import PreparedRound
@@ -272,3 +273,75 @@ def test_round_numbers_of_a_restore_do_not_age_a_blend():
             Blend(SITE_ID, round_number, encoder.space, "0", (), b"", (), blend.settings_digest)
         )
         assert model.can_predict == (week_count < 2)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="upgraded_nameless_site_mixes_orders: a site that has shared without names keeps its "
+    "space with a slightly wrong order",
+)
+@pytest.mark.usefixtures("labelled_buses")
+async def test_site_that_shared_swapped_columns_without_names_stops_mixing_them(
+    cluster, create_site, tmp_path, monkeypatch
+):
+    cluster.algorithm_version = 3
+    order = [7, *range(1, 7), 0]
+    first = create_site(feature_names=NAMES, tags=BUS_TAGS, state_directory=tmp_path / "first")
+    await run_round(cluster, first)
+    with monkeypatch.context() as patch:
+        patch.setattr("protoblend.site.spaces.is_untrained_encoder", lambda _: False)
+        with create_site(tags=BUS_TAGS) as site:
+            site.add_unlabelled_rows(10 + draw_features(np.tile(LABELS, 4), 1, 8)[:, order])
+            await run_round(cluster, site)
+            assert site.space == first.space
+    await run_round(cluster, site := create_site(tags=BUS_TAGS))
+    counts = site.predict(FEATURES[:, order]) if site.can_predict else LABELS
+    with check_promise():
+        assert np.abs(counts - LABELS).mean() < 0.3
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="full_rename_hides_column_order: if every name changes, the columns are assumed to "
+    "keep their order",
+)
+async def test_renaming_every_feature_does_not_move_the_columns_of_saved_samples(create_site):
+    with create_site(feature_names=NAMES) as site:
+        site.add_samples(FEATURES, LABELS)
+    names = [f"rssi_{name}" for name in reversed(NAMES)]
+    with contextlib.suppress(StateError), create_site(feature_names=names) as site:
+        mae = np.abs(site.predict(FEATURES[:, ::-1]) - LABELS).mean()
+        with check_promise():
+            assert mae < 0.1
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="version_1_keeps_withdrawn_peers: a blend of algorithm version 1 cannot void earlier "
+    "ones",
+)
+def test_site_drops_the_blend_of_revoked_peers_in_algorithm_version_1():
+    def can_predict_after_revocation(version):
+        state, encoder, uploads = create_fleet(), create_encoder(8), {}
+        for site_id in "st":
+            peer = SiteModel(encoder)
+            peer.add_samples(10 + draw_features(LABELS, len(uploads), 8), LABELS)
+            uploads[site_id] = peer.build_upload(BUS_TAGS)
+        model = SiteModel(encoder)
+        for number, peer_uploads in enumerate([uploads, {}], 1):
+            close_round(state, peer_uploads)
+            record = replace(state.unsealed_rounds[number].record, algorithm_version=version)
+            all_uploads = peer_uploads | {"new": model.build_upload(BUS_TAGS)}
+            model.apply_blend(PreparedRound(record, all_uploads, "").compute_blends(["new"])[0])
+            for site_id in peer_uploads:
+                assert model.can_predict
+                change_site(state, "revoke", site_id)
+        return model.can_predict
+
+    assert not can_predict_after_revocation(4)
+    can_predict = can_predict_after_revocation(1)
+    with check_promise():
+        assert not can_predict

@@ -6,6 +6,7 @@ from protoblend.site.agent.columns import ColumnOptions
 from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.rows import Row, RowReader
 from tests.support.agent_rows import PipeInput
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 @pytest.mark.parametrize("stream_type", [io.StringIO, PipeInput])
@@ -24,6 +25,27 @@ def test_torn_last_line_is_invalid(stream_type, header, line, torn_line):
     assert "ends within this line" in list(RowReader(stream_type(text + torn_line)))[-1].message
     for complete_line in line, f"{torn_line}\n":
         assert isinstance(list(RowReader(stream_type(text + complete_line)))[-1], Row)
+
+
+SHORT_FILE_MARK = pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="short_file_hides_truncation: a file's last cell is checked only after 8 rows",
+)
+
+
+@pytest.mark.parametrize("row_count", [8, pytest.param(3, marks=SHORT_FILE_MARK)])
+def test_label_file_that_ends_within_a_time_is_refused(row_count):
+    def read_labels(text):
+        return read_label_file(io.StringIO(text), ColumnOptions(), 900).labels.labels
+
+    text = "label,time" + "".join(f"\n{n},{1_800_000_000 + 60 * n}" for n in range(row_count + 1))
+    assert read_labels(text) == list(range(row_count + 1))
+    with (
+        check_promise(pytest.fail.Exception),
+        pytest.raises(ValueError, match=f"line {row_count + 2}: the input ends within this line"),
+    ):
+        read_labels(text[:-5])
 
 
 def test_pipe_that_ends_within_a_label_is_invalid():

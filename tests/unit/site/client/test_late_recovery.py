@@ -108,3 +108,18 @@ async def test_two_paused_nodes_are_left_in_time_after_a_slightly_early_close(
     cluster.close_round()
     with check_promise(TimeoutError):
         await asyncio.wait_for(client.wait_for_blend(), 6)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="pause_after_restart_is_noticed_late: after a full restart, a client opens no standby "
+    "connection for 5 to 40 s",
+)
+async def test_paused_owner_is_left_within_4_seconds_after_a_full_restart(cluster, client, uploads):
+    for node in cluster.nodes:
+        await upload_after_failure(cluster, client, uploads[0], node)
+    cluster.nodes[0].fault, cluster.owners = never_answer, cluster.nodes[1:2]
+    cluster.close_round()
+    with check_promise(TimeoutError):
+        await asyncio.wait_for(client.wait_for_blend(), 4)

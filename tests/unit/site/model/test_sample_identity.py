@@ -5,6 +5,7 @@ import pytest
 
 from protoblend import SiteModel, create_encoder
 from protoblend.site.model import samples
+from tests.support.promises import BrokenPromiseError, check_promise
 
 LABELS = np.repeat(np.arange(4), 30)
 TIMES = 1_800_000_000.25 + np.arange(120)
@@ -63,3 +64,16 @@ def test_evicted_coarse_row_enters_no_second_block(monkeypatch, times, later_tim
 def test_repeat_without_times_keeps_the_labels_of_equal_rows():
     model, rows = SiteModel(create_encoder(2)), np.random.default_rng(0).integers(0, 3, (120, 2))
     assert [model.add_samples(rows, LABELS, times) for times in (TIMES, None)] == [120, 0]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="shifted_replay_adds_samples: coarse rows with other times are other samples",
+)
+def test_coarse_recording_that_is_read_again_in_another_time_zone_adds_no_sample():
+    model, rows = SiteModel(create_encoder(16)), draw_rows()
+    assert [model.add_samples(rows, LABELS, TIMES) for _ in range(2)] == [120, 0]
+    added_count = model.add_samples(rows, LABELS, TIMES + 3600)
+    with check_promise():
+        assert added_count == 0
