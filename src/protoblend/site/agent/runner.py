@@ -25,6 +25,8 @@ MAX_BATCH_SIZE = 256
 # How long an unreachable cluster may delay the first count, and the exit.
 SYNC_TIMEOUT_SECONDS = 5.0
 SAVE_RETRY_SECONDS = 1.0
+# A signal that arrives just before a wait, or at another thread, is handled only after that wait.
+_SIGNAL_CHECK_SECONDS = 1.0
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -126,7 +128,11 @@ def _read_batches(reader: RowReader) -> Iterator[list[Row | InvalidRow]]:
 
     threading.Thread(target=read_rows, daemon=True).start()
     while True:
-        batch = [items.get(), *(items.get() for _ in range(items.qsize()))]
+        try:
+            first_item = items.get(timeout=_SIGNAL_CHECK_SECONDS)
+        except queue.Empty:
+            continue
+        batch = [first_item, *(items.get() for _ in range(items.qsize()))]
         yield [item for item in batch if isinstance(item, Row | InvalidRow)]
         if isinstance(batch[-1], Exception):
             raise batch[-1]
