@@ -13,22 +13,23 @@ sites that had just begun to measure [counted as one](bug-report-margin-ignores-
 | Compare each cohort with itself | Not enough: the better half of one cohort can be absent |
 | Also require equal numbers of sites | Unknown whenever participation varies, and wrong if one shift replaces another. Used for rounds from below feature level 4, with a tolerance of 5% |
 | Store each site's gain | Not built. The state would grow with the fleet |
-| Store the mean change of the sites' own gains in each round | Chosen |
+| Store the total change of the sites' own gains in each round | Chosen |
 
 The recorder compares the site table with that of the last summarized round. The changes add up to an
-index, and the trend is the difference of its means over the two halves. For a constant fleet, that is the
+index, and the trend is the difference of its means over the two halves, divided by
+[one number of sites](bug-joining-sites-move-trend.md). For a constant fleet, that is the
 earlier figure. An absent site of the last day stays in the denominator as unchanged. Otherwise a fall of
 0.4 at all sites, half of them absent for a round, would add up to 0.6.
 
 A tally also holds the index's sum over its rounds, so merging a cohort's rounds into hours is exact.
-Pooled cohorts are weighted by their measured site-rounds, which is approximate but keeps 0 at 0. The
+The size of pooled cohorts is estimated from their measured site-rounds, which is approximate but keeps 0 at 0. The
 fleet's change is the mean of the cohorts', weighted by their sites.
 
 A node that takes over the report builds the previous round's table first, which reads the changed uploads
 twice. It misses the change of a site that returns in that very round, and of all sites if the previous
 round has expired. The recorder keeps one more table in memory.
 
-The four new numbers of a tally are written only at level 4, and are omitted while they are 0. Merging 499
+The six new numbers of a tally are written only at level 4, and are omitted while they are 0. Merging 499
 random periods of levels 2 and 3 gave the same bytes as release 0.3.0.
 
 ## Sample size

@@ -54,10 +54,13 @@ class Tally(NamedTuple):
     # Level 4. The rounds without a gain, and those that compared each site's gain with its last.
     unmeasured_round_count: int = 0
     paired_round_count: int = 0
-    # The mean change of a site's own gain from before the first round to the last round, and the
-    # sum of that change up to each measured round.
+    # The total change of the sites' own gains from before the first round to the last round, and
+    # the sum of that change up to each measured round.
     gain_change: float = 0.0
     cumulative_change_sum: float = 0.0
+    # A round's weight is its squared `gain_change`. The second sum is of weight * compared sites.
+    change_weight_sum: float = 0.0
+    weighted_site_count_sum: float = 0.0
 
     @property
     def measured_round_count(self) -> int:
@@ -169,18 +172,18 @@ def concatenate_tallies(tallies: Sequence[Tally]) -> Tally:
 def pool_tallies(tallies: Collection[Tally], round_count: int) -> Tally:
     """Add the tallies of several cohorts in one period of `round_count` rounds."""
     total = add_tallies(tallies)
-    change = change_sum = 0.0
+    site_count_sum = 0.0
     for tally in tallies:
-        weight = tally.measured_count / max(total.measured_count, 1)
-        change += weight * tally.gain_change
-        change_sum += weight * tally.cumulative_change_sum
+        if tally.measured_count:
+            size_ratio = total.measured_count / tally.measured_count
+            site_count_sum += size_ratio * tally.weighted_site_count_sum
     measured = [tally for tally in tallies if tally.measured_count] or tallies
     return total._replace(
         round_count=round_count,
         unmeasured_round_count=min((item.unmeasured_round_count for item in measured), default=0),
         paired_round_count=round_count if all(tally.is_paired for tally in tallies) else 0,
-        gain_change=change,
-        cumulative_change_sum=change_sum,
+        change_weight_sum=add_tallies(measured).change_weight_sum,
+        weighted_site_count_sum=site_count_sum,
     )
 
 

@@ -53,11 +53,15 @@ def compute_gain_change(earlier: Sequence[Tally], later: Sequence[Tally]) -> flo
     if not first.measured_count or not second.measured_count:
         return None
     if all(tally.is_paired for tally in (*earlier, *later) if tally.measured_count):
-        return (
+        total_change = (
             first.gain_change
             + second.cumulative_change_sum / second.measured_round_count
             - first.cumulative_change_sum / first.measured_round_count
         )
+        # All rounds share one divisor, so that a rise and the same fall cancel at any cohort size.
+        weight_sum = first.change_weight_sum + second.change_weight_sum
+        site_count_sum = first.weighted_site_count_sum + second.weighted_site_count_sum
+        return total_change * weight_sum / site_count_sum if site_count_sum else 0.0
     site_counts = (
         total.measured_count / sum(tally.measured_round_count for tally in half)
         for total, half in [(first, earlier), (second, later)]

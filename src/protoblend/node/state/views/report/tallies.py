@@ -54,13 +54,15 @@ def build_period(table: SiteTable, closed_at: float, previous: SiteTable | None 
         # An absent site counts as unchanged, and adds its whole change when it returns.
         is_paired = table.is_recent & ~np.isnan(changes)
         sums = zip(keys, sum_values(is_paired, changes), count_sites(is_paired), strict=True)
-        for key, change_sum, site_count in sums:
-            change, has_gain = change_sum / max(site_count, 1), tallies[key].measured_count > 0
+        for key, change, site_count in sums:
+            has_gain = tallies[key].measured_count > 0
             tallies[key] = tallies[key]._replace(
                 unmeasured_round_count=int(not has_gain),
                 paired_round_count=1,
                 gain_change=change,
                 cumulative_change_sum=change if has_gain else 0.0,
+                change_weight_sum=change * change,
+                weighted_site_count_sum=change * change * site_count,
             )
     cohorts = store_tallies({key: tally for key, tally in tallies.items() if tally.enrolled_count})
     return Period(table.round, table.round, 1, closed_at, closed_at, cohorts)

@@ -208,3 +208,19 @@ async def test_trend_over_several_days_of_buses_that_stop_at_night(later_gain, t
     )
     assert report.fleet.trend == trend
     assert report.fleet.gain_change == pytest.approx((later_gain - 0.5) / 2)
+
+
+@pytest.mark.parametrize("round_count", [12, 60])
+async def test_fluctuation_while_sites_join_leaves_no_lasting_change(round_count):
+    old, new = create_buses("old", 0.2), create_cohort("bus", 180, gain=0.2)
+    rounds = [old] * 2 + [create_buses("old", 0.6) | new] + [old | new] * (round_count - 3)
+    report = await run_rounds(rounds)
+    old_site_change = -0.4 / (round_count / 2)
+    assert old_site_change / 4 < report.fleet.gain_change < 0
+
+
+async def test_change_of_many_sites_that_joined_late_is_not_magnified():
+    old = create_buses("old", 0.2)
+    later = [old | create_cohort("bus", 180, gain) for gain in (0.2, 0.1, 0.1, 0.1)]
+    report = await run_rounds([old] * 4 + later)
+    assert -0.1 < report.fleet.gain_change <= 0
