@@ -114,9 +114,12 @@ def align_curve(
     mobility *= 1 - curve.label_deficit * (1 - max(signal_share, posteriors[:, 0].max()))
     # The occupied anchors' counts are guesses, so a curve that still fits the rows outweighs them.
     share = mobility * max(error.drift_share, posteriors[:, 0].min() * curve.label_deficit)
-    # Any anchor outweighs an extrapolated class 0.
-    across[int(not curve.has_empty_class) :] *= share
-    along[int(sample.is_empty.any() or not curve.has_empty_class) :] *= share
+    # An anchor outweighs an extrapolated class 0, unless it is nearer to an occupied class.
+    distances = np.linalg.norm(metric.whiten_noise(curve.means - anchors[0]), axis=1)
+    has_empty_anchor = sample.is_empty.any() or distances.argmin() == 0
+    is_empty_class_free = has_empty_anchor and not curve.has_empty_class
+    across[int(is_empty_class_free) :] *= share
+    along[int(sample.is_empty.any() or is_empty_class_free) :] *= share
 
     counts = np.arange(len(curve.means))
     centers = posteriors[:2] @ counts

@@ -31,6 +31,8 @@ from protoblend.site.model.unlabelled import RUN_LENGTH, split_runs
 
 # In standard deviations of the site's rows.
 _MAX_DEVIATION = 10.0
+# In standard deviations of the noise. Two normal classes that are nearer have a single mode.
+_MIN_CLASS_DISTANCE = 2.0
 # The weight of session effects in the metric halves at this multiple of the noise's
 # variance: classes that are much farther from a smooth curve really differ that way.
 _MAX_SESSION_VARIANCE = 2.5
@@ -124,10 +126,19 @@ class ScaledSite:
         norms = np.linalg.norm(remove_directions(offsets, axes), axis=1) * np.linalg.norm(across)
         changes *= np.abs(offsets @ across) / np.maximum(norms, np.abs(offsets @ across) + 1e-30)
         usual = self._data.parameters.gain_deviation * gains
-        usual = scales * _limit_errors(usual / scales, axes[-1])
+        if not self._can_separate_counts(gains):
+            usual = scales * _limit_errors(usual / scales, axes[-1])
         errors: Floats = np.vstack([usual, changes.max(initial=0) * gains[0]])
         errors /= np.maximum(np.abs(errors).max(axis=1, keepdims=True) / _MAX_DEVIATION, 1)
         return errors
+
+    def _can_separate_counts(self, gains: Floats) -> bool:
+        """Return whether the samples separate adjacent counts without the directions `gains`."""
+        if len(np.unique(self._own.labels)) < 2:
+            return False
+        step = np.polyfit(self._own.labels, self._own.means / self.noise_scales, 1)[0]
+        distance = np.linalg.norm(remove_directions(step, gains / self.noise_scales))
+        return bool(distance > _MIN_CLASS_DISTANCE)
 
     @cached_property
     def _run_means(self) -> Floats:

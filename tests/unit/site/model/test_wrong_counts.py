@@ -253,3 +253,33 @@ def test_empty_room_is_not_a_still_crowd_at_a_site_with_only_high_labels(index):
     model = train_model(site.train.features, site.train.labels)
     model.add_unlabelled_rows(np.vstack([site.history.features, site.test.features[:150]]))
     assert model.estimate_counts(site.test.features).counts[site.test.labels == 0].mean() < 0.15
+
+
+@pytest.mark.parametrize("count", [1, 2, 3])
+@pytest.mark.parametrize("drift", [0, 0.3])
+def test_steady_people_are_not_the_unlabelled_empty_room(drift, count):
+    labels, counts = np.arange(1, 11).repeat(30), np.full(600, count)
+    for seed in range(4):
+        generator = np.random.default_rng(seed)
+        step, offset = generator.normal(size=(2, 16))
+        samples, rows = (
+            -60 + np.outer(part, step) + generator.normal(0, 0.3, (len(part), 16))
+            for part in (labels, counts)
+        )
+        estimates = train_model(samples, labels).count_rows(rows + drift * offset)
+        assert compute_mae(estimates.counts, counts) < 0.1, f"seed {seed}"
+
+
+@pytest.mark.parametrize("count", [0, 2, 7])
+@pytest.mark.parametrize("gain_db", [-3, -1, 3])
+def test_change_of_gain_is_not_counted_where_the_labels_tell_it_from_people(gain_db, count):
+    labels, counts = np.arange(11).repeat(30), np.full(600, count)
+    for seed in range(4):
+        generator = np.random.default_rng(seed)
+        levels, step = generator.normal(-60, 3, 16), generator.normal(-1, 0.3, 16)
+        samples, rows = (
+            levels + np.outer(part, step) + generator.normal(0, 0.3, (len(part), 16))
+            for part in (labels, counts)
+        )
+        estimates = train_model(samples, labels).count_rows(rows + gain_db)
+        assert compute_mae(estimates.counts, counts) < 0.3, f"seed {seed}"
