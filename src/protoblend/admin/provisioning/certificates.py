@@ -1,5 +1,6 @@
 """The cluster's certificate authority and the certificates that it issues."""
 
+import contextlib
 import ipaddress
 import secrets
 from collections.abc import Iterable
@@ -44,9 +45,23 @@ class CertificateAuthority:
     def name(self) -> str:
         return str(self.certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)[0].value)
 
-    def prepare_cutoff(self) -> "CertificateAuthority":
-        """Return an authority whose certificates start after all that were issued so far."""
-        start_time = int((datetime.now(UTC) - CLOCK_SKEW_ALLOWANCE).timestamp())
+    def prepare_cutoff(self, issued_paths: Iterable[Path] = ()) -> "CertificateAuthority":
+        """Return an authority whose certificates start after all that were issued so far.
+
+        Those in `issued_paths` may have been issued under a clock that was ahead of this one.
+        """
+        now = datetime.now(UTC)
+        start_times = [now - CLOCK_SKEW_ALLOWANCE]
+        for path in issued_paths:
+            # The rotation also replaces a damaged file.
+            with contextlib.suppress(AdminError):
+                start_times.append(load_certificates(path)[0].not_valid_before_utc)
+            if start_times[-1] > now:
+                raise AdminError(
+                    f"{path} is valid only from {start_times[-1]}; correct this machine's clock, "
+                    "or run `protoblend certificates renew` if it is right"
+                )
+        start_time = int(max(start_times).timestamp())
         return replace(self, next_cutoff_time=max(start_time, self.cutoff_time) + 1)
 
     def issue_certificate(

@@ -32,7 +32,8 @@ from protoblend.storage.key_pairs import compute_key_id, install_keys
 async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -> list[str]:
     """Return the nodes that did not answer. Only their bundles in the cluster directory change."""
     cluster = client.cluster
-    authority = certificates.load_authority(cluster.directory).prepare_cutoff()
+    issued_paths = cluster.directory.glob(f"*/{DEFAULT_FILES.node_certificate}")
+    authority = certificates.load_authority(cluster.directory).prepare_cutoff(issued_paths)
     status = await collect_status(client)
     require_listed_nodes(cluster, status)
     nodes = [node for node in cluster.nodes if node.name not in status.removed_names]

@@ -1,0 +1,12 @@
+# A rotation under a slow clock left the replaced certificates valid
+
+**Found by** an independent test of the fixes for wrong clocks. With the operator's clock behind the
+time at which the certificates had been issued, `secrets rotate nodes` succeeded, but a site still sent
+its token to a replaced key.
+
+**Cause.** The cutoff came from the clock and the previous cutoff alone.
+
+**Fix.** It also follows every node certificate in the cluster directory. If one of them has not
+started, the command refuses, because the new ones would not be valid either.
+
+**Test.** `tests/unit/admin/provisioning/test_cutoff_time.py`.
