@@ -10,3 +10,6 @@ its token to a replaced key.
 started, the command refuses, because the new ones would not be valid either.
 
 **Test.** `tests/unit/admin/provisioning/test_cutoff_time.py`.
+
+**Open.** A certificate outside the cluster directory leaves no record. `test_slow_clock_cutoff.py` beside
+that test is expected to fail.

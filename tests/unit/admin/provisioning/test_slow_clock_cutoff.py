@@ -11,8 +11,8 @@ from tests.support.promises import BrokenPromiseError, check_promise
 @pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="rotation_keeps_future_certificate: the cutoff comes from the clock, and not from the "
-    "issued certificates",
+    reason="rotation_keeps_future_certificate: nothing records the start of a certificate that is "
+    "not in the cluster directory, such as a load balancer's",
 )
 def test_cutoff_under_a_slow_clock_follows_every_issued_certificate(tmp_path, monkeypatch):
     authority, key = certificates.create_authority(tmp_path), certificates.generate_key()
