@@ -1,5 +1,6 @@
 """Adds, removes and replaces the nodes of a running cluster."""
 
+import asyncio
 import contextlib
 import fcntl
 import shutil
@@ -51,14 +52,31 @@ async def prepare_addition(client: AdminClient) -> Cluster:
     read_status = require_quorum_without if cluster.config.is_local else collect_status
     status = await read_status(client)
     require_listed_nodes(cluster, status)
-    if ready_node := next((n for n in cluster.aggregators if status.is_ready(n.name)), None):
-        # An operator may reach the nodes only through a load balancer.
-        with contextlib.suppress(UnavailableError):
-            if generation := (await client.get_node_key_state(ready_node)).generation:
-                write_generation(cluster.directory, generation)
+    if generation := await _fetch_generation(client, status):
+        write_generation(cluster.directory, generation)
     names = cluster.config.removed_node_names
     missing_names = set(status.removed_names) - {*names, *(node.name for node in cluster.nodes)}
     return update_cluster(cluster, removed_node_names=[*names, *sorted(missing_names)])
+
+
+async def _fetch_generation(client: AdminClient, status: ClusterStatus) -> str | None:
+    """Raises `AdminError` if the nodes use several, because a new bundle has only one."""
+    generations: set[str | None] = set()
+
+    async def collect_generations(node: NodeAddress) -> None:
+        # An operator may reach the nodes only through a load balancer.
+        with contextlib.suppress(UnavailableError):
+            state = await client.get_node_key_state(node)
+            generations.update([state.generation, *(state.admitted_generations or ())])
+
+    ready_nodes = [node for node in client.cluster.nodes if status.is_ready(node.name)]
+    await asyncio.gather(*map(collect_generations, ready_nodes))
+    if len(generations) > 1:
+        raise AdminError(
+            "a rotation of the node keys is unfinished; run `protoblend secrets rotate nodes`, "
+            "and then add the node"
+        )
+    return next(iter(generations), None)
 
 
 def add_node(

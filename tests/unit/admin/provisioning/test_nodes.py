@@ -10,6 +10,7 @@ from protoblend.admin.provisioning import nodes, restart
 from protoblend.admin.provisioning.bundles import create_cluster
 from protoblend.config.cluster import load_cluster
 from protoblend.config.node import load_node_bundle
+from protoblend.protocol.admin import NodeKeyState
 
 
 @pytest.fixture
@@ -68,3 +69,19 @@ async def test_a_removal_keeps_a_node_that_was_added_meanwhile(cluster, monkeypa
     monkeypatch.setattr(nodes, "collect_status", AsyncMock(return_value=status))
     await nodes.remove_node(client, "worker1")
     assert [node.host for node in load_cluster(cluster.directory).nodes] == list("abce")
+
+
+@pytest.mark.parametrize("admitted", [["old"], ["old", "new"]])
+@pytest.mark.parametrize("name", ["node1", "node3", "worker1"])
+async def test_an_add_is_refused_during_a_key_rotation(cluster, monkeypatch, name, admitted):
+    states = {node.name: NodeKeyState(node.name, "new", 4, ["new"]) for node in cluster.nodes}
+    unfinished = {name: NodeKeyState(name, "old", 4, admitted)}
+    client = AsyncMock(cluster=cluster)
+    client.get_node_key_state.side_effect = lambda node: (states | unfinished)[node.name]
+    monkeypatch.setattr(nodes, "collect_status", AsyncMock(return_value=Mock(removed_names=[])))
+    monkeypatch.setattr(nodes, "require_listed_nodes", Mock())
+    with pytest.raises(AdminError, match="protoblend secrets rotate nodes"):
+        await nodes.prepare_addition(client)
+    unfinished.clear()
+    await nodes.prepare_addition(client)
+    assert (cluster.directory / "certificates.generation").read_text() == "new"
