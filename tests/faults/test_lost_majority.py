@@ -78,6 +78,45 @@ async def test_commits_after_the_checkpoint_and_the_database_are_kept(create_clu
     assert "fails its checksum" in disks.log_failures[0]
 
 
+async def test_commits_that_etcd_has_compacted_are_kept(create_cluster, tmp_path):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus", "shop"])
+    await cluster.kill_nodes("node3")
+    copy = await cluster.copy_data_directory("node1")
+    for _ in range(5):
+        await asyncio.to_thread(run_round, config, tokens)
+    await cluster.admin.change_sites(["shop"], "revoke")
+    async with open_etcd_client(cluster, "node1") as etcd:
+        log = EtcdLog(etcd, config.config.cluster_id, "test", lambda: 1)
+        checkpoint = await log.get_checkpoint()
+        await etcd.call("maintenance/alarm", {"action": "GET"}, dict)
+        # The comparisons fail, so the other branch of each transaction writes.
+        await log.set_checkpoint(checkpoint)
+        await log.compact(checkpoint.log_index)
+    await cluster.kill_nodes("node1", "node2")
+    directory = cluster.get_data_directory("node1")
+    expected = read_survivor(cluster, "node1", tmp_path).state
+    # A full disk has stored no later checkpoint.
+    for path in directory.glob("segments/*.checkpoint*"):
+        path.unlink()
+    for path in copy.glob("segments/*.checkpoint*"):
+        shutil.copyfile(path, directory / path.relative_to(copy))
+
+    disks = read_survivor(cluster, "node1", tmp_path)
+    assert not disks.log_failures
+    assert (disks.state.round, disks.state.sites) == (6, expected.sites)
+    assert disks.state.audit_log == expected.audit_log
+    assert [receipts.upload_count for receipts in disks.state.unsealed_rounds.values()] == [2] * 5
+
+    # Revisions are counted backward, so those before a damaged entry have no number.
+    (wal_path,) = directory.glob("etcd/member/wal/*.wal")
+    digest = disks.state.unsealed_rounds[5].get_payload_key("shop", 1)[1]
+    wal_path.write_bytes(digest[::-1].join(wal_path.read_bytes().rsplit(digest, 1)))
+    disks = read_survivor(cluster, "node1", tmp_path)
+    assert disks.state.has_token("shop")
+    assert "fails its checksum" in disks.log_failures[0]
+
+
 async def test_disks_that_are_emptied_in_use_name_the_recovery(create_cluster, tmp_path):
     cluster = await create_cluster()
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])

@@ -1,8 +1,11 @@
 """Finds the process of a node on this machine."""
 
 import contextlib
+import errno
 import fcntl
+import glob
 import os
+import re
 from pathlib import Path
 
 from protoblend.config.node import PID_FILE, ConfigError, NodeFiles, load_node_bundle
@@ -29,6 +32,22 @@ def find_node_pid(bundle_directory: Path) -> int | None:
                 return pid
     except (FileNotFoundError, ProcessLookupError, PermissionError, ValueError):
         return None
+    except OSError as error:
+        if error.errno not in (errno.EIO, errno.EBADMSG, errno.EUCLEAN):
+            raise
+        return _find_lock_holder(data_directory / PID_FILE)
+    return None
+
+
+def _find_lock_holder(path: Path) -> int | None:
+    """Return the pid that locks `path` exclusively, without a read of its failed disk."""
+    real_path = os.path.realpath(path)
+    for link in glob.iglob("/proc/[0-9]*/fd/*"):
+        with contextlib.suppress(OSError):
+            if os.readlink(link) == real_path:
+                details = Path(link.replace("/fd/", "/fdinfo/")).read_text()
+                if match := re.search(r"FLOCK +ADVISORY +WRITE +([1-9]\d*)", details):
+                    return int(match[1])
     return None
 
 

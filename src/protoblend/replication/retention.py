@@ -5,7 +5,12 @@ from collections.abc import Collection
 from protoblend.commit_log.state import ClusterState
 from protoblend.protocol.rounds import DeltaBase
 from protoblend.runtime.threads import run_disk_call
-from protoblend.storage.parts import COPY_KINDS, list_base_segments
+from protoblend.storage.parts import (
+    COPY_KINDS,
+    has_payload,
+    list_base_segments,
+    list_newest_checkpoint_numbers,
+)
 from protoblend.storage.segments import SegmentKey, SegmentKind, SegmentStore
 from protoblend.storage.uploads import get_upload_segment
 
@@ -49,18 +54,18 @@ async def delete_expired_segments(
         oldest_payload_round = oldest_round - rounds[0][1].max_payload_age
     # For each kind, the oldest number to keep, and the older ones that are bases.
     limits: dict[SegmentKind, tuple[int, Collection[int]]] = {
-        "checkpoint": (
-            min(state.checkpoint_digests),
-            {base.number for base in state.checkpoint_bases.values()},
-        ),
         "uploads": (oldest_payload_round, ()),
         "manifest": (
             oldest_round,
             {closed.manifest_base.number for _, closed in rounds if closed.manifest_base},
         ),
     }
-    limits |= {copy_kind: limits[kind] for kind, copy_kind in COPY_KINDS.items()}
     failures = []
+    try:
+        limits["checkpoint"] = await _find_checkpoint_limit(store, state, is_worker)
+    except OSError as error:
+        failures.append(error)
+    limits |= {COPY_KINDS[kind]: limit for kind, limit in limits.items() if kind in COPY_KINDS}
     for kind, (oldest_number, kept_numbers) in limits.items():
         try:
             await run_disk_call(store.delete_below, kind, oldest_number, kept_numbers)
@@ -70,6 +75,35 @@ async def delete_expired_segments(
         await run_disk_call(_limit_cached_uploads, store)
     if failures:
         raise failures[0]
+
+
+async def _find_checkpoint_limit(
+    store: SegmentStore, state: ClusterState, is_worker: bool
+) -> tuple[int, set[int]]:
+    """A full disk may lack the checkpoints of `state`. It keeps an older one for `recover`."""
+    oldest_number = min(state.checkpoint_digests)
+    kept_numbers = {base.number for base in state.checkpoint_bases.values()}
+    checkpoints = [
+        list_payload_segments(
+            SegmentKey("checkpoint", index), digest, state.checkpoint_bases.get(index)
+        )
+        for index, digest in state.checkpoint_digests.items()
+    ]
+
+    def list_fallback_numbers() -> set[int]:
+        numbers = {number for number in store.list_numbers("checkpoint") if number < oldest_number}
+        numbers |= {n for n in store.list_numbers("checkpoint-copy") if n < oldest_number}
+        numbers -= kept_numbers
+        if not numbers or any(
+            all(has_payload(store, *item) for item in segments.items()) for segments in checkpoints
+        ):
+            return set()
+        # A checkpoint and its base have two numbers. They are not read again in every pass.
+        return numbers if len(numbers) <= 2 else list_newest_checkpoint_numbers(store)
+
+    if not is_worker:
+        kept_numbers |= await run_disk_call(list_fallback_numbers)
+    return oldest_number, kept_numbers
 
 
 def _limit_cached_uploads(store: SegmentStore) -> None:

@@ -4,14 +4,21 @@ One record of 100 MB would hold up the event loops and upload writes of every ag
 payload is cut into parts, and the log refers to an index record that lists their digests.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import NamedTuple
 
 from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, DeltaBase
 from protoblend.protocol.uploads import compute_digest
 from protoblend.storage.compression import decompress_payload, parse_base
 from protoblend.storage.records import Records
-from protoblend.storage.segments import SegmentKey, SegmentKind, SegmentStore, suppress_file_damage
+from protoblend.storage.segments import (
+    DAMAGED_FILE_ERRNOS,
+    UNREADABLE_FILE_ERRNOS,
+    SegmentKey,
+    SegmentKind,
+    SegmentStore,
+    suppress_file_damage,
+)
 
 # Part of the format, because a restore cuts a manifest again.
 _PART_SIZE_BYTES = 2 << 20
@@ -117,8 +124,25 @@ def _read_parts(read: ReadRecords, key: SegmentKey, digest: bytes) -> bytes | No
 
 def find_newest_checkpoint(store: SegmentStore) -> tuple[int, bytes] | None:
     """Return the log index and payload of the newest intact checkpoint in `store`. Blocking."""
-    found = next(_iterate_checkpoints(store), None)
+    found = next(_iterate_checkpoints(store, UNREADABLE_FILE_ERRNOS), None)
     return None if found is None else (found.log_index, found.payload)
+
+
+def has_payload(store: SegmentStore, key: SegmentKey, digest: bytes) -> bool:
+    """Return whether the root with `digest` is intact, and its parts are indexed. Blocking."""
+    with suppress_file_damage():
+        if (root := store.read(key, [digest]).get(digest)) is not None:
+            return not store.find_missing(key, list_part_digests(root))
+    return False
+
+
+def list_newest_checkpoint_numbers(store: SegmentStore) -> set[int]:
+    """Return the segment numbers of the newest intact checkpoint and of its base. Blocking."""
+    if (found := next(_iterate_checkpoints(store), None)) is None:
+        return set()
+    stored = _read_parts(store.read, SegmentKey("checkpoint", found.log_index), found.digest)
+    base = parse_base(stored or b"")
+    return {found.log_index, base.number} if base else {found.log_index}
 
 
 def find_fallback_checkpoint(store: SegmentStore) -> StoredCheckpoint | None:
@@ -133,11 +157,13 @@ def find_fallback_checkpoint(store: SegmentStore) -> StoredCheckpoint | None:
     return None if is_ambiguous else found
 
 
-def _iterate_checkpoints(store: SegmentStore) -> Iterator[StoredCheckpoint]:
+def _iterate_checkpoints(
+    store: SegmentStore, ignored_errnos: Collection[int] = DAMAGED_FILE_ERRNOS
+) -> Iterator[StoredCheckpoint]:
     """Yield the intact checkpoints, newest first."""
     for index in reversed(store.list_numbers("checkpoint")):
         key = SegmentKey("checkpoint", index)
-        with suppress_file_damage():
+        with suppress_file_damage(ignored_errnos):
             for digest in store.list_digests(key):
                 if (payload := read_stored_payload(store.read, key, digest)) is not None:
                     yield StoredCheckpoint(index, digest, payload)

@@ -32,6 +32,8 @@ _Identifier = TypeVar("_Identifier")
 SEGMENT_DIRECTORY = "segments"
 # With these, ext4 and XFS report damaged metadata. Such a file may not even be deletable.
 DAMAGED_FILE_ERRNOS = (errno.EBADMSG, errno.EUCLEAN)
+# A node retries after EIO. A recovery cannot wait for the device, and uses what it can read.
+UNREADABLE_FILE_ERRNOS = (*DAMAGED_FILE_ERRNOS, errno.EIO)
 # The open round and one old round can each refer to 144 segments.
 _CACHED_INDEX_COUNT = 512
 # The limit for the indexes of all older segments together: 320 MB.
@@ -43,6 +45,7 @@ _MIN_UNSAVED_SIZE_BYTES = 4 << 20
 _UNSAVED_SIZE_BYTES_PER_RECORD = 320
 _MAX_WRITE_PART_COUNT = os.sysconf("SC_IOV_MAX")
 _CACHED_TAIL_SIZE_BYTES = 4 << 20
+_DISK_BLOCK_SIZE_BYTES = 4096
 
 SegmentKind = Literal["uploads", "manifest", "checkpoint", "manifest-copy", "checkpoint-copy"]
 
@@ -54,11 +57,11 @@ class SegmentKey(NamedTuple):
 
 
 @contextlib.contextmanager
-def suppress_file_damage() -> Iterator[None]:
+def suppress_file_damage(errnos: Collection[int] = DAMAGED_FILE_ERRNOS) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        if error.errno not in DAMAGED_FILE_ERRNOS:
+        if error.errno not in errnos:
             raise
 
 
@@ -185,6 +188,16 @@ class SegmentStore:
                 return os.pread(file.fileno(), size_bytes, offset)
         except FileNotFoundError:
             return b""
+
+    def copy_readable_blocks(self, key: SegmentKey, target: "SegmentStore") -> None:
+        """Copy the file to `target`, with zeros for each block that the device cannot read."""
+        version = self.get_versions([key])[key]
+        with target._get_path(key).open("xb") as file:
+            for offset in range(0, version[1] if version else 0, _DISK_BLOCK_SIZE_BYTES):
+                block = bytes(_DISK_BLOCK_SIZE_BYTES)
+                with suppress_file_damage(UNREADABLE_FILE_ERRNOS):
+                    block = self.read_range(key, offset, _DISK_BLOCK_SIZE_BYTES)
+                file.write(block)
 
     def list_digests(self, key: SegmentKey) -> set[bytes]:
         """Scan the file, and return the digests of the intact records."""

@@ -7,7 +7,7 @@ from protoblend.commit_log.snapshots import encode_state
 from protoblend.protocol.errors import UnavailableError
 from protoblend.replication import checkpointer, payload_writer
 from protoblend.replication.retention import delete_expired_segments
-from protoblend.storage.parts import split_payload
+from protoblend.storage.parts import find_newest_checkpoint, split_payload
 from protoblend.storage.segments import SegmentKey
 from tests.support.scripted import ScriptedCluster
 
@@ -60,3 +60,31 @@ async def test_the_aggregators_replace_a_lost_checkpoint_for_a_node_without_a_di
     checkpoint = cluster.log.checkpoint
     await cluster.nodes["a"].checkpointer.maintain_log()
     assert cluster.log.checkpoint == checkpoint
+
+
+@pytest.mark.parametrize("is_delta", [False, True])
+async def test_a_full_disk_keeps_its_last_intact_checkpoint(cluster, monkeypatch, is_delta):
+    if is_delta:
+        monkeypatch.setattr(payload_writer, "_MIN_WHOLE_SIZE_BYTES", 0)
+        monkeypatch.setattr(payload_writer, "_MAX_DELTA_FRACTION", 10)
+    await cluster.commit_uploads(["s1"])
+    await cluster.maintain_disks()
+    node = cluster.nodes["c"]
+    expected = find_newest_checkpoint(node.store)
+    assert bool(node.follower.state.checkpoint_bases) == is_delta
+    # Later checkpoints have no base, so the old one expires too.
+    monkeypatch.setattr(checkpointer, "ROUNDS_PER_DELTA_BASE", 1)
+    node.is_reachable = False
+    for _ in range(6):
+        await cluster.close_round()
+        await cluster.nodes["a"].checkpointer.write_checkpoint()
+        node.get_path("checkpoint", cluster.log.checkpoint.log_index).touch()
+        state = await node.follower.synchronize()
+        await delete_expired_segments(node.store, state, is_worker=False)
+        assert find_newest_checkpoint(node.store) == expected
+        assert len(node.store.list_numbers("checkpoint")) <= 4
+    node.is_reachable = True
+    await node.repairer.repair()
+    await delete_expired_segments(node.store, state, is_worker=False)
+    assert node.store.list_numbers("checkpoint") == sorted(state.checkpoint_digests)
+    assert node.store.list_numbers("checkpoint-copy") == []

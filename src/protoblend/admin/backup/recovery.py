@@ -1,5 +1,6 @@
 """Recovers from the permanent loss of a majority, from the disks of the surviving aggregators."""
 
+import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -17,7 +18,12 @@ from protoblend.admin.backup.survivors import get_change_time, read_disks
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.config.cluster import Cluster, ClusterConfig
-from protoblend.storage.segments import SegmentKey, SegmentKind, SegmentStore
+from protoblend.storage.segments import (
+    UNREADABLE_FILE_ERRNOS,
+    SegmentKey,
+    SegmentKind,
+    SegmentStore,
+)
 
 _RECORDS_PER_BATCH = 1000
 
@@ -54,23 +60,44 @@ def recover_cluster(
                 "--trust-survivor-tokens",
             )
         LocalCluster(old_cluster.directory).stop()
-        saved_at, batches = get_change_time(disks.state), _merge_segments(disks.stores)
+        saved_at, failures = get_change_time(disks.state), list(disks.log_failures)
+        batches = _merge_segments(disks.stores, scratch_directory, failures)
         source = RestoreSource(disks.state, saved_at, batches, later, has_open_round=True)
         restoration = create_restored_cluster(source, directory, config, scratch_directory)
-        restoration.notes.extend(disks.log_failures)
+        restoration.notes.extend(failures)
         return restoration
 
 
-def _merge_segments(stores: Sequence[SegmentStore]) -> Iterator[RecordBatch]:
+def _merge_segments(
+    stores: Sequence[SegmentStore], scratch_directory: Path, failures: list[str]
+) -> Iterator[RecordBatch]:
+    """Appends a sentence to `failures` for each file that cannot be read completely."""
     kinds: list[SegmentKind] = ["manifest", "manifest-copy", "uploads"]
     for key in [key for kind in kinds for key in _list_keys(stores, kind)]:
         copied_digests: set[bytes] = set()
         for store in stores:
-            digests = list(store.list_digests(key) - copied_digests)
-            for start in range(0, len(digests), _RECORDS_PER_BATCH):
-                records = store.read(key, digests[start : start + _RECORDS_PER_BATCH])
-                copied_digests.update(records)
-                yield key, records
+            try:
+                yield from _read_new_records(store, key, copied_digests)
+            except OSError as error:
+                if error.errno not in UNREADABLE_FILE_ERRNOS:
+                    raise
+                failures.append(
+                    f"Cannot read all of {key.number}.{key.kind} in {store.directory}: "
+                    f"{error.strerror}."
+                )
+                with tempfile.TemporaryDirectory(dir=scratch_directory) as directory:
+                    store.copy_readable_blocks(key, copy := SegmentStore(Path(directory)))
+                    yield from _read_new_records(copy, key, copied_digests)
+
+
+def _read_new_records(
+    store: SegmentStore, key: SegmentKey, copied_digests: set[bytes]
+) -> Iterator[RecordBatch]:
+    digests = list(store.list_digests(key) - copied_digests)
+    for start in range(0, len(digests), _RECORDS_PER_BATCH):
+        records = store.read(key, digests[start : start + _RECORDS_PER_BATCH])
+        copied_digests.update(records)
+        yield key, records
 
 
 def _list_keys(stores: Sequence[SegmentStore], kind: SegmentKind) -> list[SegmentKey]:

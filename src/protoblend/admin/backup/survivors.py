@@ -24,7 +24,7 @@ from protoblend.config.node import NODE_CONFIG_FILE, ConfigError, load_node_bund
 from protoblend.membership.disk.identity import MEMBER_DIRECTORY, Progress, read_disk_record
 from protoblend.protocol.errors import UnavailableError
 from protoblend.storage.parts import find_newest_checkpoint
-from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
+from protoblend.storage.segments import SEGMENT_DIRECTORY, UNREADABLE_FILE_ERRNOS, SegmentStore
 
 _LOG_FILE = "commit-log.sqlite"
 # A node of any release confirms these only once a majority has stored a checkpoint.
@@ -50,7 +50,7 @@ class Disks(NamedTuple):
     is_majority: bool = False
     # The log index of that checkpoint.
     checkpoint_index: int = 0
-    # A sentence on each commit log that could not be read to its end.
+    # A sentence on each disk or commit log that could not be read to its end.
     log_failures: Sequence[str] = ()
 
     def has_every_revocation(self, newest: Registry, recorded_index: int) -> bool:
@@ -85,14 +85,13 @@ def get_change_time(registry: Registry) -> float:
 
 def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory: Path) -> Disks:
     """`directories` are bundles with their data, by default those in `cluster`."""
-    disks = _open_disks(cluster, directories)
+    disks, log_failures = _open_disks(cluster, directories)
     stores = [disk.store for disk in disks]
     found = {disk: item for disk in disks if (item := find_newest_checkpoint(disk.store))}
     if not found:
-        return Disks(stores, None)
+        return Disks(stores, None, log_failures=log_failures)
     newest_disk, (log_index, payload) = max(found.items(), key=lambda pair: pair[1][0])
     state = decode_saved_state(payload)
-    log_failures = []
     if cluster.config.commit_log == "sqlite":
         # SQLite writes to a database that it opens after a crash, so it gets a copy.
         with tempfile.TemporaryDirectory(dir=scratch_directory) as directory:
@@ -106,7 +105,7 @@ def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory:
         disk_ids = {voter.disk_id for voter in state.membership.all_voters.values()}
         voter_disks = (d for d in disks if d.progress and d.progress.disk_id in disk_ids)
         log_disks = list(dict.fromkeys([newest_disk, *voter_disks]))
-        log_failures = _apply_etcd_logs(log_disks, cluster.config.cluster_id, state, log_index)
+        log_failures += _apply_etcd_logs(log_disks, cluster.config.cluster_id, state, log_index)
     intact_disks = [d for d in found if found[d][0] == d.store.list_numbers("checkpoint")[-1]]
     intact_names = _identify_owners(intact_disks, state.membership)
     # Either list of aggregators may be out of date. A worker's disk counts in neither.
@@ -117,10 +116,11 @@ def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory:
     return Disks(stores, state, is_majority, log_index, log_failures)
 
 
-def _open_disks(cluster: Cluster, directories: Sequence[Path]) -> list[_Disk]:
+def _open_disks(cluster: Cluster, directories: Sequence[Path]) -> tuple[list[_Disk], list[str]]:
+    """Also return a sentence on each failed disk, which counts as a lost one."""
     own_directories = (cluster.get_bundle_directory(node.name) for node in cluster.aggregators)
     disks: dict[Path, _Disk] = {}
-    names = set()
+    names, failures = set(), []
     for directory in directories or [d for d in own_directories if (d / NODE_CONFIG_FILE).exists()]:
         bundle = load_node_bundle(directory)
         name = bundle.config.node.name
@@ -131,17 +131,33 @@ def _open_disks(cluster: Cluster, directories: Sequence[Path]) -> list[_Disk]:
         names.add(name)
         # On this machine, an absolute `data_directory` may hold another node's or cluster's data.
         candidates = bundle.data_directory, directory / DEFAULT_FILES.data_directory
-        paths = [path.resolve() for path in candidates if (path / SEGMENT_DIRECTORY).is_dir()]
-        if directories and not paths:
+        is_found = False
+        for candidate in dict.fromkeys(candidates):
+            try:
+                if not (candidate / SEGMENT_DIRECTORY).is_dir():
+                    continue
+                if disk := _open_disk(name, path := candidate.resolve(), cluster.config.cluster_id):
+                    disks.setdefault(path, disk)
+            except OSError as error:
+                if error.errno not in UNREADABLE_FILE_ERRNOS:
+                    raise
+                failures.append(f"Cannot read {candidate}: {error.strerror}.")
+            is_found = True
+        if directories and not is_found:
             raise AdminError(f"{bundle.data_directory} holds no {SEGMENT_DIRECTORY} directory")
-        for path in paths:
-            record = None
-            with contextlib.suppress(OSError):
-                record = read_disk_record(path)
-            if record is None or record.cluster_id == cluster.config.cluster_id:
-                store = SegmentStore(path / SEGMENT_DIRECTORY)
-                disks.setdefault(path, _Disk(name, store, record.progress if record else None))
-    return list(disks.values())
+    return list(disks.values()), failures
+
+
+def _open_disk(node_name: str, data_directory: Path, cluster_id: str) -> _Disk | None:
+    """Return None for another cluster's disk. Raises `OSError` if it cannot be listed."""
+    record = None
+    with contextlib.suppress(OSError):
+        record = read_disk_record(data_directory)
+    if record is not None and record.cluster_id != cluster_id:
+        return None
+    store = SegmentStore(data_directory / SEGMENT_DIRECTORY)
+    store.list_numbers("checkpoint")
+    return _Disk(node_name, store, record.progress if record else None)
 
 
 def _identify_owners(disks: list[_Disk], membership: Membership) -> set[str]:

@@ -12,7 +12,7 @@ import os
 import zlib
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 import msgspec
 
@@ -36,6 +36,18 @@ class WalPosition(msgspec.Struct, frozen=True):
     file_name: str
     offset: int
     checksum: int
+
+
+class _ChainedRecord(NamedTuple):
+    """A record's checksum continues that of the record before it."""
+
+    previous: Message
+    current: Message
+
+    def is_intact(self) -> bool:
+        data = self.current.strings.get(_RECORD_DATA, b"")
+        checksum = _compute_crc32c(data, self.previous.integers.get(_RECORD_CRC, 0))
+        return checksum == self.current.integers.get(_RECORD_CRC)
 
 
 def find_wal_position(directory: Path, previous: WalPosition | None) -> WalPosition:
@@ -67,9 +79,7 @@ def find_last_index(directory: Path, verified: WalPosition) -> int:
         records = (_read_record(file, *frame) for frame in frames[count - 1 :])
         with contextlib.suppress(ValueError):
             for previous, record in itertools.pairwise(records):
-                data = record.strings.get(_RECORD_DATA, b"")
-                checksum = _compute_crc32c(data, previous.integers.get(_RECORD_CRC, 0))
-                if checksum != record.integers.get(_RECORD_CRC):
+                if not _ChainedRecord(previous, record).is_intact():
                     break
                 count += 1
         for frame in reversed(frames[1:count]):
@@ -84,40 +94,68 @@ def find_last_index(directory: Path, verified: WalPosition) -> int:
 def read_committed_requests(directory: Path, after_index: int) -> Iterator[bytes]:
     """Yield the requests above Raft index `after_index` whose commit the member has recorded.
 
-    Raises `ValueError` at a missing entry.
+    Raises `ValueError` at a missing or damaged entry.
     """
-    entries: dict[int, Message] = {}
+    entries, commit_index = _read_entries(directory, after_index)
+    return _iterate_requests(entries, range(after_index + 1, commit_index + 1))
+
+
+def read_applied_requests(directory: Path, applied_index: int) -> Iterator[bytes]:
+    """Yield the requests up to Raft index `applied_index`, newest first.
+
+    Raises `ValueError` at a missing or damaged entry.
+    """
+    return _iterate_requests(_read_entries(directory, 0)[0], range(applied_index, 0, -1))
+
+
+def _read_entries(directory: Path, after_index: int) -> tuple[dict[int, _ChainedRecord], int]:
+    """Return the entries above Raft index `after_index`, and the recorded commit index."""
+    entries: dict[int, _ChainedRecord] = {}
+    terms: dict[int, int | None] = {}
     commit_index = 0
     paths = sorted(directory.glob("*.wal"))
     while len(paths) > 1 and _parse_first_index(paths[1]) <= after_index:
         del paths[0]
-    for record_type, message in _iterate_records(paths):
+    for previous, record in itertools.pairwise(_iterate_records(paths)):
+        try:
+            record_type, message = _parse_content(record)
+        except ValueError:
+            break
         if record_type == _STATE_RECORD:
             commit_index = message.integers.get(_COMMIT_INDEX, 0)
-        elif record_type == _ENTRY_RECORD and message.integers.get(_ENTRY_INDEX, 0) > after_index:
-            # A new leader's entry replaces an uncommitted one with the same index.
-            entries[message.integers[_ENTRY_INDEX]] = message
+        elif record_type == _ENTRY_RECORD:
+            if (index := message.integers.get(_ENTRY_INDEX, 0)) > after_index:
+                # A new leader's entry replaces an uncommitted one with the same index.
+                entries[index] = _ChainedRecord(previous, record)
+                terms[index] = message.integers.get(_ENTRY_TERM)
         elif record_type == _SNAPSHOT_RECORD:
             index = message.integers.get(_SNAPSHOT_INDEX, 0)
-            term = entries[index].integers.get(_ENTRY_TERM) if index in entries else None
+            term = terms[index] if index in entries else None
             # A leader's snapshot replaces the whole log.
             if index > after_index and term != message.integers.get(_SNAPSHOT_TERM):
                 entries.clear()
-    for index in range(after_index + 1, commit_index + 1):
-        if (entry := entries.get(index)) is None:
+    return entries, commit_index
+
+
+def _iterate_requests(entries: dict[int, _ChainedRecord], indexes: range) -> Iterator[bytes]:
+    for index in indexes:
+        if (record := entries.get(index)) is None:
             raise ValueError(f"etcd's write-ahead log lacks entry {index}")
+        if not record.is_intact():
+            raise ValueError(f"entry {index} of etcd's write-ahead log fails its checksum")
+        entry = _parse_content(record.current)[1]
         # The other types change etcd's membership.
         if not entry.integers.get(_ENTRY_TYPE):
             yield entry.strings.get(_ENTRY_DATA, b"")
 
 
-def _iterate_records(paths: Iterable[Path]) -> Iterator[tuple[int, Message]]:
-    """Yield the type and content of each record, up to the first that is torn."""
+def _iterate_records(paths: Iterable[Path]) -> Iterator[Message]:
+    """Yield each record, up to the first that is torn."""
     with contextlib.suppress(ValueError):
         for path in paths:
             with path.open("rb") as file:
                 for frame in _iterate_frames(file, 0):
-                    yield _parse_content(_read_record(file, *frame))
+                    yield _read_record(file, *frame)
 
 
 def _read_record(file: BinaryIO, offset: int, size_bytes: int) -> Message:
