@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from protoblend.membership.disk.reserve import DiskReserve
+from tests.support.promises import BrokenPromiseError
 
 MIN_FREE_BYTES = 4 << 20
 
@@ -36,3 +37,18 @@ def test_only_a_start_on_a_full_disk_releases_space(tmp_path, usage):
         reserve.release_space()
         sizes_bytes.append((tmp_path / "reserve").stat().st_size)
     assert sizes_bytes == [1 << 20, 1 << 19, 1 << 19, 0, 0, 1 << 20]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="filling_program_stops_blends: another program takes the space that each start releases",
+)
+def test_every_restart_has_space_while_another_program_fills_the_disk(tmp_path, usage):
+    reserve, path = DiskReserve(tmp_path, MIN_FREE_BYTES), tmp_path / "reserve"
+    for start_count in range(1, 7):
+        reserve.allocate_space()
+        size_bytes, usage.free = path.stat().st_size, 0
+        reserve.release_space()
+        if path.stat().st_size == size_bytes:
+            raise BrokenPromiseError(f"start {start_count} has no free space")
