@@ -52,8 +52,13 @@ def parse_datetime(text: str) -> datetime:
     )
 
 
-def may_be_range(text: str, time: datetime, previous_offset: timedelta | None) -> bool:
-    """Whether the offset of `time` may be the end of a range, as in `2027-01-08 09:00-10:00`."""
+def may_be_range(
+    text: str, time: datetime, previous_offset: timedelta | None, *, has_local_zone: bool
+) -> bool:
+    """Whether the offset of `time` may be the end of a range, as in `2027-01-08 09:00-10:00`.
+
+    With `has_local_zone`, the input has a time zone other than UTC, which the offset contradicts.
+    """
     clock, offset = _CLOCK.fullmatch(_split_date(text)[1]), time.utcoffset()
     if not clock or offset is None or not (clock["offset"] or "").startswith("-"):
         return False
@@ -68,7 +73,7 @@ def may_be_range(text: str, time: datetime, previous_offset: timedelta | None) -
         return False
     # An evening with an American offset is more common than a range through the night.
     is_overnight = -offset < start and previous_offset != -start
-    max_range = _MAX_OVERNIGHT_RANGE if is_overnight else _MAX_RANGE
+    max_range = _MAX_OVERNIGHT_RANGE if is_overnight and not has_local_zone else _MAX_RANGE
     return timedelta() < (-offset - start) % timedelta(1) <= max_range
 
 

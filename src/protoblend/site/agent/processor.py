@@ -112,15 +112,15 @@ class RowProcessor:
         counts = []
         for is_labelled, group in itertools.groupby(rows, lambda row: row.label is not None):
             if is_labelled:
-                self._learn_rows(list(group))
+                for _, batch in itertools.groupby(group, _has_complete_time):
+                    self._learn_rows(list(batch))
             else:
                 counts += self._count_rows(list(group))
         return counts
 
     def _learn_rows(self, rows: Sequence[Row]) -> None:
         labels = np.array([row.label for row in rows])
-        has_times = all(row.time is not None and not row.time_warning for row in rows)
-        times = np.array([row.time for row in rows]) if has_times else None
+        times = np.array([row.time for row in rows]) if _has_complete_time(rows[0]) else None
         try:
             if self._site.add_samples(self._stack_features(rows), labels, times, save=False):
                 self.has_unsaved_samples = True
@@ -181,6 +181,10 @@ class RowProcessor:
         digests = self._legacy_row_digests
         index = np.searchsorted(digests, np.frombuffer(digest, digests.dtype))[0]
         return bool(digests[index : index + 1].tobytes() == digest)
+
+
+def _has_complete_time(row: Row) -> bool:
+    return row.time is not None and not row.time_warning
 
 
 def _find_increasing_features(store: SiteStore) -> NDArray[np.bool_] | None:

@@ -91,6 +91,7 @@ class TimeParser:
         # How much later the clock shows the last parsed time again, or 0.
         self.fold_seconds = 0.0
         self._time_zone = time_zone
+        self._has_local_zone = time_zone.tzname(None) != "UTC"
         self._name = name
         self._is_file, self._is_explicit = is_file, is_explicit
         self._time_format = None if time_format == "seconds" else time_format
@@ -178,6 +179,8 @@ class TimeParser:
         day = parse_datetime(date_text)
         if _has_time_of_day(date_text, day) and not is_clock:
             return date_text
+        if not text and (self._may_be_clock or not self.has_only_dates):
+            raise _UnusableTimeError("has no time of day; check the row, or pass --time-column")
         if not text or (number and not self._may_be_clock):
             raise IncompleteTimeError(
                 f"{self._name[:40]} is {f'{date_text} {text}'.strip()[:40]!r}, which has no time "
@@ -220,7 +223,7 @@ class TimeParser:
         if (
             offset is not None
             and not is_zone_offset
-            and may_be_range(text, time, self._last_offset)
+            and may_be_range(text, time, self._last_offset, has_local_zone=self._has_local_zone)
         ):
             raise _UnusableTimeError(
                 "may be a range or have an offset; use the columns `start` and `end` for a range, "

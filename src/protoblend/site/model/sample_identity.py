@@ -65,15 +65,21 @@ def find_logged_rows(
     return is_logged
 
 
-def find_stuck_rows(log: DigestLog, rows: NDArray[np.float32], hashes: Integers) -> Booleans:
-    """Mark the new rows that extend too long a run of equal ones, which may start in `log`."""
+def find_stuck_rows(log: DigestLog, rows: NDArray[np.float32], digests: Integers) -> Booleans:
+    """Mark the new rows that extend too long a run of equal ones, which may start in `log`.
+
+    An empty room may give a constant row, so a run's rows with label 0 have their own limit.
+    """
     if not (is_coarse := find_coarse_rows(rows)).any():
         return is_coarse
     max_length = _MAX_WIDE_RUN_LENGTH if _is_wide(rows) else _MAX_NARROW_RUN_LENGTH
-    values = np.append(log.get_last_digests(max_length), hashes) & ~_get_mask(rows)
-    indices = np.arange(len(values))
+    digests = np.append(_read_last_run(log, digests[0], _get_mask(rows)), digests)
+    values, indices = digests & ~_get_mask(rows), np.arange(len(digests))
     starts = np.maximum.accumulate(np.where(values != np.roll(values, 1), indices, 0))
-    return np.asarray(is_coarse & (indices - starts >= max_length)[-len(rows) :])
+    is_empty = digests & LABEL_MASK == 0
+    empty_counts = np.cumsum(is_empty) - is_empty
+    offsets = np.where(is_empty, empty_counts - empty_counts[starts], indices - starts)
+    return np.asarray(is_coarse & (offsets >= max_length)[-len(rows) :])
 
 
 def match_times(
@@ -92,6 +98,16 @@ def match_times(
         resolution_seconds = next((unit for unit in (60, 1) if seconds % unit == 0), 1e-3)
         is_match |= np.abs(sample_times - seconds) < resolution_seconds
     return np.asarray(is_match)
+
+
+def _read_last_run(log: DigestLog, digest: int, mask: int) -> Integers:
+    """Return a suffix of `log` that covers its trailing run of `digest`, ignoring `mask`."""
+    count = 1
+    while True:
+        digests = log.get_last_digests(count)
+        if count >= log.length or ((digests ^ digest) & ~mask).any():
+            return digests
+        count *= 8
 
 
 def _is_wide(rows: NDArray[np.float32]) -> bool:

@@ -55,6 +55,8 @@ _BATCH_SIZE = 512
 _NO_DIGEST = 0
 # A flat row is outside a class beyond this multiple of the median distance from the class's median.
 _DEAD_DISTANCE_RATIO = 4.0
+# Flat samples with label 0 are valid if they outnumber that class's others by more than this ratio.
+_FLAT_MAJORITY_RATIO = 4
 
 
 def create_sample_dtype(feature_count: int) -> np.dtype[np.void]:
@@ -110,7 +112,8 @@ class SampleWindow:
         added = np.flatnonzero(is_new)[_mark_first_occurrences(hashes[is_new], hashes[:0])]
         # A stuck sensor's row enters only the log, so that it is also ignored when it is repeated.
         samples = new[added]
-        samples["label"][find_stuck_rows(self.log, samples["features"], hashes[added])] = NO_LABEL
+        is_stuck = find_stuck_rows(self.log, samples["features"], hashes[added] | samples["label"])
+        samples["label"][is_stuck] = NO_LABEL
         added_count = int((samples["label"] != NO_LABEL).sum())
         digests = hashes[added] | samples["label"] & LABEL_MASK
         window = self._append_samples(samples, digests) if len(added) else self
@@ -298,6 +301,8 @@ class SampleWindow:
         counts = np.bincount(labels[~is_flat & (labels != NO_LABEL)], minlength=1)
         # An empty room may give only flat rows.
         is_dead = is_flat & (np.where(labels == 0, counts[0], counts.max()) >= BLOCK_SIZE)
+        if (is_flat & (labels == 0)).sum() > _FLAT_MAJORITY_RATIO * counts[0]:
+            is_dead &= labels != 0
         for label in np.flatnonzero(counts >= BLOCK_SIZE):
             rows = features[~is_flat & (labels == label)].astype(np.float64)
             center = np.median(rows, axis=0)

@@ -205,3 +205,40 @@ def test_piped_uptimes_are_no_day_numbers(decimal_count, dtype):
 
 def test_evening_with_a_negative_offset_is_no_range():
     assert TimeParser("time").parse_time("2027-01-08 18:30-05:00") == TIME + 10 * 3600
+
+
+def test_overnight_range_that_contradicts_the_time_zone_is_refused():
+    text = "time,label\n2027-01-08 22:00-06:00,0\n"
+    with pytest.raises(ValueError, match="may be a range"):
+        read_labels(text, ZoneInfo("Asia/Tokyo"))
+    parser = TimeParser("time", time_zone=ZoneInfo("America/Chicago"))
+    assert parser.parse_time("2027-01-08 22:30-06:00") == TIME + 15 * 3600
+
+
+@pytest.mark.parametrize(("name", "cell"), [("time", "13:30"), ("timestamp", TIME)])
+def test_empty_cell_among_complete_times_is_invalid(name, cell):
+    lines = [f"2027-01-08,{value},3,1\n" for value in (cell, "", cell)]
+    first, invalid, last = RowReader(io.StringIO(f"date,{name},label,a\n" + "".join(lines)))
+    assert first.time == last.time == TIME
+    assert "no time of day" in invalid.message
+
+
+async def test_incomplete_time_removes_no_time_of_another_sample(call_agent, tmp_path):
+    labels, cells = np.repeat([0, 3], 9), [5000, *range(TIME, TIME + 17)]
+    columns = {"date": 18 * ["2027-01-08"], "timestamp": list(map(str, cells))}
+    await call_agent(format_rows(draw_features(labels, 0), labels, **columns))
+    with SiteStore(tmp_path / "state") as store:
+        assert store.model.get_current_samples()["time"][1:].tolist() == cells[1:]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="incomplete_time_breaks_periods: a date beside an uptime gives one period per day",
+)
+async def test_date_beside_an_uptime_gives_every_period(call_agent):
+    labels = np.repeat([0, 3], 9)
+    columns = {"date": 18 * ["2027-01-08"], "timestamp": list(map(str, range(6000, 6180, 10)))}
+    await call_agent(format_rows(draw_features(labels, 0), labels))
+    output = await call_agent(format_rows(draw_features(labels, 1), **columns), "--every", "60")
+    assert len(output.splitlines()[1:]) == 3

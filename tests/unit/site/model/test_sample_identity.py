@@ -77,3 +77,37 @@ def test_coarse_recording_that_is_read_again_in_another_time_zone_adds_no_sample
     added_count = model.add_samples(rows, LABELS, TIMES + 3600)
     with check_promise():
         assert added_count == 0
+
+
+@pytest.mark.parametrize("batch_size", [1, 7, 120])
+def test_late_label_keeps_samples_of_a_constant_empty_room(batch_size):
+    model, rows = SiteModel(create_encoder(16)), draw_rows()
+    model.add_samples(rows[30:], LABELS[30:], TIMES[30:] - 1000)
+    labels = np.tile(np.repeat([1, 0], 20), 3)
+    for batch in np.split(np.arange(120), range(batch_size, 120, batch_size)):
+        model.add_samples(rows[0 * batch], labels[batch], TIMES[batch])
+    assert model.get_samples()[1][90:].tolist() == [1, 1, 1, 0, 0, 0]
+    assert model.predict(rows[:1]).tolist() == [0]
+
+
+@pytest.mark.parametrize(
+    "wrong_label_count",
+    [
+        3,
+        pytest.param(
+            20,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="dead_rule_drops_empty_room: 20 of 80 labels 0 are wrong",
+            ),
+        ),
+    ],
+)
+def test_wrong_labels_keep_the_samples_of_an_all_zero_empty_room(wrong_label_count):
+    model, labels = SiteModel(create_encoder(8)), np.tile(np.arange(4), 60)
+    rows = np.random.default_rng(0).poisson(100 * labels[:, None], (240, 8))
+    labels[1::4][:wrong_label_count] = 0
+    model.add_samples(rows, labels, TIMES[0] + np.arange(240))
+    estimates = model.estimate_counts(rows[:1])
+    assert (estimates.counts.tolist(), estimates.status.tolist()) == ([0], ["ok"])
