@@ -13,6 +13,7 @@ from protoblend.site.agent.rows import RowReader
 from protoblend.site.agent.times import AmbiguousTimeError, TimeParser
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features, format_rows, parse_counts
+from tests.support.promises import BrokenPromiseError, check_promise
 
 PARIS = ZoneInfo("Europe/Paris")
 TIME = int(datetime(2027, 1, 8, 14, 30, tzinfo=PARIS).timestamp())
@@ -233,7 +234,7 @@ async def test_incomplete_time_removes_no_time_of_another_sample(call_agent, tmp
 
 @pytest.mark.xfail(
     strict=True,
-    raises=AssertionError,
+    raises=BrokenPromiseError,
     reason="incomplete_time_breaks_periods: a date beside an uptime gives one period per day",
 )
 async def test_date_beside_an_uptime_gives_every_period(call_agent):
@@ -241,4 +242,5 @@ async def test_date_beside_an_uptime_gives_every_period(call_agent):
     columns = {"date": 18 * ["2027-01-08"], "timestamp": list(map(str, range(6000, 6180, 10)))}
     await call_agent(format_rows(draw_features(labels, 0), labels))
     output = await call_agent(format_rows(draw_features(labels, 1), **columns), "--every", "60")
-    assert len(output.splitlines()[1:]) == 3
+    with check_promise():
+        assert len(output.splitlines()[1:]) == 3

@@ -98,7 +98,7 @@ def test_late_label_keeps_samples_of_a_constant_empty_room(batch_size):
             20,
             marks=pytest.mark.xfail(
                 strict=True,
-                raises=AssertionError,
+                raises=BrokenPromiseError,
                 reason="dead_rule_drops_empty_room: 20 of 80 labels 0 are wrong",
             ),
         ),
@@ -110,4 +110,5 @@ def test_wrong_labels_keep_the_samples_of_an_all_zero_empty_room(wrong_label_cou
     labels[1::4][:wrong_label_count] = 0
     model.add_samples(rows, labels, TIMES[0] + np.arange(240))
     estimates = model.estimate_counts(rows[:1])
-    assert (estimates.counts.tolist(), estimates.status.tolist()) == ([0], ["ok"])
+    with check_promise():
+        assert (estimates.counts.tolist(), estimates.status.tolist()) == ([0], ["ok"])
