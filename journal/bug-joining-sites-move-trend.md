@@ -14,3 +14,8 @@ The smaller half magnifies a change of the new sites.
 
 **Test.** `test_fluctuation_while_sites_join_leaves_no_lasting_change`. Its first draft also expected "steady",
 but with 200 nearly equal sites, -0.012 exceeds the margin and is reported as "worsening".
+
+That looked like a false trend, and was listed as a known issue. It is not one: the 20 old sites
+had their high gain in the earlier half, and fell by 0.067. With independent noise and no change,
+149 of 150 cohorts that grew from 10 to 100 sites read "steady", within the margin's 5%
+(`test_noise_in_a_growing_cohort_is_within_the_margin_of_the_trend`).

@@ -94,8 +94,7 @@ def mark_references(
 
     Of `evidence`, only its order relative to MEAN_ONLY_EVIDENCE matters.
     """
-    default_count = _DEFAULT_REFERENCE_COUNTS[record.strategy]
-    reference_count = record.parameters.get(REFERENCE_COUNT_PARAMETER, default_count)
+    reference_count = _get_reference_count(record)
     is_reference = evidence >= MEAN_ONLY_EVIDENCE
     sites = np.flatnonzero(evidence == MEAN_ONLY_EVIDENCE)
     if len(sites) > (count := int(scale * min(reference_count, _MEAN_ONLY_COUNT))):
@@ -106,6 +105,19 @@ def mark_references(
     if len(sites) > _UNSAMPLED_FACTOR * (count := int(scale * reference_count)):
         is_reference[sites] = _sample_labelled(get_sketches(sites), count, record.strategy)
     return is_reference
+
+
+def has_sample_size(record: RoundRecord, references: Mapping[str, Upload]) -> bool:
+    """Return whether `references` has as many labelled sites as a sampled reference set."""
+    if record.algorithm_version < FIRST_REFERENCE_VERSION:
+        return False
+    labelled_count = sum(bool(upload.classes) for upload in references.values())
+    return labelled_count == int(_get_reference_count(record))
+
+
+def _get_reference_count(record: RoundRecord) -> float:
+    default_count = _DEFAULT_REFERENCE_COUNTS[record.strategy]
+    return record.parameters.get(REFERENCE_COUNT_PARAMETER, default_count)
 
 
 def _bound_evidence(upload: Upload) -> int:

@@ -8,10 +8,8 @@ import msgspec
 import numpy as np
 
 from protoblend.aggregation.dimensions import DefaultDimensions
-from protoblend.aggregation.references import select_reference_uploads
-from protoblend.aggregation.sites import (
-    TILE_SIZE,
-)
+from protoblend.aggregation.references import has_sample_size, select_reference_uploads
+from protoblend.aggregation.sites import NO_HOLDER_REASON, TILE_SIZE
 from protoblend.aggregation.spaces import Batch, BlendTile, PreparedSpace, SpaceKey
 from protoblend.aggregation.strategies import select_parameters, validate_parameters
 from protoblend.protocol.blends import Blend
@@ -21,6 +19,7 @@ from protoblend.protocol.uploads import Upload
 
 # `fedapa` and `fedproto` blend every holder; an explanation lists this many of the heaviest.
 MAX_EXPLAINED_PEER_COUNT = 256
+_NO_SAMPLED_HOLDER_REASON = "no peer in this space's reference set holds the class"
 
 
 class PreparedRound:
@@ -103,8 +102,12 @@ class PreparedRound:
         """
         (batch,) = self._list_batches({site_id: upload or self._uploads[site_id]}, 1)
         support = batch.blender.compute_tile(np.array([0])).support[0].tolist()
+        may_be_sampled = has_sample_size(self._record, self._references)
         explanations = []
         for label, peers in enumerate(batch.blender.explain_site(0)):
+            reason = peers.unfilled_reason
+            if may_be_sampled and reason == NO_HOLDER_REASON:
+                reason = _NO_SAMPLED_HOLDER_REASON
             peer_count = int(np.count_nonzero(peers.weights > 0))
             heaviest = np.argsort(-peers.weights, kind="stable")[peer_offset:peer_count]
             weights = [
@@ -116,7 +119,7 @@ class PreparedRound:
                 for index in heaviest[:MAX_EXPLAINED_PEER_COUNT]
             ]
             explanations.append(
-                ClassExplanation(label, support[label], weights, peers.unfilled_reason, peer_count)
+                ClassExplanation(label, support[label], weights, reason, peer_count)
             )
         return explanations
 

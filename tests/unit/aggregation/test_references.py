@@ -187,16 +187,10 @@ def test_sampled_reference_set_fills_a_rare_class(unsampled_holder_uploads):
         assert filled_count > 1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="explain_denies_unsampled_holder: an explanation knows only the holders in the "
-    "reference set",
-)
 def test_explanation_does_not_deny_an_unsampled_holder(unsampled_holder_uploads):
-    prepared = PreparedRound(create_record(10), unsampled_holder_uploads, "")
-    explanations = prepared.explain_blend(format_site_id(0))
-    reasons = {item.label: item.unfilled_reason for item in explanations}
-    assert reasons[4] == NO_HOLDER_REASON
-    with check_promise():
-        assert reasons[3] != NO_HOLDER_REASON
+    def get_reason(reference_count, label):
+        prepared = PreparedRound(create_record(reference_count), unsampled_holder_uploads, "")
+        return prepared.explain_blend(format_site_id(0))[label].unfilled_reason
+
+    assert get_reason(200, 4) == NO_HOLDER_REASON
+    assert get_reason(10, 3) == "no peer in this space's reference set holds the class"

@@ -2,6 +2,7 @@
 
 import itertools
 
+import numpy as np
 import pytest
 
 from protoblend.commit_log.outcomes import MAX_COHORT_COUNT
@@ -224,3 +225,18 @@ async def test_change_of_many_sites_that_joined_late_is_not_magnified():
     later = [old | create_cohort("bus", 180, gain) for gain in (0.2, 0.1, 0.1, 0.1)]
     report = await run_rounds([old] * 4 + later)
     assert -0.1 < report.fleet.gain_change <= 0
+
+
+@pytest.mark.parametrize("site_counts", [[5] * 2 + [50] * 6, [5] * 6 + [50] * 2, range(5, 50, 6)])
+async def test_noise_in_a_growing_cohort_is_within_the_margin_of_the_trend(site_counts):
+    generator, trends = np.random.default_rng(0), []
+    for _ in range(20):
+        rounds = [
+            {
+                f"bus-{index}": create_site_upload("bus", (0, 1), gain=gain)
+                for index, gain in enumerate(generator.normal(0.3, 0.15, site_count).tolist())
+            }
+            for site_count in site_counts
+        ]
+        trends.append((await run_rounds(rounds)).fleet.trend)
+    assert trends.count("improving") + trends.count("worsening") <= 1
