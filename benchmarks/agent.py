@@ -214,7 +214,12 @@ async def measure_day(local, admin, arguments):
         start_time = time.monotonic()
         for index in range(144):
             labels, seconds = _random.integers(21, size=2), 3600 + 600 * index
-            await send_rows(seconds, labels.repeat(300), labelled_count)
+            # Rows are synced as they arrive, so a single burst would need fewer writes.
+            for offset in range(0, 600, 10):
+                due_time = start_time + (index + offset / 600) * round_seconds
+                await asyncio.sleep(due_time - time.monotonic())
+                batch = labels.repeat(300)[offset : offset + 10]
+                await send_rows(seconds + offset, batch, max(labelled_count - offset, 0))
             door_text += f"{seconds},{labels[0]}\n{seconds + 300},{labels[1]}\n"
             if has_door_counter and index % 6 == 5:
                 options = {"input": door_text.encode(), "capture_output": True, "check": True}

@@ -1,5 +1,6 @@
 """Labels that hold for periods of time, and the rows that they select. No I/O."""
 
+import itertools
 import os
 from typing import Annotated, Literal, NamedTuple
 
@@ -43,16 +44,22 @@ class LabelPeriods(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
     # Whether a gap between two periods takes back the source's labels, as a deleted line does.
     clears_gaps: bool = True
+    # Ascending indices of the periods whose label is unknown. They take back no earlier label.
+    unknown_indices: list[int] = []
 
     def __post_init__(self) -> None:
         if len(self.periods) != len(self.labels):
             raise ValueError(f"{len(self.periods)} periods have {len(self.labels)} labels")
+        if not all(0 <= index < len(self.periods) for index in self.unknown_indices):
+            raise ValueError(f"unknown_indices exceed the {len(self.periods)} periods")
 
     def list_cleared_periods(self, week_start: float) -> Coverage:
         """Return the periods in which this import takes back its source's earlier labels."""
-        periods = self.periods
-        if periods and (self.clears_gaps or self.replaces_source):
-            periods = [(periods[0][0], periods[-1][1])]
+        bounds = [-1, *([] if self.replaces_source else self.unknown_indices), len(self.periods)]
+        runs = [self.periods[start + 1 : stop] for start, stop in itertools.pairwise(bounds)]
+        if not (self.clears_gaps or self.replaces_source):
+            return [period for run in runs for period in run]
+        periods = [(run[0][0], run[-1][1]) for run in runs if run]
         if not self.replaces_source:
             return periods
         older = [(start, min(end, week_start)) for start, end in periods if start < week_start]

@@ -110,10 +110,26 @@ async def test_power_loss_keeps_confirmed_labels_and_the_rows_to_correct_them(
     assert site.add_labels(periods[0], [2], periods[2], source="door")[2:4] == (9, 9)
 
 
+async def test_running_site_syncs_its_rows(create_site, tmp_path, monkeypatch):
+    def record_sync(path):
+        # A power loss keeps only the content that a file had at its last sync.
+        synced_contents[path] = path.is_file() and path.read_bytes()
+
+    synced_contents, directory = {}, tmp_path / "running"
+    monkeypatch.setattr("protoblend.site.state.row_history.sync_path", record_sync)
+    site = create_site(encoder=ENCODER, state_directory=directory)
+    shutil.copytree(directory, tmp_path / "interrupted")
+    site.add_unlabelled_rows(create_amplitudes(has_zero=False)[:1], TIMES[:1])
+    await wait_until(lambda: directory in synced_contents, 30)
+    (tmp_path / "interrupted/rows.bin").write_bytes(synced_contents[directory / "rows.bin"])
+    site = create_site(encoder=ENCODER, state_directory=tmp_path / "interrupted")
+    assert site.add_labels(TIMES[:1], [3]).changed_sample_count == 1
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="power_loss_drops_recent_rows: recorded rows are written only every 10 minutes",
+    reason="power_loss_drops_recent_rows: recorded rows are synced at most every 30 s",
 )
 async def test_rows_from_before_a_power_loss_take_labels(cluster, create_site, tmp_path):
     with create_site(encoder=ENCODER, state_directory=tmp_path / "closed") as site:

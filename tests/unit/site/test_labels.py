@@ -1,12 +1,16 @@
 """Labels that arrive after their rows."""
 
 import asyncio
+import io
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 
 from protoblend import create_encoder
+from protoblend.site.agent.columns import ColumnOptions
+from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.labels import SAMPLES_PER_LABEL_AND_HOUR, create_periods
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features, format_rows, parse_counts
@@ -214,3 +218,24 @@ async def test_background_round_defers_no_correction(cluster, create_site):
     site.start()
     await wait_until(lambda: (2, 1) in cluster.uploads)
     assert cluster.uploads[2, 1].sample_counts == (57, 57, 57)
+
+
+@pytest.mark.parametrize("clears_gaps", [False, True])
+@pytest.mark.parametrize("indices", [[0], [1], [3], [0, 1, 2, 3]])
+@pytest.mark.parametrize(("cell", "replace"), [("#N/A", False), ("#DIV/0!", True), ("NA", False)])
+async def test_spreadsheet_error_takes_back_no_label(site, cell, replace, indices, clears_gaps):
+    site.add_labels(STARTS, [0, 1, 2, 3], source="door")
+    lines = [f"{start},{cell if n in indices else n}\n" for n, start in enumerate(STARTS)]
+    stream = io.StringIO("time,label\n" + "".join(reversed(lines)))
+    labels = read_label_file(stream, ColumnOptions(), 900).labels
+    options = {"source": "door", "replaces_source": replace, "clears_gaps": clears_gaps}
+    site._state.add_labels(msgspec.structs.replace(labels, **options))
+    removed_labels = [] if cell == "#N/A" else indices
+    assert get_labels(site) == [None if label in removed_labels else label for label in COUNTS]
+
+
+async def test_label_without_a_recorded_row_is_reported(site, caplog):
+    site.add_labels([*STARTS, START + 9000], [0, 1, 2, 3, None])
+    assert "no recorded row" not in caplog.text
+    site.add_labels([*STARTS, START + 9000], [0, 1, 2, 3, 4])
+    assert f"matched no recorded row, the first at Unix time {START + 9000}" in caplog.text

@@ -1,6 +1,7 @@
 """Reads labels from a CSV file of `time,label` or of `start,end,label`."""
 
 import itertools
+import logging
 import re
 from datetime import UTC, tzinfo
 from typing import NamedTuple, TextIO
@@ -25,7 +26,7 @@ from protoblend.site.agent.times import (
     format_time,
 )
 from protoblend.site.agent.truncation import TruncationDetector
-from protoblend.site.labels import LabelPeriods, PeriodError, create_periods
+from protoblend.site.labels import NO_LABEL, LabelPeriods, PeriodError, create_periods
 
 # A label every 10 s for 7 days fits. The agent holds all of them in memory.
 MAX_LABEL_COUNT = 65_536
@@ -36,6 +37,8 @@ _START_WORDS, _END_WORDS = {"start", "from", "begin"}, {"end", "to", "until", "s
 _STOP_NAMES, _STOP_ROW_COUNT = {"stop", "from", "to", "from stop", "to stop"}, 100
 _TIME_VALUE = re.compile(r"\b\d\d?:\d\d\b|^[12]\d{9}|\d[-/.]\w+[-/.]\d|^\d+[.,]\d\d")
 _SITE_NAMES = {"site", "site id", "siteid", "room", "room id", "location", "zone"}
+
+_logger = logging.getLogger("protoblend.site")
 
 
 class LabelFile(NamedTuple):
@@ -73,6 +76,8 @@ def read_label_file(
     ]
     sites = {i: "" for i, x in enumerate(header_cells) if " ".join(split_name(x)) in _SITE_NAMES}
     line_numbers, labels, times, fold_seconds = list[int](), [], [], []
+    # The rows whose label is a spreadsheet's error value, such as `#N/A`.
+    error_indices = list[int]()
     last_index = len(header.names) - 1
     detector = TruncationDetector(records.delimiter, is_label=False, is_file=True)
     for record in records:
@@ -95,6 +100,8 @@ def read_label_file(
             if any(last_index in indices for indices in time_columns):
                 detector.check_record(record)
             labels.append(parse_label(cells[header.label_index], records.delimiter))
+            if cells[header.label_index].startswith("#"):
+                error_indices.append(len(line_numbers))
             times.append(
                 [p.parse_cells(cells, i) for p, i in zip(parsers, time_columns, strict=True)]
             )
@@ -122,6 +129,15 @@ def read_label_file(
         )
     except PeriodError as error:
         raise ValueError(f"line {line_numbers[error.index]}: {error.reason}") from None
+    if error_indices:
+        _logger.warning(
+            "line %d: label is a spreadsheet's error value; such lines (%d) give no label",
+            line_numbers[error_indices[0]],
+            len(error_indices),
+        )
+        is_unknown = np.isin([start for start, _ in periods.periods], starts[error_indices])
+        indices = np.flatnonzero(is_unknown & np.equal(periods.labels, NO_LABEL)).tolist()
+        periods = msgspec.structs.replace(periods, unknown_indices=indices)
     if row_time_zone:
         wall_clock_periods = convert_to_wall_clock(periods.periods, row_time_zone)
         periods = msgspec.structs.replace(periods, periods=wall_clock_periods)

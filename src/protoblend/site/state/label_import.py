@@ -7,6 +7,7 @@ file, which the holder replaces with a result file.
 import contextlib
 import glob
 import itertools
+import logging
 import math
 import os
 import time
@@ -31,6 +32,8 @@ from protoblend.site.state.store import SiteStore
 RESULT_TIMEOUT_SECONDS = 60.0
 _RESULT_POLL_SECONDS = 0.1
 _BATCH_SIZE = 512
+
+_logger = logging.getLogger("protoblend.site")
 
 
 class _Sample(NamedTuple):
@@ -84,17 +87,40 @@ def import_labels(store: SiteStore, labels: LabelPeriods) -> LabelResult:
     try:
         times = store.row_history.read_times() if store.row_history else np.empty(0)
         if not len(times):
+            _report_unmatched_labels(labels, set(), 0)
             return LabelResult(label_count, 0, 0, 0, None)
         is_matched, changed_count = _apply_labels(store, labels, times)
     except OSError as error:
         raise StateError(f"cannot read the recorded rows in {store.directory}: {error}") from error
+    assert store.row_history
+    matched_indices = set(find_periods(labels.periods, times[is_matched]).tolist())
+    _report_unmatched_labels(labels, matched_indices, store.row_history.interval_seconds)
     return LabelResult(
         label_count,
-        len(np.unique(find_periods(labels.periods, times[is_matched]))),
+        len(matched_indices),
         int(is_matched.sum()),
         changed_count,
         (float(times[0]), float(times[-1])),
     )
+
+
+def _report_unmatched_labels(
+    labels: LabelPeriods, matched_indices: set[int], row_interval_seconds: float
+) -> None:
+    """A period of up to `row_interval_seconds` may lie between two rows, and is not reported."""
+    start_times = [
+        start
+        for index, (start, end) in enumerate(labels.periods)
+        if index not in matched_indices
+        and labels.labels[index] != NO_LABEL
+        and end - start > row_interval_seconds
+    ]
+    if start_times:
+        _logger.warning(
+            "%d of the labels matched no recorded row, the first at Unix time %.0f",
+            len(start_times),
+            start_times[0],
+        )
 
 
 def _apply_labels(

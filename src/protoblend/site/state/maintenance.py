@@ -8,7 +8,8 @@ from protoblend.site.state.label_import import answer_request, list_requests
 from protoblend.site.state.saved_model import SavedModel
 from protoblend.site.state.store import SiteStore
 
-ROW_WRITE_INTERVAL_SECONDS = 600.0
+# The minimum time between two syncs of recorded rows. Each rewrites a page of flash.
+ROW_WRITE_INTERVAL_SECONDS = 30.0
 # The interval grows from the first to the second, because a bus may lose power after an hour.
 CHECKPOINT_INTERVALS_SECONDS = 1800.0, 86400.0
 _CHECKPOINT_INTERVAL_RATIO = 12
@@ -34,9 +35,13 @@ async def _write_checkpoints(state: SavedModel) -> None:
 
 async def _write_rows(store: SiteStore) -> None:
     while True:
-        await asyncio.sleep(ROW_WRITE_INTERVAL_SECONDS)
-        if store.row_history:
-            await asyncio.to_thread(store.row_history.write_rows)
+        if store.row_history and store.row_history.has_pending_rows:
+            await asyncio.gather(
+                asyncio.to_thread(store.row_history.sync_rows),
+                asyncio.sleep(ROW_WRITE_INTERVAL_SECONDS),
+            )
+        else:
+            await asyncio.sleep(min(_POLL_INTERVAL_SECONDS, ROW_WRITE_INTERVAL_SECONDS))
 
 
 async def _poll_directory(state: SavedModel, store: SiteStore) -> None:

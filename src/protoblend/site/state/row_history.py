@@ -1,8 +1,8 @@
 """A thinned history of the last 7 days of counted rows, for labels that arrive later.
 
 Time is divided into intervals, and the first row of each is kept. The interval decides the row's
-slot in the file, so each row is written once, and a wrong time affects only one slot. Writes are
-not synced: a slot that fails its checksum is empty. See journal/late-labels.md.
+slot in the file, so each row is written once, and a wrong time affects only one slot. A write may
+be torn: a slot that fails its checksum is empty. See journal/late-labels.md.
 """
 
 import contextlib
@@ -75,7 +75,11 @@ class RowHistory:
         # Each row and, if it is live, the time from which the clock has advanced to it.
         self._pending_rows: list[tuple[_Row, float | None]] = []
         self._lock, self._write_lock = threading.Lock(), threading.Lock()
-        self._has_failed = False
+        self._has_failed = self._has_new_file = False
+
+    @property
+    def has_pending_rows(self) -> bool:
+        return bool(self._pending_rows)
 
     def add_rows(self, rows: NDArray[np.float32], times: NDArray[np.float64]) -> None:
         """Keep the first row of each interval. A row whose time is NaN is left out."""
@@ -90,12 +94,11 @@ class RowHistory:
                 self._last_interval = self._get_interval(seconds)
                 row = _Row(seconds, features.astype("<f4"))
                 self._pending_rows.append((row, self._live_rows.advance_time(seconds, now)))
-            # A small row's Python objects take far more memory than its slot.
-            if len(self._pending_rows) * (self._slot_format.size + 256) > _MAX_PENDING_SIZE_BYTES:
+            if len(self._pending_rows) > self._max_pending_count:
                 self.write_rows()
 
     def write_rows(self) -> None:
-        """Write the added rows. A failure is logged, and loses them."""
+        """Write the added rows. A failure is logged, and the next call retries the latest ones."""
         with self._write_lock:
             with self._lock:
                 rows, self._pending_rows = self._pending_rows, []
@@ -107,12 +110,17 @@ class RowHistory:
                 if not self._has_failed:
                     _logger.error("later labels will not match these rows: %s", error)
                 self._has_failed = True
+                with self._lock:
+                    self._pending_rows[:0] = rows[-self._max_pending_count // 2 :]
 
     def sync_rows(self) -> None:
-        """Make the rows outlast a power loss, so that their labels can be corrected."""
+        """Make the rows outlast a power loss, so that they can be labelled and corrected."""
         self.write_rows()
         with contextlib.suppress(OSError):
             sync_path(self._path)
+            if self._has_new_file:
+                sync_path(self._path.parent)
+                self._has_new_file = False
 
     def read_times(self) -> NDArray[np.float64]:
         """Return the times of all rows, in ascending order."""
@@ -168,6 +176,8 @@ class RowHistory:
         self._header = _HEADER.pack(b"PBROWS", FORMAT_VERSION, layout.column_count)
         # The CRC-32 of the rest, the Unix time and the features.
         self._slot_format = struct.Struct(f"<Id{4 * layout.column_count}s")
+        # A small row's Python objects take far more memory than its slot.
+        self._max_pending_count = _MAX_PENDING_SIZE_BYTES // (self._slot_format.size + 256)
         max_slot_count = (MAX_SIZE_BYTES - _HEADER.size) // self._slot_format.size
         self.interval_seconds = math.ceil(RETENTION_SECONDS / max_slot_count)
         self._slot_count = math.ceil(RETENTION_SECONDS / self.interval_seconds)
@@ -235,6 +245,7 @@ class RowHistory:
         try:
             if os.fstat(descriptor).st_size < _HEADER.size:
                 os.pwrite(descriptor, self._header, 0)
+                self._has_new_file = True
             for row, start_time in rows:
                 stored = self._read_slot(descriptor, self._get_interval(row.time))
                 if stored and stored.time == row.time and (stored[1][indices] == row[1]).all():

@@ -97,7 +97,7 @@ class SavedModel:
         with self.change_store() as store:
             store.require_checkpoint()
         if store.row_history:
-            store.row_history.write_rows()
+            store.row_history.sync_rows()
 
     @property
     def comparable_upload(self) -> Upload | None:

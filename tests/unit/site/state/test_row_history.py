@@ -72,3 +72,13 @@ def test_file_of_another_layout_is_kept(tmp_path):
     add_rows(history := RowHistory(tmp_path, 5), [7], 5)
     assert history.read_times().tolist() == [7]
     assert (tmp_path / f"{FILE_NAME}.replaced-1").read_bytes() == content
+
+
+@pytest.mark.parametrize(("row_count", "min_count", "max_count"), [(3, 3, 3), (20_000, 1000, 4000)])
+def test_latest_rows_of_a_failed_write_are_written_later(tmp_path, row_count, min_count, max_count):
+    is_writable = False
+    add_rows(history := RowHistory(tmp_path, 4, None, lambda: is_writable), range(row_count))
+    is_writable = True
+    times = history.read_times().tolist()
+    assert times[-min_count:] == list(range(row_count - min_count, row_count))
+    assert len(times) <= max_count
