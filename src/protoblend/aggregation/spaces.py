@@ -25,7 +25,7 @@ from protoblend.aggregation.sites import (
 from protoblend.aggregation.strategies import prepare_space
 from protoblend.protocol.blends import COMPACT_TAG, PEERS_ONLY_TAG, Blend
 from protoblend.protocol.limits import CLASS_COUNT
-from protoblend.protocol.rounds import RoundRecord
+from protoblend.protocol.rounds import WITHDRAWAL_MARKER_PREFIX, RoundRecord
 from protoblend.protocol.uploads import Upload
 
 # A space's name and dimension.
@@ -179,9 +179,13 @@ def _list_classes(class_mask: int) -> tuple[int, ...]:
 
 
 def _compute_settings_digest(record: RoundRecord) -> str:
-    """Return a digest of what an operator can correct. Algorithm version 1 has none."""
+    """Return a digest of what an operator can correct."""
     if record.algorithm_version < 2:
-        return ""
+        # No record below feature level 4 has a marker, so those rounds keep their bytes.
+        markers = [
+            item for item in record.excluded_sites if item.startswith(WITHDRAWAL_MARKER_PREFIX)
+        ]
+        return _hash_fields(tuple(markers)) if markers else ""
     parameters = sorted((name, float(value)) for name, value in record.parameters.items())
     withdrawals: object = sorted(record.excluded_sites)
     if record.algorithm_version >= 3:

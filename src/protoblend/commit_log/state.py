@@ -23,6 +23,7 @@ from protoblend.commit_log.voters import Membership
 from protoblend.protocol.admin import Versions
 from protoblend.protocol.rounds import (
     MAX_PAYLOAD_AGE_ROUNDS,
+    WITHDRAWAL_MARKER_PREFIX,
     DeltaBase,
     RoundRecord,
     RoundSettings,
@@ -505,8 +506,8 @@ class ClusterState(Registry, kw_only=True):
         if record.algorithm_version >= 3:
             excluded_ids = {site_id for site_id in excluded_ids if site_id in site_ids}
         elif self.first_valid_round and self.feature_level >= commands.FEATURE_LEVEL_0_3_1:
-            # The `settings_digest` of version 2 hashes only this list. No site has such an id.
-            excluded_ids.add(f"/first-valid-round/{self.first_valid_round}")
+            # The `settings_digest` of these versions does not hash `first_valid_round`.
+            excluded_ids.add(f"{WITHDRAWAL_MARKER_PREFIX}{self.first_valid_round}")
         self.open_round.record = msgspec.structs.replace(
             record,
             excluded_sites=tuple(sorted(excluded_ids)),

@@ -20,6 +20,9 @@ NEWEST_ALGORITHM_VERSION = 4
 MAX_PAYLOAD_AGE_ROUNDS = 144
 # Deltas of manifests and checkpoints grow with their base's age, which this many rounds limit.
 ROUNDS_PER_DELTA_BASE = 36
+# Feature level 4, below algorithm version 3: starts an entry of `RoundRecord.excluded_sites` that
+# changes with each withdrawal. No site identifier starts with it.
+WITHDRAWAL_MARKER_PREFIX = "/first-valid-round/"
 
 # The round whose segment holds an upload's payload, and the payload's digest.
 PayloadKey = tuple[int, bytes]

@@ -43,10 +43,11 @@ def test_a_superseded_removal_counts_toward_the_minimum_of_aggregators():
 
 @pytest.mark.parametrize("action", ["revoke", "delete", "rotate"])
 @pytest.mark.parametrize(("feature_level", "expected_count"), [(3, 1), (4, 2)])
-def test_a_withdrawal_voids_the_blends_of_algorithm_version_2(
-    action, feature_level, expected_count
+@pytest.mark.parametrize("version", [1, 2])
+def test_a_withdrawal_voids_the_blends_of_a_pinned_algorithm_version(
+    action, feature_level, expected_count, version
 ):
-    state = create_fleet(algorithm_version=2)
+    state = create_fleet(algorithm_version=version)
     state.feature_level = feature_level
     close_round(state, "st")
     change_site(state, action)
@@ -56,6 +57,7 @@ def test_a_withdrawal_voids_the_blends_of_algorithm_version_2(
     before, *after = map(_compute_settings_digest, records)
     assert after[0] == after[1]
     assert len({before, *after}) == expected_count
+    assert (before == "") == (version == 1)
 
 
 @pytest.mark.parametrize("has_used_level_3", [False, True])

@@ -8,7 +8,6 @@ import zlib
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from protoblend import RequestRefusedError, SiteModel, StateError, create_encoder
 from protoblend.aggregation import PreparedRound
@@ -317,15 +316,9 @@ async def test_renaming_every_feature_does_not_move_the_columns_of_saved_samples
             assert mae < 0.1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="version_1_keeps_withdrawn_peers: a blend of algorithm version 1 cannot void earlier "
-    "ones",
-)
 def test_site_drops_the_blend_of_revoked_peers_in_algorithm_version_1():
     def can_predict_after_revocation(version):
-        state, encoder, uploads = create_fleet(), create_encoder(8), {}
+        state, encoder, uploads = create_fleet(algorithm_version=version), create_encoder(8), {}
         for site_id in "st":
             peer = SiteModel(encoder)
             peer.add_samples(10 + draw_features(LABELS, len(uploads), 8), LABELS)
@@ -333,7 +326,8 @@ def test_site_drops_the_blend_of_revoked_peers_in_algorithm_version_1():
         model = SiteModel(encoder)
         for number, peer_uploads in enumerate([uploads, {}], 1):
             close_round(state, peer_uploads)
-            record = replace(state.unsealed_rounds[number].record, algorithm_version=version)
+            record = state.unsealed_rounds[number].record
+            assert record.algorithm_version == version
             all_uploads = peer_uploads | {"new": model.build_upload(BUS_TAGS)}
             model.apply_blend(PreparedRound(record, all_uploads, "").compute_blends(["new"])[0])
             for site_id in peer_uploads:
@@ -342,6 +336,4 @@ def test_site_drops_the_blend_of_revoked_peers_in_algorithm_version_1():
         return model.can_predict
 
     assert not can_predict_after_revocation(4)
-    can_predict = can_predict_after_revocation(1)
-    with check_promise():
-        assert not can_predict
+    assert not can_predict_after_revocation(1)
