@@ -45,8 +45,14 @@ def parse_arguments():
     parser.add_argument("--sites", type=int, default=4000)
     parser.add_argument("--processes", type=int, help="driver processes")
     parser.add_argument("--interval", type=float, default=45, help="seconds in a round")
-    parser.add_argument("--uploads", choices=["typical", "full", "fleet"], default="full")
+    parser.add_argument("--uploads", choices=["typical", "full", "mixed", "fleet"], default="full")
+    parser.add_argument("--scenario", choices=["steady", "burst"], default="steady")
     parser.add_argument("--plain-fraction", type=float, default=0.0)
+    parser.add_argument("--plain-timeout", type=float, default=3.0, help="seconds")
+    parser.add_argument(
+        "--plain-retry-delay", type=float, help="constant seconds, instead of a backoff"
+    )
+    parser.add_argument("--history", type=Path, help="keep the history in this new directory")
     parser.add_argument("--histories", nargs="+", type=Path, help="only summarize these")
     return parser.parse_args()
 
@@ -148,14 +154,17 @@ def main():
             round_interval_seconds=arguments.interval,
             uploads=arguments.uploads,
             plain_fraction=arguments.plain_fraction,
-            history_directory=Path(directory),
+            plain_timeout_seconds=arguments.plain_timeout,
+            plain_retry_delay_seconds=arguments.plain_retry_delay,
+            scenario=arguments.scenario,
+            history_directory=arguments.history or Path(directory),
         )
         report = uvloop.run(run_simulation(options, local, arguments))
         for name in local.node_names:
             lines = local.get_log_path(name).read_text().splitlines()
             print(*(line[:200] for line in lines[-12:]), sep="\n", file=sys.stderr)
         print_report(report)
-        print_recovery([Path(directory)])
+        print_recovery([options.history_directory])
     sys.exit(not report.passed)
 
 

@@ -38,7 +38,8 @@ class DeltaBase(NamedTuple):
 class RoundRobinSession:
     """Keeps connections alive and uses the nodes in rotation, from a random one on.
 
-    Without `backs_off`, it ignores every sign of overload, and retries within a second.
+    Without `backs_off`, it ignores every sign of overload, and retries within a second. With
+    `retry_delay_seconds`, both that delay and the timeout are constant.
     """
 
     def __init__(
@@ -49,7 +50,9 @@ class RoundRobinSession:
         media_type: str = MSGPACK_MEDIA_TYPE,
         initial_timeout_seconds: float = 10.0,
         backs_off: bool = True,
+        retry_delay_seconds: float | None = None,
     ) -> None:
+        self._retry_delay_seconds = retry_delay_seconds
         self._backs_off = backs_off
         self.media_type = media_type
         self._urls = random.sample(urls, len(urls))
@@ -80,6 +83,9 @@ class RoundRobinSession:
                 return attempt
             if base and read_problem_code(attempt) == ErrorCode.BASE_UPLOAD_MISSING:
                 base = None
+            if self._retry_delay_seconds is not None:
+                await asyncio.sleep(self._retry_delay_seconds)
+                continue
             if attempt.error == "timeout":
                 timeout_seconds = min(2 * timeout_seconds, _MAX_TIMEOUT_SECONDS)
             retries_here = self._backs_off and RETRY_HERE_HEADER in attempt.headers

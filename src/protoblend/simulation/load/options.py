@@ -48,6 +48,8 @@ class SimulationOptions:
     plain_timeout_seconds: float = 3.0
     # Whether plain clients back off under overload, as docs/api.md requires.
     plain_backs_off: bool = True
+    # If set, plain clients retry every failure after this delay, and their timeout never grows.
+    plain_retry_delay_seconds: float | None = None
     seed: int = 0
     # The site indices that this driver runs, if several drivers share the fleet.
     site_range: range | None = None

@@ -260,6 +260,7 @@ class _SiteProcess:
             media_type,
             self._assignment.options.plain_timeout_seconds,
             self._assignment.options.plain_backs_off,
+            self._assignment.options.plain_retry_delay_seconds,
         )
 
 
