@@ -1,5 +1,6 @@
 """Runs a front end's HTTP connection without a socket."""
 
+from protoblend.node.frontend.client_limits import ClientLimits
 from protoblend.node.frontend.connection import HttpConnection
 
 
@@ -29,8 +30,11 @@ class RecordingTransport:
         self.is_reading_paused = False
 
 
-def open_connection(handle_request):
+def open_connection(handle_request, limits=None):
     """Return the connection and its transport."""
-    connection, transport = HttpConnection(handle_request, {}), RecordingTransport()
+    connection, transport = (
+        HttpConnection(handle_request, {}, limits or ClientLimits(1000)),
+        RecordingTransport(),
+    )
     connection.connection_made(transport)
     return connection, transport

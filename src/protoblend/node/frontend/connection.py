@@ -14,6 +14,7 @@ from typing import cast
 
 import httptools
 
+from protoblend.node.frontend.client_limits import ClientLimits
 from protoblend.node.frontend.request_head import InvalidRequestError, encode_head, validate_head
 from protoblend.node.http.responses import encode_problem
 from protoblend.node.ipc.messages import Failure
@@ -35,6 +36,10 @@ _HEAD_SIZE_MESSAGE = f"The request line and headers exceed {MAX_HEAD_SIZE_BYTES}
 _RESPONSE_PREFIX = b"HTTP/1."
 # The delay after each of those bytes, when they are sent to detect a closed socket.
 _PROBE_DELAYS_SECONDS = (0.02, 0.2, 1.0, 5.0, 30.0, 120.0, 0.0)
+# Parsed, a head of short fields takes this many times its size.
+_HEAD_MEMORY_FACTOR = 32
+# The unsent output of a connection whose client does not read.
+_PAUSED_OUTPUT_SIZE_BYTES = 1 << 20
 
 
 @functools.lru_cache(maxsize=1)
@@ -103,6 +108,17 @@ class Request:
         value = self.headers.get(name)
         return default if value is None else value.decode("latin-1").strip()
 
+    def mark_authenticated(self) -> None:
+        """Record that the state process has accepted the token."""
+        self.connection.is_authenticated = True
+        token = self.get_header(b"authorization").partition(" ")[2].strip()
+        self.connection.limits.assign_connection(self.connection, token)
+
+    def throttle_connection(self) -> None:
+        """Call this before a response to a missing, invalid or rate-limited token."""
+        if delay_seconds := self.connection.limits.throttle.count_request():
+            self.connection.delay_next_request(delay_seconds)
+
     def send_response(self, status: int, headers: dict[str, str], body: bytes = b"") -> None:
         lines = [_STATUS_LINES[status], _format_date_header(int(time.time()))]
         lines += [f"{name}: {value}\r\n" for name, value in headers.items()]
@@ -160,8 +176,10 @@ class HttpConnection(asyncio.Protocol):
         "_head_without_upgrade",
         "_headers",
         "_incoming",
+        "_input_size_bytes",
         "_is_advancing",
         "_is_reading_paused",
+        "_is_throttled",
         "_open_time",
         "_parser",
         "_probe_size_bytes",
@@ -176,12 +194,17 @@ class HttpConnection(asyncio.Protocol):
         "is_reusable",
         "is_trusted",
         "is_writing_paused",
+        "limits",
         "on_writable",
     )
 
     def __init__(
-        self, handle_request: Callable[[Request], None], connections: dict["HttpConnection", None]
+        self,
+        handle_request: Callable[[Request], None],
+        connections: dict["HttpConnection", None],
+        limits: ClientLimits,
     ) -> None:
+        self.limits = limits
         # Whether a request on this connection has had a valid token.
         self.is_authenticated = False
         # Whether the state process accepted the token of the latest site request.
@@ -200,6 +223,8 @@ class HttpConnection(asyncio.Protocol):
         self._head_size_bytes = 0
         # Received since the parser last reported a head or a part of a body.
         self._unparsed_size_bytes = 0
+        # The estimated memory of the input since the connection last had no request.
+        self._input_size_bytes = 0
         # The request whose body is arriving, and the one that the handler has.
         self._incoming: Request | None = None
         self._active: Request | None = None
@@ -209,7 +234,7 @@ class HttpConnection(asyncio.Protocol):
         self._head_without_upgrade = b""
         # How much of `_RESPONSE_PREFIX` has been sent ahead of the next response.
         self._probe_size_bytes = 0
-        self._is_reading_paused = False
+        self._is_reading_paused = self._is_throttled = False
         self._is_advancing = False
         # If false, the next request is the last.
         self.is_reusable = True
@@ -225,6 +250,21 @@ class HttpConnection(asyncio.Protocol):
 
     def abort(self) -> None:
         self._transport.abort()
+
+    def attach_transport(self, transport: asyncio.Transport) -> None:
+        """Let `abort` work during the handshake."""
+        self._transport = transport
+
+    def is_waiting(self) -> bool:
+        """Return whether the client waits for the node, and not the reverse."""
+        return self._active is not None and self._incoming is None and not self.is_writing_paused
+
+    def estimate_buffer_size_bytes(self) -> int:
+        return self._input_size_bytes + self.is_writing_paused * _PAUSED_OUTPUT_SIZE_BYTES
+
+    def delay_next_request(self, delay_seconds: float) -> None:
+        self._is_throttled = True
+        asyncio.get_running_loop().call_later(delay_seconds, self._end_throttle)
 
     def drain(self) -> None:
         """Close after the current response, or now if there is no request."""
@@ -242,9 +282,9 @@ class HttpConnection(asyncio.Protocol):
             if request.on_body_progress is not None:
                 request.on_body_progress()
         elif not self.is_authenticated:
-            if now - self._open_time > AUTHENTICATION_TIMEOUT_SECONDS and not self._is_waiting():
+            if now - self._open_time > AUTHENTICATION_TIMEOUT_SECONDS and not self.is_waiting():
                 self.abort()
-        elif now - self._response_time > IDLE_TIMEOUT_SECONDS and not self._is_waiting():
+        elif now - self._response_time > IDLE_TIMEOUT_SECONDS and not self.is_waiting():
             self.abort()
 
     def advance_queue(self) -> None:
@@ -289,6 +329,7 @@ class HttpConnection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._unparsed_size_bytes += len(data)
+        self._input_size_bytes += _HEAD_MEMORY_FACTOR * len(data)
         while self._parser is not None:
             try:
                 self._parser.feed_data(data)
@@ -354,6 +395,8 @@ class HttpConnection(asyncio.Protocol):
         assert request is not None
         if request.body_size_bytes <= MAX_BODY_SIZE_BYTES and not request.is_body_discarded:
             request.chunks.append(chunk)
+            self._input_size_bytes += len(chunk)
+        self._input_size_bytes -= _HEAD_MEMORY_FACTOR * len(chunk)
         request.body_size_bytes += len(chunk)
 
     def on_message_complete(self) -> None:
@@ -388,9 +431,9 @@ class HttpConnection(asyncio.Protocol):
             loop = asyncio.get_running_loop()
             loop.call_later(_PROBE_DELAYS_SECONDS[index], self._probe_client, request)
 
-    def _is_waiting(self) -> bool:
-        """Return whether the client waits for the node, and not the reverse."""
-        return self._active is not None and self._incoming is None and not self.is_writing_paused
+    def _end_throttle(self) -> None:
+        self._is_throttled = False
+        self.advance_queue()
 
     def _start_next_request(self) -> bool:
         if (request := self._active) is not None:
@@ -401,12 +444,14 @@ class HttpConnection(asyncio.Protocol):
             if not request.is_finished or not (request.is_body_complete or request.is_body_late):
                 return False
             self._active, self._response_time = None, time.monotonic()
+            if not self._queue:
+                self._input_size_bytes = _HEAD_MEMORY_FACTOR * self._head_size_bytes
             if not request.keeps_alive or self.is_draining:
                 self._transport.close()
                 return False
         if not self._queue and self._parser is None:
             self._refuse_input()
-        if not self._queue or self.is_writing_paused:
+        if not self._queue or self.is_writing_paused or self._is_throttled:
             return False
         self._active = self._queue.pop(0)
         self._handle_request(self._active)

@@ -1,6 +1,7 @@
 """Proxies the admin, dashboard and health routes to the state process, which has their data."""
 
 import asyncio
+import collections
 import contextlib
 import socket
 from collections.abc import Collection
@@ -45,8 +46,10 @@ class Forwarder:
         if queue is self._site_queue:
             token = request.get_header(b"authorization")
             own = [other for other in queue.tasks if other.get_header(b"authorization") == token]
-            self._enforce_limit(queue, own, _MAX_SITE_REQUEST_COUNT)
-        self._enforce_limit(queue, queue.tasks, _MAX_REQUEST_COUNT)
+            if len(own) >= _MAX_SITE_REQUEST_COUNT:
+                self._displace_request(queue, own, request)
+        if len(queue.tasks) >= _MAX_REQUEST_COUNT:
+            self._displace_request(queue, queue.tasks, request)
         task = queue.tasks[request] = spawn_task(self._relay_exchange(request, queue))
         task.add_done_callback(lambda _: queue.tasks.pop(request, None))
         request.on_abort = task.cancel
@@ -67,14 +70,19 @@ class Forwarder:
             return self._site_queue
         return self._probe_queue if path in ("/healthz", "/readyz") else self._other_queue
 
-    def _enforce_limit(self, queue: _Queue, requests: Collection[Request], max_count: int) -> None:
-        """The oldest request whose body has stalled gives way to a new one."""
-        if len(requests) >= max_count:
-            error = ProblemError(ErrorCode.OVERLOADED, f"{max_count} requests are queued")
-            stalled = next((other for other in requests if not other.is_body_complete), None)
-            if stalled is None:
-                raise error
-            self._refuse_queued_request(queue, stalled, error)
+    def _displace_request(self, queue: _Queue, others: Collection[Request], new: Request) -> None:
+        """Refuse the oldest stalled request, or else the newest of the token that has the most."""
+        error = ProblemError(ErrorCode.OVERLOADED, f"{len(others)} requests are queued")
+        refused = next((other for other in others if not other.is_body_complete), None)
+        if refused is None:
+            by_token = collections.defaultdict(list)
+            for request in (new, *reversed(list(others))):
+                by_token[request.headers.get(b"authorization")].append(request)
+            refused = max(by_token.values(), key=len)[0]
+        refused.throttle_connection()
+        if refused is new:
+            raise error
+        self._refuse_queued_request(queue, refused, error)
 
     def _refuse_queued_request(self, queue: _Queue, request: Request, error: ProblemError) -> None:
         queue.tasks.pop(request).cancel()
@@ -143,8 +151,11 @@ async def _relay_response(request: Request, head: bytes, reader: asyncio.StreamR
     """The state process frames the body, and closes the connection after it."""
     connection = request.connection
     status_line, *lines = head.splitlines(keepends=True)[:-1]
-    if request.path.startswith("/v1/") and status_line.split()[1].startswith(b"2"):
-        connection.is_authenticated = True
+    status = status_line.split()[1]
+    if not request.path.startswith("/v1/") or status.startswith(b"4"):
+        request.throttle_connection()
+    elif status.startswith(b"2"):
+        request.mark_authenticated()
     headers = {line.partition(b":")[0].lower(): line for line in lines}
     length_line = headers.get(b"content-length")
     request.send_head(status_line + b"".join(x for x in lines if x != headers.get(b"connection")))

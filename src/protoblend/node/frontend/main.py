@@ -7,7 +7,6 @@ import asyncio
 import contextlib
 import functools
 import gc
-import itertools
 import logging
 import os
 import signal
@@ -23,6 +22,7 @@ import uvloop
 from protoblend.config.key_pairs import load_public_key_pair
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.node.frontend.admission import UploadAdmission
+from protoblend.node.frontend.client_limits import ClientLimits
 from protoblend.node.frontend.connection import HttpConnection, Request
 from protoblend.node.frontend.forwarding import Forwarder
 from protoblend.node.frontend.site_api import SiteApi
@@ -37,7 +37,7 @@ from protoblend.node.logs import configure_logging, log_loop_error
 # stalls the state process.
 _NICENESS = 8
 _MAINTENANCE_INTERVAL_SECONDS = 2.0
-# Connections without a valid token are closed until this many descriptors are free.
+# With fewer free descriptors, each new connection replaces one of the client that has the most.
 _SPARE_CONNECTION_COUNT = 256
 # A front end with this much more than its share of the connections accepts only those that the
 # others have left for a moment.
@@ -58,10 +58,10 @@ class FrontEndServer:
         self._site_api = SiteApi(self._state, self._admission)
         self._forwarder = Forwarder(self._state, settings.api_socket_name)
         allow_half_close(self._tls.context)
-        create_protocol = functools.partial(HttpConnection, self._handle_request, self._connections)
+        self._limits = ClientLimits(get_max_connection_count() - _SPARE_CONNECTION_COUNT)
         self._listener = Listener(
             socket.socket(fileno=settings.listener_descriptor),
-            lambda connection: TlsTransport(create_protocol, self._tls.context, connection),
+            self._start_connection,
             uses_tls=True,
         )
 
@@ -75,10 +75,19 @@ class FrontEndServer:
             self._state.expire_calls()
             self._forwarder.expire_requests()
             self._site_api.release_held_requests()
+            self._limits.limit_buffers()
             if (now := time.monotonic()) > maintenance_time:
                 maintenance_time = now + _MAINTENANCE_INTERVAL_SECONDS
                 self._close_stalled_connections(now)
                 self._reload_certificate()
+
+    def _start_connection(self, accepted: socket.socket) -> None:
+        connection = HttpConnection(self._handle_request, self._connections, self._limits)
+        on_close = functools.partial(self._limits.remove_connection, connection)
+        transport = TlsTransport(lambda: connection, self._tls.context, accepted, on_close)
+        if not transport.is_closing():
+            connection.attach_transport(transport)
+            self._limits.add_connection(connection)
 
     def _reload_certificate(self) -> None:
         """A client learns of a rotation from the new certificate, so it must connect again."""
@@ -118,10 +127,6 @@ class FrontEndServer:
     def _close_stalled_connections(self, now: float) -> None:
         for connection in list(self._connections):
             connection.enforce_timeouts(now)
-        excess_count = len(self._connections) + _SPARE_CONNECTION_COUNT - get_max_connection_count()
-        anonymous = (each for each in self._connections if not each.is_authenticated)
-        for connection in list(itertools.islice(anonymous, max(excess_count, 0))):
-            connection.abort()
 
 
 def run_front_end(settings: messages.FrontEndSettings) -> NoReturn:

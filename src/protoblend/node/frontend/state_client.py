@@ -163,7 +163,10 @@ class StateClient:
             code = reply.code if isinstance(reply, messages.Failure) else None
             connection = request.connection
             connection.is_trusted = code not in _UNAUTHENTICATED_CODES
-            connection.is_authenticated |= connection.is_trusted
+            if connection.is_trusted:
+                request.mark_authenticated()
+            elif code is not ErrorCode.UNAVAILABLE:
+                request.throttle_connection()
             if isinstance(reply, messages.Failure):
                 self._send_failure(request, reply)
             else:

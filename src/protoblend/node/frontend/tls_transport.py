@@ -37,6 +37,7 @@ class TlsTransport(asyncio.Transport):
         "_is_closing",
         "_is_writing_paused",
         "_loop",
+        "_on_close",
         "_output",
         "_protocol",
         "_socket",
@@ -48,8 +49,10 @@ class TlsTransport(asyncio.Transport):
         create_protocol: Callable[[], asyncio.Protocol],
         context: ssl.SSLContext,
         connection: socket.socket,
+        on_close: Callable[[], None] = lambda: None,
     ) -> None:
         """Raises `OSError` if the client has already reset `connection`."""
+        self._on_close = on_close
         connection.setblocking(False)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._socket = context.wrap_socket(
@@ -110,6 +113,7 @@ class TlsTransport(asyncio.Transport):
             self._loop.remove_reader(self._descriptor)
             self._loop.remove_writer(self._descriptor)
             self._socket.close()
+            self._on_close()
             self._release_protocol()
 
     def _set_timeout(self, timeout_seconds: float | None) -> None:

@@ -89,6 +89,16 @@ async def test_one_site_cannot_fill_the_queue_of_the_sites(front_end):
     assert transports[-1].output.endswith(b"ok")
 
 
+async def test_requests_with_an_invalid_token_cannot_fill_the_queue_of_the_admins(front_end):
+    front_end.is_answering.clear()
+    transports = [
+        front_end.send_request("GET", "/v1/admin/sites", token) for token in ["old"] * 300 + ["new"]
+    ]
+    front_end.is_answering.set()
+    await wait_until(lambda: all(item.output for item in transports), 10, 0.01)
+    assert transports[-1].output.endswith(b"ok")
+
+
 async def test_a_probe_ends_when_the_state_process_stops_answering(front_end):
     front_end.is_answering.clear()
     transport = front_end.send_request("GET", "/readyz")

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from protoblend.node.frontend.client_limits import ClientLimits
 from protoblend.node.frontend.connection import HttpConnection
 from protoblend.node.frontend.tls_transport import TlsTransport, allow_half_close
 from protoblend.node.http.listener import Listener
@@ -26,7 +27,9 @@ async def server(tmp_path):
     context.load_cert_chain(tmp_path / "server.pem", tmp_path / "server.key")
     allow_half_close(context)
     requests, connections = asyncio.Queue(), {}
-    create_protocol = functools.partial(HttpConnection, requests.put_nowait, connections)
+    create_protocol = functools.partial(
+        HttpConnection, requests.put_nowait, connections, ClientLimits(1000)
+    )
     listening = socket.create_server(("127.0.0.1", 0))
     start_connection = functools.partial(TlsTransport, create_protocol, context)
     with (

@@ -1,0 +1,74 @@
+"""One faulty client beside others, on a front end with few descriptors."""
+
+import contextlib
+import os
+import resource
+import signal
+import socket
+import time
+
+import pytest
+
+from protoblend.admin.processes import list_front_end_pids
+from protoblend.protocol.limits import SITE_REQUEST_BURST, SITE_REQUESTS_PER_SECOND
+from tests.support.api_client import ApiClient
+
+MAX_FILE_COUNT = 600
+
+
+@pytest.fixture(scope="module")
+def api(start_module_cluster):
+    local = start_module_cluster(1, node_options={"front_end_count": 1})
+    node_pid = local.get_pid("node1")
+    resource.prlimit(node_pid, resource.RLIMIT_NOFILE, (MAX_FILE_COUNT, MAX_FILE_COUNT))
+    # Its replacement inherits the limit.
+    (front_end_pid,) = list_front_end_pids(node_pid)
+    os.kill(front_end_pid, signal.SIGKILL)
+    local.wait_until_ready()
+    return ApiClient(local.cluster)
+
+
+def open_socket(api):
+    node = api.cluster.nodes[0]
+    return socket.create_connection((node.host, node.port), 15)
+
+
+def open_stream(api):
+    return api.context.wrap_socket(open_socket(api), server_hostname=api.cluster.nodes[0].host)
+
+
+def get_status(stream, token="", path="/v1/rounds/current"):
+    stream.sendall(
+        f"HEAD {path} HTTP/1.1\r\nHost: n\r\nAuthorization: Bearer {token}\r\n\r\n".encode()
+    )
+    return int(stream.recv(4096).split()[1])
+
+
+@pytest.mark.parametrize("stage", ["handshake", "anonymous", "authenticated"])
+def test_leaked_connections_block_no_other_client(api, stage):
+    faulty_token, token = (api.tokens[api.enroll_site()] for _ in range(2))
+    with contextlib.ExitStack() as stack:
+        oldest_stream = stack.enter_context(open_stream(api))
+        assert get_status(oldest_stream, token) == 200
+        for _ in range(MAX_FILE_COUNT):
+            if stage == "handshake":
+                stack.enter_context(open_socket(api)).sendall(b"\x16")
+            else:
+                stream = stack.enter_context(open_stream(api))
+                assert stage == "anonymous" or get_status(stream, faulty_token) == 200
+        assert get_status(oldest_stream, token) == 200
+        for arguments in ([token], [api.cluster.admin_token], ["", "/readyz"]):
+            with open_stream(api) as stream:
+                assert get_status(stream, *arguments) == 200
+
+
+@pytest.mark.parametrize("path", ["/v1/rounds/current", "/v1/admin/sites", "/healthz"])
+def test_requests_without_a_token_are_throttled(api, path):
+    with open_stream(api) as stream:
+        start_time, request_count = time.monotonic(), 0
+        while time.monotonic() < start_time + 2:
+            assert get_status(stream, path=path) in (200, 401)
+            request_count += 1
+        seconds = time.monotonic() - start_time
+    assert request_count <= SITE_REQUEST_BURST + (SITE_REQUESTS_PER_SECOND + 2) * seconds
+    assert api.send_request("GET", "/readyz").status == 200
