@@ -69,8 +69,9 @@ def take_every_definition(api):
 def test_revoking_the_sites_that_take_every_definition_frees_one(api):
     api.change_sites(take_every_definition(api), "revoke")
     api.close_round()
-    value = define_space(api, api.enroll_site(), "healthy")
-    assert value == "a"
+    site_id = api.enroll_site()
+    # The third definition cannot come from the reserve.
+    assert [define_space(api, site_id, f"healthy-{index}") for index in range(3)] == ["a"] * 3
 
 
 @pytest.mark.xfail(
@@ -94,18 +95,11 @@ def test_requests_without_a_token_are_limited(api):
         assert 429 in statuses
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="few_sites_take_every_definition: 16 sites can define all 256 spaces until they are "
-    "withdrawn",
-)
 def test_faulty_sites_leave_a_definition_for_a_healthy_one(start_cluster):
     api = ApiClient(start_cluster(1).cluster)
     take_every_definition(api)
     value = define_space(api, api.enroll_site(), "healthy")
-    with check_promise():
-        assert value == "a"
+    assert value == "a"
 
 
 @pytest.mark.xfail(
@@ -124,12 +118,6 @@ def test_definition_of_a_revoked_site_can_be_replaced(start_cluster):
         assert value == "right"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="few_sites_take_every_space: 64 sites can fill the spaces of a round until they are "
-    "withdrawn",
-)
 def test_faulty_sites_leave_a_healthy_one_its_space(start_cluster):
     def send_upload(site_id, space):
         upload = create_upload(space, [0], [3], np.ones((1, 4)))
@@ -142,5 +130,4 @@ def test_faulty_sites_leave_a_healthy_one_its_space(start_cluster):
     for index in range(64):
         send_upload(api.enroll_site(), f"faulty-{index}")
     status = send_upload(healthy_id, "healthy")
-    with check_promise():
-        assert status == 201
+    assert status == 201

@@ -8,7 +8,7 @@ import array
 import enum
 import itertools
 import sys
-from collections.abc import Iterator, KeysView, Set
+from collections.abc import Collection, Iterator, KeysView, Set
 from typing import NamedTuple
 
 import msgspec
@@ -62,6 +62,8 @@ class LimitRules(NamedTuple):
     # The spaces of these sites leave room for those of other sites.
     excluded_sites: Set[str] = frozenset()
     withdrawn_sites: tuple[str, ...] = ()
+    # The spaces of the previous round, which other spaces cannot displace.
+    reserved_space_keys: tuple[str, ...] = ()
 
 
 _DEFAULT_RULES = LimitRules()
@@ -140,6 +142,14 @@ class RoundReceipts:
                 self._space_keys[row],
             )
 
+    def list_shared_spaces(self, rules: LimitRules) -> tuple[str, ...]:
+        """Return the sorted keys of the spaces with a site that is not excluded or withdrawn."""
+        excluded_ids = {*(self.site_ids & rules.excluded_sites), *rules.withdrawn_sites}
+        site_counts = self._site_counts_by_space.copy()
+        for site_id in self.site_ids & excluded_ids:
+            site_counts[self._space_keys[self._effective_rows[site_id]]] -= 1
+        return tuple(sorted(key for key, count in site_counts.items() if count))
+
     def classify_upload(
         self,
         site_id: str,
@@ -156,11 +166,8 @@ class RoundReceipts:
                 return classify_resend(key[1], digest)
             if self._count_receipts(site_id, rules) >= MAX_UPLOADS_PER_SITE_AND_ROUND:
                 return UploadOutcome.TOO_MANY_UPLOADS
-        spaces = self._site_counts_by_space
-        if (
-            space_key not in spaces
-            and len(spaces) >= MAX_SPACES_PER_ROUND
-            and self._count_spaces(site_id, rules) >= MAX_SPACES_PER_ROUND
+        if space_key not in self._site_counts_by_space and not self._can_add_space(
+            site_id, space_key, rules
         ):
             return UploadOutcome.TOO_MANY_SPACES
         return UploadOutcome.CREATED
@@ -244,14 +251,23 @@ class RoundReceipts:
             return len(rows)
         return len(set(itertools.accumulate((self._sequences[row] for row in sorted(rows)), max)))
 
-    def _count_spaces(self, site_id: str, rules: LimitRules) -> int:
-        """Return how many spaces count against a new one. For an excluded site, all do."""
-        excluded_ids = {*(self.site_ids & rules.excluded_sites), *rules.withdrawn_sites}
-        site_counts = self._site_counts_by_space.copy()
-        if site_id not in excluded_ids and site_id not in rules.excluded_sites:
-            for other_id in self.site_ids & excluded_ids:
-                site_counts[self._space_keys[self._effective_rows[other_id]]] -= 1
-        return sum(count > 0 for count in site_counts.values())
+    def _can_add_space(self, site_id: str, space_key: str, rules: LimitRules) -> bool:
+        """Against an excluded site every space counts, and none is reserved for it."""
+
+        def has_capacity(space_keys: Collection[str]) -> bool:
+            # Without the second limit, each round could add to the reserved spaces.
+            total_count = len({space_key, *space_keys, *rules.reserved_space_keys})
+            return (
+                len(space_keys) < MAX_SPACES_PER_ROUND and total_count <= 2 * MAX_SPACES_PER_ROUND
+            )
+
+        if has_capacity(self._site_counts_by_space):
+            return True
+        if site_id in rules.excluded_sites or site_id in rules.withdrawn_sites:
+            return False
+        return space_key in rules.reserved_space_keys or has_capacity(
+            self.list_shared_spaces(rules)
+        )
 
     def _append_row(self, upload: UploadReference, sketch: int, payload_age: int) -> None:
         self._site_ids.append(upload.site_id)

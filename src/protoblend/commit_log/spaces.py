@@ -9,6 +9,8 @@ from protoblend.protocol.spaces import SpaceDefinition
 # These bound the state, and keep one site from using up the capacity.
 MAX_DEFINITION_COUNT = 256
 MAX_DEFINITIONS_PER_SITE = 16
+# An encoder and its columns. For a site with fewer definitions, the cluster's limit is doubled.
+_RESERVED_DEFINITIONS_PER_SITE = 2
 
 
 class SpaceDefinitions(msgspec.Struct):
@@ -19,13 +21,21 @@ class SpaceDefinitions(msgspec.Struct):
         return self.entries[key][0] if key in self.entries else ""
 
     def can_add(
-        self, site_id: str, definition: SpaceDefinition, is_counted: Callable[[str], bool]
+        self,
+        site_id: str,
+        definition: SpaceDefinition,
+        is_counted: Callable[[str], bool],
+        *,
+        uses_reserve: bool = False,
     ) -> bool:
         """`is_counted` says whether a site's definitions count toward the cluster's limit."""
         site_ids = [site for _, site in self.entries.values()]
+        max_count = MAX_DEFINITION_COUNT
+        if uses_reserve and site_ids.count(site_id) < _RESERVED_DEFINITIONS_PER_SITE:
+            max_count *= 2
         return (
             definition.key not in self.entries
             and definition.value != ""
-            and sum(map(is_counted, site_ids)) < MAX_DEFINITION_COUNT
+            and sum(map(is_counted, site_ids)) < max_count
             and site_ids.count(site_id) < MAX_DEFINITIONS_PER_SITE
         )

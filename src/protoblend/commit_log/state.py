@@ -93,6 +93,8 @@ class ClusterState(Registry, kw_only=True):
     change_revisions: ChangeRevisions = msgspec.field(default_factory=ChangeRevisions)
     # False from a close until `ConfirmRound`, because the close may have been committed late.
     is_deadline_confirmed: bool = True
+    # See `LimitRules`.
+    reserved_space_keys: tuple[str, ...] = ()
 
     @property
     def round(self) -> int:
@@ -154,18 +156,22 @@ class ClusterState(Registry, kw_only=True):
 
     def can_define_space(self, site_id: str, definition: SpaceDefinition) -> bool:
         """From level 4 on, the definitions of withdrawn sites leave room for other sites'."""
-        counts_all = self.feature_level < commands.FEATURE_LEVEL_0_3_1 or not self.is_shared(
-            site_id
-        )
+        if self.feature_level < commands.FEATURE_LEVEL_0_3_1 or not self.is_shared(site_id):
+            return self.space_definitions.can_add(site_id, definition, lambda other_id: True)
         return self.space_definitions.can_add(
-            site_id, definition, lambda other_id: counts_all or self.is_shared(other_id)
+            site_id, definition, self.is_shared, uses_reserve=True
         )
 
     def _get_limit_rules(self) -> LimitRules:
         if self.feature_level < commands.FEATURE_LEVEL_0_3_1:
             # The more lenient of the two counts of 0.3.0, so that every acknowledged upload stays.
             return LimitRules(counts_reordered_uploads=False)
-        return LimitRules(True, self.excluded_sites, self.open_round.record.excluded_sites)
+        return LimitRules(
+            True,
+            self.excluded_sites,
+            self.open_round.record.excluded_sites,
+            self.reserved_space_keys,
+        )
 
     def apply(self, command: commands.Command) -> Outcome:
         self.latest_rounds.merge_step()
@@ -344,6 +350,8 @@ class ClusterState(Registry, kw_only=True):
         if self.feature_level >= 3:
             self._record_withdrawals()
         receipts, record = self.open_round, self.open_round.record
+        if self.feature_level >= commands.FEATURE_LEVEL_0_3_1 and receipts.upload_count:
+            self.reserved_space_keys = receipts.list_shared_spaces(self._get_limit_rules())
         self.unsealed_rounds[record.round] = receipts
         self.closed_rounds[record.round] = ClosedRound(
             strategy=record.strategy,
