@@ -14,7 +14,7 @@ from protoblend.replication.follower import LogFollower
 
 # The estimate of the other nodes' clocks can change during a wait.
 _MAX_WAIT_SECONDS = 0.5
-# The wall clocks can shorten a round by this much if the node saw the round open.
+# The wall clocks can shorten a round by this much once the node has measured its age.
 _CLOCK_TOLERANCE_SECONDS = 5.0
 
 
@@ -26,7 +26,8 @@ class RoundClock:
         self._heartbeats = heartbeats
         self._timed_deadline = 0, 0.0
         self._monotonic_deadline = 0.0
-        self._saw_round_open = False
+        # The monotonic time of the close by the first reliable reading of the wall clocks.
+        self._measured_deadline: float | None = None
 
     def get_seconds_until_close(self) -> float:
         """The round is due by a majority's wall clocks, or else by this node's monotonic one."""
@@ -43,12 +44,19 @@ class RoundClock:
         if (record.round, record.closes_at) != self._timed_deadline:
             self._timed_deadline = record.round, record.closes_at
             self._monotonic_deadline = time.monotonic() + record.duration_seconds
-            elapsed_seconds = record.duration_seconds - wall_seconds
-            self._saw_round_open = abs(elapsed_seconds) <= _CLOCK_TOLERANCE_SECONDS
-        monotonic_seconds = self._monotonic_deadline - time.monotonic()
-        if self._saw_round_open:
-            wall_seconds = max(wall_seconds, monotonic_seconds - _CLOCK_TOLERANCE_SECONDS)
-        return wall_seconds, monotonic_seconds
+            saw_round_open = abs(record.duration_seconds - wall_seconds) <= _CLOCK_TOLERANCE_SECONDS
+            self._measured_deadline = self._monotonic_deadline if saw_round_open else None
+        now = time.monotonic()
+        if self._measured_deadline is not None:
+            wall_seconds = max(
+                wall_seconds, self._measured_deadline - now - _CLOCK_TOLERANCE_SECONDS
+            )
+        elif 0 < wall_seconds <= record.duration_seconds:
+            # A clock that this node has not heard yet may still move the majority's time.
+            min_seconds = record.closes_at - self._heartbeats.get_cluster_time(is_upper_bound=True)
+            if wall_seconds - min_seconds <= _CLOCK_TOLERANCE_SECONDS:
+                self._measured_deadline = now + wall_seconds
+        return wall_seconds, self._monotonic_deadline - now
 
     def get_seconds_since_close(self, round_number: int) -> float:
         """Count from the scheduled close, or from an earlier close by an operator."""

@@ -6,7 +6,6 @@ from types import SimpleNamespace
 import pytest
 
 from protoblend.node.state.rounds import clock
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.scripted import Clock
 from tests.unit.commit_log.test_state import create_state
 
@@ -24,7 +23,10 @@ def test_wall_clocks_shorten_only_a_round_whose_start_the_node_missed(
     monkeypatch, first_time, second_time, expected_seconds
 ):
     monkeypatch.setattr(clock, "time", Clock())
-    heartbeats = SimpleNamespace(get_cluster_time=lambda **_: first_time)
+    # At first, one clock is unheard.
+    heartbeats = SimpleNamespace(
+        get_cluster_time=lambda is_upper_bound=False: second_time if is_upper_bound else first_time
+    )
     round_clock = clock.RoundClock(SimpleNamespace(state=create_state()), heartbeats)
     first_seconds = round_clock.get_seconds_until_close()
     heartbeats.get_cluster_time = lambda **_: second_time
@@ -32,12 +34,6 @@ def test_wall_clocks_shorten_only_a_round_whose_start_the_node_missed(
     assert round_clock.get_overdue_seconds() == (0 if expected_seconds[1] else 3000)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="step_after_restart_closes_early: a node that started during the round has only the "
-    "wall clocks",
-)
 def test_round_is_not_due_when_clocks_step_forward_after_a_restart(monkeypatch):
     monkeypatch.setattr(clock, "time", Clock())
     heartbeats = SimpleNamespace(get_cluster_time=lambda **_: 200)
@@ -45,5 +41,4 @@ def test_round_is_not_due_when_clocks_step_forward_after_a_restart(monkeypatch):
     assert round_clock.get_seconds_until_close() == 400
     heartbeats.get_cluster_time = lambda **_: 3600
     remaining_seconds = round_clock.get_seconds_until_close()
-    with check_promise():
-        assert remaining_seconds >= 395
+    assert remaining_seconds == 395
