@@ -76,3 +76,24 @@ def test_one_lost_upload_leaves_other_spaces_their_blends(start_cluster):
     local.wait_until_ready()
     api.close_round()
     assert [api.get_blend(site_id).status for site_id in site_ids] == [410, 410, 200, 200]
+
+
+@pytest.mark.parametrize("spaces", [("bus", "bus"), ("bus", "bus", "shop")])
+def test_blends_are_served_as_soon_as_a_resend_restores_the_lost_upload(start_cluster, spaces):
+    local = start_cluster(1)
+    api = ApiClient(local.cluster)
+    bodies = {
+        api.enroll_site(): create_upload_body(1.0 + index, space=space)
+        for index, space in enumerate(spaces)
+    }
+    for site_id, body in bodies.items():
+        assert api.put_upload(site_id, 1, 1, body).status == 201
+    local.stop()
+    flip_bit(local.directory / "node1/data/segments/1.uploads", 50)
+    local.start()
+    local.wait_until_ready()
+    api.close_round()
+    lost_id, peer_id, *_ = bodies
+    assert [api.get_blend(peer_id).status for _ in range(2)] == [410, 410]
+    assert api.put_upload(lost_id, 1, 1, bodies[lost_id]).status == 200
+    assert {api.get_blend(site_id).status for site_id in bodies} == {200}

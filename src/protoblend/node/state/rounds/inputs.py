@@ -41,7 +41,6 @@ from protoblend.replication.follower import LogFollower
 from protoblend.replication.reader import LostRecordsError
 from protoblend.runtime.tasks import release_gradually, spawn_task
 
-LOST_RETRY_SECONDS = 30.0
 _RECEIPTS_PER_STEP = 16384
 _UPLOADS_PER_STEP = 1024
 # After a restart, a step mostly waits for the busy event loops of two nodes.
@@ -78,8 +77,8 @@ class RoundData(NamedTuple):
     receipts: ReceiptIndex
     references: dict[str, Upload]
     input_digest: str
-    # The sketches' `SPACE` values of the lost references. Those spaces must not be computed.
-    lost_spaces: frozenset[int]
+    # The site of one lost reference, by its sketch's `SPACE`. Those spaces must not be computed.
+    lost_spaces: dict[int, str]
 
     def prepare(self, thread_count: int) -> PreparedRound:
         """Return the round, prepared for the kernel. Blocking."""
@@ -190,7 +189,7 @@ class RoundInputs:
         if record.algorithm_version not in SUPPORTED_ALGORITHM_VERSIONS:
             raise UnavailableError(f"this node lacks algorithm version {record.algorithm_version}")
 
-        async def load_references() -> tuple[dict[str, Upload], frozenset[int]]:
+        async def load_references() -> tuple[dict[str, Upload], dict[int, str]]:
             mask = await asyncio.to_thread(
                 select_references, record, SiteIds(index), index.sketches
             )
@@ -199,12 +198,13 @@ class RoundInputs:
             async for uploads in self.iterate_uploads(index, rows, retain=is_newest):
                 references.update(uploads)
             if len(references) == len(rows):
-                return references, frozenset()
+                return references, {}
             spaces = SPACE.extract_values(index.sketches)
-            lost = spaces[np.setdiff1d(rows, index.find_rows(references))]
+            lost_rows = np.setdiff1d(rows, index.find_rows(references))
+            lost = spaces[lost_rows]
             if record.algorithm_version < FIRST_REFERENCE_VERSION or np.isin(spaces, lost).all():
                 raise LostUploadError(round_number)
-            return references, frozenset(lost.tolist())
+            return references, dict(zip(lost.tolist(), index.list_site_ids(lost_rows), strict=True))
 
         (references, lost_spaces), input_digest = await asyncio.gather(
             load_references(), asyncio.to_thread(index.compute_input_digest)

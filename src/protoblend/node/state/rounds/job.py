@@ -11,7 +11,7 @@ import numpy as np
 
 from protoblend.aggregation import BlendTile
 from protoblend.node.state.metrics import Metrics
-from protoblend.node.state.rounds.inputs import LOST_RETRY_SECONDS, LostUploadError, RoundInputs
+from protoblend.node.state.rounds.inputs import LostUploadError, RoundInputs
 from protoblend.node.state.rounds.loaded import LoadedRound
 from protoblend.node.state.rounds.pool import ComputePool
 from protoblend.node.state.rounds.shards import NO_SHARDS, ShardMask
@@ -26,6 +26,8 @@ logger = logging.getLogger(__name__)
 _MIN_RETRY_SECONDS = 0.2
 # The delay doubles up to this, because each attempt may load and prepare the whole round.
 _MAX_RETRY_SECONDS = 2.0
+# While a record is lost and no site asks for its blend.
+_LOST_RETRY_SECONDS = 30.0
 _IDLE_TIMEOUT_SECONDS = 60.0
 # While shards load slowly, idle threads get the loaded part at this interval. Smaller parts have
 # emptier tiles, which cost more CPU time.
@@ -49,8 +51,8 @@ class RoundJob:
         # None until the round is prepared, and again once the job has ended.
         self.loaded: LoadedRound | None = None
         self.load_seconds = self.prepare_seconds = self.plan_seconds = 0.0
-        # Why the round has no blends, while one of its records is lost.
-        self._loss_detail: str | None = None
+        # Whether the round has no blends, because one of its records is lost.
+        self.is_lost = False
         # Why the kernel failed, for each step that is being retried.
         self._kernel_failures: dict[object, str] = {}
         self._loop = asyncio.get_running_loop()
@@ -83,10 +85,6 @@ class RoundJob:
     def assigned_shards(self) -> ShardMask:
         return self._assigned_shards
 
-    @property
-    def is_lost(self) -> bool:
-        return self._loss_detail is not None
-
     def get_kernel_failure(self) -> str | None:
         return next(iter(self._kernel_failures.values()), None)
 
@@ -100,8 +98,6 @@ class RoundJob:
         """`site_id` must have taken part in the round, and the job must not be retired."""
         if site_id in self.blends:
             waiter.set_result(self.blends[site_id])
-        elif self._loss_detail is not None:
-            waiter.set_exception(ProblemError(ErrorCode.BLEND_EXPIRED, self._loss_detail))
         else:
             others = self._take_waiters(site_id) if site_id in self._waiters else ()
             self._waiters[site_id] = *others, waiter
@@ -160,6 +156,9 @@ class RoundJob:
         """
         delay_seconds, last_detail = _MIN_RETRY_SECONDS, None
         while True:
+            start_time = time.monotonic()
+            # A site that asks during another check of a loss may have resent the lost upload.
+            earlier_ids = set(site_ids) if self.is_lost else site_ids
             try:
                 await step()
                 self._kernel_failures.pop(step, None)
@@ -176,24 +175,29 @@ class RoundJob:
                     logger.exception("%s, and will be retried", detail)
             last_detail = detail
             self._is_first_pass_over.set()
-            for site_id in list(site_ids):
+            for site_id in list(site_ids if self._is_retired else earlier_ids):
                 for waiter in self._take_waiters(site_id):
                     waiter.set_exception(ProblemError(code, detail))
             if self._is_retired:
                 return
-            await asyncio.sleep(LOST_RETRY_SECONDS if self.is_lost else delay_seconds)
-            delay_seconds = min(2 * delay_seconds, _MAX_RETRY_SECONDS)
+            if self.is_lost:
+                await asyncio.sleep(max(_MIN_RETRY_SECONDS, time.monotonic() - start_time))
+                if not site_ids:
+                    await self._plan_signal.wait(_LOST_RETRY_SECONDS)
+            else:
+                await asyncio.sleep(delay_seconds)
+                delay_seconds = min(2 * delay_seconds, _MAX_RETRY_SECONDS)
 
     async def _prepare_round(self) -> None:
-        self._loss_detail = None
+        self.is_lost = False
         try:
             start_time = time.monotonic()
             data = await self._inputs.load_round(self.round)
             self.load_seconds = time.monotonic() - start_time
             self.loaded = await LoadedRound.prepare(data, self._inputs, self._pool)
             self.prepare_seconds = time.monotonic() - start_time - self.load_seconds
-        except LostUploadError as error:
-            self._loss_detail = error.detail
+        except LostUploadError:
+            self.is_lost = True
             raise
         finally:
             self._is_attempted.set()

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Self
@@ -10,7 +9,6 @@ from typing import Self
 from protoblend.aggregation import BlendTile, PreparedRound
 from protoblend.node.state.rounds.index import ReceiptIndex
 from protoblend.node.state.rounds.inputs import (
-    LOST_RETRY_SECONDS,
     LostUploadError,
     RoundData,
     RoundInputs,
@@ -32,31 +30,31 @@ class LoadedRound:
     _prepared: PreparedRound
     _inputs: RoundInputs
     _pool: ComputePool
-    # The spaces of which `_prepared` lacks a reference, and the monotonic time of the last load.
-    _lost_spaces: frozenset[int]
-    _load_time: float
+    # The spaces of which `_prepared` lacks a reference. See `RoundData`.
+    _lost_spaces: dict[int, str]
 
     @classmethod
     async def prepare(cls, data: RoundData, inputs: RoundInputs, pool: ComputePool) -> Self:
         prepared = await pool.run(data.prepare, pool.thread_count)
-        now = time.monotonic()
-        return cls(data.record.round, data.receipts, prepared, inputs, pool, data.lost_spaces, now)
+        return cls(data.record.round, data.receipts, prepared, inputs, pool, data.lost_spaces)
 
     async def load_uploads(self, site_ids: Iterable[str]) -> Mapping[str, Upload]:
         """Leave out the sites whose blend needs a lost upload, or that took no part."""
         uploads = await self._inputs.load_uploads(self.receipts, site_ids)
-        is_retry_due = time.monotonic() - self._load_time > LOST_RETRY_SECONDS
-        if is_retry_due and len(self._select_computable(uploads)) < len(uploads):
+        if len(self._select_computable(uploads)) < len(uploads):
             with contextlib.suppress(ProblemError):
                 await self._reload_references()
         return self._select_computable(uploads)
 
     async def _reload_references(self) -> None:
         """A resend may have restored a lost one."""
-        self._load_time = time.monotonic()
+        if not await self._inputs.load_uploads(self.receipts, self._lost_spaces.values()):
+            return
         data = await self._inputs.load_round(self.round)
-        if data.lost_spaces < self._lost_spaces:
+        if data.lost_spaces.keys() < self._lost_spaces.keys():
             self._prepared = await self._pool.run(data.prepare, self._pool.thread_count)
+            self._lost_spaces = data.lost_spaces
+        elif data.lost_spaces.keys() == self._lost_spaces.keys():
             self._lost_spaces = data.lost_spaces
 
     def _select_computable(self, uploads: Mapping[str, Upload]) -> Mapping[str, Upload]:
