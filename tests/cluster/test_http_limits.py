@@ -204,7 +204,8 @@ def test_spaces_in_a_round_are_limited(api, site, open_round):
     api.change_sites(others)
     for other in others:
         assert api.put_upload(other, open_round, 0, UPLOAD | {"space": other}).status == 201
-    assert api.put_upload(site, open_round, 0, UPLOAD).outcome == (429, "too_many_spaces")
+    response = api.put_upload(site, open_round, 0, UPLOAD | {"space": "new"})
+    assert response.outcome == (429, "too_many_spaces")
     assert api.put_upload(site, open_round, 0, UPLOAD | {"space": others[0]}).status == 201
 
 
