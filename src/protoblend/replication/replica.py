@@ -26,6 +26,8 @@ _WRITER_THREAD_COUNT = 4
 _SERVED_READ_COUNT = 4
 _STALL_SECONDS = 1.0
 _SLOW_READ_SECONDS = 0.25
+# As long as another node waits for its answer.
+_READ_TIMEOUT_SECONDS = 30.0
 _INDEX_SAVE_INTERVAL_SECONDS = 0.5
 
 
@@ -176,17 +178,28 @@ class Replica:
             return [digest for digest in request.digests if digest not in records]
 
         if find_missing():
-            async with self._read_slots:
-                # An earlier read in the queue may have cached them.
-                if missing := find_missing():
-                    records |= await self.read_records(request.key, missing)
+            try:
+                async with asyncio.timeout(_READ_TIMEOUT_SECONDS), self._read_slots:
+                    # An earlier read in the queue may have cached them.
+                    if missing := find_missing():
+                        records |= await self.read_records(request.key, missing)
+            except TimeoutError:
+                raise self._create_read_error("timeout") from None
         return list(records.values())
 
     async def find_checkpoint(self, after_index: int) -> StoredCheckpoint | None:
         """Return the newest intact checkpoint above `after_index`, if this disk is trusted."""
         if self._get_disk_id() is None:
             return None
-        found = await self.run_read(lambda: find_fallback_checkpoint(self.store))
+        search = spawn_task(self.run_read(lambda: find_fallback_checkpoint(self.store)))
+        try:
+            # A large checkpoint on a slow disk may take longer, as long as reads return.
+            while not (await asyncio.wait([search], timeout=_READ_TIMEOUT_SECONDS))[0]:
+                if time.monotonic() - self.store.progress_time > _READ_TIMEOUT_SECONDS:
+                    raise self._create_read_error("timeout")
+        finally:
+            search.cancel()
+        found = search.result()
         return found if found and found.log_index > after_index else None
 
     async def run_read(self, read: Callable[[], _Result]) -> _Result:
@@ -194,9 +207,10 @@ class Replica:
         try:
             return await run_disk_call(read)
         except OSError as error:
-            raise UnavailableError(
-                f"node {self.node_name} cannot read its disk: {error.strerror}"
-            ) from None
+            raise self._create_read_error(error.strerror) from None
+
+    def _create_read_error(self, cause: str | None) -> UnavailableError:
+        return UnavailableError(f"node {self.node_name} cannot read its disk: {cause}")
 
     def _queue_write(self, request: StoreRequest) -> _Write:
         if request.key.kind == "uploads" and not self.is_cache:
