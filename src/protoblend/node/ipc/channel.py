@@ -5,12 +5,15 @@ falls as the load rises.
 """
 
 import asyncio
+import logging
 import socket
 import struct
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar, cast
 
 import msgspec
+
+logger = logging.getLogger(__name__)
 
 _Sent = TypeVar("_Sent")
 _Received = TypeVar("_Received")
@@ -93,10 +96,27 @@ class Channel(asyncio.BufferedProtocol, Generic[_Sent, _Received]):
     def _resume_reading(self) -> None:
         if self._transport is not None and not self._transport.is_closing():
             self._transport.resume_reading()
-            self.buffer_updated(0)
+            try:
+                self.buffer_updated(0)
+            except Exception:
+                # As asyncio does after its own call. The buffer still holds handled messages.
+                self.close()
+                raise
 
     def _flush_outbox(self) -> None:
         messages, self._outbox = self._outbox, []
         if messages and self._transport is not None and not self._transport.is_closing():
-            frame = msgspec.msgpack.encode(messages)
+            try:
+                frame = msgspec.msgpack.encode(messages)
+            except Exception:
+                frame = msgspec.msgpack.encode(list(filter(_is_encodable, messages)))
             self._transport.writelines([_FRAME_HEADER.pack(len(frame)), frame])
+
+
+def _is_encodable(message: object) -> bool:
+    try:
+        msgspec.msgpack.encode(message)
+    except Exception:
+        logger.exception("dropped a %s that cannot be encoded", type(message).__name__)
+        return False
+    return True

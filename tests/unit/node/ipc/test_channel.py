@@ -41,3 +41,34 @@ async def test_one_iteration_handles_a_bounded_part_of_a_backlog(channel_count):
     assert received == list(range(100_000))
     sender.close()
     await receiver.closed
+
+
+async def test_a_message_that_cannot_be_encoded_costs_no_other_of_its_frame():
+    received = []
+    sender, receiver = Channel(int, print), Channel(int, received.append)
+    for channel, end in zip((sender, receiver), socket.socketpair(), strict=True):
+        await channel.connect(end)
+    for message in (1, 1 << 64, 2):
+        sender.send_message(message)
+    await asyncio.sleep(0)
+    sender.close()
+    await receiver.closed
+    assert received == [1, 2]
+
+
+async def test_an_error_in_a_backlog_closes_the_channel_and_repeats_no_message():
+    def handle_message(message):
+        received.append(message)
+        if message == 300:
+            raise ValueError(message)
+
+    received = []
+    sender, receiver = Channel(int, print), Channel(int, handle_message)
+    for channel, end in zip((sender, receiver), socket.socketpair(), strict=True):
+        await channel.connect(end)
+    for message in range(320):
+        sender.send_message(message)
+    await wait_until(lambda: 300 in received, interval_seconds=0.01)
+    sender.send_message(320)
+    await asyncio.gather(sender.closed, receiver.closed)
+    assert received == list(range(301))
