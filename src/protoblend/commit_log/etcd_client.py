@@ -1,6 +1,7 @@
 """Calls to etcd's v3 JSON gateway, with failover between members."""
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import time
@@ -32,6 +33,13 @@ _PREFERENCE_SECONDS = 10.0
 _QUOTA_MESSAGE = "database space exceeded"
 # etcd's and its gateway's refusals of a request that no member would accept.
 _SIZE_MESSAGES = b"request is too large", b"grpc: received message larger than max"
+# gRPC's CANCELLED, UNKNOWN, DEADLINE_EXCEEDED and UNAVAILABLE, which a lost majority causes.
+_OUTAGE_CODES = 1, 2, 4, 14
+
+
+class _ErrorReply(msgspec.Struct):
+    code: int
+    message: str
 
 
 class _Versions(msgspec.Struct):
@@ -200,6 +208,10 @@ class EtcdClient:
             raise ProblemError(
                 ErrorCode.CHANGE_REFUSED, "the change exceeds etcd's size limit for one log entry"
             )
+        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+            reply = msgspec.json.decode(body, type=_ErrorReply)
+            if reply.code not in _OUTAGE_CODES:
+                raise UnavailableError(f"etcd refused the request: {reply.message[:200]}")
         raise UnavailableError(f"etcd at {url}: {body[:200].decode(errors='replace')}")
 
     def _create_timeout_error(self, causes: list[str]) -> UnavailableError:
