@@ -23,16 +23,17 @@ from protoblend.protocol.admin import (
     OperatorSummary,
     OperatorToken,
 )
-from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.protocol.identifiers import validate_identifier
 from protoblend.protocol.tokens import ADMIN_NAME, create_operator_token
 from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
-from protoblend.runtime.tasks import iterate_batches
+from protoblend.runtime.tasks import iterate_batches, spawn_task
 from protoblend.storage.key_pairs import compute_key_id, install_keys, read_key_id
 
 # By then the supervisor has seen a new generation, and the node is unready until etcd enforces it.
 _SUPERVISION_DELAY_SECONDS = 0.2
+_KEY_TIMEOUT_SECONDS = 20.0
 _AUDIT_BATCH_SIZE = 16
 
 
@@ -159,7 +160,20 @@ class AccessRoutes:
     async def set_node_keys(self, request: web.Request) -> web.Response:
         """Needs no quorum, because a node with outdated keys cannot reach the commit log."""
         keys = await context.read_message(request, NodeKeys)
-        async with self._key_lock:
+        try:
+            async with asyncio.timeout(_KEY_TIMEOUT_SECONDS):
+                await self._key_lock.acquire()
+                await asyncio.shield(spawn_task(self._replace_keys(request, keys)))
+        except TimeoutError:
+            raise UnavailableError(
+                f"node {self._bundle.config.node.name} did not install the keys within "
+                f"{_KEY_TIMEOUT_SECONDS:g} s, and may still do so; check its disk"
+            ) from None
+        return web.Response(status=204)
+
+    async def _replace_keys(self, request: web.Request, keys: NodeKeys) -> None:
+        """Releases `_key_lock`. It outlives its request, because a write cannot be cancelled."""
+        try:
             validate_keys(self._bundle, keys)
             expected_ids = request.query.get("key_id"), compute_key_id(keys.node.certificate)
             if "key_id" in request.query and read_key_id(self._bundle) not in expected_ids:
@@ -169,8 +183,9 @@ class AccessRoutes:
                     "repeat this one unless the other succeeds",
                 )
             await self._install_keys(request, keys)
+        finally:
+            self._key_lock.release()
         await asyncio.gather(self._reload_front_ends(), asyncio.sleep(_SUPERVISION_DELAY_SECONDS))
-        return web.Response(status=204)
 
     async def _install_keys(self, request: web.Request, keys: NodeKeys) -> None:
         certificate = x509.load_pem_x509_certificate(keys.node.certificate.encode())
