@@ -58,6 +58,14 @@ def define_space(api, site_id, space, value="a"):
     return response.message["value"]
 
 
+def test_a_definition_with_an_unsupported_media_type_is_not_stored(api):
+    site_id, body = api.enroll_site(), {"space": "plain", "subject": "columns", "value": "a"}
+    path, headers = f"/v1/sites/{site_id}/space-definition", {"Content-Type": "text/plain"}
+    response = api.send_request("PUT", path, body, token=api.tokens[site_id], headers=headers)
+    assert response.outcome == (415, "unsupported_media_type")
+    assert define_space(api, site_id, "plain", "") == ""
+
+
 def take_every_definition(api):
     site_ids = [api.enroll_site() for _ in range(MAX_DEFINITION_COUNT // MAX_DEFINITIONS_PER_SITE)]
     for site_id in site_ids:

@@ -147,20 +147,23 @@ def validate_algorithm_version(upload: Upload, algorithm_version: int) -> None:
         )
 
 
+def validate_media_type(media_type: str) -> None:
+    if media_type not in (JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE):
+        raise ProblemError(
+            ErrorCode.UNSUPPORTED_MEDIA_TYPE,
+            f"Content-Type {media_type[:80]!r} must be {JSON_MEDIA_TYPE} or {MSGPACK_MEDIA_TYPE}",
+        )
+
+
 def decode_upload(body: bytes, media_type: str) -> Upload:
     """Parse and validate a request body. Raises `ProblemError`."""
     message: JsonUpload | MsgpackUpload
+    validate_media_type(media_type)
     try:
         if media_type == MSGPACK_MEDIA_TYPE:
             message = _MSGPACK_DECODER.decode(body)
-        elif media_type == JSON_MEDIA_TYPE:
-            message = _decode_json(body)
         else:
-            raise ProblemError(
-                ErrorCode.UNSUPPORTED_MEDIA_TYPE,
-                f"Content-Type {media_type[:80]!r} must be {JSON_MEDIA_TYPE} or "
-                f"{MSGPACK_MEDIA_TYPE}",
-            )
+            message = _decode_json(body)
     except msgspec.ValidationError as error:
         _reject_upload(str(error)[:300])
     except (msgspec.DecodeError, UnicodeDecodeError) as error:

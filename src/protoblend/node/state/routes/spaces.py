@@ -13,6 +13,7 @@ from protoblend.node.state.views.site_table import SiteTable
 from protoblend.node.state.views.table_loader import TableLoader
 from protoblend.protocol.errors import ErrorCode, ProblemError
 from protoblend.protocol.spaces import SpaceDefinition
+from protoblend.protocol.uploads import validate_media_type
 from protoblend.replication.follower import LogFollower
 from protoblend.runtime.tasks import spawn_task
 
@@ -53,10 +54,11 @@ class SpaceRoutes:
         {200: SpaceDefinition},
         token="site",
         request=SpaceDefinition,
-        errors=(ErrorCode.CHANGE_REFUSED,),
+        errors=(ErrorCode.CHANGE_REFUSED, ErrorCode.UNSUPPORTED_MEDIA_TYPE),
     )
     async def define_space(self, request: web.Request) -> web.Response:
         site_id = request.match_info["site_id"]
+        validate_media_type(request.content_type)
         proposal = await context.read_message(request, SpaceDefinition)
         # Definitions are only ever added, so a state that lags gives no wrong answer.
         if self._follower.state.can_define_space(site_id, proposal):
