@@ -52,6 +52,7 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, it
 | [commit-log-cpu](commit-log-cpu.md) | etcd's CPU time, and a node's start | |
 | [replication](replication.md) | Quorum writes and repair | In part, by [unchanged-uploads](unchanged-uploads.md) |
 | [unchanged-uploads](unchanged-uploads.md) | Storing a repeated upload once | |
+| [durability-costs](durability-costs.md) | What verified reads and a second flush cost | |
 | [stale-uploads](stale-uploads.md) | Stale and duplicate uploads | |
 | [disk-guard](disk-guard.md) | Keeping an empty or old disk from voting | |
 | [founding](founding.md) | Founding a cluster only once | |

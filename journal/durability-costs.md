@@ -1,0 +1,28 @@
+# What the durability fixes of 0.3.1 cost
+
+Two fixes put more disk work before an acknowledgement. Each aggregator reads an unchanged upload from
+its device, past the page cache, and a one-node cluster flushes a second file for each commit.
+
+43b5fc9 (0.3.0) and b0d1df8 ran alternately on an otherwise idle 32-core virtual machine, three times each
+after one warm-up:
+
+```sh
+python benchmarks/ingest.py --cores-per-node 4 --processes 12 --seconds 6 \
+    --rates 12000 5000 19000 50000 --uploads new unchanged unchanged new
+python benchmarks/ingest.py --nodes 1 --cores-per-node 4 --processes 12 --seconds 6 --rates 500 12000
+```
+
+| Nodes, uploads, offered a second | Receipts a second, 0.3.0 | After | Receipt p99 in ms, 0.3.0 | After |
+|---|---|---|---|---|
+| 3, new, 12,000 | 9,216, 8,359, 9,310 | 8,102, 8,737, 2,546 | 684, 1,218, 566 | 870, 589, 4,290 |
+| 3, new, 50,000 | 9,234, 8,864, 7,731 | 7,818, 7,700, 3,270 | 2,145, 1,583, 1,962 | 1,733, 1,921, 4,890 |
+| 3, unchanged, 5,000 | 4,984, 4,970, 4,976 | 4,205, 4,691, 1,251 | 56, 44, 83 | 522, 469, 3,061 |
+| 3, unchanged, 19,000 | 18,823, 18,911, 18,710 | 4,841, 4,764, 714 | 96, 96, 126 | 1,279, 1,537, 8,618 |
+| 1, new, 500 | 487, 500, 494 | 500, 503, 499 | 14, 15, 44 | 14, 21, 30 |
+| 1, new, 12,000 | 10,076, 11,032, 3,955 | 9,532, 9,491, 8,681 | 1,104, 757, 1,858 | 1,170, 1,164, 1,443 |
+
+In the third pair, other tenants of the host took CPU time: the virtual CPUs waited 73 s and 694 s, against
+under 2 s in the other runs. Those figures are listed, but say little about the code.
+
+Unchanged uploads fell to a quarter of their rate, and new ones by up to 15%. The fix stays, because the
+earlier rate counted copies that nobody had read. 4,000 sites send about 7 uploads a second.
