@@ -7,8 +7,7 @@
 **Fix.** A node that saw the round open, by those clocks within 5 s, knows its age from the monotonic clock.
 It lets the wall clocks shorten the round by at most 5 s, and does not report it as overdue before then.
 
-**Limit.** A node that started during the round has only the wall clocks, and must close an overdue round at
-once. So a step still shortens a round in which an aggregator restarted.
+A node that started during the round needed [another fix](bug-paused-node-closes-round-early.md).
 
 **Cost.** If every aggregator's machine is suspended, and its monotonic clock stops, the round then runs for
 the rest of its duration.

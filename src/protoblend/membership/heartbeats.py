@@ -42,6 +42,8 @@ class Heartbeat(msgspec.Struct, kw_only=True):
     live_nodes: list[NodeAddress] = msgspec.field(default_factory=list, name="live_peers")
     # The newest that the node supports.
     versions: Versions = Versions()
+    # The open round's `closes_at`, and the seconds until then by the node's monotonic clock.
+    round_countdown: tuple[float, float] | None = None
 
 
 @dataclass
@@ -73,6 +75,8 @@ class FailureDetector:
         list_aggregators: Callable[[], list[NodeAddress]],
     ) -> None:
         self.nodes: dict[str, RemoteNode] = {}
+        # Set by the round's clock: `closes_at`, and that time on the monotonic clock.
+        self.round_deadline: tuple[float, float] | None = None
         self._own_address = own_address
         self._client = client
         self._create_heartbeat = create_heartbeat
@@ -97,6 +101,8 @@ class FailureDetector:
             self.nodes[sender.name].answer_time = time.monotonic()
         heartbeat = self._create_heartbeat()
         heartbeat.live_nodes = self.list_live_nodes()
+        if deadline := self.round_deadline:
+            heartbeat.round_countdown = deadline[0], deadline[1] - time.monotonic()
         return heartbeat
 
     def list_live_nodes(self) -> list[NodeAddress]:
@@ -166,6 +172,17 @@ class FailureDetector:
                 clocks.append(math.inf)
         latest_clocks = sorted(clocks, reverse=True)[: get_majority_size(len(aggregators))]
         return min(latest_clocks, default=time.time())
+
+    def find_round_deadline(self, closes_at: float) -> float | None:
+        """Return the earliest monotonic time that a live node has measured for `closes_at`."""
+        deadlines = [
+            node.request_time + countdown[1]
+            for node in self.nodes.values()
+            if (heartbeat := node.get_live_heartbeat())
+            and (countdown := heartbeat.round_countdown)
+            and countdown[0] == closes_at
+        ]
+        return min(deadlines, default=None)
 
     def _discover_nodes(self, addresses: Iterable[NodeAddress]) -> None:
         for address in addresses:

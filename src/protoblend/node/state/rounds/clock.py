@@ -10,6 +10,7 @@ import time
 from protoblend.commit_log.commands import AuditRecord, CloseRound, ConfirmRound
 from protoblend.membership.heartbeats import FailureDetector
 from protoblend.protocol.messages import CurrentRound
+from protoblend.protocol.rounds import RoundRecord
 from protoblend.replication.follower import LogFollower
 
 # The estimate of the other nodes' clocks can change during a wait.
@@ -26,7 +27,7 @@ class RoundClock:
         self._heartbeats = heartbeats
         self._timed_deadline = 0, 0.0
         self._monotonic_deadline = 0.0
-        # The monotonic time of the close by the first reliable reading of the wall clocks.
+        # The monotonic time of the close, or None while the round's age is unknown.
         self._measured_deadline: float | None = None
 
     def get_seconds_until_close(self) -> float:
@@ -47,16 +48,24 @@ class RoundClock:
             saw_round_open = abs(record.duration_seconds - wall_seconds) <= _CLOCK_TOLERANCE_SECONDS
             self._measured_deadline = self._monotonic_deadline if saw_round_open else None
         now = time.monotonic()
-        if self._measured_deadline is not None:
-            wall_seconds = max(
-                wall_seconds, self._measured_deadline - now - _CLOCK_TOLERANCE_SECONDS
-            )
-        elif 0 < wall_seconds <= record.duration_seconds:
-            # A clock that this node has not heard yet may still move the majority's time.
-            min_seconds = record.closes_at - self._heartbeats.get_cluster_time(is_upper_bound=True)
-            if wall_seconds - min_seconds <= _CLOCK_TOLERANCE_SECONDS:
-                self._measured_deadline = now + wall_seconds
+        if self._measured_deadline is None:
+            self._measured_deadline = self._estimate_deadline(record, wall_seconds, now)
+        if (deadline := self._measured_deadline) is not None:
+            self._heartbeats.round_deadline = record.closes_at, deadline
+            wall_seconds = max(wall_seconds, deadline - now - _CLOCK_TOLERANCE_SECONDS)
         return wall_seconds, self._monotonic_deadline - now
+
+    def _estimate_deadline(
+        self, record: RoundRecord, wall_seconds: float, now: float
+    ) -> float | None:
+        """For a round whose opening this node missed. The wall clocks may have stepped since."""
+        if (deadline := self._heartbeats.find_round_deadline(record.closes_at)) is not None:
+            return deadline
+        # A clock that this node has not heard yet may still move the majority's time.
+        min_seconds = record.closes_at - self._heartbeats.get_cluster_time(is_upper_bound=True)
+        is_reliable = wall_seconds - min_seconds <= _CLOCK_TOLERANCE_SECONDS
+        is_in_round = 0 < wall_seconds <= record.duration_seconds
+        return now + wall_seconds if is_reliable and is_in_round else None
 
     def get_seconds_since_close(self, round_number: int) -> float:
         """Count from the scheduled close, or from an earlier close by an operator."""

@@ -1,13 +1,15 @@
 """A step of the wall clocks does not shorten the open round."""
 
+import asyncio
 import math
 from types import SimpleNamespace
 
 import pytest
 
+from protoblend.membership import heartbeats as heartbeats_module
 from protoblend.node.state.rounds import clock
 from tests.support.scripted import Clock
-from tests.unit.commit_log.test_state import create_state
+from tests.unit.commit_log.test_state import create_address, create_state
 
 
 @pytest.mark.parametrize(
@@ -25,7 +27,8 @@ def test_wall_clocks_shorten_only_a_round_whose_start_the_node_missed(
     monkeypatch.setattr(clock, "time", Clock())
     # At first, one clock is unheard.
     heartbeats = SimpleNamespace(
-        get_cluster_time=lambda is_upper_bound=False: second_time if is_upper_bound else first_time
+        find_round_deadline=lambda _: None,
+        get_cluster_time=lambda is_upper_bound=False: second_time if is_upper_bound else first_time,
     )
     round_clock = clock.RoundClock(SimpleNamespace(state=create_state()), heartbeats)
     first_seconds = round_clock.get_seconds_until_close()
@@ -36,9 +39,38 @@ def test_wall_clocks_shorten_only_a_round_whose_start_the_node_missed(
 
 def test_round_is_not_due_when_clocks_step_forward_after_a_restart(monkeypatch):
     monkeypatch.setattr(clock, "time", Clock())
-    heartbeats = SimpleNamespace(get_cluster_time=lambda **_: 200)
+    heartbeats = SimpleNamespace(
+        find_round_deadline=lambda _: None, get_cluster_time=lambda **_: 200
+    )
     round_clock = clock.RoundClock(SimpleNamespace(state=create_state()), heartbeats)
     assert round_clock.get_seconds_until_close() == 400
     heartbeats.get_cluster_time = lambda **_: 3600
     remaining_seconds = round_clock.get_seconds_until_close()
     assert remaining_seconds == 395
+
+
+async def test_a_node_that_restarts_after_a_step_learns_the_age_of_the_round(monkeypatch):
+    def start_node(name):
+        address = create_address(name)
+        fields = {"address": address, "pid": 1, "ready": True, "detail": ""}
+        detector = heartbeats_module.FailureDetector(
+            address,
+            SimpleNamespace(call=lambda *arguments: survivor.answer_heartbeat(address)),
+            lambda: heartbeats_module.Heartbeat(unix_time=time.time(), **fields),
+            lambda: list(map(create_address, "ab")),
+        )
+        return detector, clock.RoundClock(SimpleNamespace(state=create_state()), detector)
+
+    time = Clock()
+    for module in (clock, heartbeats_module):
+        monkeypatch.setattr(module, "time", time)
+    time.time = lambda: 0
+    survivor, survivor_clock = start_node("a")
+    assert survivor_clock.get_seconds_until_close() == 600
+    time.time, time.seconds = lambda: 3600, time.seconds + 200
+    restarted, restarted_clock = start_node("b")
+    await restarted.send_heartbeats()
+    await asyncio.sleep(0)
+    assert restarted_clock.get_seconds_until_close() == 395
+    time.seconds += 395
+    assert restarted_clock.get_seconds_until_close() == 0
