@@ -134,11 +134,20 @@ class ScaledSite:
 
     def _can_separate_counts(self, gains: Floats) -> bool:
         """Return whether the samples separate adjacent counts without the directions `gains`."""
-        if len(np.unique(self._own.labels)) < 2:
+        row_count = self.occupied_scatter.row_count
+        if len(np.unique(self._own.labels)) < 2 or row_count <= 2:
             return False
-        step = np.polyfit(self._own.labels, self._own.means / self.noise_scales, 1)[0]
-        distance = np.linalg.norm(remove_directions(step, gains / self.noise_scales))
-        return bool(distance > _MIN_CLASS_DISTANCE)
+        labels, counts, means = self._own
+        positions = labels - np.average(labels, weights=counts)
+        # Of each feature of the fitted step, in units of the noise.
+        variance = 1 / (counts @ positions**2)
+        step = variance * (counts * positions) @ (means / self.noise_scales)
+        step = remove_directions(step, gains / self.noise_scales)
+        # The expected ratio of the true variance to `noise_scales` squared.
+        variance *= (row_count + 1) / (row_count - 2)
+        # Sampling noise adds a chi-square to the squared norm: here its mean and three deviations.
+        noise = variance * (len(step) + 3 * np.sqrt(2 * len(step)))
+        return bool(step @ step - noise > _MIN_CLASS_DISTANCE * np.linalg.norm(step))
 
     @cached_property
     def _run_means(self) -> Floats:

@@ -283,3 +283,22 @@ def test_change_of_gain_is_not_counted_where_the_labels_tell_it_from_people(gain
         )
         estimates = train_model(samples, labels).count_rows(rows + gain_db)
         assert compute_mae(estimates.counts, counts) < 0.3, f"seed {seed}"
+
+
+@pytest.mark.parametrize("feature_count", [64, 256, 512])
+@pytest.mark.parametrize(("class_count", "sample_count"), [(2, 10), (2, 30), (3, 10), (3, 30)])
+def test_sampling_noise_of_the_labels_does_not_tell_gain_from_people(
+    feature_count, class_count, sample_count
+):
+    labels = np.arange(class_count).repeat(sample_count)
+    counts = np.tile(np.arange(class_count), 3).repeat(50)
+    for seed in range(3):
+        generator = np.random.default_rng(seed)
+        levels = generator.normal(-60, 3, feature_count)
+        step = generator.normal(-1, 0.05, feature_count)
+        samples, rows = (
+            levels + np.outer(part, step) + generator.normal(0, 1, (len(part), feature_count))
+            for part in (labels, counts)
+        )
+        estimates = train_model(samples, labels).count_rows(rows)
+        assert compute_mae(estimates.counts, counts) < 0.15, f"seed {seed}"
