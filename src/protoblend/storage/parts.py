@@ -106,9 +106,15 @@ def read_stored_payload(read: ReadRecords, key: SegmentKey, digest: bytes) -> by
         return None
     if (base := parse_base(stored)) is None:
         return decompress_payload(stored)
+    failures = []
     for base_key in list_base_segments(key.kind, base):
-        if (stored_base := _read_parts(read, base_key, base.digest)) is not None:
-            return decompress_payload(stored, decompress_payload(stored_base))
+        try:
+            if (stored_base := _read_parts(read, base_key, base.digest)) is not None:
+                return decompress_payload(stored, decompress_payload(stored_base))
+        except OSError as error:
+            failures.append(error)
+    if failures:
+        raise failures[0]
     return None
 
 
