@@ -11,3 +11,4 @@
 | A refusal by etcd was reported only as a silent majority | The error names it, unless its gRPC code is that of an outage | `commit_log/test_etcd_refusals.py` |
 | A message that could not be encoded cost the up to 31 others of its frame | Only it is dropped, and logged | `node/ipc/test_channel.py` |
 | After a handler's error in a backlog, a channel handled messages twice | It closes, as after any other error of a handler, and the front end restarts | The same |
+| A node that served, but could not reach the others' `peer_port`, stayed responsible for the report | A ready aggregator comes first | `node/state/rounds/test_first_aggregator.py` |

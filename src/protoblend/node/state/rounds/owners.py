@@ -46,7 +46,11 @@ class Owners:
         return self._shard_map.rank_shards(node_name)
 
     def is_first_aggregator(self, node_name: str) -> bool:
-        """Whether no serving aggregator sorts before `node_name`."""
-        nodes = self.serving_nodes.values()
-        names = (node.address.name for node in nodes if node.address.role == "aggregator")
-        return node_name <= min(names, default=node_name)
+        """Whether no serving aggregator sorts before `node_name`. Ready ones come first.
+
+        A node that serves but is not ready may be unable to reach the others.
+        """
+        nodes = [node for node in self.serving_nodes.values() if node.address.role == "aggregator"]
+        if ready_names := [node.address.name for node in nodes if node.ready]:
+            return node_name == min(ready_names)
+        return node_name <= min((node.address.name for node in nodes), default=node_name)
