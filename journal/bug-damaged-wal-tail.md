@@ -8,7 +8,7 @@ which starts with node 3. etcd cuts the entry off as a torn write, and the recei
 **Cause.** The guard's checksum ends at the start of the last frame that it saw. That leaves out the last
 second of entries, more while the node is paused, and the last entry of an idle cluster for any time.
 
-**Fix, in part.** etcd's database records the last entry that it has applied. At a start, the guard checks
+**First fix, in part.** etcd's database records the last entry that it has applied. At a start, the guard checks
 etcd's own CRC of each frame after its checksum, to find the last entry that etcd will keep. If the
 database is ahead of that entry, the node rejoins instead of voting.
 
@@ -18,7 +18,7 @@ to a majority at once: the highest of those entries would be committed and absen
 It happened to none of 60 members that were killed during appends. The whole check of such a disk took
 0.03 to 0.81 s on a loaded machine.
 
-**What remains.** The database is written twice a second. If the member stops before that write, and just
+**What that left.** The database is written twice a second. If the member stops before that write, and just
 those entries are damaged, its files equal those of a member that crashed before it received them.
 
 | Option | Verdict |
@@ -26,9 +26,29 @@ those entries are damaged, its files equal those of a member that crashed before
 | Wait for every aggregator after a crash | Breaks P4 when a power failure leaves one node down |
 | Wait if a stored payload has no receipt | The same: every crash under load leaves one |
 | Write the database or the checksum more often | Shortens the window, but an acknowledgement waits for neither |
-| Acknowledge only after a majority has also fsynced the entry's Raft index in another file | Would close it. Not built or measured: it adds a third majority write to each upload, and every read would have to wait for it too |
+| Any majority records the committed index | A damaged member looks like one that lags, which must vote. The two can elect a leader |
+| Any majority records which members reported the entry | A member reports an entry before it logs it, so a power failure would look like damage |
+| **Each of a majority records that its own member has logged the entry** | Chosen |
 
-So this is not proved impossible, unlike a [rollback of the whole disk](disk-guard.md#what-it-cannot-see).
+**Second fix.** From feature level 4 on, a node asks etcd for the committed Raft term and index before it
+sends any receipt, also for a resend or a lookup. Each aggregator waits until its member's log file reaches
+them, fsyncs that file, and then fsyncs the record's location in `wal-head`. The receipt waits for a majority.
+A node whose intact log ends before that location rejoins. So every majority that starts includes a member
+with the entry.
 
-**Test.** `test_upload_survives_damage_to_the_end_of_one_write_ahead_log`. Its case `unapplied-tail` is
-expected to fail.
+`wal-head` never runs ahead of the durable log, so a power failure alone causes no rejoin. It holds a file
+offset, because a new leader can lower the last Raft index.
+
+Other entries, such as a close or a revocation, wait for the same record before any node applies them, but
+for at most 2 s. Otherwise a failing disk would stop a revocation that etcd has committed. After that
+timeout, only the first fix protects them.
+
+**Cost.** One status call to etcd, one round trip and two flushes for each group of receipts. A member whose
+node is paused still votes, but no longer helps to acknowledge an upload.
+
+**This does not help against a [rollback of the whole disk](disk-guard.md#what-it-cannot-see)**, which takes
+`wal-head` back too. The other witnesses are the other holders, and they are down.
+
+**Tests.** `tests/faults/test_hidden_rollbacks.py` and `tests/unit/membership/etcd/test_witness.py`. The
+first paused a node to keep its checksum old. No upload is acknowledged that way now, which a new case
+checks, so it puts the old checksum back instead.

@@ -14,10 +14,13 @@ node makes a linearizable read through its own member, which then knows the lear
 stops the member until the learner has started. The joining node waits up to 10 s for these confirmations.
 The first attempt has no handshake, so an ordinary rejoin never stops a member that is only slow.
 
-**What remains.** The stale member's node must hear the announcement. It does not if it is paused, runs
-0.3.0, or is reachable only at etcd's peer port. The others have a quorum meanwhile.
+**Second fix.** The stale member's node must hear the announcement. It does not if it is paused, runs
+0.3.0, or is reachable only at etcd's peer port. If any aggregator has not confirmed, the joining node now
+writes the learner's empty write-ahead log itself, with the identifiers that the admission returned. etcd
+then asks no member, and the leader contacts it. etcd does not document this, and it ran only on 3.4.23. So it
+does not replace the handshake, and every second attempt goes without it.
 
-**Test.** `tests/faults/test_stale_member.py`, in which the remaining case is expected to fail.
+**Test.** `tests/faults/test_stale_member.py`.
 
 ## The wait for an only holder is kept
 

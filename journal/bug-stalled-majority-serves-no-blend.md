@@ -1,4 +1,4 @@
-# No blend is served while a majority's disks stall
+# No blend was served while a majority's disks stalled
 
 **Found by** an independent test of failure handling. With writes to two of three disks frozen, the
 third node answered 503 until they resumed. The guarantees said that blends are still served.
@@ -6,7 +6,25 @@ third node answered 503 until they resumed. The guarantees said that blends are 
 **Cause.** A node reads the commit log with a majority before it serves a blend. An etcd member that
 waits for its disk confirms no read.
 
-**The sentence could not hold.** Take nodes A, B and C, and two runs in which C is first cut off.
+| Option | Result |
+|---|---|
+| Read every member without a quorum, and serve if none is ahead | Tried once with etcd 3.4.23 under up to 10 uploads a second. The two frozen members answered 0 of 10 such reads from 3 s to 23 s after the freeze |
+| A lease | It must end before the others may commit, so it ends during the stall |
+| Ask every node for its applied index | One node that is down, even a worker, stops all blends |
+| Copy every index to the memory of a majority before it is applied | Each read of the log would wait for other nodes' event loops |
+| **Do that only for entries other than receipts** | Chosen. A blend and a token depend on no receipt of the open round |
+
+**Fix.** From feature level 4 on, no node applies such an entry before a majority of the aggregators hold its
+index in memory. If a read of etcd fails, a blend request asks the nodes instead. The node serves once a
+majority report no index above its own. Two majorities intersect, so no node has then applied a close or a
+revocation that this one lacks. A node that lags first fetches the entries from another, each of which keeps
+the last 8 MiB that it has read.
+
+**Cost.** One more round trip for each such entry, and a node that reaches no majority at `peer_port` stops
+following the log.
+
+**A restarted node cannot count** until it has read the log again. Take nodes A, B and C, and two runs in
+which C is first cut off.
 
 1. A and B close a round, serve its blend and revoke a token.
 2. Nothing happens.
@@ -14,23 +32,7 @@ waits for its disk confirms no read.
 In both, the disks of A and B then stall for reads and writes, their processes restart, and the cut
 ends. What happened in the first run is now only on the stalled disks, so C receives the same messages
 in both runs. If it serves its last blend in the second, it does so in the first. That lowers a version,
-against P3, and accepts a revoked token. A lease does not help, because it must end before A and B may
-commit.
+against P3, and accepts a revoked token.
 
-This proves nothing for a stall in which every process stays alive. Two ways to serve in that case were
-considered:
-
-| Option | Result |
-|---|---|
-| Read every member without a quorum, and serve if none is ahead | Tried once with etcd 3.4.23 under up to 10 uploads a second. The two frozen members answered 0 of 10 such reads from 3 s to 23 s after the freeze |
-| Copy each index into the memory of a majority of nodes before any use, and read that | Not built. It is a second quorum protocol, with its own membership, on the path of every close and revocation |
-
-**Decision.** The bug stays open, and the guarantees now count such a majority as unreachable: sites
-keep their last blend. No round can close meanwhile, so only a site that had not yet fetched its blend
-waits. [Full disks](bug-full-disks-stop-blends.md) and
-[a one-node cluster](bug-stalled-commit-hangs-blend-requests.md) are fixed.
-
-**Test.** `test_last_blend_is_served_while_a_majority_cannot_write` in
-`tests/faults/test_unwritable_disks.py` is expected to fail. `test_disks_of_a_majority_fail` in
-`tests/faults/test_failing_disks.py` now requires the blend from every node, for faults that leave etcd
-able to write.
+**Tests.** `tests/faults/test_unwritable_disks.py`, which has the first run with and without the restart, and
+`tests/unit/replication/test_log_quorum.py`.

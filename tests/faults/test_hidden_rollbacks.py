@@ -4,12 +4,16 @@ import asyncio
 import json
 import shutil
 import time
+import zlib
 
 import pytest
 
 from protoblend.membership.etcd.database import open_database
+from tests.support.api_client import ApiClient
 from tests.support.cluster import wait_until
+from tests.support.deltas import put_whole
 from tests.support.operations import (
+    call_node,
     call_until_answered,
     send_uploads,
 )
@@ -67,40 +71,61 @@ def has_applied_upload(member_directory, digest):
         return any(digest in value for _, value in database.iterate_items(b"key"))
 
 
-UNAPPLIED_TAIL_MARK = pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="damaged_wal_tail: damage to entries that etcd's database lacks looks like a torn write",
-)
-
-
-@pytest.mark.parametrize(
-    "damage", ["tail", "entry", pytest.param("unapplied-tail", marks=UNAPPLIED_TAIL_MARK)]
-)
-async def test_upload_survives_damage_to_the_end_of_one_write_ahead_log(create_cluster, damage):
-    cluster = await create_cluster(has_proxies=True)
-    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
-    # node3 stores the payload, but only node1 and node2 have the commit.
+async def isolate_third_member(cluster):
+    """node3 still stores payloads, but only node1 and node2 get commits."""
     etcd_ports, holders = ["etcd_client_port", "etcd_peer_port"], ["node1", "node2"]
     cluster.network.block_connections(["node3"], holders, etcd_ports)
     cluster.network.block_connections(holders, ["node3"], etcd_ports)
     await cluster.require_refusal("node3", 1)
     await cluster.wait_until_ready(*holders)
+
+
+def read_progress(member_directory):
+    return json.loads((member_directory / "progress").read_bytes().partition(b" ")[2])
+
+
+@pytest.mark.parametrize("damage", ["tail", "entry", "unapplied-tail"])
+async def test_upload_survives_damage_to_the_end_of_one_write_ahead_log(create_cluster, damage):
+    cluster = await create_cluster(has_proxies=True)
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    await isolate_third_member(cluster)
     directory = cluster.get_data_directory("node2") / "etcd/member"
     copy = await cluster.copy_data_directory("node2")
-    # While its node is paused, the member of node2 votes, and no progress is recorded.
-    async with cluster.pause_nodes("node2", etcd=False):
-        (receipt,) = await asyncio.to_thread(send_uploads, config, tokens)
-        digest = bytes.fromhex(receipt["digest"])
+    (receipt,) = await asyncio.to_thread(send_uploads, config, tokens)
+    digest = bytes.fromhex(receipt["digest"])
+    if damage != "unapplied-tail":
         await wait_until(lambda: has_applied_upload(directory, digest))
-        await cluster.kill_nodes(*cluster.names)
+    await cluster.kill_nodes(*cluster.names)
     if damage == "unapplied-tail":
         # As if the member had been killed before its next write to the database.
         shutil.copyfile(copy / "etcd/member/snap/db", directory / "snap/db")
-    position = json.loads((directory / "progress").read_bytes().partition(b" ")[2])["wal_position"]
+    else:
+        # The database alone must show the damage, as on a disk of release 0.3.0.
+        (directory / "wal-head").unlink()
+    # As if the node had been killed before it extended its checksum of the log.
+    position = read_progress(copy / "etcd/member")["wal_position"]
+    body = json.dumps(read_progress(directory) | {"wal_position": position}).encode()
+    (directory / "progress").write_bytes(b"%08x %s" % (zlib.crc32(body), body))
     with (directory / "wal" / position["file_name"]).open("r+b") as file:
         file.seek(file.read().index(digest) if damage == "entry" else position["offset"])
         file.write(bytes(len(digest) if damage == "entry" else 1 << 20))
     cluster.network.heal_links()
     await restart_without_node1(cluster)
     check_receipt(config, tokens["bus"], receipt, "node2")
+
+
+async def test_no_receipt_rests_on_a_member_whose_node_has_not_witnessed_it(create_cluster):
+    cluster = await create_cluster(has_proxies=True)
+    api, url = ApiClient(cluster.local.cluster), cluster.local.cluster.get_node("node1").url
+    api.change_sites(["bus"])
+    await isolate_third_member(cluster)
+    upload, path = cluster.create_upload(), "/v1/sites/bus/rounds/1/uploads/1"
+
+    def get_lookup_status():
+        return call_node(cluster.local.cluster, api.tokens["bus"], "GET", path, None, "node1")[0]
+
+    async with cluster.pause_nodes("node2", etcd=False):
+        statuses = [put_whole(api, "bus", (1, 1), upload, url).status for _ in range(2)]
+        assert [*statuses, get_lookup_status()] == [503] * 3
+    await cluster.wait_until_ready("node1", "node2")
+    assert get_lookup_status() == 200

@@ -3,17 +3,9 @@
 import pytest
 
 from tests.support.cluster import wait_until
-from tests.support.promises import BrokenPromiseError, check_promise
-
-SILENT_NODE_MARK = pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="silent_stale_member_blocks_rejoin: a stale etcd member keeps answering a new one, "
-    "because its node hears no heartbeat",
-)
 
 
-@pytest.mark.parametrize("is_silent", [False, pytest.param(True, marks=SILENT_NODE_MARK)])
+@pytest.mark.parametrize("is_silent", [False, True])
 async def test_node_rejoins_beside_a_member_that_is_cut_off_from_the_others(
     create_cluster, is_silent
 ):
@@ -35,8 +27,7 @@ async def test_node_rejoins_beside_a_member_that_is_cut_off_from_the_others(
         return cluster.count_log_lines(joining_name, "fetching the retained")
 
     await wait_until(lambda: cluster.local.is_ready(joining_name) or count_attempts() >= 3, 180)
-    with check_promise():
-        assert count_attempts() < 3
+    assert count_attempts() < 3
     cluster.network.heal_links()
     await cluster.wait_until_ready()
     assert not cluster.count_log_lines(stale_name, "fetching the retained")

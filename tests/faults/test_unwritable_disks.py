@@ -9,8 +9,7 @@ import signal
 import pytest
 
 from tests.support.cluster import wait_until
-from tests.support.operations import call_node, run_round
-from tests.support.promises import BrokenPromiseError, check_promise
+from tests.support.operations import call_node, call_until_answered, run_round, send_uploads
 
 
 @contextlib.asynccontextmanager
@@ -31,12 +30,6 @@ async def stall_disks(cluster, *names):
         yield
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="stalled_majority_serves_no_blend: a blend needs a "
-    "linearizable read, which etcd serves only while a majority can write",
-)
 @pytest.mark.parametrize("inject_fault", [fail_writes, stall_disks])
 async def test_last_blend_is_served_while_a_majority_cannot_write(create_cluster, inject_fault):
     cluster = await create_cluster()
@@ -51,8 +44,46 @@ async def test_last_blend_is_served_while_a_majority_cannot_write(create_cluster
         assert send_request(config.admin_token, "POST", "/v1/admin/rounds/2/close") == 503
         await wait_until(lambda: not cluster.local.is_ready("node3"))
         statuses = [send_request(tokens["bus"], "GET", "/v1/sites/bus/blend") for _ in range(3)]
-    with check_promise():
-        assert statuses == [200] * 3
+    assert statuses == [200] * 3
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_close_and_revocation_hold_on_a_node_that_missed_them_before_a_stall(
+    create_cluster, is_restarted
+):
+    cluster = await create_cluster(has_proxies=True)
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus", "revoked"])
+    await asyncio.to_thread(run_round, config, tokens)
+    await asyncio.to_thread(send_uploads, config, tokens)
+    stalled_names = ["node1", "node2"]
+
+    def get_blend(site_id, name):
+        return call_node(config, tokens[site_id], "GET", f"/v1/sites/{site_id}/blend", None, name)
+
+    cluster.network.partition_nodes(["node3"], stalled_names)
+    revocation = "/v1/admin/sites", {"action": "revoke", "site_ids": ["revoked"]}
+    for request in (("/v1/admin/rounds/2/close", None), revocation):
+        assert call_until_answered(config, config.admin_token, "POST", *request, "node1")[0] == 200
+    assert get_blend("bus", "node3")[0] == 503
+    async with stall_disks(cluster, *stalled_names):
+        if is_restarted:
+            await cluster.kill_nodes(*stalled_names)
+            cluster.start_nodes(*stalled_names)
+        cluster.network.heal_links()
+        if is_restarted:
+
+            async def hears_every_node():
+                nodes = (await cluster.admin.get_status("node3")).nodes
+                return all(node.pid == cluster.local.get_pid(node.name) for node in nodes)
+
+            await wait_until(hears_every_node)
+            assert [get_blend(site_id, "node3")[0] for site_id in tokens] == [503, 503]
+        else:
+            for name in reversed(cluster.names):
+                path = "/v1/sites/bus/blend"
+                status, blend = call_until_answered(config, tokens["bus"], "GET", path, None, name)
+                assert (status, blend.get("round")) == (200, 2)
+                assert get_blend("revoked", name)[0] == 401
 
 
 async def test_etcd_has_reserved_blocks_and_restarts_with_the_reserve_file(create_cluster):

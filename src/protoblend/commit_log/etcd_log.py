@@ -15,6 +15,7 @@ import itertools
 import struct
 import zlib
 from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
 
 import msgspec
 
@@ -40,6 +41,15 @@ _CHECKPOINT_INDEX = struct.Struct(">Q")
 _CHECKSUM_SIZE_BYTES = 4
 
 
+class RaftPosition(NamedTuple):
+    term: int
+    raft_index: int
+
+    def covers(self, committed: "RaftPosition") -> bool:
+        """Return whether a Raft log that ends here has every entry up to `committed`."""
+        return self.term >= committed.term and self.raft_index >= committed.raft_index
+
+
 class _KeyValue(msgspec.Struct):
     key: bytes
     mod_revision: int
@@ -49,6 +59,12 @@ class _KeyValue(msgspec.Struct):
 class _Header(msgspec.Struct):
     member_id: int
     revision: int
+
+
+class _Status(msgspec.Struct, rename="camel"):
+    header: _Header
+    raft_term: int
+    raft_index: int
 
 
 class _Range(msgspec.Struct):
@@ -155,6 +171,16 @@ class EtcdLog:
 
     async def read_linearizable(self, after_index: int) -> LogPage:
         return await self._read_page(after_index, self._get_quorum_size())
+
+    async def get_raft_position(self, index: int) -> RaftPosition:
+        """Return a committed position that is no lower than that of the entry at `index`."""
+
+        def validate(status: _Status) -> None:
+            if status.header.revision < index:
+                raise UnavailableError(f"an etcd member has not applied revision {index}")
+
+        status = await self._client.call("maintenance/status", {}, _Status, validate)
+        return RaftPosition(status.raft_term, status.raft_index)
 
     async def list_writers(self) -> set[str]:
         """Compaction keeps the newest value of each key, so a writer's keys are permanent."""

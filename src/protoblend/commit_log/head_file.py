@@ -1,7 +1,7 @@
-"""The highest index that a one-node cluster's log has returned, format version 1. Blocking.
+"""A number that says how far a log must reach, format version 1. Blocking.
 
-SQLite takes a damaged frame of its write-ahead log for a torn write, and silently drops every
-transaction from there on. Only a record outside its files shows that.
+SQLite and etcd take a damaged frame of their write-ahead logs for a torn write, and silently drop
+every transaction from there on. Only a record outside their files shows that.
 """
 
 import os

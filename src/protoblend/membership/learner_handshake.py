@@ -30,14 +30,16 @@ class LearnerHandshake:
         self._heartbeats = heartbeats
         self._members = members
 
-    async def announce_learner(self, learner_id: int) -> None:
-        """Return when every live aggregator has confirmed `learner_id`, or after a timeout."""
+    async def announce_learner(self, learner_id: int) -> set[str]:
+        """Wait for every live aggregator, or a timeout. Return those that confirm `learner_id`."""
         self._recorder.learner_id = learner_id
         names = set(self._get_reports())
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_CONFIRMATION_TIMEOUT_SECONDS):
                 while names := names - self._get_confirming_names(learner_id):
                     await sleep_coarsely(_POLL_INTERVAL_SECONDS)
+        reports = self._get_reports().items()
+        return {name for name, report in reports if report.confirmed_learner_id == learner_id}
 
     def end_announcement(self) -> None:
         self._recorder.learner_id = 0

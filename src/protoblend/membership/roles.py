@@ -7,7 +7,7 @@ from collections.abc import Coroutine
 from typing import Any, NoReturn
 
 from protoblend.commit_log.etcd_client import EtcdClient
-from protoblend.commit_log.etcd_log import EtcdLog
+from protoblend.commit_log.etcd_log import EtcdLog, RaftPosition
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.interface import Checkpoint
 from protoblend.commit_log.snapshots import iterate_state_chunks
@@ -126,6 +126,14 @@ class Role(abc.ABC):
         return others if self.is_member_unverified() else [own, *others]
 
     def is_member_unverified(self) -> bool:
+        return False
+
+    async def record_position(self, position: RaftPosition) -> None:
+        """Return once it is fsynced that this node's etcd member has logged `position`."""
+        raise UnavailableError("this node has no etcd member")
+
+    def is_forked(self) -> bool:
+        """Whether the other nodes come from another founding of this cluster."""
         return False
 
     def _list_disk_records(self) -> list[DiskRecord]:
@@ -320,7 +328,13 @@ class AggregatorRole(Role):
     def list_etcd_nodes(self) -> list[NodeAddress]:
         """Another founding's log must not be applied to this node's state."""
         nodes = super().list_etcd_nodes()
-        return nodes[:1] if self._recorder.find_fork() else nodes
+        return nodes[:1] if self.is_forked() else nodes
+
+    async def record_position(self, position: RaftPosition) -> None:
+        await self._supervisor.record_position(position)
+
+    def is_forked(self) -> bool:
+        return self._recorder.find_fork() is not None
 
     def _list_disk_records(self) -> list[DiskRecord]:
         return [self._recorder.disk.record]

@@ -6,21 +6,23 @@ import logging
 import time
 from collections.abc import Callable, Mapping
 
-from protoblend.commit_log.etcd_log import EtcdLog
+from protoblend.commit_log.etcd_log import EtcdLog, RaftPosition
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.admission import Admission
 from protoblend.membership.disk.guard import Action, Decision, decide_start, has_lost_majority
-from protoblend.membership.disk.identity import Progress, create_disk_id
+from protoblend.membership.disk.identity import MEMBER_DIRECTORY, Progress, create_disk_id
 from protoblend.membership.disk_recorder import DiskStateRecorder
 from protoblend.membership.etcd.comparison import MemberComparator, Verdict
 from protoblend.membership.etcd.exits import is_damage_message, is_environment_message
-from protoblend.membership.etcd.members import EtcdMembers
+from protoblend.membership.etcd.members import EtcdMembers, Learner
 from protoblend.membership.etcd.process import EtcdProcess, find_etcd_program
 from protoblend.membership.etcd.versions import find_version_conflict
+from protoblend.membership.etcd.wal import create_empty_wal
+from protoblend.membership.etcd.witness import WalWitness
 from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, FailureDetector
 from protoblend.membership.learner_handshake import LearnerHandshake
 from protoblend.protocol.admin import NodeAddress
-from protoblend.protocol.errors import ProblemError
+from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.runtime.tasks import sleep_coarsely
 
 logger = logging.getLogger(__name__)
@@ -61,6 +63,7 @@ class Supervisor:
         self.waiting_reason: str | None = "reading the disk"
         # Until then, no node uses the member for the commit log.
         self.is_member_verified = False
+        self._witness: WalWitness | None = None
         self._bundle = bundle
         self._comparator = comparator
         self._recorder = recorder
@@ -70,8 +73,8 @@ class Supervisor:
         self._admission = admission
         self._list_aggregators = list_aggregators
         self._handshake = LearnerHandshake(recorder, heartbeats, members)
-        # Whether the last learner stopped before it answered with its identifier.
-        self._has_learner_failed = False
+        # How many learners in a row have stopped before they answered with their identifiers.
+        self._failed_learner_count = 0
         self._crash_count = 0
         self._admission_time = time.monotonic() - _ADMISSION_INTERVAL_SECONDS
 
@@ -112,6 +115,13 @@ class Supervisor:
                 for address in [*self._bundle.config.aggregators, self._bundle.config.node]
             }
             await self._run_member(peer_urls, is_new=action is Action.BOOTSTRAP)
+
+    async def record_position(self, position: RaftPosition) -> None:
+        """See `WalWitness`. Raises `UnavailableError`."""
+        if not self.is_member_verified:
+            raise UnavailableError("this node's etcd member is not running, or not verified")
+        self._witness = self._witness or WalWitness(self._bundle.data_directory / MEMBER_DIRECTORY)
+        await self._witness.record_position(position)
 
     async def record_cluster_version(self) -> None:
         """After a full outage, no member can be asked before the first one starts."""
@@ -188,14 +198,30 @@ class Supervisor:
         # The program may have been replaced during a long backfill.
         await self._verify_program()
         await asyncio.to_thread(self._recorder.disk.delete_etcd_state)
-        learner_id, peer_urls = await self._members.replace_own_member()
+        learner = await self._members.replace_own_member()
         try:
             # The handshake may stop a member that is only slow, so the first attempt omits it.
-            if self._has_learner_failed:
-                await self._handshake.announce_learner(learner_id)
-            await self._run_member(peer_urls, is_new=False, learner_id=learner_id)
+            if self._failed_learner_count:
+                await self._exclude_stale_members(learner)
+            await self._run_member(learner.peer_urls, is_new=False, learner_id=learner.member_id)
         finally:
             self._handshake.end_announcement()
+
+    async def _exclude_stale_members(self, learner: Learner) -> None:
+        """If a node does not confirm `learner`, give it a log, with which it asks no member.
+
+        etcd does not document such a start, so every second attempt is an ordinary one.
+        """
+        names = {
+            self._bundle.config.node.name,
+            *await self._handshake.announce_learner(learner.member_id),
+        }
+        is_confirmed = all(address.name in names for address in self._list_aggregators())
+        if not is_confirmed and self._failed_learner_count % 2:
+            directory = self._bundle.data_directory / MEMBER_DIRECTORY / "wal"
+            await asyncio.to_thread(
+                create_empty_wal, directory, learner.member_id, learner.cluster_id
+            )
 
     async def _run_member(
         self, peer_urls: Mapping[str, str], *, is_new: bool, learner_id: int | None = None
@@ -232,13 +258,13 @@ class Supervisor:
                 )
             self.waiting_reason = self.waiting_reason or "the etcd member is restarting"
         finally:
-            self.is_member_verified = False
+            self.is_member_verified, self._witness = False, None
             is_different = comparison.done() and comparison.exception() is None
             comparison.cancel()
             watchdog.cancel()
             filler.cancel()
             staleness.cancel()
-            self._has_learner_failed = learner_id is not None
+            self._failed_learner_count = 0 if learner_id is None else self._failed_learner_count + 1
             recorder.distrust_disk()
             await process.stop()
         if is_different:

@@ -17,9 +17,15 @@ from collections.abc import Awaitable, Callable
 from typing import NamedTuple, NoReturn
 
 from protoblend.commit_log.commands import (
+    FEATURE_LEVEL_0_3_1,
     Command,
     CommitReceipts,
     CommitUploads,
+    ConfirmRound,
+    RecordCheckpoint,
+    RecordOutcomes,
+    RecordReport,
+    SealRound,
     decode_command,
     encode_command,
 )
@@ -33,6 +39,7 @@ from protoblend.commit_log.registry import Refusal
 from protoblend.commit_log.snapshots import decode_state
 from protoblend.commit_log.state import ClusterState, Outcome
 from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
+from protoblend.replication.log_quorum import LogQuorum
 from protoblend.replication.replicator import Replicator
 from protoblend.runtime.tasks import Signal, log_failure, spawn_task
 from protoblend.storage.segments import SegmentKey
@@ -54,9 +61,13 @@ _ANNOUNCEMENT_FEATURE_LEVEL = 3
 _APPLY_STEP_SECONDS = 0.02
 # A call of the log has its own timeout, but the load of a checkpoint can wait for a stalled disk.
 _BARRIER_TIMEOUT_SECONDS = 10.0
+# Failing disks delay a close or a revocation that etcd has committed by at most this long.
+_WITNESS_TIMEOUT_SECONDS = 2.0
 _RETRY_DELAY_SECONDS = 0.05
 _TIMER_RESOLUTION_SECONDS = 0.001
 
+# No answer to a site or an operator rests on these, so they need no witness.
+_Maintenance = ConfirmRound | SealRound | RecordCheckpoint | RecordOutcomes | RecordReport
 # Takes the index after which to read.
 _LogCall = Callable[[int], Awaitable[LogPage]]
 
@@ -74,8 +85,13 @@ class LogFollower:
         replicator: Replicator,
         count_workers: Callable[[], int],
         announce_index: Callable[[int], Awaitable[None]],
+        quorum: LogQuorum | None = None,
     ) -> None:
+        """A log in SQLite needs no `quorum`."""
         self.log = log
+        self.quorum = quorum
+        # Whether the log cannot be read, but the last `confirm_state` succeeded.
+        self.is_read_only = False
         self.applied_index = 0
         # Why the last read failed, or None if it succeeded.
         self.failure: str | None = "this node has not read the commit log yet"
@@ -95,7 +111,7 @@ class LogFollower:
         self._urgent_count = 0
         # `_barrier_count` at the start of the newest linearizable read or append.
         self._covered_count = 0
-        self._announced_index = 0
+        self._announced_index = self._witness_attempt_index = 0
         # The monotonic start times of the newest batch's append, of the newest read, and of the
         # newest call that reached the head.
         self._append_time = self._read_time = self._head_time = -math.inf
@@ -103,6 +119,8 @@ class LogFollower:
         # Set once an entry has raised. It may be partly applied, so the state is not used again.
         self._apply_failure: str | None = None
         self._apply_lock = asyncio.Lock()
+        self._confirmation_lock = asyncio.Lock()
+        self._confirmation_count, self._is_confirmed = 0, False
         self._outcomes: dict[bytes, list[Outcome]] = {}
 
     @property
@@ -116,6 +134,17 @@ class LogFollower:
     def is_stale(self) -> bool:
         """Whether the node may have missed an announcement, as it does during a pause."""
         return time.monotonic() - self._head_time > STALE_AFTER_SECONDS
+
+    @property
+    def is_witnessed(self) -> bool:
+        """Whether a receipt in the applied state may be sent without `witness_entries`."""
+        quorum = self._get_active_quorum()
+        return quorum is None or quorum.witnessed_index >= self.applied_index
+
+    async def witness_entries(self) -> None:
+        """Return once the applied entries are witnessed. Raises `UnavailableError`."""
+        if quorum := self._get_active_quorum():
+            await quorum.witness_index(self.applied_index)
 
     def require_quorum(self) -> None:
         """Raise `UnavailableError` at once if the last read of the log failed."""
@@ -147,6 +176,29 @@ class LogFollower:
         self.require_quorum()
         return self.state
 
+    async def synchronize_blends(self, is_lazy: bool) -> ClusterState:
+        """Like `synchronize`, but also while etcd cannot be read, as when disks stall.
+
+        The state then has every entry that any node has applied, except receipts of the open round.
+        """
+        try:
+            return await (self.synchronize_lazily() if is_lazy else self.synchronize())
+        except UnavailableError:
+            if not await self.confirm_state():
+                raise
+        return self.state
+
+    async def confirm_state(self) -> bool:
+        """Return whether the state has every entry that was published before this call."""
+        count = self._confirmation_count
+        async with self._confirmation_lock:
+            # Otherwise, an attempt has started after this call.
+            if count == self._confirmation_count:
+                self._confirmation_count, self._is_confirmed = count + 1, False
+                self._is_confirmed = await self._apply_published_entries()
+                self.is_read_only = self._is_confirmed and self.failure is not None
+            return self._is_confirmed
+
     async def apply_entries(self, index: int) -> int:
         """Answer the announcement of `index` with `applied_index`, once that is no lower."""
         if self.applied_index < index:
@@ -164,7 +216,7 @@ class LogFollower:
         self.require_quorum()
         self.require_feature_level(command.feature_level)
         outcomes = self._outcomes[command.request_id] = []
-        if is_batch := isinstance(command, CommitReceipts | CommitUploads):
+        if is_batch := _is_batch(command):
             self._append_time = time.monotonic()
         try:
             with contextlib.suppress(CompactedError):
@@ -194,7 +246,9 @@ class LogFollower:
                 self._require_consistent_state()
                 if self.failure is not None:
                     logger.info("following the commit log from index %d", self.applied_index)
-                self.failure = None
+                self.failure, self.is_read_only = None, False
+                if self.quorum is not None:
+                    self.quorum.record_linearizable_read(self.applied_index)
             except UnavailableError as error:
                 if self.failure is None:
                     logger.warning("lost the commit log: %s", error.detail)
@@ -215,6 +269,34 @@ class LogFollower:
                 continue
             while (delay_seconds := self._get_next_read_time() - time.monotonic()) > 0:
                 await self._read_signal.wait(max(delay_seconds, _TIMER_RESOLUTION_SECONDS))
+
+    def _get_active_quorum(self) -> LogQuorum | None:
+        state = self.current_state
+        return self.quorum if state and state.feature_level >= FEATURE_LEVEL_0_3_1 else None
+
+    async def _apply_published_entries(self) -> bool:
+        if (quorum := self._get_active_quorum()) is None or not quorum.has_read_log:
+            return False
+        try:
+            while page := await quorum.read_published_page(self.applied_index):
+                await self._apply_page_entries(page, -math.inf)
+            self._require_consistent_state()
+        except UnavailableError:
+            return False
+        return True
+
+    async def _publish_entry(self, index: int, command: Command, page: LogPage) -> None:
+        """Call this before applying an entry of `page` that does more than add receipts."""
+        if (quorum := self._get_active_quorum()) is None:
+            return
+        witnessing = None
+        if index > self._witness_attempt_index and not isinstance(command, _Maintenance):
+            witnessing = spawn_task(quorum.witness_index(page.head_index))
+        if index > quorum.published_index:
+            await quorum.publish_index(page.last_index)
+        if witnessing is not None:
+            await asyncio.wait([witnessing], timeout=_WITNESS_TIMEOUT_SECONDS)
+            self._witness_attempt_index = page.head_index
 
     def _set_failure(self, failure: str) -> None:
         self.failure = failure
@@ -328,6 +410,8 @@ class LogFollower:
 
     async def _apply_page_entries(self, page: LogPage, start_time: float) -> None:
         """Pages of concurrent calls overlap, but each starts at or below `applied_index`."""
+        if self.quorum is not None:
+            self.quorum.recent_entries.add_page(self.applied_index, page)
         # With the lock, concurrent pages do not add up to one long step.
         async with self._apply_lock:
             step_time = time.monotonic()
@@ -335,16 +419,21 @@ class LogFollower:
                 if time.monotonic() - step_time > _APPLY_STEP_SECONDS:
                     await asyncio.sleep(_TIMER_RESOLUTION_SECONDS)
                     step_time = time.monotonic()
+                if index <= self.applied_index:
+                    continue
+                command = decode_command(entry)
+                if not _is_batch(command):
+                    await self._publish_entry(index, command, page)
+                # A checkpoint may have been loaded meanwhile.
                 if index > self.applied_index:
-                    self._apply_entry(index, entry)
+                    self._apply_entry(index, command)
             self.applied_index = max(self.applied_index, page.last_index)
         if self.applied_index >= page.head_index:
             self._head_time = max(self._head_time, start_time)
 
-    def _apply_entry(self, index: int, entry: bytes) -> None:
+    def _apply_entry(self, index: int, command: Command) -> None:
         self._require_consistent_state()
         previous_round = self.state.round
-        command = decode_command(entry)
         try:
             outcome = self.state.apply(command)
         except Exception as error:
@@ -390,6 +479,10 @@ class LogFollower:
         # A checkpoint cannot contain its own digest.
         state.checkpoint_digests[checkpoint.log_index] = checkpoint.digest
         return state
+
+
+def _is_batch(command: Command) -> bool:
+    return isinstance(command, CommitReceipts | CommitUploads)
 
 
 async def _time_call(call: _LogCall, after_index: int) -> tuple[LogPage, float]:

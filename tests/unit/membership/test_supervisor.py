@@ -15,6 +15,7 @@ from protoblend.membership.disk.guard import DiskReport
 from protoblend.membership.disk.identity import Disk, Progress
 from protoblend.membership.disk_recorder import DiskStateRecorder
 from protoblend.membership.etcd.comparison import Verdict
+from protoblend.membership.etcd.members import Learner
 from protoblend.membership.etcd.process import EtcdProgram
 from protoblend.protocol.errors import UnavailableError
 from tests.support.cluster import create_test_cluster, wait_until
@@ -48,7 +49,7 @@ class Aggregator:
         )
         self.members = AsyncMock()
         self.members.get_cluster_version.return_value = (3, 5)
-        self.members.replace_own_member.return_value = (7, {})
+        self.members.replace_own_member.return_value = Learner(7, 1, {})
         self.set_member_id(7)
         self.admission = AsyncMock(has_quorum=Mock(return_value=True), is_removed=lambda: False)
         self.admission.begin_admission.return_value = 1

@@ -19,10 +19,11 @@ from protoblend.membership.etcd.database import open_database
 from protoblend.membership.etcd.versions import MinorVersion
 from protoblend.membership.etcd.wal import (
     WalPosition,
-    find_last_index,
+    find_intact_end,
     find_wal_position,
     verify_wal_position,
 )
+from protoblend.membership.etcd.witness import read_witnessed_location
 from protoblend.protocol.admin import NodeAddress
 from protoblend.runtime.files import create_directory, sync_path, write_file
 from protoblend.storage.segments import SEGMENT_DIRECTORY
@@ -126,8 +127,8 @@ class Disk:
         member = self._member_file = _read_file(self._member_directory, _MemberFile)
         if member is None or not verify_wal_position(self._wal_directory, member.wal_position):
             return "lost", "etcd's files are missing or damaged"
-        if member.wal_position and self._lacks_applied_entries(member.wal_position):
-            return "lost", "etcd's write-ahead log lacks entries that its database has applied"
+        if member.wal_position and self._lacks_newest_entries(member.wal_position):
+            return "lost", "etcd's write-ahead log lacks entries that were confirmed or applied"
         # The member's copy is written first, so a crash can leave it one ahead.
         counter_difference = member.progress.counter - record.progress.counter
         if member.progress.disk_id != record.progress.disk_id or counter_difference not in (0, 1):
@@ -155,12 +156,14 @@ class Disk:
             and sentinel.inode == member.sentinel.inode
         )
 
-    def _lacks_applied_entries(self, position: WalPosition) -> bool:
-        """The database is the only evidence of the entries from `position` on."""
+    def _lacks_newest_entries(self, position: WalPosition) -> bool:
+        """The witness file and the database are the evidence of the entries from `position` on."""
         try:
+            end = find_intact_end(self._wal_directory, position)
+            if end.location < read_witnessed_location(self._member_directory):
+                return True
             with open_database(self._member_directory) as database:
-                applied_index = database.read_applied_index()
-            return find_last_index(self._wal_directory, position) < applied_index
+                return end.position.raft_index < database.read_applied_index()
         except (OSError, ValueError):
             # etcd rebuilds a missing database, and exits on a damaged one.
             return False

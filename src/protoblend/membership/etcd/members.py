@@ -3,6 +3,7 @@
 import re
 import time
 from collections.abc import Collection
+from typing import NamedTuple
 
 import msgspec
 
@@ -22,12 +23,21 @@ class _Member(msgspec.Struct):
     is_learner: bool = msgspec.field(name="isLearner", default=False)
 
 
+class _Header(msgspec.Struct):
+    member_id: int
+    cluster_id: int = 0
+
+
 class _MemberList(msgspec.Struct):
+    header: _Header
     members: list[_Member] = []
 
 
-class _Header(msgspec.Struct):
+class Learner(NamedTuple):
     member_id: int
+    cluster_id: int
+    # Of every member, by name.
+    peer_urls: dict[str, str]
 
 
 class MemberStatus(msgspec.Struct, rename="camel"):
@@ -90,9 +100,8 @@ class EtcdMembers:
         peer_url = self._own_address.format_url(self._own_address.etcd_peer_port)
         return any(peer_url in member.peer_urls for member in await self._list_members())
 
-    async def replace_own_member(self) -> tuple[int, dict[str, str]]:
-        """Remove this node's old member and add a learner. Return the learner's identifier, and
-        the peer URLs by name.
+    async def replace_own_member(self) -> Learner:
+        """Remove this node's old member and add a learner.
 
         The new member has a new identifier, so the old disk's votes and log can never return.
         """
@@ -104,11 +113,12 @@ class EtcdMembers:
                 await self._change_members("remove", {"ID": member.member_id})
         result = await self._change_members("add", {"peerURLs": [peer_url], "isLearner": True})
         (learner_id,) = (item.member_id for item in result.members if peer_url in item.peer_urls)
-        return learner_id, {
+        peer_urls = {
             name if peer_url in member.peer_urls else member.name or str(member.member_id): url
             for member in result.members
             for url in member.peer_urls
         }
+        return Learner(learner_id, result.header.cluster_id, peer_urls)
 
     async def promote_member(self, status: MemberStatus) -> None:
         await self._change_members("promote", {"ID": status.header.member_id})

@@ -1,4 +1,4 @@
-"""Splits the Protocol Buffers messages in etcd's files into their fields. Pure."""
+"""Parses and encodes the Protocol Buffers messages in etcd's files. Pure."""
 
 from typing import NamedTuple
 
@@ -28,6 +28,25 @@ def parse_message(data: bytes) -> Message:
         else:
             raise ValueError(f"protobuf field {number} is invalid")
     return message
+
+
+def encode_message(fields: dict[int, int | bytes]) -> bytes:
+    parts = []
+    for number, value in fields.items():
+        if isinstance(value, int):
+            parts += [_encode_varint(8 * number + _VARINT), _encode_varint(value)]
+        else:
+            parts += [
+                _encode_varint(8 * number + _LENGTH_DELIMITED),
+                _encode_varint(len(value)),
+                value,
+            ]
+    return b"".join(parts)
+
+
+def _encode_varint(value: int) -> bytes:
+    rest, low_bits = divmod(value, 0x80)
+    return bytes([0x80 | low_bits]) + _encode_varint(rest) if rest else bytes([low_bits])
 
 
 def _parse_varint(data: bytes, offset: int) -> tuple[int, int]:

@@ -8,6 +8,7 @@ refuses to start if an earlier file is damaged.
 import contextlib
 import functools
 import itertools
+import operator
 import os
 import zlib
 from collections.abc import Iterable, Iterator
@@ -16,18 +17,29 @@ from typing import BinaryIO, NamedTuple
 
 import msgspec
 
-from protoblend.membership.etcd.protobuf import Message, parse_message
+from protoblend.commit_log.etcd_log import RaftPosition
+from protoblend.membership.etcd.protobuf import Message, encode_message, parse_message
+from protoblend.runtime.files import create_directory, open_atomically
 
 # A frame is a little-endian u64 (low 56 bits: record size; next 3 bits: padding), then the record.
 _FRAME_HEADER_SIZE_BYTES = 8
+_FILE_SIZE_BYTES = 64_000_000
 # Far above etcd's limit for a request.
 _MAX_RECORD_SIZE_BYTES = 64 << 20
-_ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD = 2, 3, 5
-# Field numbers in etcd's `Record` and `Snapshot`, and in Raft's `Entry` and `HardState`.
+_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CRC_RECORD, _SNAPSHOT_RECORD = 1, 2, 3, 4, 5
+# Field numbers in etcd's `Record`, `Metadata` and `Snapshot`, and Raft's `Entry` and `HardState`.
 _RECORD_TYPE, _RECORD_CRC, _RECORD_DATA = 1, 2, 3
+_METADATA_MEMBER_ID, _METADATA_CLUSTER_ID = 1, 2
 _SNAPSHOT_INDEX, _SNAPSHOT_TERM = 1, 2
 _ENTRY_TYPE, _ENTRY_TERM, _ENTRY_INDEX, _ENTRY_DATA = 1, 2, 3, 4
 _COMMIT_INDEX = 3
+_POSITION_FIELDS = {
+    _ENTRY_RECORD: (_ENTRY_TERM, _ENTRY_INDEX),
+    _SNAPSHOT_RECORD: (_SNAPSHOT_TERM, _SNAPSHOT_INDEX),
+}
+_LOCATIONS_PER_FILE = 2**32
+
+_get_raft_index = operator.attrgetter("raft_index")
 
 
 class WalPosition(msgspec.Struct, frozen=True):
@@ -36,6 +48,12 @@ class WalPosition(msgspec.Struct, frozen=True):
     file_name: str
     offset: int
     checksum: int
+
+
+class WalEnd(NamedTuple):
+    # Of the last entry or snapshot record: its file's sequence number times 2**32, plus its offset.
+    location: int = 0
+    position: RaftPosition = RaftPosition(0, 0)
 
 
 class _ChainedRecord(NamedTuple):
@@ -67,11 +85,10 @@ def verify_wal_position(directory: Path, position: WalPosition | None) -> bool:
     return _extend_checksum(path, WalPosition("", 0, 0), position.offset) == position.checksum
 
 
-def find_last_index(directory: Path, verified: WalPosition) -> int:
-    """Return the last Raft index that remains once etcd has cut off a damaged end of the log."""
+def find_intact_end(directory: Path, verified: WalPosition) -> WalEnd:
+    """Return the end that remains once etcd has cut off a damaged end of the log."""
     path = max(directory.glob("*.wal"))
     verified_offset = verified.offset if verified.file_name == path.name else 0
-    last_index = _parse_first_index(path) - 1
     with path.open("rb") as file:
         frames = list(_iterate_frames(file, 0))
         # The first record only holds the CRC of the files before it.
@@ -82,13 +99,76 @@ def find_last_index(directory: Path, verified: WalPosition) -> int:
                 if not _ChainedRecord(previous, record).is_intact():
                     break
                 count += 1
-        for frame in reversed(frames[1:count]):
-            record_type, message = _parse_content(_read_record(file, *frame))
+        start = WalEnd(_get_file_location(path), RaftPosition(0, _parse_first_index(path) - 1))
+        return _advance_end(start, path, file, frames[1:count])
+
+
+def find_written_end(directory: Path, end: WalEnd) -> WalEnd:
+    """Advance `end` over the records that a running member has written completely."""
+    # Only the newest file can be without an entry.
+    for path in sorted(directory.glob("*.wal"))[-2:]:
+        if (offset := end.location - _get_file_location(path)) < _LOCATIONS_PER_FILE:
+            with path.open("rb") as file:
+                frames = list(_iterate_frames(file, max(offset, 0)))
+            # A buffer could hold a frame as it was before etcd finished it.
+            with path.open("rb", buffering=0) as file:
+                is_complete = len(frames) < 2 or _is_last_frame_complete(file, frames)
+                end = _advance_end(end, path, file, frames[1 : None if is_complete else -1])
+    return end
+
+
+def sync_wal(directory: Path, location: int) -> None:
+    """etcd has fsynced the files before that of `location`."""
+    pattern = f"{location // _LOCATIONS_PER_FILE:016x}-*.wal"
+    with max(directory.glob(pattern), default=directory / pattern).open("rb", buffering=0) as file:
+        os.fdatasync(file.fileno())
+
+
+def _is_last_frame_complete(file: BinaryIO, frames: list[tuple[int, int]]) -> bool:
+    """etcd writes in order into a zeroed file, so a nonzero last byte spares the slow checksum."""
+    offset, size_bytes = frames[-1]
+    file.seek(offset + _FRAME_HEADER_SIZE_BYTES + size_bytes - 1)
+    if any(file.read(1)):
+        return True
+    try:
+        return _ChainedRecord(*(_read_record(file, *frame) for frame in frames[-2:])).is_intact()
+    except ValueError:
+        return False
+
+
+def _advance_end(end: WalEnd, path: Path, file: BinaryIO, frames: list[tuple[int, int]]) -> WalEnd:
+    """Return the end after `frames`. A member's own snapshot is older than its last entry."""
+    location, position = end.location, RaftPosition(0, 0)
+    for offset, size_bytes in reversed(frames):
+        record_type, message = _parse_content(_read_record(file, offset, size_bytes))
+        if fields := _POSITION_FIELDS.get(record_type):
+            location = max(location, _get_file_location(path) + offset)
+            values = (message.integers.get(field, 0) for field in fields)
+            position = max(position, RaftPosition(*values), key=_get_raft_index)
             if record_type == _ENTRY_RECORD:
-                return max(last_index, message.integers.get(_ENTRY_INDEX, 0))
-            if record_type == _SNAPSHOT_RECORD:
-                last_index = max(last_index, message.integers.get(_SNAPSHOT_INDEX, 0))
-    return last_index
+                return WalEnd(location, position)
+    return WalEnd(location, max(position, end.position, key=_get_raft_index))
+
+
+def create_empty_wal(directory: Path, member_id: int, cluster_id: int) -> None:
+    """Write the log that a new member creates once it has learned these identifiers."""
+    metadata = encode_message({_METADATA_MEMBER_ID: member_id, _METADATA_CLUSTER_ID: cluster_id})
+    snapshot = encode_message({_SNAPSHOT_INDEX: 0, _SNAPSHOT_TERM: 0})
+    records = {_CRC_RECORD: b"", _METADATA_RECORD: metadata, _SNAPSHOT_RECORD: snapshot}
+    create_directory(directory)
+    with open_atomically(directory / f"{0:016x}-{0:016x}.wal") as file:
+        os.posix_fallocate(file.fileno(), 0, _FILE_SIZE_BYTES)
+        checksum = 0
+        for record_type, data in records.items():
+            checksum = _compute_crc32c(data, checksum)
+            record = encode_message(
+                {_RECORD_TYPE: record_type, _RECORD_CRC: checksum, _RECORD_DATA: data}
+            )
+            padding = -len(record) % _FRAME_HEADER_SIZE_BYTES
+            header = len(record) | (padding and 0x80 | padding) << 56
+            file.write(
+                header.to_bytes(_FRAME_HEADER_SIZE_BYTES, "little") + record + bytes(padding)
+            )
 
 
 def read_committed_requests(directory: Path, after_index: int) -> Iterator[bytes]:
@@ -197,6 +277,11 @@ def _create_crc32c_table() -> list[int]:
     for _ in range(8):
         table = [value >> 1 ^ (0x82F63B78 if value & 1 else 0) for value in table]
     return table
+
+
+def _get_file_location(path: Path) -> int:
+    """A file's name starts with its sequence number."""
+    return int(path.stem.partition("-")[0], 16) * _LOCATIONS_PER_FILE
 
 
 def _parse_first_index(path: Path) -> int:

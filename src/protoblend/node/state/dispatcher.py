@@ -42,7 +42,10 @@ class Dispatcher:
                 if not self._try_call(call, message):
                     raise create_token_error()
 
-            self._waits.run_after(self._follower.synchronize, (), call, retry_call)
+            if isinstance(message.query, messages.GetBlend):
+                self._waits.run_after(self._follower.synchronize_blends, (False,), call, retry_call)
+            else:
+                self._waits.run_after(self._follower.synchronize, (), call, retry_call)
 
     def _try_call(self, call: SiteCall, message: messages.Call) -> bool:
         """Return False if the token may be newer than the applied state."""

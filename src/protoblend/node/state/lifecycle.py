@@ -113,7 +113,7 @@ class SiteLifecycle:
         record = state.open_round.record if state else None
         self._front_ends.send_statuses(
             record,
-            self._get_unavailable_reason(),
+            None if self._follower.is_read_only else self._get_unavailable_reason(),
             self._list_computing_urls(),
             is_outage_shared=self._is_outage_shared(),
             is_cut_off=self._get_cut_off_reason() is not None,

@@ -16,7 +16,7 @@ from protoblend.runtime.tasks import run_periodically
 async def start_node(node: Node) -> list[Loop]:
     """Start the front ends, check the disk, and return the loops to run. Raises `ConfigError`."""
     config, replication, rounds = node.bundle.config, node.replication, node.rounds
-    settings = config.initial_settings
+    settings, follower = config.initial_settings, replication.follower
     try:
         # The first round would pin these parameters, and never get its blends.
         validate_parameters(settings.strategy, settings.parameters)
@@ -26,7 +26,8 @@ async def start_node(node: Node) -> list[Loop]:
     loops += [
         run_periodically(node.sites.lifecycle.publish_status, 0),
         run_periodically(node.sites.delivery.release_polls, 0),
-        replication.follower.run(),
+        follower.run(),
+        run_periodically(follower.confirm_state, 0.5, lambda: follower.failure is not None),
         run_periodically(replication.heartbeats.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS),
         run_periodically(rounds.scheduler.schedule_shards, 0),
         run_periodically(rounds.inputs.prefetch_periodically, 0, lambda: _may_prefetch(node)),

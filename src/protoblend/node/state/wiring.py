@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from protoblend.commit_log.etcd_client import EtcdClient
 from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.http_client import HttpClient
+from protoblend.commit_log.interface import CommitLog
 from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.config.node import NodeBundle
 from protoblend.membership.heartbeats import FailureDetector, Heartbeat
@@ -39,6 +40,7 @@ from protoblend.replication.announcements import announce_index
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
+from protoblend.replication.log_quorum import LogQuorum
 from protoblend.replication.node_client import NodeClient
 from protoblend.replication.reader import RecordReader
 from protoblend.replication.repair import Repairer
@@ -178,13 +180,25 @@ def _create_replication(
     replicator = Replicator(replica, client, heartbeats.list_live_nodes)
     etcd = EtcdClient(http_client, list_etcd_urls)
     verified_etcd = etcd.select_members(functools.partial(list_etcd_urls, is_verified=True))
+    log: CommitLog
+    if config.commit_log == "etcd":
+        log = EtcdLog(verified_etcd, config.cluster_id, name, lambda: len(role.list_aggregators()))
+        quorum = LogQuorum(
+            config.node,
+            client,
+            log,
+            lambda: role.list_aggregators(),
+            lambda: [] if role.is_forked() else heartbeats.list_live_nodes(),
+            lambda position: role.record_position(position),
+        )
+    else:
+        log, quorum = SqliteLog(data_directory / "commit-log.sqlite", config.cluster_id), None
     follower = LogFollower(
-        EtcdLog(verified_etcd, config.cluster_id, name, lambda: len(role.list_aggregators()))
-        if config.commit_log == "etcd"
-        else SqliteLog(data_directory / "commit-log.sqlite", config.cluster_id),
+        log,
         replicator,
         heartbeats.count_live_workers,
         functools.partial(announce_index, client, heartbeats.list_live_nodes),
+        quorum,
     )
     reader = RecordReader(follower, replicator)
     archive = ReceiptArchive(follower, reader)
@@ -216,7 +230,12 @@ def _create_replication(
 
 def _create_access(bundle: NodeBundle, replication: Replication) -> Access:
     secrets, follower = BundleSecrets(bundle), replication.follower
-    authenticator = Authenticator(bundle, secrets, follower, replication.role.get_waiting_reason)
+
+    def get_waiting_reason() -> str | None:
+        """Blends need no etcd member on this node while a majority confirms its state."""
+        return None if follower.is_read_only else replication.role.get_waiting_reason()
+
+    authenticator = Authenticator(bundle, secrets, follower, get_waiting_reason)
     return Access(authenticator, Issuer(secrets, follower, authenticator))
 
 

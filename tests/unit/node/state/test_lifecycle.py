@@ -15,6 +15,7 @@ class Node:
 
     def __init__(self):
         self.failure = self.current_state = None
+        self.is_read_only = False
         self.round_signal, self.has_backlog = AsyncMock(), False
         self.state, self.computed_round = SimpleNamespace(newest_closed_round=1), 1
         self.state.settings, self.has_busy_front_ends = RoundSettings(), False

@@ -128,13 +128,12 @@ class Delivery:
 
         def check_first(state: ClusterState) -> None:
             poll.arrival_round = self._find_first_pending_round(state)
-            self._check_poll(poll)
+            self._check_poll(poll, is_synchronized=True)
 
         follower = self._follower
         latest_round = follower.state.latest_rounds.get(call.site_id, 0)
         will_wait = latest_round <= poll.after and query.wait_seconds >= 1
-        synchronize = follower.synchronize_lazily if will_wait else follower.synchronize
-        self._waits.run_after(synchronize, (), call, check_first)
+        self._waits.run_after(follower.synchronize_blends, (will_wait,), call, check_first)
 
     async def release_polls(self) -> None:
         """Wait for a close or a loss of the commit log, and check the waiting polls."""
@@ -179,8 +178,11 @@ class Delivery:
                 return number
         return state.round
 
-    def _check_poll(self, poll: _Poll, lost_error: ProblemError | None = None) -> None:
-        self._follower.require_quorum()
+    def _check_poll(
+        self, poll: _Poll, lost_error: ProblemError | None = None, *, is_synchronized: bool = False
+    ) -> None:
+        if not is_synchronized:
+            self._follower.require_quorum()
         state, site_id = self._follower.state, poll.call.site_id
         latest_round = state.latest_rounds.get(site_id, 0)
         is_newer = latest_round > poll.after
@@ -207,6 +209,7 @@ class Delivery:
                 "restored, so upload again",
             )
         else:
+            self._follower.require_quorum()
             self._waiting[poll] = None
             self._start_timer(poll, poll.deadline)
 

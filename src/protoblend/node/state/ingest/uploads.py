@@ -165,7 +165,8 @@ class Ingest:
                     f"{query.round}",
                     highest_sequence=max(receipts, default=None),
                 )
-            call.send_reply(messages.ReceiptReply(receipts[query.sequence], max(receipts), False))
+            reply = messages.ReceiptReply(receipts[query.sequence], max(receipts), False)
+            self._send_receipt(call, reply)
 
         self._read_log(call, lambda: self._read_receipts(call, query.round, send_receipt))
 
@@ -284,12 +285,12 @@ class Ingest:
     ) -> None:
         if outcome is UploadOutcome.TOKEN_REVOKED:
             raise create_token_error()
-        self._acknowledgement_seconds.observe(time.monotonic() - start_time)
         receipts = self._follower.state.get_unsealed_receipts(query.round)
         if outcome is UploadOutcome.CREATED and receipts is not None:
             self._created_uploads.inc()
             highest_sequence = receipts.get_highest_sequence(call.site_id)
-            call.send_reply(messages.ReceiptReply(query.content.digest, highest_sequence, True))
+            reply = messages.ReceiptReply(query.content.digest, highest_sequence, True)
+            self._send_receipt(call, reply, start_time)
         elif outcome in (UploadOutcome.DUPLICATE, UploadOutcome.CONFLICT):
             # The commit was a read of the log too.
             _require_current_token(call, self._follower.state)
@@ -355,7 +356,22 @@ class Ingest:
                 highest_sequence=highest_sequence,
             )
         (self._created_uploads if is_new else self._duplicate_uploads).inc()
-        call.send_reply(messages.ReceiptReply(digest, highest_sequence, is_new))
+        self._send_receipt(call, messages.ReceiptReply(digest, highest_sequence, is_new))
+
+    def _send_receipt(
+        self, call: SiteCall, reply: messages.ReceiptReply, start_time: float | None = None
+    ) -> None:
+        """Every receipt is sent here. `start_time` is the monotonic arrival of a new upload."""
+
+        def send_reply(_: None) -> None:
+            if start_time is not None:
+                self._acknowledgement_seconds.observe(time.monotonic() - start_time)
+            call.send_reply(reply)
+
+        if self._follower.is_witnessed:
+            send_reply(None)
+        else:
+            self._waits.run_after(self._follower.witness_entries, (), call, send_reply)
 
     def _create_round_closed_error(self, round_number: int, receipts: _Receipts) -> ProblemError:
         open_round = self._follower.state.round

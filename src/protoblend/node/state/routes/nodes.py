@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
+from protoblend.commit_log.etcd_log import RaftPosition
 from protoblend.config.node import NodeConfig
 from protoblend.membership.heartbeats import FailureDetector
 from protoblend.node.state.delivery.blend_fetcher import BlendKey
@@ -47,7 +48,7 @@ def create_node_routes(
 
         return web.post(format_node_path(config.cluster_id, method), handle_call)
 
-    return [
+    routes = [
         create_route("heartbeat", NodeAddress, heartbeats.answer_heartbeat),
         create_route("apply-log", int, follower.apply_entries),
         create_route("store-records", StoreRequest, store_records),
@@ -59,3 +60,10 @@ def create_node_routes(
         create_route("measure-blends", int, fleet.measurer.measure_sites),
         create_route("summarize-uploads", SummaryRequest, summarizer.summarize_own_uploads),
     ]
+    if quorum := follower.quorum:
+        routes += [
+            create_route("witness-log", RaftPosition, quorum.record_position),
+            create_route("publish-log", int, quorum.record_index),
+            create_route("read-published-log", int, quorum.get_published_log),
+        ]
+    return routes

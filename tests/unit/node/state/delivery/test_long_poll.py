@@ -54,12 +54,10 @@ class Node:
         outcome = reply.code if is_failure else reply.blend and reply.blend.round
         self.replies[site_id].append(outcome)
 
-    async def synchronize(self):
+    async def synchronize_blends(self, is_lazy):
         await self.is_log_readable.wait()
         self.require_quorum()
         return self.state
-
-    synchronize_lazily = synchronize
 
     def require_quorum(self):
         if self.failure:
