@@ -11,6 +11,7 @@ same flaw.
 
 **Fix.** Each of these loops goes on with the other files. EBADMSG and EUCLEAN lead to a replacement as
 EIO does, and `status` names the segment that cannot be repaired. Only `fsck` can remove the damaged
-file itself, so that node lacks this one segment until then.
+file itself, so the segment continues at once in a file whose name ends with `.replacement`. That file
+is used until the segment expires, also after `fsck`, because it may hold later uploads.
 
 **Test.** `tests/unit/replication/test_damaged_inodes.py`.

@@ -21,11 +21,3 @@ then asks no member, and the leader contacts it. etcd does not document this, an
 does not replace the handshake, and every second attempt goes without it.
 
 **Test.** `tests/faults/test_stale_member.py`.
-
-## The wait for an only holder is kept
-
-A rejoin needs a majority of the others, and that includes a node that stored each acknowledged upload. So
-it waits for a node that is down only if that copy is damaged too. The others serve meanwhile. Finishing
-would report the disk as complete, which tells the operator that the next disk may be replaced, and that
-may be the one with the last copy. `tests/faults/test_absent_holder.py` shows that the wait ends when the
-holder returns, or starts with an empty disk.

@@ -4,10 +4,12 @@ the sequence resumes after a crash at any point.
 
 import asyncio
 import logging
+import math
+import time
 
 from protoblend.commit_log.commands import AdmitDisk, ConfirmBackfill
 from protoblend.membership.etcd.members import EtcdMembers
-from protoblend.membership.heartbeats import FailureDetector
+from protoblend.membership.heartbeats import FailureDetector, Heartbeat
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.replication.follower import LogFollower
@@ -16,6 +18,8 @@ from protoblend.replication.repair import Repairer
 logger = logging.getLogger(__name__)
 
 _BACKFILL_RETRY_SECONDS = 1.0
+# Two failing nodes supersede each other's admissions at most this often.
+_SUPERSESSION_INTERVAL_SECONDS = 60.0
 
 
 class Admission:
@@ -27,11 +31,14 @@ class Admission:
         repairer: Repairer,
         members: EtcdMembers,
     ) -> None:
+        # See `DiskReport`.
+        self.failing_epoch: int | None = None
         self._address = address
         self._follower = follower
         self._heartbeats = heartbeats
         self._repairer = repairer
         self._members = members
+        self._supersession_time = -math.inf
 
     def has_quorum(self) -> bool:
         return self._follower.failure is None
@@ -47,18 +54,29 @@ class Admission:
         is_removal = other_name not in (membership.next_voters or {})
         if other_name == self._address.name and is_removal:
             raise UnavailableError("this node is being removed")
-        if other_name in self._heartbeats.get_live_heartbeats() and not is_removal:
+        heartbeat = (
+            None if is_removal else self._heartbeats.get_live_heartbeats().get(other_name or "")
+        )
+        if heartbeat and not self._may_supersede(heartbeat, membership.epoch):
             raise UnavailableError(f"node {other_name} is joining first")
         await self._follower.submit_or_raise(
             AdmitDisk(epoch=membership.epoch, address=self._address, disk_id=disk_id)
         )
+        if heartbeat:
+            self._supersession_time = time.monotonic()
+        if other_name == self._address.name:
+            self.failing_epoch = membership.epoch + 1
         return membership.epoch + 1
 
     async def backfill(self) -> None:
         """Fetch every retained record, while the change in progress is this node's."""
+        is_complete = False
         while self._follower.state.membership.changing_name == self._address.name:
+            if is_complete:
+                return
             try:
-                return await self._repairer.repair(include_open_round=True)
+                await self._fetch_records()
+                is_complete = True
             except ProblemError as error:
                 logger.warning("the backfill will be retried: %s", error.detail)
                 await asyncio.sleep(_BACKFILL_RETRY_SECONDS)
@@ -83,12 +101,27 @@ class Admission:
         elif membership.next_voters and disk_id not in membership.backfilled_disk_ids:
             is_removal = membership.changing_name not in membership.next_voters
             if is_removal or membership.changing_name == self._address.name:
-                await self._repairer.repair(include_open_round=True)
+                await self._fetch_records()
                 await self._follower.submit(
                     ConfirmBackfill(epoch=membership.epoch, disk_id=disk_id)
                 )
         elif membership.removed_names and status.is_leader:
             await self._members.remove_members(membership.removed_names)
+
+    async def _fetch_records(self) -> None:
+        epoch = self._follower.state.membership.epoch
+        try:
+            await self._repairer.repair(include_open_round=True)
+        except (ProblemError, OSError):
+            self.failing_epoch = epoch
+            raise
+
+    def _may_supersede(self, heartbeat: Heartbeat, epoch: int) -> bool:
+        """`heartbeat` is that of the live node whose admission began at `epoch`."""
+        if time.monotonic() < self._supersession_time + _SUPERSESSION_INTERVAL_SECONDS:
+            return False
+        has_failed = heartbeat.disk is not None and heartbeat.disk.failing_epoch == epoch
+        return has_failed or heartbeat.disk_failure is not None
 
     def _is_settled(self, disk_id: str) -> bool:
         """A disk becomes a voter only after its member's promotion."""

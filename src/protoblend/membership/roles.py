@@ -6,6 +6,8 @@ import time
 from collections.abc import Coroutine
 from typing import Any, NoReturn
 
+import msgspec
+
 from protoblend.commit_log.etcd_client import EtcdClient
 from protoblend.commit_log.etcd_log import EtcdLog, RaftPosition
 from protoblend.commit_log.initial_state import create_initial_state
@@ -320,7 +322,8 @@ class AggregatorRole(Role):
         return None
 
     def get_disk_report(self) -> DiskReport | None:
-        return self._recorder.get_report()
+        report, epoch = self._recorder.get_report(), self._admission.failing_epoch
+        return report and msgspec.structs.replace(report, failing_epoch=epoch)
 
     def is_etcd_leader(self) -> bool:
         return self._recorder.is_disk_trusted and self._monitor.is_leader

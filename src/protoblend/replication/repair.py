@@ -3,14 +3,14 @@
 import asyncio
 import contextlib
 import dataclasses
-import errno
 import itertools
 import logging
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from protoblend.commit_log.receipts import RoundReceipts
+from protoblend.commit_log.voters import get_majority_size
 from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.expected_records import list_expected_uploads, select_digests
@@ -29,7 +29,7 @@ from protoblend.runtime.files import create_directory
 from protoblend.runtime.threads import run_disk_call
 from protoblend.storage.index import FileVersion, SegmentIndex
 from protoblend.storage.parts import list_part_digests
-from protoblend.storage.segments import DAMAGED_FILE_ERRNOS, SegmentKey
+from protoblend.storage.segments import DAMAGED_FILE_ERRNOS, UNREADABLE_FILE_ERRNOS, SegmentKey
 from protoblend.storage.uploads import get_upload_segment
 
 logger = logging.getLogger(__name__)
@@ -37,6 +37,8 @@ logger = logging.getLogger(__name__)
 # Every file is read from the device again at this interval, which finds damage that leaves no
 # other trace. The last hour of the day is for the scans themselves.
 _SCRUB_INTERVAL_SECONDS = 23 * 3600.0
+# A pass starts no further scrub after this long, because repairs and backfills wait for its end.
+_SCRUB_SECONDS_PER_PASS = 5.0
 # Each search for a lost record scans its segment on this node.
 _LOST_RETRY_SECONDS = 60.0
 _UNREADABLE_TIMEOUT_SECONDS = 60.0
@@ -82,6 +84,8 @@ class Repairer:
         # The membership epoch of the latest backfill, and the segments that it has yet to scan.
         self._backfill_epoch: int | None = None
         self._unscanned_keys: set[SegmentKey] = set()
+        # The segments that a backfill could not complete from the reachable nodes.
+        self._unfetched_keys: set[SegmentKey] = set()
         self._root_digests: dict[SegmentKey, bytes | None] = {}
         # Since when each segment has failed to read.
         self._unreadable_times: dict[SegmentKey, float] = {}
@@ -116,7 +120,21 @@ class Repairer:
             if truncated_keys or not self._replica.is_inspected:
                 self._replica.unrepaired_keys.update(due_keys)
                 self._replica.is_inspected = True
-            await self._repair_segments(due_keys, receipts, include_open_round)
+            scrub_keys = self._verified.keys() - due_keys
+            await self._repair_segments(
+                itertools.chain(due_keys, self._iterate_scrubs(scrub_keys)),
+                receipts,
+                include_open_round,
+            )
+
+    def _iterate_scrubs(self, keys: set[SegmentKey]) -> Iterator[SegmentKey]:
+        """Yield the most overdue of `keys` for one pass."""
+        deadline = time.monotonic() + _SCRUB_SECONDS_PER_PASS
+        for key in sorted(
+            filter(self._is_scrub_due, keys), key=lambda key: (self._verified[key][1], key)
+        ):
+            if time.monotonic() < deadline:
+                yield key
 
     def _forget_other_segments(self, keys: list[SegmentKey]) -> None:
         self._verified = {key: self._verified[key] for key in keys if key in self._verified}
@@ -124,6 +142,7 @@ class Repairer:
         for key_set in (
             self.lost_segments,
             self._unscanned_keys,
+            self._unfetched_keys,
             self._replica.incomplete_keys,
             self._replica.unrepaired_keys,
         ):
@@ -132,14 +151,14 @@ class Repairer:
     def _needs_repair(self, key: SegmentKey, version: FileVersion | None) -> bool:
         if key not in self._verified or key in self._store.damaged_keys:
             return True
-        return self._verified[key][0] != version or self._is_scrub_due(key)
+        return self._verified[key][0] != version or key in self._unscanned_keys
 
     def _is_scrub_due(self, key: SegmentKey) -> bool:
         is_due = key in self._verified and self._verified[key][1] <= time.monotonic()
         return is_due or key in self._unscanned_keys
 
     async def _repair_segments(
-        self, keys: list[SegmentKey], open_receipts: RoundReceipts, includes_newest: bool
+        self, keys: Iterable[SegmentKey], open_receipts: RoundReceipts, includes_newest: bool
     ) -> None:
         """Continue past a segment that is unavailable, but not past a failure of the local disk."""
         # One task takes a round's manifest and then its uploads, which need the manifest.
@@ -156,6 +175,11 @@ class Repairer:
                 except MissingRecordsError as error:
                     # Another aggregator is unreachable or failing, which its own status shows.
                     failures.append(error)
+                    # A disk that was admitted without these records is not reported as complete.
+                    if includes_newest or key in self._unfetched_keys:
+                        self._unfetched_keys.add(key)
+                        self._replica.unrepaired_keys.add(key)
+                        continue
                 except OSError as error:
                     failures.append(UnavailableError(f"cannot replace a segment: {error}"))
                     continue
@@ -165,13 +189,27 @@ class Repairer:
                         continue
                     return
                 self._replica.unrepaired_keys.discard(key)
+                self._unfetched_keys.discard(key)
 
         async with asyncio.TaskGroup() as task_group:
             for _ in range(_CONCURRENT_ROUND_COUNT):
                 task_group.create_task(repair_next_groups())
         self._replica.repair_failure = failures[-1].detail if failures else None
-        if failures:
-            raise failures[-1]
+        for failure in reversed(failures):
+            if not includes_newest or self._blocks_backfill(failure):
+                raise failure
+
+    def _blocks_backfill(self, failure: ProblemError) -> bool:
+        """An admission does not wait for records that a majority lacks, which would add no copy.
+
+        A removal does wait, because it may take away the last one.
+        """
+        membership = self._follower.state.membership
+        is_admission = membership.changing_name in (membership.next_voters or {})
+        if not is_admission or not isinstance(failure, MissingRecordsError):
+            return True
+        answer_count = len(failure.answered_names & membership.voters.keys())
+        return answer_count < get_majority_size(len(membership.voters))
 
     async def _repair_open_round(
         self, key: SegmentKey, receipts: RoundReceipts, includes_newest: bool
@@ -276,9 +314,11 @@ class Repairer:
                 missing = await run_disk_call(self._store.find_missing, key, expected)
         except OSError as error:
             failure = UnavailableError(f"cannot read {key.kind} {key.number}: {error.strerror}")
+            # Damaged metadata does not heal, so the first attempt to replace it does not wait.
+            is_new_damage = error.errno in DAMAGED_FILE_ERRNOS and key not in self._unreadable_times
             first_time = self._unreadable_times.setdefault(key, time.monotonic())
             is_persistent = time.monotonic() - first_time > _UNREADABLE_TIMEOUT_SECONDS
-            if not (error.errno in (errno.EIO, *DAMAGED_FILE_ERRNOS) and is_persistent):
+            if not (is_new_damage or (error.errno in UNREADABLE_FILE_ERRNOS and is_persistent)):
                 raise failure from None
             try:
                 for batch in _split_batches(key, expected):
@@ -288,7 +328,7 @@ class Repairer:
             logger.warning("replacing a segment: %s", failure.detail)
             # If the deletion fails too, the records are not fetched again in each pass.
             self._unreadable_times[key] = time.monotonic()
-            await run_disk_call(self._store.delete_segment, key)
+            await run_disk_call(self._store.replace_segment, key)
             missing = set(expected)
         self._unreadable_times.pop(key, None)
         self._unscanned_keys.discard(key)
@@ -312,7 +352,7 @@ class Repairer:
             if records:
                 await self._replica.store_records(StoreRequest(key, records))
                 self.repaired_record_count += len(records)
-        for failure in failures:
+        for failure in sorted(failures, key=lambda failure: len(failure.answered_names)):
             await self._handle_missing_records(key, failure)
         return not failures
 

@@ -34,6 +34,8 @@ SEGMENT_DIRECTORY = "segments"
 DAMAGED_FILE_ERRNOS = (errno.EBADMSG, errno.EUCLEAN)
 # A node retries after EIO. A recovery cannot wait for the device, and uses what it can read.
 UNREADABLE_FILE_ERRNOS = (*DAMAGED_FILE_ERRNOS, errno.EIO)
+# Ends the name of a segment whose first file has damaged metadata.
+_REPLACEMENT_SUFFIX = ".replacement"
 # The open round and one old round can each refer to 144 segments.
 _CACHED_INDEX_COUNT = 512
 # The limit for the indexes of all older segments together: 320 MB.
@@ -109,6 +111,10 @@ class SegmentStore:
         self.progress_time = 0.0
         self._indexes: dict[SegmentKey, SegmentIndex] = {}
         self._indexes_lock = threading.Lock()
+        self._replaced_names: set[str] = set()
+        # A directory that cannot be listed fails its first use instead.
+        with contextlib.suppress(OSError):
+            self._replaced_names = {path.stem for path in directory.glob(f"*{_REPLACEMENT_SUFFIX}")}
 
     def append(self, key: SegmentKey, records: Records) -> None:
         """Store `records` durably. Raises `OSError`.
@@ -294,7 +300,7 @@ class SegmentStore:
     def list_numbers(self, kind: SegmentKind) -> list[int]:
         # `Path.glob` would report an unreadable directory as empty.
         try:
-            names = os.listdir(self.directory)
+            names = {name.removesuffix(_REPLACEMENT_SUFFIX) for name in os.listdir(self.directory)}
         except FileNotFoundError:
             return []
         stems = [name.removesuffix(f".{kind}") for name in names if name.endswith(f".{kind}")]
@@ -309,6 +315,8 @@ class SegmentStore:
             if number < oldest_number and number not in kept_numbers:
                 try:
                     self.delete_segment(SegmentKey(kind, number))
+                    # The next call deletes the first file, if fsck has made that possible.
+                    self._replaced_names.discard(f"{number}.{kind}")
                 except OSError as error:
                     failures.append(error)
         if failures:
@@ -322,6 +330,17 @@ class SegmentStore:
             with self._indexes_lock:
                 self._indexes.pop(key, None)
 
+    def replace_segment(self, key: SegmentKey) -> None:
+        """Empty the segment. If only fsck can delete its file, it continues under another name."""
+        try:
+            self.delete_segment(key)
+        except OSError as error:
+            path = self._get_path(key)
+            if error.errno not in UNREADABLE_FILE_ERRNOS or path.suffix == _REPLACEMENT_SUFFIX:
+                raise
+            self._replaced_names.add(path.name)
+            self.delete_segment(key)
+
     def _delete_saved_index(self, key: SegmentKey) -> None:
         """A damaged file may stay, because it cannot be read either."""
         with suppress_file_damage():
@@ -331,7 +350,10 @@ class SegmentStore:
         return shutil.disk_usage(self.directory).free
 
     def _get_path(self, key: SegmentKey) -> Path:
-        return self.directory / f"{key.number}.{key.kind}"
+        name = f"{key.number}.{key.kind}"
+        return self.directory / (
+            name + _REPLACEMENT_SUFFIX if name in self._replaced_names else name
+        )
 
     def _get_index_path(self, key: SegmentKey) -> Path:
         return self.directory / f"{key.number}.{key.kind}-index"

@@ -11,7 +11,6 @@ from protoblend.replication.retention import delete_expired_segments
 from protoblend.storage.parts import find_fallback_checkpoint, split_payload
 from protoblend.storage.segments import SegmentKey, SegmentStore
 from tests.support.devices import damage_inode
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.scripted import Clock
 
 
@@ -23,7 +22,7 @@ async def test_every_other_segment_is_repaired(cluster, monkeypatch):
         digests[number] = await cluster.commit_uploads(["s1", "s2"])
         await cluster.close_round()
     damage_inode(monkeypatch, node.get_path("uploads", 2))
-    # The second pass fails to delete the damaged file.
+    damage_inode(monkeypatch, node.store.directory / "2.uploads.replacement")
     for _ in range(2):
         for number in (1, 3):
             node.get_path("uploads", number).unlink()
@@ -60,15 +59,20 @@ def test_the_previous_checkpoint_is_found(tmp_path, monkeypatch):
     assert find_fallback_checkpoint(store).payload == b"state 1"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="damaged_inode_needs_fsck: a segment has one file name, which only fsck can free",
-)
-async def test_the_damaged_segment_is_repaired(cluster, monkeypatch):
+@pytest.mark.parametrize("is_closed", [False, True])
+async def test_the_damaged_segment_is_repaired(cluster, monkeypatch, is_closed):
     node, digests = cluster.nodes["c"], await cluster.commit_uploads(["s1", "s2"])
-    await cluster.close_round()
+    if is_closed:
+        await cluster.close_round()
     damage_inode(monkeypatch, node.get_path("uploads", 1))
-    with check_promise(UnavailableError):
-        await node.repairer.repair()
-        assert node.store.list_digests(SegmentKey("uploads", 1)) == digests
+    await node.repairer.repair()
+    if not is_closed:
+        digests |= await cluster.commit_uploads(["s3"])
+    for store in (node.store, SegmentStore(node.store.directory)):
+        assert store.list_numbers("uploads") == [1]
+        assert store.list_digests(SegmentKey("uploads", 1)) == digests
+    # As after fsck.
+    monkeypatch.undo()
+    for _ in range(2):
+        node.store.delete_below("uploads", 2)
+    assert not list(node.store.directory.glob("1.uploads*"))

@@ -8,6 +8,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from protoblend.commit_log.commands import ChangeSettings
 from protoblend.protocol.errors import ErrorCode, UnavailableError
 from protoblend.replication import repair
 from protoblend.replication.reader import LostRecordsError
@@ -15,6 +16,7 @@ from protoblend.replication.retention import delete_expired_segments
 from protoblend.storage import segments
 from protoblend.storage.segments import SegmentKey
 from tests.support.devices import hide_timestamps
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.scripted import Clock, Gate
 
 KEY = SegmentKey("uploads", 1)
@@ -284,3 +286,50 @@ async def test_a_backfill_waits_for_an_unreachable_node_unless_it_lacked_the_rec
     with contextlib.nullcontext() if is_loss_known else pytest.raises(UnavailableError):
         await repairer.repair(include_open_round=True)
     assert (KEY in repairer.lost_segments) == is_loss_known
+
+
+async def test_a_long_scrub_leaves_time_for_repairs_and_reaches_every_file(
+    cluster, clock, monkeypatch
+):
+    await cluster.submit(ChangeSettings(changes={"upload_retention_rounds": 20}))
+    for _ in range(12):
+        await cluster.commit_uploads(SITE_IDS)
+        await cluster.close_round()
+    node, scanned_keys = cluster.nodes["a"], set()
+    await node.repairer.repair()
+    verify_segment = node.store.verify_segment
+
+    def verify_slowly(key, is_forced):
+        if is_forced:
+            scanned_keys.add(key)
+            clock.seconds += 10
+        verify_segment(key, is_forced)
+
+    monkeypatch.setattr(node.store, "verify_segment", verify_slowly)
+    clock.seconds += 24 * 3600
+    await node.repairer.repair()
+    assert 0 < len(scanned_keys) <= 6
+    for _ in range(13):
+        await node.repairer.repair()
+    assert scanned_keys >= {SegmentKey("uploads", number) for number in range(1, 13)}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="lost_manifest_costs_round: once the log is compacted, only the manifest says which "
+    "site sent which payload",
+)
+async def test_a_manifest_that_every_node_has_lost_is_rebuilt(cluster):
+    digests = await cluster.commit_uploads(SITE_IDS)
+    for _ in range(2):
+        await cluster.close_round()
+        await cluster.nodes["a"].checkpointer._seal_round(1)
+        await cluster.maintain_disks()
+    for name, node in list(cluster.nodes.items()):
+        node.get_path("manifest", 1).unlink()
+        await cluster.start_node(name)
+    await cluster.nodes["a"].repairer.repair()
+    with check_promise(LostRecordsError):
+        manifest = await cluster.nodes["a"].archive.get_manifest(1)
+        assert set(manifest.list_stored_digests()) == digests

@@ -34,6 +34,8 @@ class DiskReport(msgspec.Struct, frozen=True):
     # See `LearnerHandshake`. 0 means no learner, and None that the node takes no part.
     learner_id: int = 0
     confirmed_learner_id: int | None = None
+    # The epoch of this node's admission if that is failing, so that another node may go first.
+    failing_epoch: int | None = None
 
     @property
     def is_active(self) -> bool:
