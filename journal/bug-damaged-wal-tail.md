@@ -39,7 +39,7 @@ with the entry.
 `wal-head` never runs ahead of the durable log, so a power failure alone causes no rejoin. It holds a file
 offset, because a new leader can lower the last Raft index.
 
-Other entries, such as a close or a revocation, wait for the same record before any node applies them, but
+A close, a revocation and other changes wait for the same record before any node applies them, but
 for at most 2 s. Otherwise a failing disk would stop a revocation that etcd has committed. After that
 timeout, only the first fix protects them.
 
