@@ -8,7 +8,7 @@ cell printed an extra period.
 **Fix.** A row with [an empty time cell](bug-blank-time-relabels-samples.md) is skipped again, as in
 0.3.0.
 
-**Open.** A date beside an uptime still gives one period per day. The time of arrival would be wrong
-for a piped recording. No fix was tried.
+A date beside an uptime gave one period per day. Periods within a day now follow the uptime, or a time
+of day in another column. The time of arrival would be wrong for a piped recording.
 
 **Tests.** `tests/unit/site/agent/test_times.py`.

@@ -1,12 +1,23 @@
-# Open: a power loss drops the last 10 minutes of recorded rows
+# A power loss dropped the last 10 minutes of recorded rows
 
-**Found by** a review of [flash writes](flash-writes.md). Later labels cannot match those rows.
+**Found by** a review of [flash writes](flash-writes.md). Later labels could not match those rows.
 
-**Cause.** Rows are written every 10 minutes, to spare the flash. That is unchanged, because nothing
-confirmed is in this window: `add_samples` and `add_labels` return after both copies are synced, and
-an import now also syncs the rows, so its labels stay correctable.
+**Cause.** Rows were written every 10 minutes, without a sync. A failed write discarded them.
 
-**Tests.** In `tests/unit/site/test_interruptions.py`,
-`test_power_loss_keeps_confirmed_labels_and_the_rows_to_correct_them` passes, and
-`test_rows_from_before_a_power_loss_take_labels` is expected to fail. Both copy a live directory, so
-they cannot show a missing sync.
+**Fix.** Rows are written and synced within a second, but at most every 30 s. A failed write is retried.
+An import logs the labels that matched no row.
+
+**Cost.** MB a day, from one run each of `python benchmarks/agent.py --sections day` on a busy machine.
+The file system's own journal is not included.
+
+| Interval | No labels | 3 a round | Door counter | 60 a round | 512 features, 3 a round |
+|---|---|---|---|---|---|
+| 600 s | 12.8 | 15.5 | 20.5 | 34.3 | 21.6 |
+| 30 s | 21.4 | 23.7 | 27.1 | 39.2 | 29.9 |
+
+**Open.** Up to 30 s of rows are still lost, which is at most two at 256 features. A sync before each
+count would make counting wait for the disk. With few features it would also rewrite a page every
+second: 354 MB a day by calculation, against a target of 30.
+
+**Tests.** In `tests/unit/site/test_interruptions.py`, `test_running_site_syncs_its_rows` keeps only
+synced content, and `test_rows_from_before_a_power_loss_take_labels` is expected to fail.

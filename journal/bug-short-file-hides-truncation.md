@@ -1,10 +1,14 @@
-# A cut last cell is accepted in a short file
+# A cut last time was accepted in a short file
 
-**Found by** a review of the changed tests. A file of up to eight rows that ended within its last cell
+**Found by** a review of the changed tests. A file of up to eight rows that ended within its last time
 was read as complete.
 
-**Cause.** The check compares the last cell with those of at least eight earlier rows.
+**Cause.** The check compares the length of the last cell with those of at least eight earlier rows.
 
-**Fix.** None yet. The README lists it.
+**Fix.** One earlier row is enough if the time has lost its minutes, or digits of a Unix time.
 
-**Test.** The case `short_file_hides_truncation` in `tests/unit/site/agent/` is expected to fail.
+**Limit.** A feature column with the values 22, 23 and 2 is a complete file, and also the first bytes of one
+with 22, 23 and 24. So is a label column. No reader can accept the first and refuse the second, and many
+editors write no last line end.
+
+**Test.** `tests/unit/site/agent/test_truncation.py`.

@@ -15,7 +15,7 @@ from protoblend.site.agent.cells import has_comment_marker, is_missing, is_numbe
 # Noise is strictly increasing over this many rows with a probability of 1 / 32!.
 COUNTER_ROW_COUNT = 32
 # This many cells decide a column's type. One row may just be garbled.
-_DECIDING_CELL_COUNT = 3
+DECIDING_CELL_COUNT = 3
 
 
 def _create_word_set(words: str) -> frozenset[str]:
@@ -91,6 +91,13 @@ class Header:
             (index,) = self.get_indices([options.time])
             date_indices = [i for i in time_indices if is_date_name(cells[i]) and i != index]
             self.time_indices = [*date_indices[:1], index]
+        # The other columns that hold a time or an uptime.
+        self.other_time_indices = [
+            index
+            for index in others
+            if index not in self.time_indices
+            and (index in time_indices or "uptime" in split_name(cells[index]))
+        ]
         # The columns that are features if they hold numbers.
         self.candidate_indices = [
             index
@@ -147,13 +154,13 @@ class ColumnTypes:
             number_counts[index] = number_counts[index] + 1 if is_number(cells[index]) else 0
             self._text_counts[index] += not (number_counts[index] or is_missing(cells[index]))
             self._number_counts[index] += bool(number_counts[index])
-        is_early = self._row_count <= _DECIDING_CELL_COUNT and not self._is_file
-        min_number_count = 1 if is_early else _DECIDING_CELL_COUNT
+        is_early = self._row_count <= DECIDING_CELL_COUNT and not self._is_file
+        min_number_count = 1 if is_early else DECIDING_CELL_COUNT
         self.undecided_indices = [
             index
             for index in self.undecided_indices
             if number_counts[index] < min_number_count
-            and self._text_counts[index] < _DECIDING_CELL_COUNT
+            and self._text_counts[index] < DECIDING_CELL_COUNT
         ]
 
     def list_numeric_indices(self) -> list[int]:
@@ -164,7 +171,7 @@ class ColumnTypes:
             numeric |= {
                 i
                 for i in self.undecided_indices
-                if self._number_counts[i] * _DECIDING_CELL_COUNT >= self._row_count
+                if self._number_counts[i] * DECIDING_CELL_COUNT >= self._row_count
             }
         return [index for index in self._indices if index in numeric]
 

@@ -5,7 +5,7 @@
 """
 
 import re
-from datetime import date, datetime, timedelta
+from datetime import date, datetime, timedelta, tzinfo
 
 _DATE_PATTERNS = [
     re.compile(pattern + r"(?!\d)")
@@ -27,7 +27,7 @@ _CLOCK = re.compile(
     (?P<offset>\+\d\d:\d\d:00|[-+]\d\d(?::?\d\d)?)?""",
     re.IGNORECASE | re.VERBOSE,
 )
-_MIN_OFFSET, _MAX_RANGE = timedelta(hours=-12), timedelta(hours=12)
+_MIN_OFFSET, _MAX_RANGE = timedelta(hours=-12), timedelta(hours=16)
 _MAX_OVERNIGHT_RANGE = timedelta(hours=3)
 
 
@@ -52,29 +52,48 @@ def parse_datetime(text: str) -> datetime:
     )
 
 
-def may_be_range(
-    text: str, time: datetime, previous_offset: timedelta | None, *, has_local_zone: bool
-) -> bool:
-    """Whether the offset of `time` may be the end of a range, as in `2027-01-08 09:00-10:00`.
+class RangeDetector:
+    """Tells a negative offset from the end of a range, as in `2027-01-08 09:00-10:00`.
 
-    With `has_local_zone`, the input has a time zone other than UTC, which the offset contradicts.
+    An offset is confirmed if it is that of `time_zone` or of the device, if a time with it cannot
+    be a range, or if two times with it would be overlapping ranges.
     """
-    clock, offset = _CLOCK.fullmatch(_split_date(text)[1]), time.utcoffset()
-    if not clock or offset is None or not (clock["offset"] or "").startswith("-"):
+
+    def __init__(self, time_zone: tzinfo) -> None:
+        self.confirmed_offsets: set[timedelta | None] = {None}
+        self.last_offset: timedelta | None = None
+        self._time_zone = time_zone
+        self._last_time = datetime.min
+
+    def add_time(self, text: str, time: datetime) -> bool:
+        """Return whether `text`, which was parsed as `time`, is more likely a range so far."""
+        offset, previous_offset, previous_time = time.utcoffset(), self.last_offset, self._last_time
+        self.last_offset, self._last_time = offset, time
+        if offset is None or offset in self.confirmed_offsets:
+            return False
+        if offset < _MIN_OFFSET:
+            return True
+        start = timedelta(hours=time.hour, minutes=time.minute)
+        length, is_adjacent = (-offset - start) % timedelta(1), previous_offset == -start
+        zone_offsets = (time.astimezone(zone).utcoffset() for zone in (self._time_zone, None))
+        if (
+            not (_has_range_syntax(text, is_adjacent) and timedelta() < length <= _MAX_RANGE)
+            or (offset and offset in zone_offsets)
+            or (offset == previous_offset and timedelta() < abs(time - previous_time) < length)
+        ):
+            self.confirmed_offsets.add(offset)
+            return False
+        # An evening with an American offset is more common than a range through the night.
+        return start < -offset or is_adjacent or length <= _MAX_OVERNIGHT_RANGE
+
+
+def _has_range_syntax(text: str, is_adjacent: bool) -> bool:
+    clock = _CLOCK.fullmatch(_split_date(text)[1])
+    if not clock or clock["second"] or clock["utc"] or not (clock["offset"] or "").startswith("-"):
         return False
-    if offset < _MIN_OFFSET:
-        return True
-    has_same_format = (":" in clock["offset"]) == bool(clock["separator"])
-    if clock["second"] or clock["utc"] or not has_same_format or offset == previous_offset:
-        return False
-    start = timedelta(hours=time.hour, minutes=time.minute)
     # After `T`, it is ISO 8601 unless it starts where the previous range would end.
-    if clock["prefix"].upper() == "T" and previous_offset != -start:
-        return False
-    # An evening with an American offset is more common than a range through the night.
-    is_overnight = -offset < start and previous_offset != -start
-    max_range = _MAX_OVERNIGHT_RANGE if is_overnight and not has_local_zone else _MAX_RANGE
-    return timedelta() < (-offset - start) % timedelta(1) <= max_range
+    is_iso = clock["prefix"].upper() == "T" and not is_adjacent
+    return (":" in clock["offset"]) == bool(clock["separator"]) and not is_iso
 
 
 def _split_date(text: str) -> tuple[date, str]:

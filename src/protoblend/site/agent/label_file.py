@@ -3,7 +3,7 @@
 import itertools
 import logging
 import re
-from datetime import UTC, tzinfo
+from datetime import UTC, timedelta, tzinfo
 from typing import NamedTuple, TextIO
 
 import msgspec
@@ -21,8 +21,10 @@ from protoblend.site.agent.columns import (
 )
 from protoblend.site.agent.repeated_hours import convert_to_wall_clock, resolve_repeated_times
 from protoblend.site.agent.times import (
+    RANGE_REASON,
     TimeParser,
     find_misplaced_times,
+    find_partial_times,
     format_time,
 )
 from protoblend.site.agent.truncation import TruncationDetector
@@ -71,15 +73,19 @@ def read_label_file(
             is_file=True,
             is_explicit=bool(options.time),
             date_name=header.names[indices[0]],
+            refuses_ranges=False,
         )
         for indices in time_columns
     ]
     sites = {i: "" for i, x in enumerate(header_cells) if " ".join(split_name(x)) in _SITE_NAMES}
     line_numbers, labels, times, fold_seconds = list[int](), [], [], []
+    is_date = list[bool]()
     # The rows whose label is a spreadsheet's error value, such as `#N/A`.
     error_indices = list[int]()
+    # For each offset, the first line that has it, and that line's time.
+    offset_lines: dict[timedelta | None, tuple[int, str]] = {}
     last_index = len(header.names) - 1
-    detector = TruncationDetector(records.delimiter, is_label=False, is_file=True)
+    detector = TruncationDetector(records.delimiter, "time", is_file=True)
     for record in records:
         line_number, text, _ = record
         if header.is_comment(text, records.delimiter):
@@ -109,6 +115,12 @@ def read_label_file(
         except ValueError as error:
             raise ValueError(f"line {line_number}: {error}") from None
         line_numbers.append(line_number)
+        is_date.append(len(parsers) == 1 and parsers[0].is_date)
+        time_text = " ".join(cells[index] for index in time_columns[0])
+        offset_lines.setdefault(parsers[0].ranges.last_offset, (line_number, time_text))
+    for offset, (line_number, time_text) in offset_lines.items():
+        if len(parsers) == 1 and offset not in parsers[0].ranges.confirmed_offsets:
+            raise ValueError(f"line {line_number}: {time_text[:40]!r} {RANGE_REASON}")
     if not labels:
         raise ValueError("it has no row under its header")
     if len(parsers) == 1 and parsers[0].has_only_dates:
@@ -124,6 +136,9 @@ def read_label_file(
                 raise PeriodError(index, f"the period is longer than {limit_seconds // 3600} hours")
         for index in np.flatnonzero(find_misplaced_times(starts)).tolist():
             raise PeriodError(index, f"{format_time(starts[index])} is far from the adjacent rows")
+        is_partial = find_partial_times(starts, np.array(is_date), max_hold_seconds)
+        for index in np.flatnonzero(is_partial).tolist():
+            raise PeriodError(index, "its time lacks the date or the time of day of the other rows")
         periods = create_periods(
             starts, np.array(labels, np.float64), ends[0] if ends else None, max_hold_seconds
         )

@@ -17,6 +17,8 @@ class Count(NamedTuple):
     low: int | None
     high: int | None
     status: str
+    # Replaces `time`, which is only a date, unless the periods are whole days.
+    period_time: float | None = None
 
 
 class _Period:
@@ -78,7 +80,10 @@ class CountFormatter:
         if count.time is None:
             # A later header of a file has no time column.
             return [count]
-        start_time = count.time // period_seconds * period_seconds
+        seconds = count.time
+        if count.period_time is not None and period_seconds % 86400:
+            seconds = count.period_time
+        start_time = seconds // period_seconds * period_seconds
         self._open_periods[start_time].add_count(count)
         ended_times = [
             time

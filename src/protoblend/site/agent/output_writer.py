@@ -75,9 +75,15 @@ class OutputWriter:
                 raise self._error
             if len(self._buffer) >= MAX_BUFFER_BYTES:
                 self._dropped_line_count += text.count("\n")
-            elif text:
+            elif text and not self._is_closing:
                 self._buffer += text.encode()
                 self._condition.notify_all()
+
+    def flush_lines(self) -> None:
+        """Ignore further lines, and wait up to `STALL_TIMEOUT_SECONDS` for the buffered ones."""
+        with self._condition:
+            self._is_closing = True
+            self._condition.wait_for(lambda: self._error or not self._buffer, STALL_TIMEOUT_SECONDS)
 
     def _write_buffer(self) -> None:
         while True:

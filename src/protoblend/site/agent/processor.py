@@ -15,6 +15,7 @@ from protoblend.site.agent.columns import COUNTER_ROW_COUNT, find_counter_column
 from protoblend.site.agent.output import Count
 from protoblend.site.agent.rows import Row, RowReader
 from protoblend.site.agent.times import format_time
+from protoblend.site.errors import StateError
 from protoblend.site.site import Site
 from protoblend.site.state.store import SiteStore
 
@@ -53,6 +54,7 @@ class RowProcessor:
         self._reports_arrival_times = reports_arrival_times and not reader.is_file
         self._has_reported_incomplete_time = False
         self._last_time: float | None = None
+        self._column_names: Sequence[str] = reader.feature_names
         self._feature_indices: slice | list[int] = slice(None)
         # None once counters are no longer looked for.
         self._first_rows: list[Row] | None = [] if drops_columns else None
@@ -62,17 +64,32 @@ class RowProcessor:
     def drop_text_columns(self) -> None:
         """Call this before the first row is read. A site with data has already found them."""
         if self._first_rows is not None and self._may_be_counter is None:
-            names = self._reader.feature_names
-            self._reader.drop_text_columns()
-            if text_names := sorted(set(names).difference(self._reader.feature_names)):
-                _logger.info("ignoring the column %s, without numbers", format_names(text_names))
-                self._site.select_features(list(map(names.index, self._reader.feature_names)))
+            self._reader.drop_text_columns(may_revise=True)
+            self._select_columns(self._reader.feature_names)
 
     def process_rows(self, rows: Sequence[Row]) -> list[Count]:
         """Learn from the labelled rows, without saving. Returns a count for each other row."""
         # Only a restart counts with the labels of a state that has replaced this one.
         self._store.validate_directory()
         self._report_time_jump(rows)
+        counts = []
+        for names, group in itertools.groupby(rows, lambda row: row.feature_names):
+            self._select_columns(names)
+            counts += self._process_group(list(group))
+        return counts
+
+    def _select_columns(self, names: Sequence[str]) -> None:
+        """Remove the features that the reader has found to be text."""
+        if len(names) == len(self._column_names):
+            return
+        text_names = sorted(set(self._column_names).difference(names))
+        _logger.info("ignoring the column %s, without numbers", format_names(text_names))
+        indices, self._column_names = list(map(self._column_names.index, names)), names
+        self._site.select_features(indices)
+        if rows := self._first_rows:
+            self._first_rows = [row._replace(features=row.features[indices]) for row in rows]
+
+    def _process_group(self, rows: Sequence[Row]) -> list[Count]:
         if self._first_rows is None:
             return self._process_runs(rows)
         head_count = COUNTER_ROW_COUNT - len(self._first_rows)
@@ -135,7 +152,7 @@ class RowProcessor:
 
     def _count_rows(self, rows: Sequence[Row]) -> list[Count]:
         features = self._stack_features(rows)
-        self._store.settings.has_naive_times = self._reader.has_naive_times
+        self._save_time_flags()
         # The rows of a file were measured at an unknown time.
         arrival_time = math.nan if self._reader.is_file else round(time.time(), 3)
         times = [arrival_time if row.time is None else row.time for row in rows]
@@ -154,9 +171,23 @@ class RowProcessor:
         else:
             self._site.add_unlabelled_rows(features, recorded_times)
         return [
-            Count(row.number, seconds if self._reports_arrival_times else row.time, *result)
+            Count(
+                row.number,
+                seconds if self._reports_arrival_times else row.time,
+                *result,
+                row.period_time,
+            )
             for row, seconds, result in zip(rows, times, results, strict=True)
         ]
+
+    def _save_time_flags(self) -> None:
+        """Later labels need them, so they must be on disk before the rows are."""
+        settings = self._store.settings
+        flags = self._reader.has_naive_times, bool(self._reader.has_local_times)
+        if flags != (settings.has_naive_times, settings.has_local_times):
+            settings.has_naive_times, settings.has_local_times = flags
+            with contextlib.suppress(StateError):
+                self._site.save()
 
     def _stack_features(self, rows: Sequence[Row]) -> NDArray[np.float64]:
         return np.array([row.features for row in rows])[:, self._feature_indices]

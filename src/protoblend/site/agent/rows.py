@@ -18,9 +18,22 @@ from protoblend.runtime.csv_records import (
     normalize_name,
 )
 from protoblend.site.agent.cells import is_missing, is_number, parse_label, parse_number
-from protoblend.site.agent.columns import ColumnOptions, ColumnTypes, Header, format_names
+from protoblend.site.agent.columns import (
+    DECIDING_CELL_COUNT,
+    ColumnOptions,
+    ColumnTypes,
+    Header,
+    format_names,
+)
 from protoblend.site.agent.headers import HeaderLine, find_first_header, match_later_header
-from protoblend.site.agent.times import AmbiguousTimeError, IncompleteTimeError, TimeParser
+from protoblend.site.agent.times import (
+    AmbiguousTimeError,
+    IncompleteTimeError,
+    TimeParser,
+    find_clock_time,
+    is_shifted_by_zone,
+    parse_uptime,
+)
 from protoblend.site.agent.truncation import TruncationDetector
 from protoblend.site.encoder import MAX_FEATURE_COUNT
 
@@ -48,6 +61,10 @@ class Row(NamedTuple):
     tags: tuple[tuple[str, str], ...] = ()
     # Why `time` is only the start of the row's day. Empty if it is complete.
     time_warning: str = ""
+    # If `time` is only a date: the row's uptime or probable time, for periods within a day.
+    period_time: float | None = None
+    # Those of `features`. On a pipe, the first rows may have more than later ones.
+    feature_names: Sequence[str] = ()
 
 
 class InvalidRow(NamedTuple):
@@ -85,7 +102,11 @@ class RowReader:
         self._label_name = normalize_name(options.label)
         self.is_file = stream.seekable()
         self._records = RecordReader(stream, isolates_rows=True)
+        # Whether another column of every row shows that its time is local. None before the first.
+        self.has_local_times: bool | None = None
         self._error_count = 0
+        # For this many more rows, a feature may still turn out to be text.
+        self._provisional_row_count = 0
         # By site. A site leaves the second with its first complete row.
         self._warm_sites: set[str | None] = set()
         self._warm_up_counts = collections.Counter[str | None]()
@@ -96,7 +117,7 @@ class RowReader:
         names = options.features or [self.header.names[i] for i in self.header.candidate_indices]
         self.select_features([normalize_name(name) for name in names])
         if reads_ahead:
-            self.drop_text_columns()
+            self.drop_text_columns(has_live_rows=False)
         self._time_parser = self._create_time_parser()
 
     @property
@@ -125,15 +146,50 @@ class RowReader:
         last_index, label_index = len(self.header.names) - 1, self.header.label_index
         self._truncation_detector = None
         if last_index in (label_index, *self.header.time_indices, *indices):
+            is_time = last_index in self.header.time_indices
             self._truncation_detector = TruncationDetector(
-                self._records.delimiter, is_label=last_index == label_index, is_file=self.is_file
+                self._records.delimiter,
+                "label" if last_index == label_index else "time" if is_time else "feature",
+                is_file=self.is_file,
             )
 
-    def drop_text_columns(self) -> None:
-        """Remove the features that hold text or nothing. Waits for as many rows as that takes."""
+    def drop_text_columns(self, *, has_live_rows: bool = True, may_revise: bool = False) -> None:
+        """Remove the features that hold text or nothing. Waits for as many rows as that takes.
+
+        With `has_live_rows`, one number in a pipe's column is enough, so that no count waits. With
+        `may_revise`, the next rows can still remove such a column: see `Row.feature_names`.
+        """
         if self._options.features:
             return
-        types = ColumnTypes(self._feature_indices, is_file=self.is_file)
+        is_live = has_live_rows and not self.is_file
+        self._provisional_row_count = DECIDING_CELL_COUNT if is_live and may_revise else 0
+        indices = self._find_numeric_columns(self._feature_indices, is_live=is_live)
+        self.select_features([self.header.names[index] for index in indices])
+
+    def _revise_features(self, record: Record) -> bool:
+        """Check again the features without a number in the invalid `record`.
+
+        Returns whether one was removed. `record` is then read again.
+        """
+        try:
+            cells = self._records.split_row(record.text)
+        except ValueError:
+            return False
+        indices = [index for index in self._feature_indices if not is_number(cells[index])]
+        if not (self._has_valid_header and 0 < len(indices) < len(self._feature_indices)):
+            return False
+        self._records.unread_records([record])
+        text_indices = set(indices).difference(self._find_numeric_columns(indices, is_live=True))
+        if not text_indices:
+            next(self._records)
+            self._provisional_row_count -= 1
+            return False
+        kept_indices = [index for index in self._feature_indices if index not in text_indices]
+        self.select_features([self.header.names[index] for index in kept_indices])
+        return True
+
+    def _find_numeric_columns(self, indices: Sequence[int], *, is_live: bool) -> list[int]:
+        types = ColumnTypes(indices, is_file=not is_live)
         records, length = list[Record](), 0
         for record in self._records:
             records.append(record)
@@ -158,7 +214,7 @@ class RowReader:
                 self._format_columns(empty_indices),
                 len(records),
             )
-        self.select_features([self.header.names[index] for index in indices])
+        return indices
 
     def __iter__(self) -> Iterator[Row | InvalidRow]:
         row_number = 0
@@ -174,11 +230,14 @@ class RowReader:
             except AmbiguousTimeError as error:
                 raise AmbiguousTimeError(f"line {line_number}: {error}") from None
             except ValueError as error:
-                if not self._replace_header(text, is_comment=False):
+                if self._replace_header(text, is_comment=False):
+                    continue
+                if not (self._provisional_row_count > 0 and self._revise_features(record)):
                     row_number += 1
                     yield self._reject_row(line_number, error)
             else:
                 row_number += 1
+                self._provisional_row_count -= 1
                 self._unusable_row_count = None
                 self._warm_sites.add(row.site)
                 self._warm_up_counts.pop(row.site, None)
@@ -261,6 +320,11 @@ class RowReader:
                 seconds = self._time_parser.parse_cells(cells, header.time_indices)
             except IncompleteTimeError as error:
                 seconds, time_warning = error.day_start, str(error)
+            if self.has_naive_times and not self._time_parser.has_only_dates:
+                self.has_local_times = self.has_local_times is not False and any(
+                    is_shifted_by_zone(seconds, header.names[index], cells[index])
+                    for index in header.other_time_indices
+                )
         return Row(
             row_number,
             features,
@@ -273,7 +337,17 @@ class RowReader:
                 if (value := cells[i].strip())
             ),
             time_warning,
+            None if seconds is None else self._find_period_time(cells, seconds),
+            self.feature_names,
         )
+
+    def _find_period_time(self, cells: Sequence[str], day_start: float) -> float | None:
+        if not self._time_parser.has_only_dates or self._options.time:
+            return None
+        for index in self.header.time_indices[1:] + self.header.other_time_indices:
+            with contextlib.suppress(ValueError):
+                return parse_uptime(self.header.names[index], cells[index])
+        return find_clock_time(cells, day_start)
 
     def _parse_plain_row(self, text: str) -> tuple[list[str], NDArray[np.float64]] | None:
         """Parse adjacent features as one JSON array, which is several times faster than `float`.

@@ -41,7 +41,7 @@ def run_agent(
     wait_for_blend: bool,
 ) -> int:
     """Process every row, then upload once more. Returns the number of invalid rows."""
-    handle_sigterm(site)
+    handle_sigterm(site, output)
     try:
         site.fetch_blend(SYNC_TIMEOUT_SECONDS)
     except SiteError as error:
@@ -79,25 +79,39 @@ def run_agent(
     return reader.invalid_row_count + processor.invalid_row_count
 
 
-def handle_sigterm(site: Site | None = None) -> None:
-    """On SIGTERM, save `site` and end the process."""
+def handle_sigterm(site: Site | None = None, output: OutputWriter | None = None) -> None:
+    """On SIGTERM or SIGHUP, save `site`, flush `output` and end the process."""
+    signal_numbers, is_saved = list[int](), threading.Event()
 
-    def start_termination(*signal_info: object) -> None:
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
-        # The interrupted thread may hold the site's locks.
-        threading.Thread(target=terminate_process).start()
+    def start_termination(number: int, frame: object) -> None:
+        if is_saved.is_set():
+            signal.signal(number, signal.SIG_DFL)
+            signal.raise_signal(number)
+            # The kernel discards that signal for PID 1, as in a container.
+            os._exit(128 + number)
+        signal_numbers.append(number)
+        if len(signal_numbers) == 1:
+            # The interrupted thread may hold the site's locks.
+            threading.Thread(target=terminate_process).start()
 
     def terminate_process() -> None:
         try:
             if site:
                 site.save_checkpoint()
+            if output:
+                output.flush_lines()
         finally:
-            signal.raise_signal(signal.SIGTERM)
-            # The kernel discards that signal for PID 1, as in a container.
-            os._exit(128 + signal.SIGTERM)
+            is_saved.set()
+            # Only the main thread can restore the default action, and it may be blocked.
+            os.kill(os.getpid(), signal_numbers[0])
+            time.sleep(2 * _SIGNAL_CHECK_SECONDS)
+            os._exit(128 + signal_numbers[0])
 
     if threading.current_thread() is threading.main_thread():
         signal.signal(signal.SIGTERM, start_termination)
+        # `nohup` ignores SIGHUP.
+        if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:
+            signal.signal(signal.SIGHUP, start_termination)
 
 
 def _send_last_upload(site: Site, *, wait_for_blend: bool) -> None:

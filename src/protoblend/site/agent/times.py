@@ -10,9 +10,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.site.agent.columns import split_name
-from protoblend.site.agent.dates import may_be_range, parse_datetime, starts_with_date
+from protoblend.site.agent.dates import RangeDetector, parse_datetime, starts_with_date
 from protoblend.site.agent.repeated_hours import compute_fold_seconds
 
+RANGE_REASON = (
+    "may be a range or have an offset; use the columns `start` and `end` for a range, or pass "
+    "--time-format with %z"
+)
 _UNITS_PER_SECOND = {"ms": 1e3, "millis": 1e3, "us": 1e6, "micros": 1e6, "ns": 1e9, "nanos": 1e9}
 _SECOND_UNITS = {"s", "sec", "secs", "seconds"}
 # The year 5138. A larger value has a smaller unit.
@@ -37,6 +41,7 @@ _NUMBER = re.compile(
 )
 _UTC_SUFFIX = re.compile(r"(\dZ|UTC|GMT)\b")
 _CLOCK_CELL = re.compile(r"\d\d?:\d\d(:\d\d([.,]\d+)?)?( ?[AP]M)?", re.IGNORECASE)
+_ZONE_STEP_SECONDS = 900
 # An outlier is this far from the other times, and at most this share of them are outliers.
 _OUTLIER_GAP_SECONDS = 6 * 3600
 _MAX_OUTLIER_SHARE = 0.01
@@ -71,6 +76,7 @@ class TimeParser:
     A column that starts with a possible day number is ambiguous if `is_file`. Otherwise it is a
     sensor's uptime, unless its first step is too small for that or its decimals are times of day.
     With `is_explicit`, the user named the column, so no date column changes a number in it.
+    Without `refuses_ranges`, the caller checks `ranges` after the last value.
     """
 
     def __init__(
@@ -82,16 +88,19 @@ class TimeParser:
         is_file: bool = False,
         is_explicit: bool = False,
         date_name: str = "",
+        refuses_ranges: bool = True,
     ) -> None:
         # Whether a time without an offset has been parsed.
         self.has_used_time_zone = False
         # Whether a time with another offset than that of UTC has been parsed.
         self.has_local_time = False
         self.has_only_dates = True
+        # Whether the last parsed time was only a date.
+        self.is_date = False
         # How much later the clock shows the last parsed time again, or 0.
         self.fold_seconds = 0.0
+        self.ranges, self._refuses_ranges = RangeDetector(time_zone), refuses_ranges
         self._time_zone = time_zone
-        self._has_local_zone = time_zone.tzname(None) != "UTC"
         self._name = name
         self._is_file, self._is_explicit = is_file, is_explicit
         self._time_format = None if time_format == "seconds" else time_format
@@ -108,7 +117,6 @@ class TimeParser:
         # Of the distinct numbers since the last compact time, and of the recent compact times.
         self._number_count = self._compact_time_count = 0
         self._last_number: float | None = None
-        self._last_offset: timedelta | None = None
 
     def parse_cells(self, cells: Sequence[str], indices: Sequence[int]) -> float:
         """Parse the time of a row. Two `indices` are those of a date and a time."""
@@ -128,6 +136,7 @@ class TimeParser:
         `date_text` is the cell of a date column, which completes a `text` without a date.
         """
         previous_number, self.fold_seconds = self._last_number, 0.0
+        self.is_date = False
         try:
             if self._time_format:
                 seconds = self._parse_formatted(text, date_text, self._time_format)
@@ -218,18 +227,8 @@ class TimeParser:
                 return self._convert_time(time, text)
             return self._parse_number(number)
         time = parse_datetime(text)
-        offset = time.utcoffset()
-        is_zone_offset = offset and offset == time.replace(tzinfo=self._time_zone).utcoffset()
-        if (
-            offset is not None
-            and not is_zone_offset
-            and may_be_range(text, time, self._last_offset, has_local_zone=self._has_local_zone)
-        ):
-            raise _UnusableTimeError(
-                "may be a range or have an offset; use the columns `start` and `end` for a range, "
-                "or pass --time-format with %z"
-            )
-        self._last_offset = offset
+        if self.ranges.add_time(text, time) and self._refuses_ranges:
+            raise _UnusableTimeError(RANGE_REASON)
         return self._convert_time(time, text)
 
     def _match_compact_time(self, text: str) -> datetime | None:
@@ -266,7 +265,8 @@ class TimeParser:
         return value / divisor
 
     def _convert_time(self, time: datetime, text: str) -> float:
-        self.has_only_dates &= not _has_time_of_day(text, time)
+        self.is_date = not _has_time_of_day(text, time)
+        self.has_only_dates &= self.is_date
         if time.tzinfo is None:
             self.has_used_time_zone |= not self._is_utc
             time = time.replace(tzinfo=UTC if self._is_utc else self._time_zone)
@@ -277,6 +277,34 @@ class TimeParser:
             self.fold_seconds = max(fold_seconds, 0)
         self.has_local_time |= bool(time.utcoffset())
         return time.timestamp()
+
+
+def is_shifted_by_zone(seconds: float, name: str, text: str) -> bool:
+    """Whether `text` is an absolute time that differs from `seconds` by a zone's offset."""
+    parser = TimeParser(name)
+    try:
+        difference = seconds - parser.parse_time(text.strip())
+    except ValueError:
+        return False
+    offset = round(difference / _ZONE_STEP_SECONDS) * _ZONE_STEP_SECONDS
+    is_absolute = not (parser.has_used_time_zone or parser.has_only_dates)
+    return is_absolute and 0 < abs(offset) < 86400 and abs(difference - offset) <= 60
+
+
+def parse_uptime(name: str, text: str) -> float:
+    """Return seconds. `text` has the unit that `name` ends with, if any. Raises `ValueError`."""
+    units_per_second = _UNITS_PER_SECOND.get("".join(split_name(name)[-1:]), 1)
+    if not abs(seconds := float(text.replace(",", ".")) / units_per_second) <= _MAX_UNIX_SECONDS:
+        raise ValueError(f"{name[:40]} is {text[:40]!r}; expected an uptime")
+    return seconds
+
+
+def find_clock_time(cells: Sequence[str], day_start: float) -> float | None:
+    """Return the first time of day in `cells`, on the day that starts at `day_start`."""
+    for cell in filter(_CLOCK_CELL.fullmatch, map(str.strip, cells)):
+        with contextlib.suppress(ValueError):
+            return day_start + parse_datetime(f"1970-01-01 {cell}Z").timestamp()
+    return None
 
 
 def format_time(seconds: float) -> str:
@@ -295,6 +323,21 @@ def find_misplaced_times(times: NDArray[np.float64]) -> NDArray[np.bool_]:
     # A misplaced time is far from both of its neighbours, unlike the end of a run.
     is_misplaced[1:-1] &= following - previous < _OUTLIER_GAP_SECONDS
     return is_misplaced & _is_rare(np.diff(times) < 0)
+
+
+def find_partial_times(
+    times: NDArray[np.float64], is_date: NDArray[np.bool_], min_gap_seconds: float
+) -> NDArray[np.bool_]:
+    """Mark the times without a date among dated ones, and those of `is_date` without a time of day.
+
+    R writes midnight as a date, so one is valid if an adjacent time is no farther than usual.
+    """
+    is_dated, gaps = times >= _MIN_UNIX_SECONDS, np.abs(np.diff(times))
+    usual_gaps = np.abs(np.diff(times[~is_date]))
+    limit_seconds = max(min_gap_seconds, float(np.median(usual_gaps)) if len(usual_gaps) else 0)
+    is_far = np.minimum(np.append(gaps, np.inf), np.append(np.inf, gaps)) > limit_seconds
+    # An uptime may pass `_MIN_UNIX_SECONDS`.
+    return np.asarray(is_date & is_far | (times < _MIN_UNIX_SECONDS / 10) & is_dated.any())
 
 
 def find_isolated_times(times: NDArray[np.float64]) -> NDArray[np.bool_]:

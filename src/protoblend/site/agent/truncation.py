@@ -1,12 +1,15 @@
 """Tells a last line that was cut short from one that only lacks its line end, as in many files."""
 
 import re
+from typing import Literal
 
 from protoblend.runtime.csv_records import MAX_RECORD_LENGTH, Record
 
 # With fewer rows, a short cell does not stand out.
 _MIN_ROW_COUNT = 8
 _FRACTION = re.compile(r"[-+]?\d*[.,]\d+")
+# A time with minutes, or with the digits of a Unix time in one of its units.
+_WHOLE_TIME = re.compile(r":\d\d|^\d{10}(\d{3})*(?!\d)")
 _UNPADDED_FIELD = re.compile(r"(?<![\d:])\d(?=\D)")
 
 
@@ -16,8 +19,11 @@ class TruncationDetector:
     A pipe that ends within a line has probably lost its writer, so less evidence is enough there.
     """
 
-    def __init__(self, delimiter: str, *, is_label: bool, is_file: bool) -> None:
-        self._delimiter, self._is_label, self._is_file = delimiter, is_label, is_file
+    def __init__(
+        self, delimiter: str, column: Literal["label", "time", "feature"], *, is_file: bool
+    ) -> None:
+        self._delimiter, self._is_label, self._is_file = delimiter, column == "label", is_file
+        self._has_only_whole_times = column == "time"
         self._row_count, self._min_length, self._max_length = 0, MAX_RECORD_LENGTH, 0
         self._has_only_exponents = True
         # The first digits of the labels with two.
@@ -35,6 +41,7 @@ class TruncationDetector:
         self._min_length = min(self._min_length, _compute_length(cell))
         self._max_length = max(self._max_length, _compute_length(cell))
         self._has_only_exponents &= "e" in cell.lower()
+        self._has_only_whole_times = self._has_only_whole_times and bool(_WHOLE_TIME.search(cell))
         if self._is_label and cell[1:2].isdecimal():
             self._label_prefixes.add(cell[0])
 
@@ -46,7 +53,9 @@ class TruncationDetector:
         if cell.endswith('"') or (_FRACTION.fullmatch(cell) and not self._has_only_exponents):
             return False
         if self._is_file:
-            return self._row_count >= _MIN_ROW_COUNT and _compute_length(cell) < self._min_length
+            is_partial_time = self._has_only_whole_times and not _WHOLE_TIME.search(cell)
+            min_row_count = 1 if is_partial_time else _MIN_ROW_COUNT
+            return self._row_count >= min_row_count and _compute_length(cell) < self._min_length
         return _compute_length(cell) < self._max_length
 
 

@@ -40,6 +40,8 @@ class SiteSettings(msgspec.Struct):
     awaits_receipt: bool = False
     # Whether the agent's rows have times without an offset, which it records as UTC.
     has_naive_times: bool = False
+    # Whether another column, such as a Unix time, shows that those times are not in UTC.
+    has_local_times: bool = False
     # The values of the cluster's space definitions, by key.
     definitions: dict[str, str] = {}
     # What was applied to the user's encoder, and that encoder's space.

@@ -76,6 +76,11 @@ def add_direct_samples(
 
 def import_labels(store: SiteStore, labels: LabelPeriods) -> LabelResult:
     """Change the samples of `store.model`, without saving. Raises `StateError`, `ValueError`."""
+    if store.settings.has_local_times and not labels.is_wall_clock:
+        raise ValueError(
+            "the sensor's rows were recorded by their local date and time; pass their zone as "
+            "--row-time-zone"
+        )
     if labels.has_local_times and store.settings.has_naive_times:
         raise ValueError(
             "the times of the sensor's rows have no offset. If they are local, pass their zone as "

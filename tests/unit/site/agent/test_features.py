@@ -11,8 +11,15 @@ from protoblend.cli.main import create_app
 from protoblend.errors import ExpectedError
 from protoblend.protocol.uploads import MODE_TAG
 from protoblend.site.agent import runner
+from protoblend.site.agent.rows import RowReader
 from protoblend.site.state.store import SiteStore
-from tests.support.agent_rows import FEATURE_COUNT, draw_features, format_rows, parse_counts
+from tests.support.agent_rows import (
+    FEATURE_COUNT,
+    PipeInput,
+    draw_features,
+    format_rows,
+    parse_counts,
+)
 
 LABELS = np.repeat(np.arange(5), 9).tolist()
 TRAINING_FEATURES = draw_features(LABELS, seed=0)
@@ -199,3 +206,29 @@ async def test_rows_with_other_features_are_kept_but_get_no_labels(call_agent, t
     await call_agent(format_rows(FEATURES[:1], time=[9]).replace("f", "csi"))
     assert len(read_recorded_rows(tmp_path / "state")) == 1
     assert (tmp_path / "state/rows.bin.replaced-1").read_bytes() == content
+
+
+@pytest.mark.parametrize("first_label", [0, None])
+@pytest.mark.parametrize("cells", [["5", "dry"], ["5", "6", "dry"], ["5", ""]])
+async def test_first_rows_of_a_pipe_give_the_features_of_a_file(
+    call_agent, tmp_path, monkeypatch, cells, first_label
+):
+    labels = np.tile(np.arange(4), 15)
+    column = cells + cells[-1:] * (len(labels) - len(cells))
+    known_labels = [first_label, *labels[1:40], *20 * [None]]
+    text = format_rows(draw_features(labels, 0), known_labels, weather=column)
+    expected = await call_agent(text, state="file")
+    monkeypatch.setattr("protoblend.runtime.csv_records.open_csv", lambda _: PipeInput(text))
+    assert await call_agent(text) == expected
+    with SiteStore(tmp_path / "state") as store, SiteStore(tmp_path / "file") as file_store:
+        assert store.settings.feature_names == file_store.settings.feature_names
+        assert np.array_equal(store.model.get_samples()[0], file_store.model.get_samples()[0])
+
+
+@pytest.mark.parametrize("cell", ["ERR", ""])
+def test_garbled_second_row_of_a_pipe_removes_no_feature(cell):
+    reader = RowReader(PipeInput(f"label,a,b\n,1,2\n,1,{cell}\n,3,4\n"), reads_ahead=False)
+    reader.drop_text_columns(may_revise=True)
+    _, invalid, last = reader
+    assert "line 3: b is" in invalid.message
+    assert last.features.tolist() == [3, 4]

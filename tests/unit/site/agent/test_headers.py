@@ -11,7 +11,6 @@ from protoblend.runtime.csv_records import open_csv
 from protoblend.site.agent.columns import ColumnOptions
 from protoblend.site.agent.rows import Row, RowReader
 from tests.support.agent_rows import PipeInput
-from tests.support.promises import BrokenPromiseError, check_promise
 
 VALUES = {"time": "1800000060", "label": "12", "a": "-13.5", "b": "2e3", "note": "ok", "seq": "7"}
 EXPECTED_ROW = ({"a": -13.5, "b": 2000}, 12, 1800000060)
@@ -90,15 +89,9 @@ def test_number_in_only_the_first_row_of_a_file_makes_no_feature(later_value):
     assert read_rows(text) == (10 * [({"a": 2}, 1, None)], 0)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="first_piped_row_decides_features: the first count does not wait for a second row",
-)
 def test_number_in_only_the_first_row_of_a_pipe_makes_no_feature():
     reader = RowReader(PipeInput("label,a,weather\n1,2,5\n" + 9 * "1,2,dry\n"))
-    with check_promise():
-        assert reader.feature_names == ["a"]
+    assert reader.feature_names == ["a"]
 
 
 def test_first_header_may_continue_a_torn_line():
@@ -143,4 +136,6 @@ def test_pause_of_a_nonblocking_input_is_not_its_end(monkeypatch):
     parts = iter([b"a,label\n0.5,1", b"2\n", b"0.5,3\n"])
     monkeypatch.setattr(select, "select", lambda *_: os.write(write_descriptor, next(parts)))
     with open_csv(read_descriptor) as stream, open(write_descriptor, "wb"):
-        assert [row.label for row in itertools.islice(RowReader(stream), 2)] == [12, 3]
+        reader = RowReader(stream, reads_ahead=False)
+        reader.drop_text_columns(may_revise=True)
+        assert [row.label for row in itertools.islice(reader, 2)] == [12, 3]

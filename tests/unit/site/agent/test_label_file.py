@@ -38,6 +38,8 @@ def test_spellings_of_one_file_give_the_same_periods(text):
         ("time,count\n1,2\n", "no label column .* pass --label-column"),
         ("when,label\n1,2\n", "pass --time-column"),
         ("time,label\n", "no row"),
+        ("date,time,label\n2027-01-08,0900,1\n,0905,4\n", "line 3: its time lacks the date"),
+        ("time,label\n2027-01-08 09:00,1\n2027-01-08,4\n", "line 3: its time lacks the date"),
         ("time,label\n1,2\n2\n", "line 3: 1 columns"),
         ("time,label\n1,-1\n", "line 2: label is '-1'"),
         ("time,label\n01/02/2027 10:00,1\n", "line 2: .* pass --time-format"),
@@ -54,3 +56,8 @@ def test_spellings_of_one_file_give_the_same_periods(text):
 def test_invalid_file_names_the_cause(text, message):
     with pytest.raises(ValueError, match=message):
         read_labels(text)
+
+
+def test_midnight_may_be_written_as_a_date():
+    text = "time,label\n2027-01-07 22:00,1\n2027-01-07 23:00,2\n2027-01-08{},0\n"
+    assert read_labels(text.format("")) == read_labels(text.format(" 00:00"))

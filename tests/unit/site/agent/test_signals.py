@@ -1,8 +1,12 @@
 """Python runs a signal handler only when the main thread wakes."""
 
 import signal
+import subprocess
+import sys
 import threading
 import time
+
+import pytest
 
 from protoblend.site.agent import runner
 
@@ -26,3 +30,39 @@ def test_a_signal_that_misses_the_wait_for_input_is_handled():
     finally:
         signal.signal(signal.SIGUSR1, previous_handler)
     assert results == [True]
+
+
+def test_sigterm_writes_the_buffered_counts():
+    script = """
+import signal, sys, time
+from protoblend.site.agent.output_writer import OutputWriter
+from protoblend.site.agent.runner import handle_sigterm
+with OutputWriter(sys.stdout, has_live_input=True) as output:
+    handle_sigterm(None, output)
+    output.write_lines(250_000 * "7\\n")
+    signal.raise_signal(signal.SIGTERM)
+    while True:
+        time.sleep(0.1)
+"""
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, check=False)
+    assert (result.returncode, len(result.stdout)) == (-signal.SIGTERM, 500_000)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
+def test_repeated_signal_does_not_interrupt_the_save(number):
+    script = f"""
+import os, signal, time
+from protoblend.site.agent.runner import handle_sigterm
+class Site:
+    def save_checkpoint(self):
+        os.kill(os.getpid(), {number:d})
+        time.sleep(0.1)
+        print("saved", flush=True)
+signal.signal(signal.SIGHUP, signal.SIG_DFL)
+handle_sigterm(Site())
+signal.raise_signal({number:d})
+while True:
+    time.sleep(0.1)
+"""
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, check=False)
+    assert (result.returncode, result.stdout) == (-number, b"saved\n")

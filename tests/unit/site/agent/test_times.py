@@ -6,14 +6,15 @@ from zoneinfo import ZoneInfo
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from protoblend.site.agent.columns import ColumnOptions
 from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.rows import RowReader
 from protoblend.site.agent.times import AmbiguousTimeError, TimeParser
+from protoblend.site.state.label_import import import_labels
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features, format_rows, parse_counts
-from tests.support.promises import BrokenPromiseError, check_promise
 
 PARIS = ZoneInfo("Europe/Paris")
 TIME = int(datetime(2027, 1, 8, 14, 30, tzinfo=PARIS).timestamp())
@@ -232,15 +233,56 @@ async def test_incomplete_time_removes_no_time_of_another_sample(call_agent, tmp
         assert store.model.get_current_samples()["time"][1:].tolist() == cells[1:]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="incomplete_time_breaks_periods: a date beside an uptime gives one period per day",
+@pytest.mark.parametrize(
+    ("name", "cells"),
+    [
+        ("timestamp", range(6000, 6180, 10)),
+        ("uptime", range(6000, 6180, 10)),
+        ("millis", range(0, 180_000, 10_000)),
+        ("Uhrzeit", [f"09:0{n // 6}:{n % 6}0" for n in range(18)]),
+    ],
 )
-async def test_date_beside_an_uptime_gives_every_period(call_agent):
+async def test_date_beside_an_uptime_gives_every_period(call_agent, name, cells):
     labels = np.repeat([0, 3], 9)
-    columns = {"date": 18 * ["2027-01-08"], "timestamp": list(map(str, range(6000, 6180, 10)))}
+    columns = {"date": 18 * ["2027-01-08"], name: cells}
     await call_agent(format_rows(draw_features(labels, 0), labels))
     output = await call_agent(format_rows(draw_features(labels, 1), **columns), "--every", "60")
-    with check_promise():
-        assert len(output.splitlines()[1:]) == 3
+    assert len(output.splitlines()[1:]) == 3
+
+
+@pytest.mark.parametrize("hours", ["22:00-06:15", "18:00-08:15"])
+@pytest.mark.parametrize("day_count", [1, 3])
+def test_file_of_only_overnight_ranges_is_refused(hours, day_count):
+    lines = [f"2027-01-1{day} {hours},0\n" for day in range(day_count)]
+    with pytest.raises(ValueError, match=r"line 2: .* may be a range"):
+        read_labels("time,label\n" + "".join(lines), UTC)
+
+
+@pytest.mark.parametrize("hour", [0, 3, 4, 13, 18, 23])
+@pytest.mark.parametrize("interval_seconds", [300, 3600])
+def test_other_lines_confirm_a_negative_offset(hour, interval_seconds):
+    zone = ZoneInfo("America/New_York")
+    times = datetime(2027, 1, 8, hour, tzinfo=zone).timestamp() + interval_seconds * np.arange(3)
+    cells = [datetime.fromtimestamp(time, zone).isoformat(" ", "minutes") for time in times]
+    text = "time,label,a\n" + "".join(f"{cell},3,1\n" for cell in cells)
+    assert [start for start, _ in read_labels(text, UTC).periods] == times.tolist()
+    assert list(RowReader(io.StringIO(text)))[-1].time == times[-1]
+    text = f"start,end,label\n{cells[0]},{cells[1]},3\n"
+    assert read_labels(text, UTC).periods == [tuple(times[:2])]
+
+
+@pytest.mark.parametrize("zone", [UTC, PARIS])
+async def test_unix_time_beside_a_local_time_requires_its_zone(call_agent, tmp_path, zone):
+    labels, times = np.repeat([0, 3], 6), TIME + 600 * np.arange(12)
+    local_times = [datetime.fromtimestamp(time, zone) for time in times]
+    dates, clocks = zip(*((time.date(), time.time()) for time in local_times), strict=True)
+    rows = draw_features(labels, 0)
+    await call_agent(format_rows(rows, timestamp=times, date=dates, time=clocks))
+    text = f"start,end,label\n{times[6]},{times[-1] + 1},3\n"
+    with SiteStore(tmp_path / "state") as store:
+        if zone is PARIS:
+            with pytest.raises(ValueError, match="--row-time-zone"):
+                import_labels(store, read_labels(text))
+        periods = read_labels(text, row_zone=zone)
+        import_labels(store, replace(periods, is_wall_clock=zone is PARIS))
+        assert np.array_equal(store.model.get_samples()[0], rows[6:])

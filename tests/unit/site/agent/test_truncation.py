@@ -6,7 +6,6 @@ from protoblend.site.agent.columns import ColumnOptions
 from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.rows import Row, RowReader
 from tests.support.agent_rows import PipeInput
-from tests.support.promises import BrokenPromiseError, check_promise
 
 
 @pytest.mark.parametrize("stream_type", [io.StringIO, PipeInput])
@@ -27,24 +26,14 @@ def test_torn_last_line_is_invalid(stream_type, header, line, torn_line):
         assert isinstance(list(RowReader(stream_type(text + complete_line)))[-1], Row)
 
 
-SHORT_FILE_MARK = pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="short_file_hides_truncation: a file's last cell is checked only after 8 rows",
-)
-
-
-@pytest.mark.parametrize("row_count", [8, pytest.param(3, marks=SHORT_FILE_MARK)])
+@pytest.mark.parametrize("row_count", [8, 3, 1])
 def test_label_file_that_ends_within_a_time_is_refused(row_count):
     def read_labels(text):
         return read_label_file(io.StringIO(text), ColumnOptions(), 900).labels.labels
 
     text = "label,time" + "".join(f"\n{n},{1_800_000_000 + 60 * n}" for n in range(row_count + 1))
     assert read_labels(text) == list(range(row_count + 1))
-    with (
-        check_promise(pytest.fail.Exception),
-        pytest.raises(ValueError, match=f"line {row_count + 2}: the input ends within this line"),
-    ):
+    with pytest.raises(ValueError, match=f"line {row_count + 2}: the input ends within this line"):
         read_labels(text[:-5])
 
 
@@ -70,3 +59,12 @@ def test_file_needs_no_last_line_end(line_end, step, last_label):
         return labels, [(row.label, row.time) for row in RowReader(io.StringIO(text, None))]
 
     assert read_text(text) == read_text(text + line_end)
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [("120", "60"), ("1800000000.5", "1800000060"), ("2027-01-08 09:00:30", "2027-01-08 9:05")],
+)
+def test_short_file_may_end_with_a_shorter_complete_time(cells):
+    stream = io.StringIO("label,time\n1,{}\n2,{}".format(*cells))
+    assert len(read_label_file(stream, ColumnOptions(), 900).labels.labels) == 2
