@@ -29,9 +29,13 @@ from protoblend.site.model.arrays import (
 )
 from protoblend.site.model.digests import LABEL_BITS, LABEL_MASK, DigestLog
 from protoblend.site.model.sample_identity import (
+    REPLAY_LABEL,
+    REPLAY_LENGTH,
     encode_rows,
     find_coarse_rows,
     find_logged_rows,
+    find_replayed_rows,
+    find_revealing_blocks,
     find_stuck_rows,
     hash_rows,
     match_times,
@@ -57,6 +61,12 @@ _NO_DIGEST = 0
 _DEAD_DISTANCE_RATIO = 4.0
 # Flat samples with label 0 are valid if they outnumber that class's others by more than this ratio.
 _FLAT_MAJORITY_RATIO = 4
+# Above this ratio, they are valid if that class's others look occupied.
+_MIN_FLAT_RATIO = 0.1
+# Version 0.3.0 may have read only the local date of a sample's time.
+_MAX_RELEASED_TIME_ERROR_SECONDS = 36 * 3600
+# The first people may cause this many times the signal of as many later ones.
+_MAX_CONCAVITY = 3
 
 
 def create_sample_dtype(feature_count: int) -> np.dtype[np.void]:
@@ -113,11 +123,18 @@ class SampleWindow:
         # A stuck sensor's row enters only the log, so that it is also ignored when it is repeated.
         samples = new[added]
         is_stuck = find_stuck_rows(self.log, samples["features"], hashes[added] | samples["label"])
-        samples["label"][is_stuck] = NO_LABEL
+        is_replayed = find_replayed_rows(self.log, samples["features"], hashes[added])
+        samples["label"][is_stuck | is_replayed] = NO_LABEL
         added_count = int((samples["label"] != NO_LABEL).sum())
-        digests = hashes[added] | samples["label"] & LABEL_MASK
+        logged_labels = np.where(is_replayed & ~is_stuck, REPLAY_LABEL, samples["label"])
+        digests = hashes[added] | logged_labels & LABEL_MASK
         window = self._append_samples(samples, digests) if len(added) else self
-        if len(added) == len(new):
+        if is_replayed.any():
+            window, copies = window._supersede_copies(self.log.length + np.flatnonzero(is_replayed))
+            new = np.concatenate([copies, new])
+            rows, hashes = new["features"], hash_rows(new["features"], new["time"])
+            added_count -= int((copies["index"] >= self.log.length).sum())
+        elif len(added) == len(new):
             return window, added_count
         corrected = window.samples["label"].copy()
         for row_index, indices in window._match_samples(rows, new["time"], hashes).items():
@@ -220,6 +237,8 @@ class SampleWindow:
         blocks = _find_blocks(self._compute_queues(self.digests))
         is_agreed = is_valid[blocks] & (labels[blocks] == labels[blocks[:, :1]])
         is_published[blocks[is_agreed.all(axis=1)]] = True
+        blocks = np.concatenate([self._find_digests(retired[is_restored]), blocks])
+        is_published[blocks[find_revealing_blocks(self.samples["features"], blocks)]] = False
         return self.samples[is_published]
 
     def select_later_blocks(self, published: NDArray[np.void]) -> NDArray[np.void]:
@@ -229,11 +248,23 @@ class SampleWindow:
         retired = self.retired_digests.reshape(-1, BLOCK_SIZE)
         retired = retired[np.logical_or.accumulate((retired == _NO_DIGEST).all(axis=1))]
         retired = retired[np.isin(retired, self.digests).all(axis=1)]
-        order = np.argsort(self.digests)
-        restored = order[self.digests.searchsorted(retired, sorter=order)]
+        restored = self._find_digests(retired)
         blocks = np.concatenate([restored, _find_blocks(self._compute_queues(self.digests))])
         is_published = np.isin(self.samples["index"][blocks[:, 0]], published["index"])
         return np.asarray(self.samples[blocks[is_published]])
+
+    def _find_digests(self, digests: Integers) -> Integers:
+        """Return the index of the sample of each of `digests`, which must all have one."""
+        order = np.argsort(self.digests)
+        return order[self.digests.searchsorted(digests, sorter=order)]
+
+    def _supersede_copies(self, end_indices: Integers) -> "tuple[SampleWindow, NDArray[np.void]]":
+        """Also return the samples of the rows before `end_indices`, at which a replay showed."""
+        samples = self.samples.copy()
+        is_copy = np.isin(samples["index"], end_indices[:, None] - np.arange(REPLAY_LENGTH))
+        is_copy &= samples["status"] != _SUPERSEDED
+        samples["status"][is_copy] = _SUPERSEDED
+        return replace(self, samples=samples), samples[is_copy]
 
     def _match_samples(
         self, rows: NDArray[np.float32], times: Floats, hashes: Integers
@@ -247,15 +278,23 @@ class SampleWindow:
         }
         if not is_coarse.any():
             return matches
+        # The time of a replayed row is not that of its measurement.
+        is_replayed = np.isin(hashes | REPLAY_LABEL, self.log.find_same_rows(hashes))
+        times = np.where(is_replayed | np.isin(hashes, own_hashes[~is_kept]), np.nan, times)
         groups: dict[bytes, list[int]] = {}
         for index, content in enumerate(encode_rows(self.samples["features"])):
             groups.setdefault(content, []).append(index)
+        untimed_hashes = hash_rows(rows)
         latest_time = np.fmax.reduce(own_times, initial=-np.inf)
         for index, content in enumerate(encode_rows(rows)):
             if is_coarse[index] and content in groups:
                 indices = np.array(groups[content])
                 indices = indices[is_kept[indices]]
                 is_match = match_times(rows[index], times[index], own_times[indices], latest_time)
+                if not is_match.any():
+                    is_match = own_hashes[indices] == untimed_hashes[index]
+                    errors = np.abs(own_times[indices] - times[index])
+                    is_match &= errors < _MAX_RELEASED_TIME_ERROR_SECONDS
                 if is_match.any():
                     matches[index] = indices[is_match]
         return matches
@@ -294,21 +333,30 @@ class SampleWindow:
         return np.asarray(self._find_corrupt() | self._find_dead() | is_withdrawn)
 
     def _find_dead(self) -> Booleans:
-        """Mark the flat samples, such as rows of zeros, that lie outside every class's others."""
+        """Mark the flat samples, such as rows of zeros, that lie outside every class's others.
+
+        If the empty room is flat, its other samples have wrong labels, and are marked too.
+        """
         features, labels = self.samples["features"], self.samples["label"]
         if not (is_flat := find_flat_rows(features)).any():
             return is_flat
         counts = np.bincount(labels[~is_flat & (labels != NO_LABEL)], minlength=1)
         # An empty room may give only flat rows.
         is_dead = is_flat & (np.where(labels == 0, counts[0], counts.max()) >= BLOCK_SIZE)
-        if (is_flat & (labels == 0)).sum() > _FLAT_MAJORITY_RATIO * counts[0]:
+        is_empty = is_flat & (labels == 0)
+        is_common = bool(is_empty.sum() > _MIN_FLAT_RATIO * counts[0])
+        has_late_labels = is_common and _has_only_occupied_rows(
+            features[~is_flat] - np.median(features[is_empty].astype(np.float64), axis=0),
+            labels[~is_flat],
+        )
+        if has_late_labels or is_empty.sum() > _FLAT_MAJORITY_RATIO * counts[0]:
             is_dead &= labels != 0
         for label in np.flatnonzero(counts >= BLOCK_SIZE):
             rows = features[~is_flat & (labels == label)].astype(np.float64)
             center = np.median(rows, axis=0)
             limit = _DEAD_DISTANCE_RATIO * np.median(np.linalg.norm(rows - center, axis=1))
             is_dead[is_dead] = np.linalg.norm(features[is_dead] - center, axis=1) > limit
-        return np.asarray(is_dead)
+        return np.asarray(is_dead | has_late_labels & ~is_flat & (labels == 0))
 
     def _find_corrupt(self) -> Booleans:
         """Mark the samples with a value far outside the range of its feature in every class."""
@@ -325,6 +373,19 @@ class SampleWindow:
         ranges = np.maximum(ranges, np.maximum(np.median(ranges[ranges > 0]), 0.1 * np.abs(center)))
         limits = _CORRUPTION_RATIO * (1 + 2 * BLOCK_SIZE / len(labels)) * ranges
         return np.asarray(((features < center - limits) | (features > center + limits)).any(axis=1))
+
+
+def _has_only_occupied_rows(offsets: Floats, labels: Integers) -> bool:
+    """Whether the signal grows from the origin of `offsets`, and class 0 has a person's signal."""
+    distances = np.linalg.norm(offsets, axis=1)
+    classes = np.flatnonzero(np.bincount(labels[labels > 0]) >= BLOCK_SIZE)
+    if len(classes) < 2 or 0 not in labels:
+        return False
+    medians = np.array([np.median(distances[labels == label]) for label in classes])
+    # The signal of the lowest class's people, at the steepest slope towards another class.
+    signal = classes[0] * np.max((medians[1:] - medians[0]) / (classes[1:] - classes[0]))
+    min_distance = np.quantile(distances[labels == 0], 0.1)
+    return bool(medians[0] <= _MAX_CONCAVITY * signal and min_distance > medians[0] - signal / 2)
 
 
 def _compute_median_and_deviation(rows: NDArray[np.float32]) -> tuple[Floats, Floats]:

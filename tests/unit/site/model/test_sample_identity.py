@@ -5,7 +5,6 @@ import pytest
 
 from protoblend import SiteModel, create_encoder
 from protoblend.site.model import samples
-from tests.support.promises import BrokenPromiseError, check_promise
 
 LABELS = np.repeat(np.arange(4), 30)
 TIMES = 1_800_000_000.25 + np.arange(120)
@@ -16,7 +15,7 @@ def draw_rows(feature_count=16, seed=0):
     return np.rint(-60 + np.outer(LABELS, np.linspace(-8, 8, feature_count)) + noise)
 
 
-@pytest.mark.parametrize(("feature_count", "max_added_count"), [(3, 30), (16, 3)])
+@pytest.mark.parametrize(("feature_count", "max_added_count"), [(3, 30), (16, 1)])
 @pytest.mark.parametrize("batch_size", [2, 1000])
 def test_stuck_sensor_evicts_no_sample(monkeypatch, feature_count, max_added_count, batch_size):
     monkeypatch.setattr(samples, "WINDOW_SIZE", 150)
@@ -66,17 +65,11 @@ def test_repeat_without_times_keeps_the_labels_of_equal_rows():
     assert [model.add_samples(rows, LABELS, times) for times in (TIMES, None)] == [120, 0]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="shifted_replay_adds_samples: coarse rows with other times are other samples",
-)
 def test_coarse_recording_that_is_read_again_in_another_time_zone_adds_no_sample():
     model, rows = SiteModel(create_encoder(16)), draw_rows()
     assert [model.add_samples(rows, LABELS, TIMES) for _ in range(2)] == [120, 0]
     added_count = model.add_samples(rows, LABELS, TIMES + 3600)
-    with check_promise():
-        assert added_count == 0
+    assert added_count == 0
 
 
 @pytest.mark.parametrize("batch_size", [1, 7, 120])
@@ -86,29 +79,73 @@ def test_late_label_keeps_samples_of_a_constant_empty_room(batch_size):
     labels = np.tile(np.repeat([1, 0], 20), 3)
     for batch in np.split(np.arange(120), range(batch_size, 120, batch_size)):
         model.add_samples(rows[0 * batch], labels[batch], TIMES[batch])
-    assert model.get_samples()[1][90:].tolist() == [1, 1, 1, 0, 0, 0]
+    assert model.get_samples()[1][90:].tolist() == [1, 0]
     assert model.predict(rows[:1]).tolist() == [0]
 
 
-@pytest.mark.parametrize(
-    "wrong_label_count",
-    [
-        3,
-        pytest.param(
-            20,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=BrokenPromiseError,
-                reason="dead_rule_drops_empty_room: 20 of 80 labels 0 are wrong",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("wrong_label_count", [3, 20, 50])
 def test_wrong_labels_keep_the_samples_of_an_all_zero_empty_room(wrong_label_count):
     model, labels = SiteModel(create_encoder(8)), np.tile(np.arange(4), 60)
     rows = np.random.default_rng(0).poisson(100 * labels[:, None], (240, 8))
     labels[1::4][:wrong_label_count] = 0
     model.add_samples(rows, labels, TIMES[0] + np.arange(240))
     estimates = model.estimate_counts(rows[:1])
-    with check_promise():
-        assert (estimates.counts.tolist(), estimates.status.tolist()) == ([0], ["ok"])
+    assert (estimates.counts.tolist(), estimates.status.tolist()) == ([0], ["ok"])
+
+
+@pytest.mark.parametrize("baseline", [0.5, 1, 3, 10, -60])
+def test_dead_sensor_is_no_empty_room(baseline):
+    model, labels = SiteModel(create_encoder(8)), np.tile(np.arange(4), 30)
+    rows = np.random.default_rng(0).normal(baseline + labels[:, None], 0.05, (120, 8))
+    model.add_samples(rows, labels, TIMES)
+    expected = model.build_upload().prototypes
+    model.add_samples(np.zeros((9, 8)), 9 * [0], TIMES[:9] + 1000)
+    assert model.build_upload().prototypes == expected
+
+
+@pytest.mark.parametrize("feature_count", [3, 16])
+@pytest.mark.parametrize("batch_size", [1, 7, 120])
+def test_shifted_replay_corrects_the_first_samples(feature_count, batch_size):
+    model, rows = SiteModel(create_encoder(feature_count)), draw_rows(feature_count)
+    model.add_samples(rows, LABELS, TIMES)
+    expected = model.build_upload()
+    for offset in 4, 8:
+        for batch in np.split(np.arange(120), range(batch_size, 120, batch_size)):
+            model.add_samples(rows[batch], LABELS[batch] + offset, TIMES[batch] + 3600)
+        model = SiteModel.from_records(model.export_records())
+        assert np.array_equal(model.get_samples()[1:], [LABELS + offset, TIMES])
+        assert model.build_upload().prototypes == expected.prototypes
+
+
+@pytest.mark.parametrize("feature_count", [1, 2, 3, 6])
+def test_random_coarse_rows_are_no_replay(feature_count):
+    rows = np.random.default_rng(0).normal(-60, 2, (20_000, feature_count)).round()
+    model, times = SiteModel(create_encoder(feature_count)), np.arange(len(rows))
+    assert model.add_samples(rows, times // 100 % 4, times) == len(rows)
+
+
+@pytest.mark.parametrize("feature_count", [4, 16])
+@pytest.mark.parametrize("factors", [(1, 1, 1), (0, 0, 1)])
+@pytest.mark.parametrize("is_reset", [False, True])
+def test_equal_rows_in_a_block_reveal_no_row(feature_count, factors, is_reset):
+    model, readings = SiteModel(create_encoder(feature_count)), draw_rows(feature_count)[:12]
+    rows = np.concatenate([np.outer(factors, reading) for reading in readings])
+    if is_reset:
+        model.add_samples(rows, 36 * [0], TIMES[:36])
+        model = model.create_successor(model.encoder)
+    previous_sum = 0
+    for count, reading in zip(range(3, 37, 3), readings, strict=True):
+        model.add_samples(rows[:count], count * [0], TIMES[:count])
+        upload = model.build_upload()
+        row_sum = upload.get_prototypes()[0] * upload.sample_counts[0] if upload.classes else 0
+        assert not np.allclose(row_sum - previous_sum, sum(factors) * reading, atol=0.01)
+        previous_sum = row_sum
+    if feature_count == 16 and all(factors):
+        assert upload.sample_counts == (12,)
+
+
+def test_samples_that_have_only_a_date_from_an_earlier_version_are_not_learned_again():
+    rows, labels = draw_rows(3)[::10].astype(np.float32), LABELS[::10]
+    window = samples.SampleWindow.import_samples(rows, labels, TIMES[::10] // 86400 * 86400)
+    counts = [window.set_labels(rows, labels, TIMES[::10] + n * 86400, 0)[1] for n in (0, 2)]
+    assert counts == [0, 12]

@@ -213,7 +213,9 @@ def test_equal_coarse_rows_at_other_times_are_other_samples():
     model, labels, times = SiteModel(create_encoder(3)), np.repeat([0, 1], 30), np.arange(60)
     rows = np.random.default_rng(0).integers(-52, -50, (60, 3))
     assert [model.add_samples(rows, labels, times) for _ in range(2)] == [60, 0]
-    assert model.build_upload().sample_counts == (30, 30)
+    # A block of three equal rows would reveal that row.
+    is_published = np.ptp(rows.reshape(2, 10, 3, 3), axis=2).any(axis=2)
+    assert model.build_upload().sample_counts == tuple(3 * is_published.sum(axis=1))
     model = model.select_features([0, 1])
     assert model.add_samples(rows[:, :2], labels, times) == 0
     assert model.add_samples(rows[:1, :2], [1], times[:1]) == 1

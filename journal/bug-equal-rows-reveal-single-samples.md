@@ -1,0 +1,18 @@
+# Equal rows in a block revealed a raw row
+
+**Found by** an independent test of the site. A logger wrote each integer reading three times, and the
+difference of two uploads was one reading. A block with two rows of zeros revealed its third row too.
+
+**Cause.** [Equal coarse rows at different times](bug-equal-rows-lose-labels.md) had become different
+samples.
+
+**Fix.** A block with two equal rows is not published, unless all three are flat. With 6 or more
+features, a run of equal rows gives one sample, as in 0.3.0, so such a logger still shares. With fewer,
+two coarse rows are often equal by chance, so their block is withheld only if they are zeros, or if the
+third is equal too or not coarse. Noise was rejected: its seed would be a few integers, which an
+observer can enumerate.
+
+**Limit.** With under 6 coarse features, a row can be in two published blocks. If each reading is written
+three times, the sums `2a + b`, `2b + c` and so on give an estimate of `a`.
+
+**Test.** `test_equal_rows_in_a_block_reveal_no_row` in `tests/unit/site/model/test_sample_identity.py`.
