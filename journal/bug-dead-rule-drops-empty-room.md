@@ -9,7 +9,9 @@ wrong ones, every row of the empty room was `stuck`.
 1. The ratio exceeds the 3 samples of a dead sensor's run with 6 or more features, and was not
 tuned.
 
-**Open.** The rows are still `stuck` if a fifth of the class's samples are wrong. Late labels can
-cause that, because a run gives few samples.
+Late labels can be the majority, because a run gives few samples. So a ratio of 1 to 10 is enough if the
+occupied classes grow from the flat row, and nine tenths of the class's other samples have an occupied
+room's distance from it. Those samples are then not used. Either condition alone would also hold for a
+dead sensor at a site with a small baseline or a weak signal.
 
 **Tests.** `tests/unit/site/model/test_sample_identity.py`.

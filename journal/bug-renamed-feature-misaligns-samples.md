@@ -5,7 +5,11 @@ other seven. The mean absolute error rose from 0.01 to 5.15.
 
 **Cause.** The order was checked only if both sets of names were equal.
 
-**Fix.** Every name that remains, in any case or spacing, must keep its index.
+**Fix.** Every name that remains, in any case or spacing, must keep its index. So must names that all
+get another prefix or suffix.
+
+**Limit.** If every name changes otherwise, a reordered program passes the same arguments as one that
+only renamed its features. Refusing both would end the documented way to rename them.
 
 **Tests.** `test_renamed_feature_must_not_move_the_others` in
 `tests/unit/site/state/test_saved_encoders.py`.

@@ -300,20 +300,14 @@ async def test_site_that_shared_swapped_columns_without_names_stops_mixing_them(
         assert np.abs(counts - LABELS).mean() < 0.3
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="full_rename_hides_column_order: if every name changes, the columns are assumed to "
-    "keep their order",
-)
 async def test_renaming_every_feature_does_not_move_the_columns_of_saved_samples(create_site):
     with create_site(feature_names=NAMES) as site:
         site.add_samples(FEATURES, LABELS)
     names = [f"rssi_{name}" for name in reversed(NAMES)]
     with contextlib.suppress(StateError), create_site(feature_names=names) as site:
         mae = np.abs(site.predict(FEATURES[:, ::-1]) - LABELS).mean()
-        with check_promise():
-            assert mae < 0.1
+        assert mae < 0.1
+    assert create_site(feature_names=names[::-1]).can_predict
 
 
 def test_site_drops_the_blend_of_revoked_peers_in_algorithm_version_1():

@@ -85,8 +85,14 @@ class SiteStore(SiteContent):
     def set_feature_names(self, names: list[str]) -> None:
         """New names take the saved ones' positions, as after a rename. The others must not move."""
         saved_names = self.settings.feature_names or names
-        indices = {name: index for index, name in enumerate(spaces.normalize_names(saved_names))}
-        pairs = zip(*map(spaces.normalize_names, (names, saved_names)), strict=False)
+        keys, saved_keys = map(spaces.normalize_names, (names, saved_names))
+        # All names may have another prefix or suffix, such as a unit.
+        stems, saved_stems = map(_remove_common_affixes, (keys, saved_keys))
+        if set(stems) == set(saved_stems):
+            keys_by_stem = dict(zip(saved_stems, saved_keys, strict=True))
+            keys = [keys_by_stem[stem] for stem in stems]
+        indices = {name: index for index, name in enumerate(saved_keys)}
+        pairs = zip(keys, saved_keys, strict=False)
         moved_names = [name for name, saved_name in pairs if name in indices and name != saved_name]
         if moved_names and len(names) == len(saved_names):
             raise StateError(
@@ -371,6 +377,13 @@ class SiteStore(SiteContent):
             self.settings.site_id, outbox, blend = client_state
             self.set_outbox(outbox)
             self.set_blend(blend)
+
+
+def _remove_common_affixes(names: list[str]) -> list[str]:
+    prefix = os.path.commonprefix(names)  # noqa: RUF071
+    stems = [name.removeprefix(prefix) for name in names]
+    suffix = os.path.commonprefix([stem[::-1] for stem in stems])[::-1]  # noqa: RUF071
+    return [stem.removesuffix(suffix) for stem in stems]
 
 
 def _fold_tag(tags: Mapping[str, str], name: str) -> list[str]:
