@@ -1,14 +1,19 @@
 """A cluster behind a real HAProxy, with the timeouts of Debian's default configuration."""
 
 import asyncio
+import re
+import resource
 import shutil
+import socket
 import subprocess
 import time
+from pathlib import Path
 
 import msgspec
 import pytest
 
 from protoblend import AsyncSiteClient, create_upload
+from protoblend.admin.processes import list_front_end_pids
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.admin.provisioning.ports import allocate_ports, is_listening
 from protoblend.admin.provisioning.toml import write_toml
@@ -31,7 +36,7 @@ listen passthrough
     mode tcp
     bind 127.0.0.1:{port}
     option httpchk GET /readyz?serving=true
-    default-server check check-ssl ca-file {ca_path} on-marked-down shutdown-sessions
+    default-server check check-ssl ca-file {ca_path}
 {servers}
 listen terminating
     mode http
@@ -137,3 +142,32 @@ async def test_sites_and_operators_work_with_a_dead_node(local, tmp_path):
     output = run_cli("status", *option).stdout
     assert "2 of 3 nodes are ready" in output
     assert "recover" not in output
+
+
+async def test_documented_checks_close_no_connection_of_an_overloaded_node(start_cluster, tmp_path):
+    local, port = start_cluster(1, node_options={"front_end_count": 1}), allocate_ports(1)
+    api, (node,) = ApiClient(local.cluster), local.cluster.nodes
+    page = (Path(__file__).parents[2] / "docs/deployment.md").read_text()
+    configuration = re.search(r"defaults\n.*?(?= +server node1)", page, re.DOTALL)[0]
+    configuration = configuration.replace(":443", f"127.0.0.1:{port}")
+    configuration = configuration.replace("/etc/haproxy/ca.pem", str(local.cluster.ca_path))
+    path, log_path = tmp_path / "haproxy.cfg", tmp_path / "haproxy.log"
+    path.write_text(
+        f"global\n maxconn 100\n{configuration} server node1 {node.host}:{node.port} fall 1\n"
+    )
+    with (
+        log_path.open("w") as log,
+        subprocess.Popen(["haproxy", "-db", "-f", path], stderr=log) as balancer,
+    ):
+        try:
+            await wait_until(lambda: is_listening("127.0.0.1", port))
+            connection = socket.create_connection(("127.0.0.1", port), 30)
+            with api.context.wrap_socket(connection, server_hostname=node.host) as stream:
+                # As under overload, the node serves its open connections but no new one.
+                (front_end_pid,) = list_front_end_pids(local.get_pid("node1"))
+                resource.prlimit(front_end_pid, resource.RLIMIT_NOFILE, (3, 3))
+                await wait_until(lambda: "is DOWN" in log_path.read_text())
+                stream.sendall(b"GET /v1/rounds/current HTTP/1.1\r\nHost: n\r\n\r\n")
+                assert stream.recv(4096).startswith(b"HTTP/1.1 401")
+        finally:
+            balancer.kill()
