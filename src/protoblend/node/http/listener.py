@@ -6,6 +6,7 @@ journal/recovery.md.
 """
 
 import asyncio
+import collections
 import contextlib
 import errno
 import logging
@@ -13,6 +14,7 @@ import resource
 import socket
 import ssl
 import struct
+import time
 from collections.abc import Callable
 from urllib.parse import urlsplit
 
@@ -28,10 +30,16 @@ logger = logging.getLogger(__name__)
 _BACKLOG = 65535
 # A handshake takes 0.5 ms with X25519, and 5 ms where the client prefers P-384.
 _MAX_ACCEPTS_PER_ITERATION = 8
+# On a slow or shared core, that many would delay requests on open connections until they time out.
+_MAX_SECONDS_PER_ITERATION = 0.04
 # Closing a connection without a handshake takes 0.03 ms.
 _MAX_REJECTIONS_PER_ITERATION = 1024
 # A shorter backlog is not overload, however long its connections have waited.
 _MIN_OVERLOAD_BACKLOG_LENGTH = 32
+# Under overload, a connection that has waited this long gives way to all newer ones.
+_DEFERRAL_DELAY_SECONDS = 0.2
+# Deferred connections leave this many descriptors to the others.
+_UNDEFERRED_FILE_COUNT = 512
 _HANDSHAKE_TIMEOUT_SECONDS = 20.0
 _DEFER_ACCEPT_SECONDS = 3
 _RETRY_SECONDS = 0.5
@@ -44,6 +52,8 @@ _RESOLVE_TIMEOUT_SECONDS = 2.0
 # Of Linux's `tcp_info`: tcpi_state, tcpi_unacked and tcpi_last_data_recv.
 _TCP_INFO = struct.Struct("B23xI24xI")
 _TCP_ESTABLISHED = 1
+# The coarsest resolution of tcpi_last_data_recv.
+_TCP_TICK_SECONDS = 0.01
 
 
 def get_max_connection_count() -> int:
@@ -135,6 +145,8 @@ class Listener:
         # If not zero, connections are accepted one at a time, each after this delay.
         self.delay_seconds = 0.0
         self._accepted_count = self._shed_count = 0
+        # Accepted connections without a handshake, oldest first, each with the time to shed it.
+        self._deferred = collections.deque[tuple[float, socket.socket]]()
         self._server = server
         self._server.setblocking(False)
         if uses_tls:
@@ -156,6 +168,8 @@ class Listener:
         if self._server.fileno() >= 0:
             self._loop.remove_reader(self._server.fileno())
             self._server.close()
+        while self._deferred:
+            self._shed_connection(self._deferred.pop()[1])
 
     def _watch_socket(self) -> None:
         if self._server.fileno() >= 0:
@@ -177,6 +191,7 @@ class Listener:
             self._accept_connections(1)
 
     def _accept_connections(self, max_count: int) -> None:
+        deadline = time.monotonic() + _MAX_SECONDS_PER_ITERATION
         for _ in range(_MAX_REJECTIONS_PER_ITERATION):
             try:
                 connection = self._server.accept()[0]
@@ -186,31 +201,62 @@ class Listener:
                 logger.warning("cannot accept a connection: %s", error.strerror)
                 self._pause_accepting()
                 return
-            if self._uses_tls and not self._is_client_waiting(connection):
-                connection.close()
-                self._shed_count += 1
+            if self._uses_tls and not self._admit_handshake(connection):
                 continue
-            self._accepted_count += 1
             is_full = connection.fileno() >= self._max_descriptor
-            with contextlib.suppress(OSError):
-                self._start_connection(connection)
+            self._start_handshake(connection)
             if is_full:
                 self._pause_accepting()
             max_count -= 1
-            if is_full or not max_count:
+            if is_full or not max_count or time.monotonic() > deadline:
                 return
 
-    def _is_client_waiting(self, connection: socket.socket) -> bool:
-        """Return False if the client has disconnected, or may time out before its response.
+    def _admit_handshake(self, connection: socket.socket) -> bool:
+        """Return False after shedding or deferring `connection`.
 
-        The backlog is served oldest first, so under overload every handshake would be for such a
-        client, and the node would serve nobody.
+        The backlog is served oldest first, so under overload every handshake would be for a client
+        that is about to time out, and the node would serve nobody.
         """
         state, _, delay_milliseconds = _read_tcp_info(connection)
-        return state == _TCP_ESTABLISHED and (
-            delay_milliseconds <= 1000 * MAX_HANDSHAKE_DELAY_SECONDS
-            or _read_tcp_info(self._server)[1] < _MIN_OVERLOAD_BACKLOG_LENGTH
-        )
+        delay_seconds, now = delay_milliseconds / 1000, time.monotonic()
+        if state != _TCP_ESTABLISHED:
+            self._shed_connection(connection)
+        elif _read_tcp_info(self._server)[1] < _MIN_OVERLOAD_BACKLOG_LENGTH:
+            return True
+        elif delay_seconds > MAX_HANDSHAKE_DELAY_SECONDS:
+            self._shed_connection(connection)
+        elif (
+            delay_seconds > _DEFERRAL_DELAY_SECONDS
+            and connection.fileno() < self._max_descriptor - _UNDEFERRED_FILE_COUNT
+        ):
+            if not self._deferred:
+                self._loop.call_soon(self._serve_deferred_connections)
+            self._deferred.append((now + MAX_HANDSHAKE_DELAY_SECONDS - delay_seconds, connection))
+        else:
+            return True
+        return False
+
+    def _serve_deferred_connections(self) -> None:
+        """Shed the expired ones, and start the newest if the backlog is empty."""
+        while self._deferred and self._deferred[0][0] + _TCP_TICK_SECONDS < time.monotonic():
+            self._shed_connection(self._deferred.popleft()[1])
+        if self._deferred and not _read_tcp_info(self._server)[1]:
+            connection = self._deferred.pop()[1]
+            if _read_tcp_info(connection)[0] == _TCP_ESTABLISHED:
+                self._start_handshake(connection)
+            else:
+                self._shed_connection(connection)
+        if self._deferred:
+            self._loop.call_later(self.delay_seconds, self._serve_deferred_connections)
+
+    def _start_handshake(self, connection: socket.socket) -> None:
+        self._accepted_count += 1
+        with contextlib.suppress(OSError):
+            self._start_connection(connection)
+
+    def _shed_connection(self, connection: socket.socket) -> None:
+        self._shed_count += 1
+        connection.close()
 
     def _pause_accepting(self) -> None:
         self._loop.remove_reader(self._server.fileno())
