@@ -10,6 +10,7 @@ from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.commit_log.commands import CommitUploads, UploadReference, encode_command
 from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.config.cluster import load_cluster
+from protoblend.membership.etcd.comparison import ABSENT_KEY
 from protoblend.protocol.errors import UnavailableError
 from tests.support.cluster import run_cli, wait_until
 from tests.support.faults.etcd import open_etcd_client
@@ -53,6 +54,7 @@ async def test_commits_after_the_checkpoint_and_the_database_are_kept(create_clu
     await cluster.admin.change_sites(["shop"], "revoke")
     await wait_until(lambda: not read_survivor(cluster, "node1", tmp_path).state.unsealed_rounds)
     async with open_etcd_client(cluster, "node1") as etcd:
+        await etcd.call("kv/deleterange", {"key": ABSENT_KEY}, dict)
         # A member writes its commit index to the file with the next entry.
         for _ in range(2):
             await EtcdLog(etcd, config.config.cluster_id, "test", lambda: 3).write_filler()
@@ -90,6 +92,7 @@ async def test_commits_that_etcd_has_compacted_are_kept(create_cluster, tmp_path
         log = EtcdLog(etcd, config.config.cluster_id, "test", lambda: 1)
         checkpoint = await log.get_checkpoint()
         await etcd.call("maintenance/alarm", {"action": "GET"}, dict)
+        await etcd.call("kv/deleterange", {"key": ABSENT_KEY}, dict)
         # The comparisons fail, so the other branch of each transaction writes.
         await log.set_checkpoint(checkpoint)
         await log.compact(checkpoint.log_index)

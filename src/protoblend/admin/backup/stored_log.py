@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from protoblend.commit_log.etcd_log import decode_entry
+from protoblend.membership.etcd.comparison import ABSENT_KEY
 from protoblend.membership.etcd.database import open_database
 from protoblend.membership.etcd.protobuf import parse_message
 from protoblend.membership.etcd.wal import read_applied_requests, read_committed_requests
@@ -115,6 +116,9 @@ def _parse_put(data: bytes) -> _Put | None:
     request = parse_message(data).strings
     # A request without a header is for etcd's version 2 store.
     if _REQUEST_HEADER not in request:
+        return None
+    # The members' comparison deletes an absent key, which makes no revision.
+    if parse_message(request.get(_REQUEST_DELETE, b"")).strings == {_KEY: ABSENT_KEY}:
         return None
     # Action 0 only lists the alarms.
     alarm_action = parse_message(request.get(_REQUEST_ALARM, b"")).integers.get(_ALARM_ACTION)

@@ -23,7 +23,7 @@ _KEY_RANGE = {"key": b"protoblend/", "range_end": b"protoblend0"}
 _KEYS_ONLY = {**_KEY_RANGE, "keys_only": True}
 _LOCAL_READ_TIMEOUT_SECONDS = 10.0
 # Outside `_KEY_RANGE`, and never written.
-_ABSENT_KEY = b"protoblend"
+ABSENT_KEY = b"protoblend"
 
 
 class _Item(msgspec.Struct):
@@ -67,7 +67,7 @@ class MemberComparator:
         try:
             # This goes through Raft without making a revision, also while the quota is exceeded. A
             # member answers it only once it has stopped skipping entries.
-            await own.call("kv/deleterange", {"key": _ABSENT_KEY}, dict)
+            await own.call("kv/deleterange", {"key": ABSENT_KEY}, dict)
             is_applying, damaged = True, await self._read_damaged_items()
         except UnavailableError:
             is_applying, damaged = False, _Range(_Header(0))
@@ -104,9 +104,9 @@ class MemberComparator:
 async def _compare_pair(own: EtcdClient, other: EtcdClient, damaged: _Range) -> Verdict:
     """Each read is linearizable, so equal members report revisions that never fall."""
     with contextlib.suppress(UnavailableError, CompactedError):
-        earlier = await other.call("kv/range", {"key": _ABSENT_KEY}, _Range)
+        earlier = await other.call("kv/range", {"key": ABSENT_KEY}, _Range)
         actual = await own.call("kv/range", _KEYS_ONLY, _Range)
-        later = await other.call("kv/range", {"key": _ABSENT_KEY}, _Range)
+        later = await other.call("kv/range", {"key": ABSENT_KEY}, _Range)
         revision = actual.header.revision
         if not earlier.header.revision <= revision <= later.header.revision:
             return Verdict.DIFFERENT
