@@ -37,8 +37,8 @@ lacks. If only one has changed sites or operators, it is taken whole. Otherwise:
 Comparing the sites' records alone was rejected: it cannot tell a site that one cluster deleted from one
 that the other enrolled. It still serves for feature level 1, which has no audit log.
 
-**What remains.** The audit log keeps 20,000 entries. Of two clusters that diverged earlier than that,
-a revocation is still kept, but a rotation or deletion may not be.
+The audit log keeps 20,000 entries. A merge of two clusters that diverged earlier than that
+[is refused](bug-old-divergence-revives-token.md).
 
 ## Evidence
 

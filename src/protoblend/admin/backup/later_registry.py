@@ -3,6 +3,11 @@
 from typing import NamedTuple
 
 from protoblend.admin.backup.histories import History, HistoryReader, Relation, get_highest_round
+from protoblend.admin.backup.old_divergence import (
+    can_compare_audit_logs,
+    describe_differences,
+    is_taken_over,
+)
 from protoblend.admin.backup.registry_merge import (
     copy_registry,
     list_missing_changes,
@@ -44,7 +49,17 @@ def find_later_registry(reader: HistoryReader) -> LaterRegistry:
         for directory in reader.unknown_directories
     ]
 
-    def merge_changes(name: object, other: Registry) -> None:
+    def merge_changes(name: object, other: Registry, is_included: bool) -> None:
+        """`is_included` says that `registry` is known to have every change of `other`."""
+        if not can_compare_audit_logs(registry, other):
+            if is_included:
+                return
+            if names := describe_differences(registry, other):
+                omissions.append(
+                    f"{named.cluster.directory} and {name} diverged before the oldest audit entry, "
+                    f"so it is unknown which of them has withdrawn {names}; if sites used another "
+                    "cluster last, pass its directory as --cluster"
+                )
         if commands := [f"`{item}`" for item in dict.fromkeys(merge_registry(registry, other))]:
             omissions.append(
                 f"operators were changed both in {named.cluster.directory} and in {name}, so "
@@ -58,12 +73,14 @@ def find_later_registry(reader: HistoryReader) -> LaterRegistry:
                 "use that copy, pass its directory as --cluster"
             )
 
-    for history in merged[1:]:
-        merge_changes(history.cluster.directory, history.registry)
+    for index, history in enumerate(merged[1:], 1):
+        is_included = is_taken_over(history, merged[:index])
+        merge_changes(history.cluster.directory, history.registry, is_included)
     if backup is not None:
         if reader.relations.get(backup.cluster_id, Relation.EARLIER) > Relation.EARLIER:
             check_copy("the cluster that the backup was made of", backup.state)
-        merge_changes("the backup", backup.state)
+        is_included = any(item.cluster.config.cluster_id == backup.cluster_id for item in merged)
+        merge_changes("the backup", backup.state, is_included)
     for history in reader.histories:
         if history.relation is Relation.UNDECIDED:
             check_copy(history.cluster.directory, history.registry)

@@ -1,32 +1,81 @@
-"""A restore merges two clusters that diverged before the oldest retained audit entry."""
+"""A restore merges clusters whose audit logs have dropped their oldest entries."""
 
 import pytest
 
+from protoblend.admin.errors import AdminError
 from protoblend.commit_log import registry
-from tests.support.promises import BrokenPromiseError, check_promise
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="old_divergence_revives_token: a merge misses a deletion that the audit log has dropped",
-)
-def test_deletion_survives_a_merge_after_its_audit_entry_is_dropped(machine, prod, monkeypatch):
+@pytest.fixture(autouse=True)
+def limit_audit_log(monkeypatch):
     monkeypatch.setattr(registry, "MAX_AUDIT_ENTRY_COUNT", 20)
-    old_token, recent_token = map(prod.issue_token, ("old", "recent"))
-    backup = prod.create_backup()
+
+
+def enroll_sites(cluster, prefix, site_count):
+    for index in range(site_count):
+        cluster.issue_token(f"{prefix}-{index}")
+
+
+def withdraw_token(cluster, action):
+    if action == "rotate":
+        cluster.issue_token("old")
+    else:
+        cluster.change_site(action, "old")
+
+
+def restore_without_disk(machine, backup, cluster):
+    """The disk, with the changes since `backup`, returns after the restore."""
+    cluster.stop()
+    disk = cluster.data_directory.rename(machine.create_path("disk"))
+    restored = machine.restore_backup(backup, cluster, trusts=True)
+    disk.rename(cluster.data_directory)
+    return restored
+
+
+@pytest.mark.parametrize("action", ["delete", "rotate"])
+@pytest.mark.parametrize("is_in_successor", [False, True])
+@pytest.mark.parametrize(("first_count", "second_count"), [(25, 30), (25, 0), (1, 30)])
+def test_old_divergence_revives_no_token(
+    machine, prod, action, is_in_successor, first_count, second_count
+):
+    token, backup = prod.issue_token("old"), prod.create_backup()
+    if not is_in_successor:
+        withdraw_token(prod, action)
+    enroll_sites(prod, "first", first_count)
+    second = restore_without_disk(machine, backup, prod)
+    if is_in_successor:
+        withdraw_token(second, action)
+    enroll_sites(second, "second", second_count)
+    second.stop()
+    assert (token in second.list_tokens()) != is_in_successor
+    with pytest.raises(AdminError, match="diverged before the oldest audit entry"):
+        machine.restore_backup(backup, second)
+    assert machine.restore_backup(backup, second, trusts=True).list_tokens()
+
+
+def test_recent_divergence_is_merged_although_older_entries_are_dropped(machine, prod):
+    enroll_sites(prod, "first", 30)
+    old_token, backup = prod.issue_token("old"), prod.create_backup()
     prod.change_site("delete", "old")
-    for index in range(registry.MAX_AUDIT_ENTRY_COUNT):
-        prod.issue_token(f"site-{index}")
-    prod.change_site("delete", "recent")
-    prod.stop()
-    disk = prod.data_directory.rename(machine.create_path("disk"))
-    second = machine.restore_backup(backup, prod, trusts=True)
-    disk.rename(prod.data_directory)
-    for index in range(30):
-        second.issue_token(f"new-{index}")
+    second = restore_without_disk(machine, backup, prod)
+    new_token = second.issue_token("new")
     second.stop()
     tokens = machine.restore_backup(backup, second).list_tokens()
-    assert recent_token not in tokens
-    with check_promise():
-        assert old_token not in tokens
+    assert new_token in tokens
+    assert old_token not in tokens
+
+
+@pytest.mark.parametrize("names_predecessor", [False, True])
+def test_old_backup_and_old_predecessor_need_no_shared_entry(machine, prod, names_predecessor):
+    prod.issue_token("old")
+    backup = prod.create_backup()
+    enroll_sites(prod, "first", 30)
+    prod.stop()
+    second = machine.restore_backup(backup, prod)
+    second.change_site("delete", "old")
+    enroll_sites(second, "second", 30)
+    second.stop()
+    if names_predecessor:
+        with pytest.raises(AdminError, match="diverged before the oldest audit entry"):
+            machine.restore_backup(backup, prod)
+    assert machine.restore_backup(backup, second).list_tokens() == second.list_tokens()
