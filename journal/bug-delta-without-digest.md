@@ -1,20 +1,25 @@
-# A delta without a digest can commit other content (open)
+# A delta without a digest could commit other content
 
-**Found by** the design of [unchanged uploads](unchanged-uploads.md#deltas). If a client compresses against
-content other than the base that it names, and both have the same Adler-32, the node stores what the delta
-expands to. The receipt has the digest of that content.
+**Found by** the design of [unchanged uploads](unchanged-uploads.md#deltas). If a client compressed against
+content other than the base that it named, and both had the same Adler-32, the node stored what the delta
+expanded to.
 
-**Cause.** zlib checks its dictionary and its result by Adler-32 only, and the request has nothing stronger.
+**Cause.** zlib checks its dictionary and its result by Adler-32 only, and the request had nothing stronger.
 
 | Option | Verdict |
 |---|---|
 | Accept such a delta only if it expands to its base | The colliding delta does exactly that |
-| Accept it only from the SDK of 0.2.0 | That SDK sends no header that identifies it |
-| Refuse every delta without a digest | It closes the bug, but every site of 0.2.0 would send each upload twice, the second time whole |
+| Accept it only from the SDK of 0.2.0, which verifies its bases | That SDK sends no header that identifies it |
+| Stop advertising deltas | Sites of 0.3.0, which send the digest, would stop sending deltas too |
+| **Refuse every delta without a digest** | Chosen, after it had first been rejected for its cost |
 
-**Why it stays.** The sites that would pay cannot hit the bug. The SDK of 0.2.0 compresses only against an
-upload whose receipt it has verified by SHA-256, and a committed key never gets other content. Later SDKs
-send the digest, as the API's documentation tells every client to.
+The code is 409 `base_upload_missing`, the only one after which the released `simulate` also sends the
+whole body. The node's table of delta hashes is gone.
 
-**Test.** `test_delta_against_other_content_does_not_commit_a_third_content` in
-`tests/cluster/test_shared_capacity.py`, marked as expected to fail.
+**Cost.** A site of 0.2.0 sends each upload twice, the second time whole. With 21 classes of dimension 256
+and 144 rounds, that adds 144 bodies of 21.6 kB, or 3.1 MB a day, to [0.21 MB](site-traffic.md#result).
+This is computed from the body's size. Sites of 0.1.0 send no deltas, and those of 0.3.0 pay nothing.
+
+**Tests.** `test_delta_against_other_content_does_not_commit_a_third_content` in
+`tests/cluster/test_shared_capacity.py`, and `test_a_released_sdk_sends_a_digest_or_else_the_whole_upload` in
+`tests/compatibility/test_released_clients.py`.

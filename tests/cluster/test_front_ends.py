@@ -168,7 +168,8 @@ def test_a_delta_gets_the_receipt_of_the_whole_upload(api, site):
     base_round = api.close_round()
 
     def put_delta(base_key):
-        headers = {BASE_UPLOAD_HEADER: base_key}
+        digest = compute_upload_digest(decode_upload(body, JSON))
+        headers = {BASE_UPLOAD_HEADER: base_key, UPLOAD_DIGEST_HEADER: digest}
         return api.put_upload(site, base_round + 1, 0, delta, headers=headers)
 
     assert put_delta(f"{base_round}/8").outcome == (409, "base_upload_missing")

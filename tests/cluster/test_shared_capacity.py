@@ -25,12 +25,6 @@ def api(embedded_cluster):
     return ApiClient(embedded_cluster.cluster)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="delta_without_digest_commits_other_content: without a digest, only Adler-32 checks a "
-    "delta and its base",
-)
 def test_delta_against_other_content_does_not_commit_a_third_content(api):
     def create_variant(byte_changes):
         values = np.random.default_rng(0).integers(10, 60, 256).astype(np.uint8)
@@ -44,10 +38,9 @@ def test_delta_against_other_content_does_not_commit_a_third_content(api):
     headers = {"Content-Type": MSGPACK, BASE_UPLOAD_HEADER: f"{round_number}/1"}
     delta = encode_delta(encode_upload(intended), encode_canonical(intended))
     response = api.put_upload(site_id, round_number, 2, delta, headers=headers)
-    with check_promise():
-        assert response.status >= 400 or response.message["digest"] == compute_upload_digest(
-            intended
-        )
+    assert response.outcome == (409, "base_upload_missing")
+    response = put_whole(api, site_id, (round_number, 2), intended)
+    assert (response.status, response.message["digest"]) == (201, compute_upload_digest(intended))
 
 
 def define_space(api, site_id, space, value="a"):

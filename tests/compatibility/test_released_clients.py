@@ -25,6 +25,22 @@ with protoblend.SiteClient(site_id, token, urls, ca=ca, state_path=None) as clie
     receipt = client.send_upload(protoblend.create_upload("own", [1], [3], [[0.5, 2.0]]))
 print(json.dumps([protoblend.__file__, blend.round, blend.classes, receipt.round]))
 """
+DELTA_PROGRAM = """
+import asyncio, json, sys, numpy, protoblend
+site_id, token, ca, url = sys.argv[1:]
+async def send_uploads():
+    attempts, values = [], numpy.random.default_rng(0).random((21, 256))
+    async with protoblend.AsyncSiteClient(
+        site_id, token, url, ca=ca, state_path=None, observer=attempts.append
+    ) as client:
+        # As in a `Site`. The client of 0.2.0 has no option for it.
+        client._uploader._sends_deltas = True
+        for count in (3, 4):
+            upload = protoblend.create_upload("own", range(21), [count] * 21, values)
+            await client.send_upload(upload)
+    print(json.dumps([item.status for item in attempts if item.request_body and item.status]))
+asyncio.run(send_uploads())
+"""
 
 
 @pytest.fixture(scope="module")
@@ -58,6 +74,17 @@ def test_released_agents_and_sdk_share_their_prototypes(cluster, tmp_path, versi
     assert module_path.startswith(str(extract_released_source(version)))
     assert set(counts) <= set(classes)
     assert receipt_round == blend_round + 1
+
+
+@pytest.mark.parametrize(("version", "is_delta_refused"), [("0.2.0", True), ("0.3.0", False)])
+def test_a_released_sdk_sends_a_digest_or_else_the_whole_upload(cluster, version, is_delta_refused):
+    site_id = f"delta-{version}"
+    token = run_cli_json("sites", "enroll", "--cluster", cluster.directory, site_id)[site_id]
+    arguments = site_id, token, cluster.ca_path, cluster.urls[0]
+    output = subprocess.check_output(
+        [sys.executable, "-c", DELTA_PROGRAM, *arguments], env=create_released_environment(version)
+    )
+    assert (409 in json.loads(output)) == is_delta_refused
 
 
 def test_a_released_command_writes_no_incomplete_archive(cluster, tmp_path):

@@ -42,8 +42,8 @@ class ScriptedIngest:
         query = messages.PutUpload(round_number or self._follower.state.round, sequence, content)
         return _send_call(self._ingest.put_upload, site_id, query)
 
-    def put_delta(self, site_id, base, upload_digest=None, delta_hash=b""):
-        query = messages.PutDelta(self._follower.state.round, 1, base, upload_digest, delta_hash)
+    def put_delta(self, site_id, base, upload_digest):
+        query = messages.PutDelta(self._follower.state.round, 1, base, upload_digest)
         return _send_call(self._ingest.put_delta, site_id, query)
 
 

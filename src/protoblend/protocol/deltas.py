@@ -2,7 +2,7 @@
 
 Most rounds change no prototype, so the delta is a few hundred bytes. The format is a zlib stream
 (RFC 1950) whose preset dictionary is the canonical form of the base upload. It checks both with
-Adler-32 only, so a sender also names the SHA-256 of the result. See journal/site-traffic.md.
+Adler-32 only, so a sender must name the SHA-256 of the result. See journal/site-traffic.md.
 """
 
 import zlib

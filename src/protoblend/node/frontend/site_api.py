@@ -139,9 +139,8 @@ class SiteApi:
         # A body is read and decoded at once only if it is likely to be accepted.
         if key.round == status.open_round and request.connection.is_trusted and base is None:
             self._read_upload(request, key, messages.ContentRequest(status.algorithm_version, None))
-        elif key.round == status.open_round and request.is_body_complete and base is not None:
-            delta_hash = b"" if digest else upload_content.compute_delta_hash(request)
-            query = messages.PutDelta(key.round, key.sequence, base, digest, delta_hash)
+        elif key.round == status.open_round and request.is_body_complete and base and digest:
+            query = messages.PutDelta(key.round, key.sequence, base, digest)
             self._send_upload(request, key, query)
         else:
             probe = messages.ProbeUpload(key.round, key.sequence, base)

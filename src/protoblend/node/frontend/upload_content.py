@@ -1,6 +1,5 @@
 """Decodes the headers and the body of an upload."""
 
-import hashlib
 import re
 
 from protoblend.node.frontend.connection import Request
@@ -26,10 +25,18 @@ def parse_base_upload(request: Request) -> tuple[int, int] | None:
     if _BASE_UPLOAD_HEADER not in request.headers:
         return None
     round_text, _, sequence_text = request.get_header(_BASE_UPLOAD_HEADER).partition("/")
-    return (
+    base = (
         inputs.parse_integer(f"the round in {BASE_UPLOAD_HEADER}", round_text),
         inputs.parse_integer(f"the sequence in {BASE_UPLOAD_HEADER}", sequence_text),
     )
+    if _UPLOAD_DIGEST_HEADER not in request.headers:
+        # After this code, every released client sends the whole body.
+        raise ProblemError(
+            ErrorCode.BASE_UPLOAD_MISSING,
+            f"a delta's base cannot be verified without {UPLOAD_DIGEST_HEADER}; send that header, "
+            "or the whole body",
+        )
+    return base
 
 
 def parse_upload_digest(request: Request) -> bytes | None:
@@ -41,12 +48,6 @@ def parse_upload_digest(request: Request) -> bytes | None:
             f"{UPLOAD_DIGEST_HEADER} is {text[:80]!r}; expected 64 hexadecimal digits",
         )
     return bytes.fromhex(text)
-
-
-def compute_delta_hash(request: Request) -> bytes:
-    """Hash everything besides the base that determines the content of a complete delta."""
-    headers = [request.headers.get(name, b"-") for name in (b"content-type", b"content-encoding")]
-    return hashlib.sha256(b"\n".join([*headers, b"".join(request.chunks)])).digest()[:16]
 
 
 def decode_content(request: Request, expected: messages.ContentRequest) -> messages.UploadContent:
@@ -72,7 +73,4 @@ def decode_content(request: Request, expected: messages.ContentRequest) -> messa
             ErrorCode.INVALID_UPLOAD,
             f"the upload's values contain the reserved byte sequence {RECORD_MAGIC.hex()}",
         )
-    content = messages.UploadContent(digest, space_key, payload, compute_sketch(upload))
-    if payload == expected.base_payload and _UPLOAD_DIGEST_HEADER not in request.headers:
-        content.unchanged_delta_hash = compute_delta_hash(request)
-    return content
+    return messages.UploadContent(digest, space_key, payload, compute_sketch(upload))

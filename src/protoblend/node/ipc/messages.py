@@ -45,8 +45,6 @@ class UploadContent(msgspec.Struct, array_like=True, gc=False):
     # The canonical form.
     payload: bytes
     sketch: int = 0
-    # `PutDelta.delta_hash`, if the body was a delta that expanded to its own base.
-    unchanged_delta_hash: bytes | None = None
 
 
 class GetRound(_Message):
@@ -76,9 +74,8 @@ class PutDelta(_Message):
     round: int
     sequence: int
     base: tuple[int, int]
-    # The digest that the site has named. Without one, `delta_hash` identifies the body.
-    upload_digest: bytes | None
-    delta_hash: bytes
+    # The digest that the site has named.
+    upload_digest: bytes
 
 
 class GetReceipt(_Message):

@@ -11,10 +11,11 @@ from typing import NamedTuple, TypeVar
 import aiohttp
 import msgspec
 
-from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, encode_delta
+from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, UPLOAD_DIGEST_HEADER, encode_delta
 from protoblend.protocol.errors import ErrorCode, decode_problem
 from protoblend.protocol.limits import MAX_HANDSHAKE_DELAY_SECONDS
 from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE, RETRY_HERE_HEADER
+from protoblend.protocol.uploads import compute_upload_digest, decode_upload
 from protoblend.site.client.transport import Attempt, Observer
 
 _Answer = TypeVar("_Answer")
@@ -124,6 +125,8 @@ class RoundRobinSession:
         data = body
         if body and base:
             request_headers[BASE_UPLOAD_HEADER] = f"{base.round}/{base.sequence}"
+            upload = decode_upload(body, self.media_type)
+            request_headers[UPLOAD_DIGEST_HEADER] = compute_upload_digest(upload)
             data = encode_delta(body, base.payload)
         headers: Mapping[str, str] = {}
         status, content = None, b""

@@ -1,11 +1,9 @@
-"""Finds the base of a delta upload, and recognizes a delta that changes nothing."""
+"""Finds the base of a delta upload."""
 
 import asyncio
 import contextlib
 from collections.abc import Callable
 
-from protoblend.commit_log.latest_uploads import LatestUpload
-from protoblend.node.ipc import messages
 from protoblend.node.state.calls import SiteCall
 from protoblend.protocol.errors import ProblemError
 from protoblend.protocol.rounds import PayloadKey
@@ -20,21 +18,6 @@ class DeltaBases:
     def __init__(self, reader: RecordReader) -> None:
         self._reader = reader
         self._reads: list[tuple[PayloadKey, SiteCall, Callable[[bytes | None], None]]] = []
-        # For each site that sends no upload digest: the hash of a delta, and the digest of the base
-        # to which that delta expanded.
-        self._unchanged_deltas: dict[str, bytes] = {}
-
-    def record_unchanged(self, site_id: str, delta_hash: bytes, digest: bytes) -> None:
-        self._unchanged_deltas[site_id] = delta_hash + digest
-
-    def is_unchanged(self, query: messages.PutDelta, latest: LatestUpload) -> bool:
-        """Return whether the delta is known to expand to `latest`."""
-        if query.upload_digest is not None:
-            return query.upload_digest == latest.digest
-        return (
-            query.base == (latest.round, latest.sequence)
-            and self._unchanged_deltas.get(latest.site_id) == query.delta_hash + latest.digest
-        )
 
     def read_base(
         self, key: PayloadKey, call: SiteCall, step: Callable[[bytes | None], None]

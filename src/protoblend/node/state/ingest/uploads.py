@@ -113,8 +113,6 @@ class Ingest:
         if query.round != state.round:
             self._answer_resend(call, query, UploadOutcome.ROUND_CLOSED)
             return
-        if content.unchanged_delta_hash is not None:
-            self._bases.record_unchanged(call.site_id, content.unchanged_delta_hash, content.digest)
         outcome = state.classify_upload(
             call.site_id, query.sequence, content.digest, content.space_key
         )
@@ -143,7 +141,7 @@ class Ingest:
         if (
             query.round == state.round
             and latest is not None
-            and self._bases.is_unchanged(query, latest)
+            and query.upload_digest == latest.digest
             and _is_reusable(state, latest)
             and UploadOutcome.CREATED
             is state.classify_upload(call.site_id, query.sequence, latest.digest, latest.space_key)

@@ -5,7 +5,6 @@ import shutil
 import threading
 from unittest.mock import AsyncMock, Mock
 
-import msgspec
 import pytest
 
 from protoblend.commit_log.commands import AdmitDisk, ChangeSettings, ConfirmBackfill
@@ -76,18 +75,6 @@ async def test_an_unchanged_delta_is_not_expanded(cluster):
     for node in cluster.nodes.values():
         node.store.read = Mock(side_effect=AssertionError)
     assert await cluster.ingest.put_delta("s", (1, 1), CONTENT.digest) == CREATED
-
-
-async def test_a_delta_without_a_digest_is_expanded_only_once(cluster):
-    ingest = cluster.ingest
-    assert (await ingest.put_delta("s", (1, 1), None, b"hash")).base_payload == CONTENT.payload
-    await ingest.put_upload("s", msgspec.structs.replace(CONTENT, unchanged_delta_hash=b"hash"))
-    await cluster.close_round()
-    assert isinstance(await ingest.put_delta("s", (2, 1), None, b"other"), ContentRequest)
-    assert await ingest.put_delta("s", (2, 1), None, b"hash") == CREATED
-    await ingest.put_upload("s", OTHER, 2)
-    await cluster.close_round()
-    assert (await ingest.put_delta("s", (3, 2), None, b"hash")).base_payload == OTHER.payload
 
 
 async def test_deltas_on_a_stalled_disk_leave_the_default_executor_free(cluster):
