@@ -11,7 +11,7 @@ import msgspec
 import pytest
 
 from protoblend.protocol import limits
-from protoblend.protocol.rounds import RECORD_MAGIC
+from protoblend.storage.records import RECORD_MAGIC
 from tests.support.api_client import (
     JSON,
     MSGPACK,
@@ -54,7 +54,6 @@ INVALID_FIELDS = [
     ({"prototypes": [[0.0] * 1025] * 2}, "dimension 1025"),
     ({"prototypes": [[1.0], [1e39]]}, "prototypes[1][0] is 1e+39"),
     ({"prototypes": [[1.0], [None]]}, "prototypes[1][0]"),
-    ({"prototypes": [struct.unpack("<2f", RECORD_MAGIC)] * 2}, "reserved byte sequence"),
     ({"space": "a b"}, "space 'a b'"),
     ({"space": "s" * 65}, "space 'sss"),
     ({"tags": dict.fromkeys("abcdefghijklmnopq", "")}, "tags has 17 entries"),
@@ -311,3 +310,8 @@ def test_a_node_refuses_initial_parameters_that_no_round_could_use(start_cluster
     result = run_cli("node", "run", cluster.get_bundle_directory("node1"), expected_status=1)
     assert "initial_settings.parameters" in result.stderr
     assert "unknown_name" in result.stderr
+
+
+def test_values_may_contain_the_magic_bytes_of_a_segment(api):
+    body = UPLOAD | {"prototypes": [struct.unpack("<2f", RECORD_MAGIC)] * 2}
+    assert api.put_upload(api.enroll_site(), api.close_round() + 1, 1, body).status == 201

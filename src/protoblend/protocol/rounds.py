@@ -12,8 +12,6 @@ import msgspec
 
 Strategy = Literal["peer", "fedapa", "fedproto"]
 DIGEST_SIZE_BYTES = 32
-# Starts each record of a segment file, so no upload may contain it.
-RECORD_MAGIC = b"\xf7PBSEG1\n"
 # Any change to the bytes of a blend needs a new version.
 NEWEST_ALGORITHM_VERSION = 4
 # A receipt may refer to a payload that was stored up to this many rounds before its own.

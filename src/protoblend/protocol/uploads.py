@@ -38,6 +38,9 @@ STATUS_TAG = STATUS_TAG_PREFIX + "status"
 _UNLABELLED_MEAN_VERSION = 2
 _CANONICAL_MAGIC = b"PBU1"
 _CANONICAL_MAGIC_WITH_MEAN = b"PBU2"
+CANONICAL_MAGICS = _CANONICAL_MAGIC, _CANONICAL_MAGIC_WITH_MEAN
+# An upper bound: the values take up to 88 KiB, and the tags up to 17 KiB.
+MAX_CANONICAL_SIZE_BYTES = 128 << 10
 _CANONICAL_HEADER = struct.Struct("<4sHBB")
 _STRING_LENGTH = struct.Struct("<H")
 # Above any valid upload, commas in tags included. Counting costs far less than parsing.

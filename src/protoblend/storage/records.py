@@ -9,11 +9,13 @@ import os
 import struct
 from collections.abc import Callable, Iterator, Mapping
 
-from protoblend.protocol.rounds import RECORD_MAGIC
+from protoblend.protocol.uploads import CANONICAL_MAGICS, MAX_CANONICAL_SIZE_BYTES
 
+RECORD_MAGIC = b"\xf7PBSEG1\n"
 _HEADER = struct.Struct("<8sI32s")
 # After this many damaged records that overlap a later header, a scan skips the other overlapping
-# ones, which makes it linear. See journal/bug-forged-headers-make-scan-quadratic.md.
+# ones that cannot be uploads, which makes it linear.
+# See journal/bug-forged-headers-make-scan-quadratic.md.
 _MAX_OVERLAP_COUNT = 8
 # A thread that releases the GIL waits up to 0.5 ms for it behind a busy event loop. So a scan reads
 # large blocks, and hashes in parts below the size at which hashlib releases the GIL.
@@ -120,6 +122,12 @@ def split_records(content: bytes) -> tuple[list[bytes], int]:
     return payloads, offset
 
 
+def _may_be_upload(reader: _BlockReader, offset: int, size_bytes: int) -> bool:
+    """A site chooses its upload's bytes, so an intact upload may contain headers."""
+    is_small = size_bytes <= MAX_CANONICAL_SIZE_BYTES
+    return is_small and bytes(reader.read_bytes(offset, 4)) in CANONICAL_MAGICS
+
+
 def scan_records(
     descriptor: int,
     file_size_bytes: int,
@@ -136,7 +144,11 @@ def scan_records(
         if (
             magic == RECORD_MAGIC
             and end <= file_size_bytes
-            and (overlap_count < _MAX_OVERLAP_COUNT or reader.find_magic(start, end) is None)
+            and (
+                overlap_count < _MAX_OVERLAP_COUNT
+                or _may_be_upload(reader, start, size_bytes)
+                or reader.find_magic(start, end) is None
+            )
         ):
             if hash_holding_gil(reader.read_bytes(start, size_bytes)) == digest:
                 locations[digest] = start, size_bytes

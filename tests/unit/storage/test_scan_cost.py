@@ -2,7 +2,14 @@
 
 import struct
 
-from protoblend.protocol.uploads import compute_digest
+import numpy as np
+
+from protoblend.protocol import limits
+from protoblend.protocol.uploads import (
+    compute_digest,
+    create_upload,
+    encode_canonical,
+)
 from protoblend.storage import records
 from protoblend.storage.segments import SegmentKey, SegmentStore
 
@@ -45,3 +52,21 @@ def test_headers_in_a_torn_payload_are_not_each_hashed(tmp_path, monkeypatch):
             compute_digest(intact_payload)
         ]
     assert sum(sizes_bytes) < 10 * len(content)
+
+
+def test_the_largest_upload_with_many_headers_is_found_after_its_torn_copy(tmp_path):
+    header = records.RECORD_MAGIC + struct.pack("<I", 1000) + bytes(32)
+    shape = limits.CLASS_COUNT, limits.MAX_DIMENSION
+    values = np.resize(np.frombuffer(header, "<f4"), shape)
+    texts = [chr(0x1F600 + index) * limits.MAX_TAG_LENGTH for index in range(limits.MAX_TAG_COUNT)]
+    upload = create_upload(
+        "s" * limits.MAX_IDENTIFIER_LENGTH,
+        range(shape[0]),
+        [3] * shape[0],
+        values,
+        dict(zip(texts, texts, strict=True)),
+        unlabelled_mean=values[0],
+        unlabelled_count=256,
+    )
+    record = encode_record(payload := encode_canonical(upload))
+    assert scan_content(tmp_path, record[:-10] + record) == {compute_digest(payload)}

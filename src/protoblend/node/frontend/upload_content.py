@@ -7,7 +7,6 @@ from protoblend.node.http import inputs
 from protoblend.node.ipc import messages
 from protoblend.protocol.deltas import BASE_UPLOAD_HEADER, UPLOAD_DIGEST_HEADER, decode_delta
 from protoblend.protocol.errors import ErrorCode, ProblemError
-from protoblend.protocol.rounds import RECORD_MAGIC
 from protoblend.protocol.sketches import compute_sketch
 from protoblend.protocol.uploads import (
     compute_digest,
@@ -68,9 +67,4 @@ def decode_content(request: Request, expected: messages.ContentRequest) -> messa
     if expected.algorithm_version is None:
         return messages.UploadContent(digest, space_key, payload)
     validate_algorithm_version(upload, expected.algorithm_version)
-    if RECORD_MAGIC in payload:
-        raise ProblemError(
-            ErrorCode.INVALID_UPLOAD,
-            f"the upload's values contain the reserved byte sequence {RECORD_MAGIC.hex()}",
-        )
     return messages.UploadContent(digest, space_key, payload, compute_sketch(upload))
