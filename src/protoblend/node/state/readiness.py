@@ -29,6 +29,11 @@ class KernelCheck:
     def __init__(self) -> None:
         self.is_verified = asyncio.Event()
         self.unready_reason: str | None = "compiling and checking the aggregation kernel"
+        self._has_failed = False
+
+    def get_failure(self) -> str | None:
+        """Return why the last check failed, or None if it passed or the first is running."""
+        return self.unready_reason if self._has_failed else None
 
     async def verify_kernel(self) -> None:
         """Compare the kernel's output with the golden digest, and retry until they match."""
@@ -42,6 +47,7 @@ class KernelCheck:
                 return
             except Exception as error:
                 self.unready_reason = f"this node refuses to compute: {str(error) or repr(error)}"
+                self._has_failed = True
                 logger.exception(self.unready_reason)
             await asyncio.sleep(delay_seconds)
             delay_seconds = min(2 * delay_seconds, _MAX_KERNEL_RETRY_SECONDS)

@@ -250,8 +250,12 @@ def _create_rounds(
     owners = Owners(replication.heartbeats, create_heartbeat)
     kernel_check = KernelCheck()
     thread_count = bundle.config.compute_thread_count or get_cpu_count()
-    live_pool = ComputePool(thread_count, _LIVE_ROUND_NICENESS, kernel_check.is_verified)
-    old_pool = ComputePool(thread_count, _OLD_ROUND_NICENESS, kernel_check.is_verified)
+    live_pool = ComputePool(
+        thread_count, _LIVE_ROUND_NICENESS, kernel_check.is_verified, kernel_check.get_failure
+    )
+    old_pool = ComputePool(
+        thread_count, _OLD_ROUND_NICENESS, kernel_check.is_verified, kernel_check.get_failure
+    )
 
     def get_round_identity(round_number: int) -> str | None:
         """A cluster that is founded again keeps its identifier, but not its closing times."""
