@@ -371,10 +371,11 @@ class LogFollower:
         """Raises `UnavailableError`."""
         while True:
             self._require_consistent_state()
+            start_index = self.applied_index
             if self.current_state is not None:
                 with contextlib.suppress(CompactedError):
                     return await self._apply_pages()
-            await self._load_checkpoint()
+            await self._load_checkpoint(start_index)
 
     async def _apply_pages(self) -> None:
         barrier_count, epoch = 0, self.state.membership.epoch
@@ -452,10 +453,14 @@ class LogFollower:
         self._read_signal.notify()
         self.round_signal.notify()
 
-    async def _load_checkpoint(self) -> None:
+    async def _load_checkpoint(self, start_index: int) -> None:
+        """`start_index` was `applied_index` before the read that found the log compacted."""
         checkpoint = await self.log.get_checkpoint()
         if checkpoint is None:
             raise UnavailableError("the cluster is not initialized")
+        # An append or another read has overtaken that read, so the next one may succeed.
+        if start_index < self.applied_index and checkpoint.log_index <= self.applied_index:
+            return
         try:
             index, state = checkpoint.log_index, await self._read_checkpoint(checkpoint)
         except UnavailableError:

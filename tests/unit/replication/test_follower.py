@@ -13,7 +13,7 @@ from protoblend.commit_log.commands import (
     encode_command,
 )
 from protoblend.commit_log.initial_state import create_initial_state
-from protoblend.commit_log.interface import LogPage
+from protoblend.commit_log.interface import Checkpoint, CompactedError, LogPage
 from protoblend.commit_log.state import ClusterState
 from protoblend.commit_log.voters import Membership
 from protoblend.protocol.admin import NodeAddress
@@ -189,3 +189,15 @@ async def test_a_request_ends_while_every_read_hangs(follower, monkeypatch):
     monkeypatch.setattr(follower_module, "_BARRIER_TIMEOUT_SECONDS", 0.05, raising=False)
     with pytest.raises(UnavailableError, match="did not read the commit log"):
         await asyncio.wait_for(follower.synchronize_lazily(), 5)
+
+
+@pytest.mark.parametrize("is_overtaken", [True, False])
+async def test_a_compacted_read_is_no_failure_if_an_append_has_overtaken_it(follower, is_overtaken):
+    slow_read = await follower.log.reads.get()
+    if is_overtaken:
+        await follower.submit(CloseRound(round=1, closed_at=0, is_scheduled=False))
+    follower.log.get_checkpoint = AsyncMock(return_value=Checkpoint(follower.applied_index, b""))
+    follower._replicator = Mock(replica=Mock(find_checkpoint=AsyncMock(return_value=None)))
+    slow_read.set_exception(CompactedError())
+    await follower.log.reads.get()
+    assert follower.failure == (None if is_overtaken else "etcd was compacted past checkpoint 0")
