@@ -12,7 +12,10 @@ two coarse rows are often equal by chance, so their block is withheld only if th
 third is equal too or not coarse. Noise was rejected: its seed would be a few integers, which an
 observer can enumerate.
 
-**Limit.** With under 6 coarse features, a row can be in two published blocks. If each reading is written
-three times, the sums `2a + b`, `2b + c` and so on give an estimate of `a`.
+A first version still published the sums `2a + b`, `2b + c` and so on, which give `a`. So such a block is
+also withheld if it continues a run.
+
+**Cost.** Of 2,043 samples, three integer features with a deviation of 1 or 0.4 published 2,043 or 1,491.
+Two with 0.2 published 81. All still count locally.
 
 **Test.** `test_equal_rows_in_a_block_reveal_no_row` in `tests/unit/site/model/test_sample_identity.py`.

@@ -9,8 +9,15 @@ offline or withdrawn. No change to the site alone can tell these apart.
 **Attempt.** An empty blend kept the retained one. That fixed this case, but nine tests of the model
 failed, because sites went on counting with withdrawn peers or old tags. It was undone.
 
-A fix needs each blend to identify its peers, and each round its withdrawn sites. That would tell a
-site who its peers are, and was not built.
+**A protocol change would leave wrong blends in use.** Each blend could carry a filter of its peers, and
+each round its withdrawn sites, in fields that 0.3.0 ignores. But a blend also depends on sites that are
+not its peers, through the fleet scale. Eight faulty sites beside six hotel rooms gave a bus without
+labels or tags a blend of only hotel rooms, in 20 of 20 seeds, with a mean absolute error of 1.58. Without
+them it got no blend; one or three had no such effect. The filter would keep that blend for 11 days after
+their withdrawal, so it was not built. Without a secret key, it would also name the peers.
+
+Voiding only the withdrawn site's spaces would be complete, but helps no site of those spaces.
 
 **Test.** `test_rotation_of_an_unrelated_token_does_not_stop_a_site_whose_peers_are_offline` in
 `tests/unit/site/test_foreign_blends.py` is expected to fail.
+`test_withdrawal_voids_a_blend_that_the_site_spoiled_without_being_a_peer` has the case above.

@@ -13,6 +13,7 @@ from protoblend import RequestRefusedError, SiteModel, StateError, create_encode
 from protoblend.aggregation import PreparedRound
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode
+from protoblend.protocol.rounds import RoundRecord
 from tests.support.agent_rows import draw_features
 from tests.support.mock_cluster import SITE_ID, build_problem_response, is_upload
 from tests.support.promises import BrokenPromiseError, check_promise
@@ -331,3 +332,28 @@ def test_site_drops_the_blend_of_revoked_peers_in_algorithm_version_1():
 
     assert not can_predict_after_revocation(4)
     assert not can_predict_after_revocation(1)
+
+
+def test_withdrawal_voids_a_blend_that_the_site_spoiled_without_being_a_peer():
+    def create_peer(baseline, spread, slope):
+        peer, offsets = SiteModel(encoder), random.normal(baseline, spread, 8)
+        peer.add_samples(offsets + draw_features(LABELS, random, 8, slope), LABELS)
+        return peer.build_upload()
+
+    encoder, random = create_encoder(8), np.random.default_rng(0)
+    hotels = {f"hotel-{index}": create_peer(10, 0.1, 0.3) for index in range(6)}
+    # These raise the fleet scale, so that the hotels seem similar to the bus.
+    faulty = {f"faulty-{index}": create_peer(300, 20, 1) for index in range(8)}
+    model = SiteModel(encoder)
+    model.add_unlabelled_rows(10 + draw_features(np.tile(LABELS, 6), 1, 8))
+    uploads = hotels | {"bus": model.build_upload()}
+    prepared = PreparedRound(RoundRecord(round=1, algorithm_version=3), uploads | faulty, "")
+    peer_ids = {peer.site_id for item in prepared.explain_blend("bus") for peer in item.peers}
+    assert peer_ids.isdisjoint(faulty)
+    model.apply_blend(prepared.compute_blends(["bus"])[0])
+    assert model.can_predict
+    prepared = PreparedRound(
+        RoundRecord(round=2, algorithm_version=3, first_valid_round=2), uploads, ""
+    )
+    model.apply_blend(prepared.compute_blends(["bus"])[0])
+    assert not model.can_predict

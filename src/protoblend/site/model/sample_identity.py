@@ -28,6 +28,7 @@ _MAX_WIDE_RUN_LENGTH, _MAX_FLAT_RUN_LENGTH, _MAX_NARROW_RUN_LENGTH = 1, 3, 30
 REPLAY_LENGTH = 16
 _MIN_DISTINCT_REPLAY_COUNT = 6
 _MAX_REPLAY_DISTANCE = 65_536
+_CHECKSUM_WEIGHTS = 3 ** np.arange(REPLAY_LENGTH, dtype=np.int64)
 # The label in the digest of a replayed row, which gives no sample.
 REPLAY_LABEL = 30
 
@@ -98,11 +99,10 @@ def find_replayed_rows(log: DigestLog, rows: NDArray[np.float32], hashes: Intege
     logged = log.get_last_digests(_MAX_REPLAY_DISTANCE + REPLAY_LENGTH)
     values = np.append(logged, hashes) & ~_get_mask(rows)
     sequences = np.lib.stride_tricks.sliding_window_view(values, REPLAY_LENGTH)
-    first_new_index, indices = len(sequences) - len(rows), np.arange(len(sequences))
-    for column in sequences.T:
-        indices = indices[np.isin(column[indices], column[-len(rows) :])]
     if len(np.unique(values[-len(rows) - REPLAY_LENGTH :])) < _MIN_DISTINCT_REPLAY_COUNT:
         return is_replayed
+    first_new_index, checksums = len(sequences) - len(rows), sequences @ _CHECKSUM_WEIGHTS
+    indices = np.flatnonzero(np.isin(checksums, checksums[-len(rows) :]))
     last_indices: dict[bytes, int] = {}
     for index in indices.tolist():
         last_index = last_indices.get(key := sequences[index].tobytes(), -np.inf)
@@ -113,18 +113,22 @@ def find_replayed_rows(log: DigestLog, rows: NDArray[np.float32], hashes: Intege
     return is_replayed
 
 
-def find_revealing_blocks(rows: NDArray[np.float32], blocks: Integers) -> Booleans:
-    """Mark the `[block, 3]` indices of `rows` whose sum reveals a row, as two are equal.
+def find_revealing_blocks(log: DigestLog, samples: NDArray[np.void], blocks: Integers) -> Booleans:
+    """Mark the `[block, 3]` indices of `samples` whose sum reveals a row, as two are equal.
 
     Equal flat rows reveal no signal. Two narrow rows are often equal by chance, so their block
-    reveals the third only if they are zeros or it is not coarse.
+    reveals a row only if they are zeros, if the third is not coarse, or if it continues a run:
+    the sums `2a + b`, `2b + c` and so on give `a`.
     """
+    rows: NDArray[np.float32] = samples["features"]
     values = np.array([hash((row + 0).tobytes()) for row in rows], np.int64)[blocks]
     is_equal = values == np.roll(values, 1, axis=1)
     is_constant, has_pair = is_equal.all(axis=1), is_equal.any(axis=1)
-    if not _is_wide(rows):
+    if not _is_wide(rows) and has_pair.any():
+        logged = log.to_array() & ~_NARROW_TIME_MASK
+        is_repeat = np.append(False, logged[1:] == logged[:-1])[samples["index"][blocks[:, 0]]]
         is_zero, is_coarse = np.asarray(~rows.any(axis=1)), find_coarse_rows(rows)
-        has_pair &= ((is_equal & is_zero[blocks]) | ~is_coarse[blocks]).any(axis=1)
+        has_pair &= is_repeat | ((is_equal & is_zero[blocks]) | ~is_coarse[blocks]).any(axis=1)
     return np.where(is_constant, (rows.any(axis=1) & ~find_flat_rows(rows))[blocks[:, 0]], has_pair)
 
 

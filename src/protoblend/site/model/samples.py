@@ -122,12 +122,12 @@ class SampleWindow:
         added = np.flatnonzero(is_new)[_mark_first_occurrences(hashes[is_new], hashes[:0])]
         # A stuck sensor's row enters only the log, so that it is also ignored when it is repeated.
         samples = new[added]
-        is_stuck = find_stuck_rows(self.log, samples["features"], hashes[added] | samples["label"])
         is_replayed = find_replayed_rows(self.log, samples["features"], hashes[added])
+        digests = hashes[added] | np.where(is_replayed, REPLAY_LABEL, samples["label"])
+        is_stuck = find_stuck_rows(self.log, samples["features"], digests)
+        digests[is_stuck] |= NO_LABEL & LABEL_MASK
         samples["label"][is_stuck | is_replayed] = NO_LABEL
         added_count = int((samples["label"] != NO_LABEL).sum())
-        logged_labels = np.where(is_replayed & ~is_stuck, REPLAY_LABEL, samples["label"])
-        digests = hashes[added] | logged_labels & LABEL_MASK
         window = self._append_samples(samples, digests) if len(added) else self
         if is_replayed.any():
             window, copies = window._supersede_copies(self.log.length + np.flatnonzero(is_replayed))
@@ -238,7 +238,7 @@ class SampleWindow:
         is_agreed = is_valid[blocks] & (labels[blocks] == labels[blocks[:, :1]])
         is_published[blocks[is_agreed.all(axis=1)]] = True
         blocks = np.concatenate([self._find_digests(retired[is_restored]), blocks])
-        is_published[blocks[find_revealing_blocks(self.samples["features"], blocks)]] = False
+        is_published[blocks[find_revealing_blocks(self.log, self.samples, blocks)]] = False
         return self.samples[is_published]
 
     def select_later_blocks(self, published: NDArray[np.void]) -> NDArray[np.void]:

@@ -149,3 +149,26 @@ def test_samples_that_have_only_a_date_from_an_earlier_version_are_not_learned_a
     window = samples.SampleWindow.import_samples(rows, labels, TIMES[::10] // 86400 * 86400)
     counts = [window.set_labels(rows, labels, TIMES[::10] + n * 86400, 0)[1] for n in (0, 2)]
     assert counts == [0, 12]
+
+
+@pytest.mark.parametrize("start", [1, 2])
+def test_repeated_readings_form_no_chain_of_published_blocks(start):
+    model, rows = SiteModel(create_encoder(4)), draw_rows(4)[:12].repeat(3, axis=0)[start:]
+    assert model.add_samples(rows, len(rows) * [0], TIMES[: len(rows)]) == len(rows)
+    assert model.build_upload().sample_counts == (3,)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_blocks_of_a_replay_do_not_depend_on_how_calls_split_it(monkeypatch, seed):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 60)
+    random = np.random.default_rng(seed)
+    indices = np.concatenate([np.arange(*np.sort(random.integers(120, size=2))) for _ in range(6)])
+    indices = indices.repeat(1 + indices % 2)
+    rows, times = draw_rows(3 + 13 * (seed % 2))[indices], np.arange(len(indices))
+    records = []
+    for batch_count in 1, 37, len(rows):
+        model = SiteModel(create_encoder(rows.shape[1]))
+        for batch in np.array_split(times, batch_count):
+            model.add_samples(rows[batch], LABELS[indices[batch]], batch)
+        records.append(dict(model.export_records()))
+    assert records[0] == records[1] == records[2]
