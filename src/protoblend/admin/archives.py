@@ -42,7 +42,7 @@ DAMAGE_ERRORS = (
     KeyError,
     EOFError,
 )
-_HEADER_MEMBER = "header.json"
+HEADER_MEMBER = "header.json"
 _KIND_PATTERN = "|".join(get_args(SegmentKind))
 _UPLOADS_PER_MEMBER = 256
 _CONCURRENT_REQUEST_COUNT = 4
@@ -86,7 +86,7 @@ def create_archive(path: Path, kind: ArchiveKind, cluster: Cluster) -> Iterator[
         cluster_directory=str(cluster.directory),
     )
     with open_atomically(path) as file, zipfile.ZipFile(file, "w") as archive:
-        archive.writestr(_HEADER_MEMBER, msgspec.json.encode(header))
+        archive.writestr(HEADER_MEMBER, msgspec.json.encode(header))
         yield archive
 
 
@@ -95,7 +95,7 @@ def open_archive(path: Path, kind: ArchiveKind) -> Iterator[tuple[zipfile.ZipFil
     """Yield an archive of `kind`. Damage found while it is open raises `AdminError`."""
     try:
         with ArchiveReader(path) as archive:
-            header = msgspec.json.decode(archive.read(_HEADER_MEMBER), type=ArchiveHeader)
+            header = read_header(archive)
             if header.kind != kind or not 1 <= header.format_version <= FORMAT_VERSION:
                 raise AdminError(
                     f"{path} is a {header.kind} of format version {header.format_version}; "
@@ -104,6 +104,10 @@ def open_archive(path: Path, kind: ArchiveKind) -> Iterator[tuple[zipfile.ZipFil
             yield archive, header
     except DAMAGE_ERRORS as error:
         raise AdminError(f"{path} is not an intact {kind}: {error}") from None
+
+
+def read_header(archive: zipfile.ZipFile) -> ArchiveHeader:
+    return msgspec.json.decode(archive.read(HEADER_MEMBER), type=ArchiveHeader)
 
 
 def write_manifest(archive: zipfile.ZipFile, manifest: Manifest) -> None:

@@ -19,6 +19,12 @@ from protoblend.admin.backup.download import RoundDownload
 from protoblend.admin.backup.histories import BackupState, HistoryReader, Relation
 from protoblend.admin.backup.later_registry import find_later_registry
 from protoblend.admin.backup.lineage import has_same_authority
+from protoblend.admin.backup.members import (
+    CLUSTER_PREFIX,
+    SNAPSHOT_MEMBERS,
+    read_state,
+    repair_backup,
+)
 from protoblend.admin.backup.restoration import (
     RecordBatch,
     Restoration,
@@ -46,10 +52,8 @@ from protoblend.runtime.files import SECRET_MODE
 from protoblend.storage.parts import split_payload
 from protoblend.storage.segments import SegmentKey
 
-_SNAPSHOT_MEMBER = "snapshot"
 # The names of the members before it, as JSON. Backups of 0.3.0 and earlier lack it.
 _LIST_MEMBER = "members.json"
-_CLUSTER_PREFIX = "cluster/"
 
 
 class Backup(NamedTuple):
@@ -76,7 +80,7 @@ async def create_backup(client: AdminClient, path: Path) -> Backup:
     cluster = client.cluster
     with archives.create_archive(path, "backup", cluster) as archive:
         for name, source in _list_cluster_files(cluster).items():
-            archive.writestr(_CLUSTER_PREFIX + name, source.read_bytes())
+            archive.writestr(CLUSTER_PREFIX + name, source.read_bytes())
         state = decode_saved_state(await client.get_snapshot())
         download = RoundDownload(client, archive, state)
         await download.copy_rounds()
@@ -89,7 +93,9 @@ async def create_backup(client: AdminClient, path: Path) -> Backup:
             else:
                 state.oldest_upload_round = max(state.oldest_upload_round, number + 1)
         archive.writestr(_LIST_MEMBER, msgspec.json.encode(archive.namelist()))
-        archive.writestr(_SNAPSHOT_MEMBER, encode_state(state))
+        snapshot = encode_state(state)
+        for name in SNAPSHOT_MEMBERS:
+            archive.writestr(name, snapshot)
     return Backup(
         len(state.closed_rounds.keys() - download.lost_rounds),
         [number for number in download.lost_rounds if number in states],
@@ -102,19 +108,21 @@ def restore_backup(path: Path, directory: Path, options: RestoreOptions) -> Rest
     """Create the cluster `directory` from a backup."""
     require_new_directory(directory)
     with (
-        archives.open_archive(path, "backup") as (archive, header),
         open_scratch_directory(directory.resolve().parent) as scratch_directory,
+        archives.open_archive(
+            repair_backup(path, scratch_directory) if options.skips_damage else path, "backup"
+        ) as (archive, header),
     ):
         with _handle_damage(archive, options.skips_damage):
             _verify_member_list(archive)
         for name in archive.namelist():
-            if name.startswith(_CLUSTER_PREFIX):
+            if name.startswith(CLUSTER_PREFIX):
                 with _handle_damage(archive, options.skips_damage):
                     # `extract` would leave a damaged file behind.
                     archive.read(name)
                     os.chmod(archive.extract(name, scratch_directory), SECRET_MODE)
-        backup_directory = scratch_directory / _CLUSTER_PREFIX
-        state = decode_saved_state(archive.read(_SNAPSHOT_MEMBER))
+        backup_directory = scratch_directory / CLUSTER_PREFIX
+        state = read_state(archive)
         reader = HistoryReader(
             scratch_directory, BackupState(header.cluster_id, state, header.created_at)
         )

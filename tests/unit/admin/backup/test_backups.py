@@ -87,3 +87,29 @@ def test_a_restore_deletes_the_files_of_a_killed_one_but_not_of_a_live_one(machi
         (machine.directory / ".restore-killed/ca.key").write_text("secret")
         machine.restore_backup(backup, prod)
         assert list(machine.directory.glob(".restore-*")) == [live_directory]
+
+
+@pytest.mark.parametrize("name", ["header.json", "snapshot", "central directory", "end record"])
+def test_skipping_damage_restores_every_round_despite_damage_outside_of_them(
+    machine, prod, backup, name
+):
+    content = bytearray(backup.read_bytes())
+    with zipfile.ZipFile(backup) as archive:
+        offsets = {item.filename: item.header_offset + 50 for item in archive.infolist()}
+        offsets |= {"central directory": archive.start_dir, "end record": -22}
+    content[offsets[name]] ^= 1
+    backup.write_bytes(content)
+    with pytest.raises(AdminError, match="not an intact backup"):
+        machine.restore_backup(backup, prod)
+    restored = machine.restore_backup(backup, prod, skips=True)
+    assert list(restored.state.closed_rounds) == [1, 2, 3]
+    assert machine.restoration.incomplete_rounds == []
+    assert restored.list_tokens() == prod.list_tokens()
+
+
+@pytest.mark.parametrize("share", [0, 0.01, 0.5])
+def test_skipping_damage_refuses_a_file_without_a_state(machine, prod, backup, share):
+    content = backup.read_bytes()
+    backup.write_bytes(content[: int(share * len(content))])
+    with pytest.raises(AdminError, match=f"{backup.name} is not an intact backup"):
+        machine.restore_backup(backup, prod, skips=True)

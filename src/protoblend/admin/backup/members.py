@@ -1,0 +1,66 @@
+"""The members that every restore needs, and their repair in a damaged backup."""
+
+import contextlib
+import struct
+import tomllib
+import zipfile
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+
+from protoblend.admin import archives
+from protoblend.admin.backup.survivors import decode_saved_state, get_change_time
+from protoblend.commit_log.state import ClusterState
+from protoblend.config.cluster import CLUSTER_CONFIG_FILE
+
+CLUSTER_PREFIX = "cluster/"
+# Equal copies. Backups of 0.3.0 and earlier have only the first.
+SNAPSHOT_MEMBERS = "snapshot", "snapshot-copy"
+# Of a ZIP member: the signature, the CRC, and the sizes of the content, name and extra field.
+_LOCAL_HEADER = struct.Struct("<4s10xII4xHH")
+_LOCAL_SIGNATURE = b"PK\x03\x04"
+
+
+def read_state(archive: zipfile.ZipFile) -> ClusterState:
+    name, copy_name = SNAPSHOT_MEMBERS
+    with contextlib.suppress(*archives.DAMAGE_ERRORS):
+        return decode_saved_state(archive.read(copy_name))
+    return decode_saved_state(archive.read(name))
+
+
+def repair_backup(path: Path, scratch_directory: Path) -> Path:
+    """Return a repaired copy if `path` cannot be opened and has a repair, and otherwise `path`."""
+    with contextlib.suppress(*archives.DAMAGE_ERRORS), archives.ArchiveReader(path) as archive:
+        archives.read_header(archive)
+        return path
+    copy_path = scratch_directory / "repaired-backup"
+    with contextlib.suppress(*archives.DAMAGE_ERRORS):
+        with path.open("rb") as file, zipfile.ZipFile(copy_path, "x") as copy:
+            for name, content in _iterate_intact_members(file, path.stat().st_size):
+                copy.writestr(name, content)
+            state = read_state(copy)
+            if archives.HEADER_MEMBER not in copy.namelist():
+                config = tomllib.loads(copy.read(CLUSTER_PREFIX + CLUSTER_CONFIG_FILE).decode())
+                header = archives.ArchiveHeader(
+                    format_version=archives.FORMAT_VERSION,
+                    kind="backup",
+                    cluster_id=config["cluster_id"],
+                    created_at=get_change_time(state),
+                )
+                copy.writestr(archives.HEADER_MEMBER, msgspec.json.encode(header))
+        return copy_path
+    return path
+
+
+def _iterate_intact_members(file: BinaryIO, file_size_bytes: int) -> Iterator[tuple[str, bytes]]:
+    """Follow the local headers. A search for the next one could find one inside of an upload."""
+    while len(header := file.read(_LOCAL_HEADER.size)) == _LOCAL_HEADER.size:
+        signature, checksum, size_bytes, name_size, extra_size = _LOCAL_HEADER.unpack(header)
+        if signature != _LOCAL_SIGNATURE or size_bytes > file_size_bytes:
+            return
+        name = file.read(name_size + extra_size)[:name_size].decode("cp437")
+        if zlib.crc32(content := file.read(size_bytes)) == checksum:
+            yield name, content
