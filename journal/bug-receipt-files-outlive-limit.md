@@ -9,9 +9,13 @@ because repair and backup list the segment's records from it.
 
 **Fix.** A node makes no reference that would keep a manifest beyond the base of the oldest retained
 one, and stores the payload again instead. With equal retentions, every site's payload is then stored
-once in 36 rounds, in the same round. Deleting those manifests early was rejected, because released
-backup commands would report their rounds as lost. References from before an upgrade, or before a change
-of the retentions, last until their uploads expire.
+once in 36 rounds, in the same round.
+
+References from before an upgrade, or before a change of the retentions, still kept their manifests. From
+feature level 4 on, whose state no released backup command reads, those are deleted too. Repair and backup
+then list such a segment's records from the later receipts, as for a lost manifest. That costs one pass over
+up to 144 manifests, whose result a node keeps. If one of those is lost too, the other ones still list what
+they need. `tests/unit/replication/test_shortened_retention.py` covers this.
 
 **Test.** `test_references_keep_no_manifest_beyond_the_base_of_the_oldest_receipts` in
 `tests/unit/node/state/ingest/test_uploads.py`.

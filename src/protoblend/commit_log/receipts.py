@@ -119,6 +119,10 @@ class RoundReceipts:
             row = self._next_rows[row]
         return None
 
+    def iterate_payload_keys(self) -> Iterator[PayloadKey]:
+        for row in range(self.upload_count):
+            yield self.record.round - self._payload_ages[row], self._get_digest(row)
+
     def get_effective_columns(self, start: int = 0, stop: int | None = None) -> ReceiptColumns:
         """Return the rows from `start` to `stop` that have their site's highest sequence now."""
         rows = range(self.upload_count)[start:stop]

@@ -13,7 +13,7 @@ from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.replication.archive import ReceiptArchive
-from protoblend.replication.expected_records import list_expected_uploads, select_digests
+from protoblend.replication.expected_records import UploadLister, select_digests
 from protoblend.replication.follower import LogFollower
 from protoblend.replication.reader import RecordReader
 from protoblend.replication.replica import StoreRequest
@@ -73,7 +73,7 @@ class Repairer:
         self._follower = follower
         self._replicator = replicator
         self._reader = reader
-        self._archive = archive
+        self._lister = UploadLister(follower, archive)
         self._copier = copier
         self._replica = replicator.replica
         self._store = replicator.replica.store
@@ -252,9 +252,7 @@ class Repairer:
             return
         is_exhaustive = True
         if (digest := self._root_digests.get(key)) is None:
-            expected, is_exhaustive = await list_expected_uploads(
-                self._follower, self._archive, key.number
-            )
+            expected, is_exhaustive = await self._lister.list_expected_uploads(key.number)
         else:
             try:
                 root = (await self._replicator.read(key, [digest]))[digest]

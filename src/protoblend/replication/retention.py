@@ -2,8 +2,9 @@
 
 from collections.abc import Collection
 
+from protoblend.commit_log.commands import FEATURE_LEVEL_0_3_1
 from protoblend.commit_log.state import ClusterState
-from protoblend.protocol.rounds import DeltaBase
+from protoblend.protocol.rounds import ROUNDS_PER_DELTA_BASE, DeltaBase
 from protoblend.runtime.threads import run_disk_call
 from protoblend.storage.parts import (
     COPY_KINDS,
@@ -13,6 +14,17 @@ from protoblend.storage.parts import (
 )
 from protoblend.storage.segments import SegmentKey, SegmentKind, SegmentStore
 from protoblend.storage.uploads import get_upload_segment
+
+
+def get_oldest_manifest_round(state: ClusterState) -> int:
+    """Earlier manifests are deleted, even if their segments stay. The result never falls.
+
+    Only references from before a change of the retentions keep such a segment.
+    """
+    if state.feature_level < FEATURE_LEVEL_0_3_1:
+        return 0
+    first = next(iter(state.closed_rounds), 0)
+    return first - first % ROUNDS_PER_DELTA_BASE
 
 
 def list_retained_segments(state: ClusterState) -> dict[SegmentKey, bytes | None]:
@@ -26,7 +38,7 @@ def list_retained_segments(state: ClusterState) -> dict[SegmentKey, bytes | None
         segments |= list_payload_segments(key, digest, state.checkpoint_bases.get(index))
     oldest_payload_round = state.oldest_payload_round
     for number, closed in reversed(state.list_stored_rounds()):
-        if closed.manifest_digest is not None:
+        if closed.manifest_digest is not None and number >= get_oldest_manifest_round(state):
             key = SegmentKey("manifest", number)
             segments |= list_payload_segments(key, closed.manifest_digest, closed.manifest_base)
         if number >= oldest_payload_round:
@@ -52,11 +64,12 @@ async def delete_expired_segments(
     oldest_payload_round = state.oldest_payload_round
     if is_worker and rounds:
         oldest_payload_round = oldest_round - rounds[0][1].max_payload_age
+    rounds = [item for item in rounds if item[0] >= get_oldest_manifest_round(state)]
     # For each kind, the oldest number to keep, and the older ones that are bases.
     limits: dict[SegmentKind, tuple[int, Collection[int]]] = {
         "uploads": (oldest_payload_round, ()),
         "manifest": (
-            oldest_round,
+            max(oldest_round, get_oldest_manifest_round(state)),
             {closed.manifest_base.number for _, closed in rounds if closed.manifest_base},
         ),
     }

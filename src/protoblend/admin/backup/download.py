@@ -10,7 +10,7 @@ from protoblend.admin.client.api import AdminClient
 from protoblend.commit_log.state import ClosedRound, ClusterState
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.rounds import Manifest, PayloadKey
-from protoblend.replication.retention import list_payload_segments
+from protoblend.replication.retention import get_oldest_manifest_round, list_payload_segments
 from protoblend.storage.parts import list_part_digests, read_stored_payload
 from protoblend.storage.segments import SegmentKey
 
@@ -29,6 +29,7 @@ class RoundDownload:
         self._archive = archive
         self._state = state
         self._copied_keys: set[SegmentKey] = set()
+        self._unlisted_rounds: set[int] = set()
         self._unlisted_keys: set[PayloadKey] = set()
         # The records of the latest manifest and of its base.
         self._records: dict[SegmentKey, dict[bytes, bytes]] = {}
@@ -38,7 +39,10 @@ class RoundDownload:
         lost_keys: set[PayloadKey] = set()
         oldest_payload_round = self._state.oldest_payload_round
         for number, closed in self._state.list_stored_rounds():
-            if (manifest := await self._copy_manifest(number, closed)) is None:
+            if number < get_oldest_manifest_round(self._state):
+                self._unlisted_rounds.add(number)
+            elif (manifest := await self._copy_manifest(number, closed)) is None:
+                self._unlisted_rounds.add(number)
                 self.lost_rounds.append(number)
             elif number >= oldest_payload_round:
                 keys = [(number, digest) for digest in manifest.list_stored_digests()]
@@ -58,10 +62,10 @@ class RoundDownload:
         return records
 
     def _list_unlisted_payloads(self, manifest: Manifest) -> list[PayloadKey]:
-        """Return the uncopied payloads in the segments of rounds whose manifests are lost."""
-        if not self.lost_rounds:
+        """Return the uncopied payloads in the segments whose manifests are lost or deleted."""
+        if not self._unlisted_rounds:
             return []
-        keys = {key for key in manifest.iterate_payload_keys() if key[0] in self.lost_rounds}
+        keys = {key for key in manifest.iterate_payload_keys() if key[0] in self._unlisted_rounds}
         keys -= self._unlisted_keys
         self._unlisted_keys |= keys
         return sorted(keys)

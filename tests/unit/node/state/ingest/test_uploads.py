@@ -18,7 +18,6 @@ from protoblend.storage import uploads as upload_store
 from protoblend.storage.uploads import get_upload_segment
 from tests.support.cluster import wait_until
 from tests.support.devices import hide_timestamps
-from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.scripted import Gate, ScriptedCluster
 from tests.support.scripted_ingest import ScriptedIngest, create_content, enroll_sites
 
@@ -301,22 +300,3 @@ async def test_references_keep_no_manifest_beyond_the_base_of_the_oldest_receipt
         base_round = stored_round - stored_round % ROUNDS_PER_DELTA_BASE
         assert min(state.closed_rounds) - base_round <= ROUNDS_PER_DELTA_BASE
     assert len(payload_rounds) < 40
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="receipts_outlive_shortened_retention: references from before the change keep their "
-    "manifest until the uploads expire",
-)
-async def test_receipts_leave_the_disk_in_time_after_their_retention_is_shortened(cluster):
-    excess_round_counts = []
-    for receipt_rounds in (1000, 50):
-        changes = {"upload_retention_rounds": 50, "receipt_retention_rounds": receipt_rounds}
-        await cluster.submit(ChangeSettings(changes=changes))
-        for _ in range(60):
-            await run_round(cluster)
-            state = cluster.nodes["a"].follower.state
-            excess_round_counts.append(min(state.closed_rounds) - state.list_stored_rounds()[0][0])
-    with check_promise():
-        assert max(excess_round_counts) <= ROUNDS_PER_DELTA_BASE
