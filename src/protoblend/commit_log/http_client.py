@@ -43,7 +43,6 @@ class _Connection(asyncio.Protocol):
     def __init__(self) -> None:
         self.is_open = True
         self.response_time = 0.0
-        self._parser = httptools.HttpResponseParser(self)
         self._chunks: list[bytes] = []
         self._outcome: asyncio.Future[HttpResponse | str] | None = None
 
@@ -63,12 +62,13 @@ class _Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._parser = httptools.HttpResponseParser(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_open = False
         self.close()
-        # A reference cycle.
-        del self._parser
+        # A reference cycle, which a failed handshake has not created.
+        vars(self).pop("_parser", None)
 
     def eof_received(self) -> None:
         self.is_open = False

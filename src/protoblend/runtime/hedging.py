@@ -5,6 +5,7 @@ from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
 from protoblend.protocol.errors import UnavailableError
+from protoblend.runtime.tasks import release_task_error
 
 _Target = TypeVar("_Target")
 _Result = TypeVar("_Result")
@@ -44,7 +45,7 @@ async def call_hedged(
                 timeout=hedge_delay_seconds if remaining else None,
                 return_when=asyncio.FIRST_COMPLETED,
             )
-            failures += filter(None, (task.exception() for task in done))
+            failures += filter(None, map(release_task_error, done))
             if any(map(_is_final, done)):
                 return next(filter(_is_final, done)).result()
         raise failures[-1]
@@ -63,5 +64,4 @@ def _is_final(task: asyncio.Task[Any]) -> bool:
 
 def _discard_result(task: asyncio.Task[Any]) -> None:
     _pending_attempts.discard(task)
-    if not task.cancelled():
-        task.exception()
+    release_task_error(task)

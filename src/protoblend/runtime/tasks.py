@@ -60,9 +60,21 @@ def spawn_task(coroutine: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]
     return task
 
 
+def release_task_error(task: asyncio.Task[Any]) -> BaseException | None:
+    """Return the error of the finished `task`, without a context that `from None` has hidden.
+
+    The `TimeoutError` of `asyncio.timeout` refers to its task. That reference cycle would keep
+    every frame of the error, with its payloads, until a full collection.
+    """
+    error = None if task.cancelled() else task.exception()
+    if error is not None and error.__suppress_context__:
+        error.__context__ = None
+    return error
+
+
 def _finish_task(task: asyncio.Task[Any]) -> None:
     _background_tasks.discard(task)
-    error = None if task.cancelled() else task.exception()
+    error = release_task_error(task)
     if error is not None and not isinstance(error, _EXPECTED_ERRORS):
         logger.error("background task failed", exc_info=error)
 

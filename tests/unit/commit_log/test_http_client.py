@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import gc
 import random
 import socket
 import ssl
+import weakref
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -12,6 +14,8 @@ import pytest
 
 from protoblend.commit_log import http_client
 from protoblend.protocol.errors import UnavailableError
+from protoblend.runtime.tasks import spawn_task
+from tests.support.cluster import wait_until
 from tests.support.mock_cluster import write_server_certificates
 
 RESPONSE = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
@@ -131,3 +135,21 @@ async def test_every_address_is_tried_and_only_a_successful_lookup_is_cached(scr
         for _ in range(2):
             assert await script.complete_call(RESPONSE.replace(b"1.1", b"1.0")) == (200, b"ok")
     assert (len(script.connections), resolve_host.await_count) == (2, 2)
+
+
+async def test_a_handshake_with_a_paused_server_frees_the_body_without_a_collection(script):
+    class Body(bytearray):
+        """Unlike `bytes`, this supports weak references."""
+
+    reference = weakref.ref(body := Body(b"payload"))
+    gc.disable()
+    try:
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            url = f"https://127.0.0.1:{listener.getsockname()[1]}/path"
+            call = spawn_task(script.client.send_request(url, body, 0.5))
+            await asyncio.wait([call])
+        assert call.exception().detail == "TimeoutError"
+        del body, call
+        await wait_until(lambda: reference() is None, 5)
+    finally:
+        gc.enable()
