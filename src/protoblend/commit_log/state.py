@@ -543,8 +543,13 @@ class ClusterState(Registry, kw_only=True):
         if name not in self.membership.all_voters:
             return Refusal(f"node {name!r} is not an aggregator")
         leaving_names = tuple(dict.fromkeys((*self.membership.leaving_names, name)))
-        if len(self.membership.voters.keys() - leaving_names) < MIN_VOTER_COUNT:
+        voter_names = self.membership.voters.keys()
+        if len(voter_names - {name}) < MIN_VOTER_COUNT:
             return Refusal(f"at least {MIN_VOTER_COUNT} aggregators must remain")
+        # An unfinished removal is cancelled if too few would remain: it may be waiting for `name`.
+        if len(voter_names - leaving_names) < MIN_VOTER_COUNT:
+            kept_name = next(other for other in leaving_names if other in voter_names - {name})
+            leaving_names = tuple(other for other in leaving_names if other != kept_name)
         if self.feature_level >= commands.FEATURE_LEVEL_0_3_1:
             self.membership = msgspec.structs.replace(self.membership, leaving_names=leaving_names)
         self.membership = self.membership.remove_voter(name)

@@ -35,10 +35,14 @@ def test_a_superseded_removal_resumes(command, expected_names, feature_level):
     assert state.membership.voters.keys() == {*expected_names, *"d" * (feature_level == 3)}
 
 
-def test_a_superseded_removal_counts_toward_the_minimum_of_aggregators():
+def test_a_superseded_removal_is_cancelled_if_too_few_aggregators_would_remain():
     state = create_state()
     state.apply(commands.RemoveVoter(epoch=0, name="c"))
-    assert "must remain" in state.apply(commands.RemoveVoter(epoch=1, name="b")).reason
+    assert state.apply(commands.RemoveVoter(epoch=1, name="b")) is None
+    while state.membership.next_voters:
+        finish_backfill(state)
+    assert (state.membership.voters.keys(), state.membership.removed_names) == ({*"ac"}, ("b",))
+    assert "must remain" in state.apply(commands.RemoveVoter(epoch=3, name="c")).reason
 
 
 @pytest.mark.parametrize("action", ["revoke", "delete", "rotate"])
