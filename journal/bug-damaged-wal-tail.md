@@ -44,7 +44,21 @@ for at most 2 s. Otherwise a failing disk would stop a revocation that etcd has 
 timeout, only the first fix protects them.
 
 **Cost.** One status call to etcd, one round trip and two flushes for each group of receipts. A member whose
-node is paused still votes, but no longer helps to acknowledge an upload.
+node is paused still votes, but no longer helps to acknowledge an upload. These are three alternating runs of
+`benchmarks/ingest.py --cores-per-node 4 --rates 100 4000 40000 --seconds 5`, on 32 virtual cores of a busy
+AMD EPYC host:
+
+| | Before | After |
+|---|---|---|
+| Median latency at 100 uploads a second, in ms | 9.7, 10.5, 9.3 | 21.6, 11.3, 29.7 |
+| The same at 4,000 | 116, 92, 41 | 126, 81, 193 |
+| Receipts a second under overload | 7,070, 5,700, 7,171 | 6,029, 6,323, 6,173 |
+
+Under load, five power failures of all nodes and one of a single node, as ext4 shutdowns without a flush, left
+every disk intact.
+
+**A wrong guess.** At first, seals and checkpoints waited for the record too. With 0.2 s for each fsync, the
+sites then missed their rounds of 2 s.
 
 **This does not help against a [rollback of the whole disk](disk-guard.md#what-it-cannot-see)**, which takes
 `wal-head` back too. The other witnesses are the other holders, and they are down.
