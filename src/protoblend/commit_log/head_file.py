@@ -4,6 +4,7 @@ SQLite and etcd take a damaged frame of their write-ahead logs for a torn write,
 every transaction from there on. Only a record outside their files shows that.
 """
 
+import errno
 import os
 import struct
 import zlib
@@ -20,7 +21,9 @@ def read_head_index(path: Path) -> int:
     """Return 0 if the file is missing or damaged. The log beside it is then trusted."""
     try:
         content = path.read_bytes()
-    except FileNotFoundError:
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.EIO):
+            raise
         return 0
     index: int = _CONTENT.unpack(content)[1] if len(content) == _CONTENT.size else 0
     return index if content == _encode_index(index) else 0
@@ -38,6 +41,12 @@ def write_head_index(path: Path, index: int) -> None:
         return create_head_file(path, index)
     try:
         os.pwrite(descriptor, _encode_index(index), 0)
+    except OSError as error:
+        # A write to part of a block first reads it.
+        if error.errno != errno.EIO:
+            raise
+        create_head_file(path, index)
+    else:
         os.fdatasync(descriptor)
     finally:
         os.close(descriptor)

@@ -4,7 +4,7 @@ One record of 100 MB would hold up the event loops and upload writes of every ag
 payload is cut into parts, and the log refers to an index record that lists their digests.
 """
 
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from protoblend.protocol.rounds import DIGEST_SIZE_BYTES, DeltaBase
@@ -12,7 +12,6 @@ from protoblend.protocol.uploads import compute_digest
 from protoblend.storage.compression import decompress_payload, parse_base
 from protoblend.storage.records import Records
 from protoblend.storage.segments import (
-    DAMAGED_FILE_ERRNOS,
     UNREADABLE_FILE_ERRNOS,
     SegmentKey,
     SegmentKind,
@@ -130,7 +129,7 @@ def _read_parts(read: ReadRecords, key: SegmentKey, digest: bytes) -> bytes | No
 
 def find_newest_checkpoint(store: SegmentStore) -> tuple[int, bytes] | None:
     """Return the log index and payload of the newest intact checkpoint in `store`. Blocking."""
-    found = next(_iterate_checkpoints(store, UNREADABLE_FILE_ERRNOS), None)
+    found = next(_iterate_checkpoints(store), None)
     return None if found is None else (found.log_index, found.payload)
 
 
@@ -163,13 +162,11 @@ def find_fallback_checkpoint(store: SegmentStore) -> StoredCheckpoint | None:
     return None if is_ambiguous else found
 
 
-def _iterate_checkpoints(
-    store: SegmentStore, ignored_errnos: Collection[int] = DAMAGED_FILE_ERRNOS
-) -> Iterator[StoredCheckpoint]:
+def _iterate_checkpoints(store: SegmentStore) -> Iterator[StoredCheckpoint]:
     """Yield the intact checkpoints, newest first."""
     for index in reversed(store.list_numbers("checkpoint")):
         key = SegmentKey("checkpoint", index)
-        with suppress_file_damage(ignored_errnos):
+        with suppress_file_damage(UNREADABLE_FILE_ERRNOS):
             for digest in store.list_digests(key):
                 if (payload := read_stored_payload(store.read, key, digest)) is not None:
                     yield StoredCheckpoint(index, digest, payload)

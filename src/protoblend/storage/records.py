@@ -5,11 +5,11 @@ skips a torn or damaged record and resumes at the next magic bytes, so damage st
 """
 
 import hashlib
-import os
 import struct
 from collections.abc import Callable, Iterator, Mapping
 
 from protoblend.protocol.uploads import CANONICAL_MAGICS, MAX_CANONICAL_SIZE_BYTES
+from protoblend.storage.blocks import read_range
 
 RECORD_MAGIC = b"\xf7PBSEG1\n"
 _HEADER = struct.Struct("<8sI32s")
@@ -53,7 +53,8 @@ def hash_holding_gil(payload: bytes | memoryview) -> bytes:
 
 
 class _BlockReader:
-    def __init__(self, descriptor: int, on_progress: Callable[[], None]) -> None:
+    def __init__(self, descriptor: int, on_progress: Callable[[], None], is_strict: bool) -> None:
+        self._is_strict = is_strict
         self._on_progress = on_progress
         self._descriptor = descriptor
         self._block, self._offset = b"", 0
@@ -61,7 +62,9 @@ class _BlockReader:
     def read_bytes(self, offset: int, size_bytes: int) -> memoryview:
         """Return fewer than `size_bytes` at the end of the file."""
         if not 0 <= offset - self._offset <= len(self._block) - size_bytes:
-            block = os.pread(self._descriptor, max(size_bytes, _BLOCK_SIZE_BYTES), offset)
+            block = read_range(
+                self._descriptor, max(size_bytes, _BLOCK_SIZE_BYTES), offset, self._is_strict
+            )
             self._block, self._offset = block, offset
             self._on_progress()
         return memoryview(self._block)[offset - self._offset :][:size_bytes]
@@ -85,7 +88,7 @@ def read_records(
     """Yield each location with its record's digest and payload. A damaged one has no digest."""
     for group in _group_locations(locations):
         start = group[0][0] - _HEADER.size
-        block = os.pread(descriptor, max(map(sum, group)) - start, start)
+        block = read_range(descriptor, max(map(sum, group)) - start, start)
         for offset, size_bytes in group:
             payload = block[offset - start : offset - start + size_bytes]
             digest = hash_holding_gil(payload)
@@ -133,9 +136,11 @@ def scan_records(
     file_size_bytes: int,
     offset: int = 0,
     on_progress: Callable[[], None] = lambda: None,
+    *,
+    is_strict: bool = False,
 ) -> Locations:
-    """Return the location of every intact record from `offset` on."""
-    locations, reader = {}, _BlockReader(descriptor, on_progress)
+    """Return the location of every intact record from `offset` on. See `read_range`."""
+    locations, reader = {}, _BlockReader(descriptor, on_progress, is_strict)
     search_offset, overlap_count = offset + 1, 0
     while offset < file_size_bytes:
         header = bytes(reader.read_bytes(offset, _HEADER.size))

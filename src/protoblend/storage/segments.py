@@ -2,7 +2,8 @@
 
 Invariants: `append` returns only after fsync, and `read` returns only payloads that match their
 digest. A record that is missing or damaged is absent; the caller fetches it from another node.
-Any other failure, such as EIO or EMFILE, raises `OSError`: the record may still be intact.
+An unreadable block in a readable file is damage. Any other failure, such as EMFILE or EIO for a
+whole file, raises `OSError`: the record may still be intact.
 """
 
 import contextlib
@@ -17,6 +18,7 @@ from pathlib import Path
 from typing import Literal, NamedTuple, TypeVar
 
 from protoblend.runtime.files import create_directory, sync_path, write_file
+from protoblend.storage.blocks import DISK_BLOCK_SIZE_BYTES
 from protoblend.storage.index import FileVersion, SegmentIndex, get_prefix
 from protoblend.storage.records import (
     Locations,
@@ -47,7 +49,6 @@ _MIN_UNSAVED_SIZE_BYTES = 4 << 20
 _UNSAVED_SIZE_BYTES_PER_RECORD = 320
 _MAX_WRITE_PART_COUNT = os.sysconf("SC_IOV_MAX")
 _CACHED_TAIL_SIZE_BYTES = 4 << 20
-_DISK_BLOCK_SIZE_BYTES = 4096
 
 SegmentKind = Literal["uploads", "manifest", "checkpoint", "manifest-copy", "checkpoint-copy"]
 
@@ -100,9 +101,12 @@ def _evict_page_cache(descriptor: int) -> None:
 
 
 class SegmentStore:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, *, is_read_only: bool = False) -> None:
+        """A recovery's store `is_read_only`: its reads neither sync nor delete a file."""
         self.directory = directory
-        create_directory(directory)
+        self._is_read_only = is_read_only
+        if not is_read_only:
+            create_directory(directory)
         # One writer at a time for each file: Linux reports a failed fsync to only one caller.
         self._locks = weakref.WeakValueDictionary[SegmentKey, "threading.Lock"]()
         # The segments in which a read has found damage since `verify_segment` last scanned them.
@@ -199,17 +203,21 @@ class SegmentStore:
         """Copy the file to `target`, with zeros for each block that the device cannot read."""
         version = self.get_versions([key])[key]
         with target._get_path(key).open("xb") as file:
-            for offset in range(0, version[1] if version else 0, _DISK_BLOCK_SIZE_BYTES):
-                block = bytes(_DISK_BLOCK_SIZE_BYTES)
+            for offset in range(0, version[1] if version else 0, DISK_BLOCK_SIZE_BYTES):
+                block = bytes(DISK_BLOCK_SIZE_BYTES)
                 with suppress_file_damage(UNREADABLE_FILE_ERRNOS):
-                    block = self.read_range(key, offset, _DISK_BLOCK_SIZE_BYTES)
+                    block = self.read_range(key, offset, DISK_BLOCK_SIZE_BYTES)
                 file.write(block)
 
     def list_digests(self, key: SegmentKey) -> set[bytes]:
-        """Scan the file, and return the digests of the intact records."""
+        """Scan the file, and return the digests of the intact records.
+
+        A read-only store raises `OSError` at any unreadable block, so that a recovery names it.
+        """
         try:
             with self._get_path(key).open("rb", 0) as file:
-                return set(scan_records(file.fileno(), os.fstat(file.fileno()).st_size))
+                size_bytes = os.fstat(file.fileno()).st_size
+                return set(scan_records(file.fileno(), size_bytes, is_strict=self._is_read_only))
         except FileNotFoundError:
             return set()
 
@@ -367,7 +375,7 @@ class SegmentStore:
         if (index := self._indexes.get(key)) is None:
             index = self._read_saved_index(key, descriptor, version)
         if index is None or index.version != version:
-            if not version[1]:
+            if not version[1] and not self._is_read_only:
                 # A new file can get the inode of a deleted one, whose index must not describe it.
                 self._delete_saved_index(key)
             index = SegmentIndex(version, self._scan_durably(descriptor, version[1], 0))
@@ -394,10 +402,11 @@ class SegmentStore:
         """Return the records from `offset` on that the device holds."""
         if offset >= file_size_bytes:
             return {}
-        # A killed process may have left records in the page cache alone.
-        os.fdatasync(descriptor)
-        sync_path(self.directory)
-        _evict_page_cache(descriptor)
+        if not self._is_read_only:
+            # A killed process may have left records in the page cache alone.
+            os.fdatasync(descriptor)
+            sync_path(self.directory)
+            _evict_page_cache(descriptor)
         return scan_records(descriptor, file_size_bytes, offset, self._record_progress)
 
     def _record_progress(self) -> None:

@@ -155,7 +155,7 @@ def _open_disk(node_name: str, data_directory: Path, cluster_id: str) -> _Disk |
         record = read_disk_record(data_directory)
     if record is not None and record.cluster_id != cluster_id:
         return None
-    store = SegmentStore(data_directory / SEGMENT_DIRECTORY)
+    store = SegmentStore(data_directory / SEGMENT_DIRECTORY, is_read_only=True)
     store.list_numbers("checkpoint")
     return _Disk(node_name, store, record.progress if record else None)
 

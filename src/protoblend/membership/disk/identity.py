@@ -15,6 +15,7 @@ import msgspec
 
 from protoblend.config.node import ConfigError
 from protoblend.membership.disk.history import has_history
+from protoblend.membership.disk.reserve import write_reserved_file
 from protoblend.membership.etcd.database import open_database
 from protoblend.membership.etcd.versions import MinorVersion
 from protoblend.membership.etcd.wal import (
@@ -25,8 +26,12 @@ from protoblend.membership.etcd.wal import (
 )
 from protoblend.membership.etcd.witness import read_witnessed_location
 from protoblend.protocol.admin import NodeAddress
-from protoblend.runtime.files import create_directory, sync_path, write_file
-from protoblend.storage.segments import SEGMENT_DIRECTORY
+from protoblend.runtime.files import create_directory, sync_path
+from protoblend.storage.segments import (
+    SEGMENT_DIRECTORY,
+    UNREADABLE_FILE_ERRNOS,
+    suppress_file_damage,
+)
 
 MEMBER_DIRECTORY = "etcd/member"
 _FORMAT_VERSION = 1
@@ -101,7 +106,7 @@ class Disk:
     def load(self) -> tuple[DiskStatus, str]:
         """Read the disk, and return its status with the reason."""
         create_directory(self.directory / SEGMENT_DIRECTORY)
-        record = _read_file(self.directory, DiskRecord)
+        record = _try_read_file(self.directory, DiskRecord)
         if record is None:
             is_empty = not (
                 self.etcd_directory.exists()
@@ -124,8 +129,8 @@ class Disk:
             return "new", "the data directory is empty"
         if record.phase == "lost":
             return "lost", "the disk is empty, old or damaged"
-        member = self._member_file = _read_file(self._member_directory, _MemberFile)
-        if member is None or not verify_wal_position(self._wal_directory, member.wal_position):
+        member = self._member_file = _try_read_file(self._member_directory, _MemberFile)
+        if member is None or not self._is_wal_intact(member.wal_position):
             return "lost", "etcd's files are missing or damaged"
         if member.wal_position and self._lacks_newest_entries(member.wal_position):
             return "lost", "etcd's write-ahead log lacks entries that were confirmed or applied"
@@ -155,6 +160,11 @@ class Disk:
             and member.sentinel is not None
             and sentinel.inode == member.sentinel.inode
         )
+
+    def _is_wal_intact(self, position: WalPosition | None) -> bool:
+        with suppress_file_damage(UNREADABLE_FILE_ERRNOS):
+            return verify_wal_position(self._wal_directory, position)
+        return False
 
     def _lacks_newest_entries(self, position: WalPosition) -> bool:
         """The witness file and the database are the evidence of the entries from `position` on."""
@@ -231,9 +241,16 @@ def _read_file(directory: Path, file_type: type[_File]) -> _File | None:
     return msgspec.json.decode(body, type=file_type)
 
 
+def _try_read_file(directory: Path, file_type: type[_File]) -> _File | None:
+    """Like `_read_file`, but also return None if the device cannot read the file."""
+    with suppress_file_damage(UNREADABLE_FILE_ERRNOS):
+        return _read_file(directory, file_type)
+    return None
+
+
 def _write_file(directory: Path, content: _ProgressFile) -> None:
     body = msgspec.json.encode(content)
-    write_file(directory / _PROGRESS_FILE, b"%08x %s" % (zlib.crc32(body), body))
+    write_reserved_file(directory / _PROGRESS_FILE, b"%08x %s" % (zlib.crc32(body), body))
     for path in directory.glob("mark-*"):
         if content.sentinel is None or path.name != content.sentinel.name:
             path.unlink(missing_ok=True)

@@ -6,15 +6,48 @@ less in reserve, so it is ignored. See journal/bug-full-disks-stop-blends.md.
 
 import contextlib
 import ctypes
+import errno
 import os
 import shutil
 from pathlib import Path
+
+from protoblend.runtime.files import sync_path, write_file
 
 _RESERVE_FILE = "reserve"
 # etcd allocates its write-ahead log in advance, but its database is a sparse file.
 _ETCD_DATABASE_FILE = "etcd/member/snap/db"
 _FALLOC_FL_KEEP_SIZE = 1
 _STAT_BLOCK_SIZE_BYTES = 512
+_AT_FDCWD, _RENAME_EXCHANGE = -100, 2
+
+
+def write_reserved_file(path: Path, content: bytes) -> None:
+    """Like `write_file`, but keep a spare file, with which a full disk needs no new block."""
+    spare_path = path.with_suffix(".spare")
+    try:
+        write_file(path, content)
+    except OSError as error:
+        is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+        if not (is_full and spare_path.exists() and _exchange_file(spare_path, path, content)):
+            raise
+    with contextlib.suppress(OSError):
+        if not spare_path.exists():
+            write_file(spare_path, content)
+
+
+def _exchange_file(spare_path: Path, path: Path, content: bytes) -> bool:
+    """Return False if the C library or the file system cannot exchange two files atomically."""
+    # After a power failure, an earlier exchange must not give `path` the file being overwritten.
+    sync_path(path.parent)
+    with spare_path.open("r+b") as file:
+        file.write(content)
+        file.truncate()
+        os.fsync(file.fileno())
+    rename = getattr(ctypes.CDLL(None), "renameat2", None)
+    if not rename or rename(_AT_FDCWD, bytes(spare_path), _AT_FDCWD, bytes(path), _RENAME_EXCHANGE):
+        return False
+    sync_path(path.parent)
+    return True
 
 
 class DiskReserve:

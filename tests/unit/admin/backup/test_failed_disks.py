@@ -47,12 +47,15 @@ def test_a_damaged_inode_costs_only_its_segment(machine, prod, monkeypatch):
     assert "1.uploads" in machine.restoration.notes[-1]
 
 
-def test_a_bad_sector_costs_only_its_record(machine, prod, monkeypatch):
+@pytest.mark.parametrize("is_short_read", [False, True])
+def test_a_bad_sector_costs_only_its_record(machine, prod, monkeypatch, is_short_read):
     digests, pread = store_uploads(prod, 1), os.pread
     status = (prod.data_directory / "segments/1.uploads").stat()
 
     def read_block(descriptor, size_bytes, offset):
         if os.path.samestat(os.fstat(descriptor), status) and 0 <= 30_000 - offset < size_bytes:
+            if is_short_read and offset < 7 * 4096:
+                return pread(descriptor, 7 * 4096 - offset, offset)
             raise OSError(errno.EIO, os.strerror(errno.EIO))
         return pread(descriptor, size_bytes, offset)
 
@@ -95,3 +98,20 @@ def test_the_node_of_a_failed_disk_is_found_by_its_lock(prod, monkeypatch):
         assert find_node_pid(prod.directory / "node1") is None
         fcntl.flock(file, fcntl.LOCK_EX)
         assert find_node_pid(prod.directory / "node1") == os.getpid()
+
+
+def test_a_disk_that_became_read_only_after_an_error_is_recovered(machine, prod, monkeypatch):
+    digests, expected_tokens = store_uploads(prod, 1), prod.list_tokens()
+    prod.stop()
+    for name in ("fsync", "fdatasync"):
+        function = getattr(os, name)
+
+        def sync_file(descriptor, function=function):
+            if Path(f"/proc/self/fd/{descriptor}").resolve().is_relative_to(prod.data_directory):
+                raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+            function(descriptor)
+
+        monkeypatch.setattr(os, name, sync_file)
+    recovered = machine.recover_cluster(prod)
+    assert list_uploads(recovered, 1) == set(digests)
+    assert recovered.list_tokens() == expected_tokens

@@ -1,4 +1,7 @@
+import errno
+import os
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -64,4 +67,15 @@ def test_a_disk_of_another_cluster_is_refused(disk):
 def test_a_zeroed_sector_early_in_the_wal_is_noticed(disk):
     with (disk.directory / WAL_PATH).open("r+b") as file:
         file.write(bytes(512))
+    assert load_status(disk.directory) == "lost"
+
+
+@pytest.mark.parametrize("name", ["progress", "etcd/member/progress", WAL_PATH])
+def test_an_unreadable_file_leads_to_a_rejoin(disk, monkeypatch, name):
+    def open_file(path, *arguments, open_path=Path.open, **options):
+        if path == disk.directory / name:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return open_path(path, *arguments, **options)
+
+    monkeypatch.setattr(Path, "open", open_file)
     assert load_status(disk.directory) == "lost"

@@ -1,12 +1,15 @@
 """The space that an aggregator holds for its commit log."""
 
+import errno
 import os
 import shutil
 from types import SimpleNamespace
 
 import pytest
 
+from protoblend.membership.disk.identity import Disk
 from protoblend.membership.disk.reserve import DiskReserve
+from protoblend.membership.etcd.wal import create_empty_wal
 from tests.support.promises import BrokenPromiseError
 
 MIN_FREE_BYTES = 4 << 20
@@ -37,6 +40,19 @@ def test_only_a_start_on_a_full_disk_releases_space(tmp_path, usage):
         reserve.release_space()
         sizes_bytes.append((tmp_path / "reserve").stat().st_size)
     assert sizes_bytes == [1 << 20, 1 << 19, 1 << 19, 0, 0, 1 << 20]
+
+
+def test_the_guard_records_a_start_without_free_space(tmp_path, monkeypatch):
+    def fail_write(path, content):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    (disk := Disk(tmp_path, "cluster")).load()
+    create_empty_wal(tmp_path / "etcd/member/wal", 1, 1)
+    disk.advance(disk.record, renew_sentinels=True)
+    monkeypatch.setattr("protoblend.runtime.files.open_atomically", fail_write)
+    for counter in range(1, 5):
+        assert (disk.load()[0], disk.record.progress.counter) == ("intact", counter)
+        disk.advance(disk.record, renew_sentinels=True)
 
 
 @pytest.mark.xfail(
