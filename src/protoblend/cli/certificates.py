@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from protoblend.cli.options import ClusterOption, JsonOption, create_group
+from protoblend.cli.options import ClusterOption, JsonOption, call_cluster, create_group
 from protoblend.cli.output import format_time, print_json, print_line, print_table
 
 app = create_group("Check, renew and replace TLS certificates.")
@@ -43,6 +43,7 @@ def renew_certificates(cluster: ClusterOption, extra_names: ExtraNamesOption = N
     from protoblend.config.cluster import load_cluster
 
     with lock_cluster(cluster) as loaded_cluster:
+        call_cluster(cluster, renewal.require_current_bundles)
         if extra_names:
             renewal.add_extra_names(loaded_cluster, extra_names)
         paths = renewal.renew_certificates(load_cluster(cluster))
@@ -91,4 +92,5 @@ def print_changed_files(paths: list[Path], is_local: bool) -> None:
         print_line(f"Wrote {path}")
     if not is_local:
         print_line("Copy each file into its node's bundle on that machine.")
+        print_line("If [files] in node.toml has moved that file, copy it to that path.")
     print_line("Running nodes load new certificates by themselves.")

@@ -96,9 +96,10 @@ def set_public_url(
 ) -> None:
     """Change where sites reach the nodes, and add that name to the generated certificates."""
     from protoblend.admin.locks import lock_cluster
-    from protoblend.admin.provisioning import nodes
+    from protoblend.admin.provisioning import nodes, renewal
 
     with lock_cluster(cluster) as loaded_cluster:
+        call_cluster(cluster, renewal.require_current_bundles)
         paths = nodes.change_public_url(loaded_cluster, names or [], url)
     print_changed_files(paths, loaded_cluster.config.is_local)
     print_line("Run `protoblend cluster restart`, after which the nodes announce the new URL.")

@@ -24,6 +24,11 @@ class Generations(NamedTuple):
     # During a rotation: the generations whose nodes may also use this node's etcd member.
     admitted: Sequence[str | None] = ()
 
+    @property
+    def is_rotating(self) -> bool:
+        """A finished rotation leaves only the newest generation required and admitted."""
+        return len({self.required, *self.admitted, *self.presented[-1:]}) > 1
+
 
 def create_generation() -> str:
     return secrets.token_hex(8) + _SUFFIX

@@ -193,6 +193,8 @@ class NodeKeyState(msgspec.Struct):
     admitted_generations: list[str] | None = None
     # Identifies the key of the node certificate. Absent before release 0.3.1.
     key_id: str | None = None
+    # A directory of the node's keys that it cannot write.
+    read_only_directory: str | None = None
 
 
 class AuditEntry(msgspec.Struct, frozen=True, gc=False):

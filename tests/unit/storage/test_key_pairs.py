@@ -1,7 +1,14 @@
+import errno
+import shutil
+from pathlib import Path
+from unittest.mock import Mock
+
+import msgspec
 import pytest
 
 from protoblend.admin.provisioning import bundles, certificates
 from protoblend.config.generations import Generations, create_generation
+from protoblend.config.node import NodeBundle, NodeFiles
 from protoblend.config.tls import NodeTls
 from protoblend.storage import key_pairs
 
@@ -23,3 +30,92 @@ def test_an_interrupted_installation_is_finished(tmp_path, monkeypatch, complete
     key_pairs.finish_installation(bundle)
     assert NodeTls(bundle).generation == generation
     assert (bundle.directory / "server.key").read_text() == keys.server.key
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    return bundles.create_cluster(tmp_path, ["host"])
+
+
+def issue_keys(cluster, authority=None):
+    authority = authority or certificates.load_authority(cluster.directory)
+    generation = create_generation()
+    generations = Generations(generation, [generation])
+    return bundles.issue_node_keys(authority, cluster.config, cluster.nodes[0], generations)
+
+
+def read_files(bundle):
+    return {path.name: path.read_bytes() for path in bundle.directory.iterdir()}
+
+
+def fail_writes(monkeypatch, completed_write_count):
+    writers = iter([key_pairs.write_file] * completed_write_count)
+
+    def fail_write(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(key_pairs, "write_file", lambda *items: next(writers, fail_write)(*items))
+
+
+@pytest.mark.parametrize("completed_write_count", range(5))
+def test_a_failed_write_changes_no_file(cluster, monkeypatch, completed_write_count):
+    (bundle,) = bundles.list_bundles(cluster)
+    expected = read_files(bundle)
+    fail_writes(monkeypatch, completed_write_count)
+    with pytest.raises(OSError, match="No space"):
+        key_pairs.install_keys(bundle, issue_keys(cluster))
+    assert read_files(bundle) == expected
+
+
+@pytest.mark.parametrize("name", ["server.key", "server.pem", "node.key", "node.pem"])
+def test_a_file_that_is_a_mount_point_changes_no_other(cluster, monkeypatch, name):
+    (bundle,), replace = bundles.list_bundles(cluster), Path.replace
+    expected = read_files(bundle)
+
+    def replace_unless_mounted(source, target):
+        if target.name == name:
+            raise OSError(errno.EBUSY, "Device or resource busy")
+        return replace(source, target)
+
+    monkeypatch.setattr(Path, "replace", replace_unless_mounted)
+    with pytest.raises(OSError, match="busy"):
+        key_pairs.install_keys(bundle, issue_keys(cluster))
+    assert read_files(bundle) == expected
+
+
+def test_keys_that_an_earlier_release_refused_do_not_prevent_a_start(cluster, monkeypatch):
+    (bundle,) = bundles.list_bundles(cluster)
+    expected = NodeTls(bundle).generation
+    (bundle.directory / "pending-keys.json").write_bytes(msgspec.json.encode(issue_keys(cluster)))
+    fail_writes(monkeypatch, 0)
+    key_pairs.finish_installation(bundle)
+    assert NodeTls(bundle).generation == expected
+
+
+def test_pending_keys_do_not_replace_those_of_a_later_rotation(cluster):
+    (bundle,), pending_keys = bundles.list_bundles(cluster), issue_keys(cluster)
+    authority = certificates.load_authority(cluster.directory).prepare_cutoff()
+    key_pairs.install_keys(bundle, issue_keys(cluster, authority))
+    expected = read_files(bundle)
+    (bundle.directory / "pending-keys.json").write_bytes(msgspec.json.encode(pending_keys))
+    key_pairs.finish_installation(bundle)
+    assert read_files(bundle) == expected
+
+
+def test_only_the_directories_of_replaced_files_must_be_writable(cluster, tmp_path, monkeypatch):
+    (bundle,) = bundles.list_bundles(cluster)
+    own_directory = bundles.create_cluster(tmp_path / "own", ["host"]).directory / "node1"
+    key_directory = shutil.copytree(bundle.directory, tmp_path / "keys")
+    monkeypatch.setattr("os.access", lambda path, mode: path == key_directory)
+    assert key_pairs.find_read_only_directory(bundle) == bundle.directory
+    files = NodeFiles(
+        node_certificate=f"{key_directory}/node.pem",
+        node_key=f"{key_directory}/node.key",
+        server_certificate=f"{own_directory}/server.pem",
+        server_key=f"{own_directory}/server.key",
+    )
+    bundle = NodeBundle(bundle.directory, msgspec.structs.replace(bundle.config, files=files))
+    assert key_pairs.find_read_only_directory(bundle) is None
+    monkeypatch.setattr(key_pairs, "write_file", write_file := Mock(wraps=key_pairs.write_file))
+    key_pairs.install_keys(bundle, issue_keys(cluster))
+    assert {call.args[0].parent for call in write_file.call_args_list} == {key_directory}

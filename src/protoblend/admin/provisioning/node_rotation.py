@@ -15,30 +15,44 @@ import asyncio
 from collections.abc import Callable
 
 from protoblend.admin.client.api import AdminClient
-from protoblend.admin.client.status import collect_status, require_listed_nodes, wait_for_status
+from protoblend.admin.client.status import (
+    ClusterStatus,
+    collect_status,
+    require_listed_nodes,
+    wait_for_status,
+)
 from protoblend.admin.client.tls import save_cutoff_times
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import bundles, certificates
+from protoblend.admin.provisioning.key_files import UNCONFIRMED_KEYS_FILE, locate_key_files
 from protoblend.admin.provisioning.launcher import READY_TIMEOUT_SECONDS
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.config.ca_signatures import create_ca_signature
 from protoblend.config.cluster import DEFAULT_FILES
 from protoblend.config.generations import Generations, create_generation
-from protoblend.protocol.admin import NodeAddress, NodeKeyState
+from protoblend.protocol.admin import NodeAddress, NodeKeys, NodeKeyState
 from protoblend.protocol.errors import ErrorCode, ProblemError
+from protoblend.runtime.files import write_file
 from protoblend.storage.key_pairs import compute_key_id, install_keys
 
 
 async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -> list[str]:
-    """Return the nodes that did not answer. Only their bundles in the cluster directory change."""
+    """Return the nodes that took no keys. Only their bundles in the cluster directory change."""
     cluster = client.cluster
-    issued_paths = cluster.directory.glob(f"*/{DEFAULT_FILES.node_certificate}")
-    authority = certificates.load_authority(cluster.directory).prepare_cutoff(issued_paths)
+    authority = certificates.load_authority(cluster.directory)
     status = await collect_status(client)
     require_listed_nodes(cluster, status)
     nodes = [node for node in cluster.nodes if node.name not in status.removed_names]
     for name in (node.name for node in cluster.nodes if node not in nodes):
         report(f"{name} was removed, and gets no keys. Run `protoblend nodes remove {name}`.")
+    local_bundles = {
+        bundle.config.node.name: locate_key_files(cluster, bundle)
+        for bundle in bundles.list_bundles(cluster)
+        if bundle.config.node.name not in status.removed_names
+    }
+    authority = authority.prepare_cutoff(
+        item.resolve_path(item.config.files.node_certificate) for item in local_bundles.values()
+    )
     client.ca_signatures = {
         node.name: create_ca_signature(authority.key, cluster.config.cluster_id, node.name)
         for node in map(cluster.get_node, client.outdated_names)
@@ -48,6 +62,10 @@ async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -
     _require_answers(client, nodes, states)
     client.expected_key_ids = {name: item.key_id for name, item in states.items() if item.key_id}
     ready_names = set(filter(status.is_ready, states))
+    healthy_names = ready_names - {node.name for node in status.nodes if node.disk_failure}
+    # The rotation goes on without any other node that cannot take its keys.
+    required_names = {*healthy_names, *client.outdated_names}
+    _require_writable_keys([states[name] for name in sorted(required_names)])
     new_generation = create_generation()
     # A node that missed a rotation is not ready, and its generation may be a stolen one.
     admitted = [*(states[name].generation for name in ready_names), new_generation]
@@ -58,7 +76,38 @@ async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -
         if name
     )
     presented = [*dict.fromkeys(old_names), new_generation]
-    local_bundles = {bundle.config.node.name: bundle for bundle in bundles.list_bundles(cluster)}
+
+    async def send_keys(node: NodeAddress, keys: NodeKeys) -> None:
+        try:
+            await client.set_node_keys(node, keys)
+        except ProblemError as error:
+            del states[node.name]
+            if node.name in required_names or not _has_majority(nodes, states):
+                raise
+            # Raises if another rotation caused the refusal.
+            await _collect_key_states(client, [node])
+            ready_names.discard(node.name)
+            report(f"Continuing without {node.name}: {error.detail}")
+        else:
+            client.expected_key_ids[node.name] = compute_key_id(keys.node.certificate)
+
+    async def deliver_keys(node: NodeAddress, keys: NodeKeys) -> None:
+        """The node comes first, so that the cluster directory keeps no keys that it refused."""
+        bundle = local_bundles.get(node.name)
+        if bundle and not cluster.config.is_local:
+            write_file(bundle.directory / UNCONFIRMED_KEYS_FILE, b"")
+        if node.name in states:
+            await send_keys(node, keys)
+        if bundle:
+            install_keys(bundle, keys)
+            if node.name in states and not cluster.config.is_local:
+                (bundle.directory / UNCONFIRMED_KEYS_FILE).unlink(missing_ok=True)
+
+    def are_nodes_ready(status: ClusterStatus) -> bool:
+        return all(map(status.is_ready, ready_names))
+
+    def may_continue(status: ClusterStatus) -> bool:
+        return are_nodes_ready(status) or _may_skipped_node_lead(status, nodes, states)
 
     async def replace_keys(
         authority: certificates.CertificateAuthority,
@@ -66,24 +115,16 @@ async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -
     ) -> None:
         summaries = (await collect_status(client)).nodes
         leader_names = {node.name for node in summaries if node.is_etcd_leader}
+        goal = "the nodes are ready with their new keys"
         # With the leader last, a pass costs one election.
         for node in sorted(nodes, key=lambda node: node.name in leader_names):
             await _collect_key_states(client, [other for other in nodes if other.name in states])
             keys = bundles.issue_node_keys(
                 authority, cluster.config, node, choose_generations(node.name)
             )
-            if node.name in local_bundles:
-                install_keys(local_bundles[node.name], keys)
-            if node.name in states:
-                await client.set_node_keys(node, keys)
-                client.expected_key_ids[node.name] = compute_key_id(keys.node.certificate)
-            goal = "the nodes are ready with their new keys"
-            await wait_for_status(
-                client,
-                lambda status: all(map(status.is_ready, ready_names)),
-                goal,
-                READY_TIMEOUT_SECONDS,
-            )
+            await deliver_keys(node, keys)
+            await wait_for_status(client, may_continue, goal, READY_TIMEOUT_SECONDS)
+        await wait_for_status(client, are_nodes_ready, goal, READY_TIMEOUT_SECONDS)
 
     def keep_requirement(name: str) -> Generations:
         required = states[name].generation if name in ready_names else admitted[0]
@@ -100,6 +141,20 @@ async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -
     await replace_keys(authority, lambda _: Generations(new_generation, presented, admitted))
     await replace_keys(authority, lambda _: Generations(new_generation, presented))
     return [node.name for node in nodes if node.name not in states]
+
+
+def _may_skipped_node_lead(
+    status: ClusterStatus, nodes: list[NodeAddress], states: dict[str, NodeKeyState]
+) -> bool:
+    """Return whether etcd's leader may be the member of a node that is not in `states`.
+
+    A member that refuses the leader's keys has no leader until a majority refuses them too.
+    """
+    return (
+        any(node.role == "aggregator" and node.name not in states for node in nodes)
+        and states.keys().isdisjoint(status.silent_aggregators)
+        and not any(node.is_etcd_leader and node.name in states for node in status.nodes)
+    )
 
 
 async def _collect_key_states(
@@ -139,7 +194,25 @@ def _require_answers(
                 f"--trust-outdated names {name}, which is removed or does not answer; start it, or "
                 "copy its bundle's *.pem and *.key files to it"
             )
-    aggregator_names = {node.name for node in nodes if node.role == "aggregator"}
-    if len(aggregator_names & states.keys()) < get_majority_size(len(aggregator_names)):
-        silent_names = ", ".join(sorted(aggregator_names - states.keys()))
+    if not _has_majority(nodes, states):
+        names = (n.name for n in nodes if n.role == "aggregator" and n.name not in states)
+        silent_names = ", ".join(sorted(names))
         raise AdminError(f"a majority of aggregators must answer, but {silent_names} did not")
+
+
+def _has_majority(nodes: list[NodeAddress], states: dict[str, NodeKeyState]) -> bool:
+    aggregator_names = {node.name for node in nodes if node.role == "aggregator"}
+    return len(aggregator_names & states.keys()) >= get_majority_size(len(aggregator_names))
+
+
+def _require_writable_keys(states: list[NodeKeyState]) -> None:
+    if failures := [
+        f"{state.name} cannot write {state.read_only_directory}"
+        for state in states
+        if state.read_only_directory
+    ]:
+        raise AdminError(
+            f"no key was changed, because {', '.join(failures)}; copy each such node's keys and "
+            "certificates to a writable directory, name them under [files] in node.toml, and "
+            "restart the node"
+        )

@@ -1,46 +1,81 @@
 """Renews generated certificates and installs the operator's own. Nodes reload them."""
 
+import asyncio
 import contextlib
 import ssl
 from collections.abc import Sequence
 from pathlib import Path
 
+from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.addresses import parse_hosts
 from protoblend.admin.provisioning.bundles import get_hosts, list_server_names, update_cluster
 from protoblend.admin.provisioning.certificates import SERVER_USAGES
-from protoblend.config.cluster import Cluster
-from protoblend.config.generations import get_generations
+from protoblend.admin.provisioning.key_files import UNCONFIRMED_KEYS_FILE, locate_key_files
+from protoblend.config.cluster import DEFAULT_FILES, Cluster
+from protoblend.config.generations import get_generations, read_generations
 from protoblend.config.node import NodeBundle, load_node_bundle
+from protoblend.protocol.errors import ProblemError
 from protoblend.runtime.files import write_file
+from protoblend.storage.key_pairs import finish_installation
 
 TRUSTED_CERTIFICATES_FILE = "trusted.pem"
 
 
+async def require_current_bundles(client: AdminClient) -> None:
+    """Raise `AdminError` if a node that answers has had its keys rotated from another directory."""
+
+    async def check_bundle(bundle: NodeBundle) -> None:
+        with contextlib.suppress(ProblemError):
+            state = await client.get_node_key_state(
+                client.cluster.get_node(bundle.config.node.name)
+            )
+            is_accepted = state.generation in (None, *read_generations(bundle).presented)
+            # A node that cannot read the commit log may itself have missed a rotation.
+            if state.feature_level is not None and not is_accepted:
+                raise AdminError(
+                    f"{bundle.directory} holds keys that a rotation has replaced; use the cluster "
+                    "directory in which it ran, or run `protoblend secrets rotate nodes` first"
+                )
+
+    if not client.cluster.config.is_local:
+        await asyncio.gather(*map(check_bundle, _load_bundles(client.cluster, [])))
+
+
 def renew_certificates(cluster: Cluster) -> list[Path]:
-    """Reissue each bundle's generated certificates, and return their paths.
+    """Reissue each bundle's generated certificates, and return the files that the nodes need.
 
     The keys stay. So each renewal replaces one file atomically, and neither a node nor etcd can
-    read a certificate with the wrong key.
+    read a certificate with the wrong key. The result includes the keys that a node may lack.
     """
     authority = certificates.load_authority(cluster.directory)
-    renewed = {}
+    has_own_ca = cluster.config.trusted_certificates != DEFAULT_FILES.ca_certificate
+    renewed, unconfirmed_keys = {}, {}
     for bundle in _load_bundles(cluster, []):
-        files, node = bundle.config.files, bundle.config.node
-        path = bundle.resolve_path(files.node_certificate)
+        files, node, keys = bundle.config.files, bundle.config.node, {}
+        if is_unconfirmed := (bundle.directory / UNCONFIRMED_KEYS_FILE).exists():
+            finish_installation(bundle)
+        path, key_path = map(bundle.resolve_path, (files.node_certificate, files.node_key))
         if authority.has_issued((chain := certificates.load_certificates(path))[0]):
-            key = certificates.load_generated_key(bundle.resolve_path(files.node_key))
+            key = keys[key_path] = certificates.load_generated_key(key_path)
             generations = get_generations(chain)
             renewed[path] = authority.issue_node_chain(key, node, cluster.nodes, generations)
-        path = bundle.resolve_path(files.server_certificate)
-        if authority.has_issued(certificates.load_certificates(path)[0]):
-            key = certificates.load_generated_key(bundle.resolve_path(files.server_key))
+            # A failed rotation of release 0.3.0 left no marker file.
+            is_unconfirmed |= generations.is_rotating and not cluster.config.is_local
+        path, key_path = map(bundle.resolve_path, (files.server_certificate, files.server_key))
+        is_remote = has_own_ca and not path.exists()
+        if not is_remote and authority.has_issued(certificates.load_certificates(path)[0]):
+            key = keys[key_path] = certificates.load_generated_key(key_path)
             hosts = list_server_names(cluster.config, node)
             renewed[path] = [authority.issue_certificate(key, node.name, hosts, SERVER_USAGES)]
+        if is_unconfirmed:
+            unconfirmed_keys.update(keys)
+    for path, key in unconfirmed_keys.items():
+        certificates.write_key(path, key)
     for path, chain in renewed.items():
         certificates.write_certificates(path, chain)
-    return list(renewed)
+    return sorted([*renewed, *unconfirmed_keys])
 
 
 def add_extra_names(cluster: Cluster, hosts: Sequence[str]) -> Cluster:
@@ -90,7 +125,8 @@ def install_certificate(
 
 def _load_bundles(cluster: Cluster, names: Sequence[str]) -> list[NodeBundle]:
     nodes = [cluster.get_node(name) for name in names] or cluster.nodes
-    return [load_node_bundle(cluster.get_bundle_directory(node.name)) for node in nodes]
+    directories = (cluster.get_bundle_directory(node.name) for node in nodes)
+    return [locate_key_files(cluster, load_node_bundle(path)) for path in directories]
 
 
 def _verify_handshake(host: str, chain_path: Path, key_path: Path, ca_path: Path) -> None:

@@ -29,7 +29,12 @@ from protoblend.protocol.tokens import ADMIN_NAME, create_operator_token
 from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
 from protoblend.runtime.tasks import iterate_batches, spawn_task
-from protoblend.storage.key_pairs import compute_key_id, install_keys, read_key_id
+from protoblend.storage.key_pairs import (
+    compute_key_id,
+    find_read_only_directory,
+    install_keys,
+    read_key_id,
+)
 
 # By then the supervisor has seen a new generation, and the node is unready until etcd enforces it.
 _SUPERVISION_DELAY_SECONDS = 0.2
@@ -138,12 +143,14 @@ class AccessRoutes:
     async def get_node_key_state(self, request: web.Request) -> web.Response:
         state = self._follower.current_state if self._follower.failure is None else None
         generations = read_generations(self._bundle)
+        read_only_directory = find_read_only_directory(self._bundle)
         key_state = NodeKeyState(
             self._bundle.config.node.name,
             generations.required,
             state.feature_level if state else None,
             list(filter(None, generations.admitted)),
             read_key_id(self._bundle),
+            str(read_only_directory) if read_only_directory else None,
         )
         return context.create_response(request, key_state)
 

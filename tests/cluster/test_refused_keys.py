@@ -1,0 +1,162 @@
+"""Rotations and renewals with nodes that cannot write their keys, or keep them at other paths."""
+
+import re
+import shutil
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from protoblend.admin.client.api import AdminClient
+from protoblend.admin.client.status import wait_for_status
+from protoblend.admin.errors import AdminError
+from protoblend.admin.provisioning import certificates
+from protoblend.admin.provisioning.bundles import update_cluster
+from protoblend.admin.provisioning.node_rotation import rotate_node_keys
+from protoblend.admin.provisioning.nodes import add_node
+from protoblend.admin.provisioning.ports import allocate_ports
+from protoblend.admin.provisioning.toml import write_toml
+from protoblend.config.node import NodeFiles, load_node_bundle
+from protoblend.config.tls import NodeTls
+from protoblend.protocol.errors import ProblemError
+from tests.cluster.test_directory_copies import copy_directory
+from tests.cluster.test_front_ends import pause_processes
+from tests.support.cluster import run_cli
+from tests.support.credentials import list_open_ports
+from tests.support.operations import enroll_sites, run_round
+
+
+def set_node_options(directory, **options):
+    write_toml(directory / "node.toml", replace(load_node_bundle(directory).config, **options))
+
+
+def read_key_files(directory):
+    paths = [*directory.glob("*/*.key"), *directory.glob("*/*.pem")]
+    return {path.relative_to(directory): path.read_bytes() for path in paths}
+
+
+def fail_key_writes(bundle_directory):
+    """No file can replace a directory, whatever the user's permissions."""
+    (bundle_directory / ".node.pem.staged").mkdir()
+
+
+def renew_and_distribute(operator, machines):
+    output = run_cli("certificates", "renew", "--cluster", operator.directory).stdout
+    paths = list(map(Path, re.findall(r"Wrote (\S+)", output)))
+    for path in paths:
+        shutil.copy(path, machines.directory / path.parent.name)
+    for node in operator.nodes:
+        # Raises if a certificate does not match its key.
+        NodeTls(load_node_bundle(machines.directory / node.name))
+    return {path.name for path in paths}
+
+
+@pytest.mark.parametrize("failure", ["refusal", "lost request", "lost response"])
+async def test_a_renewal_after_a_failed_rotation_leaves_matching_keys(
+    start_cluster, tmp_path, failure
+):
+    machines = start_cluster(1)
+    operator = copy_directory(machines, tmp_path / "operator")
+    expected = read_key_files(operator.directory)
+    async with AdminClient(operator) as admin:
+        set_node_keys = admin.set_node_keys
+
+        async def set_keys_and_fail(node, keys):
+            if failure == "refusal":
+                fail_key_writes(machines.directory / node.name)
+            if failure != "lost request":
+                await set_node_keys(node, keys)
+            raise InterruptedError
+
+        admin.set_node_keys = set_keys_and_fail
+        with pytest.raises(ProblemError if failure == "refusal" else InterruptedError):
+            await rotate_node_keys(admin, print)
+    assert read_key_files(operator.directory) == expected
+    assert (read_key_files(machines.directory) == expected) == (failure != "lost response")
+    assert "node.pem" in renew_and_distribute(operator, machines)
+
+
+def test_a_renewal_is_refused_after_a_rotation_from_another_directory(start_cluster, tmp_path):
+    machines = start_cluster(1)
+    first, second = (copy_directory(machines, tmp_path / name) for name in ("first", "second"))
+    run_cli("secrets", "rotate", "nodes", "--cluster", first.directory)
+    for command in ("certificates renew", "nodes set-public-url https://localhost"):
+        result = run_cli(*command.split(), "--cluster", second.directory, expected_status=1)
+        assert "a rotation has replaced" in result.stderr
+    assert renew_and_distribute(first, machines) == {"node.pem", "server.pem"}
+
+
+async def test_a_read_only_directory_stops_a_rotation_before_any_change(start_cluster):
+    local = start_cluster(1, 1)
+    expected = read_key_files(local.directory)
+    async with AdminClient(local.cluster) as admin:
+        get_state = admin.get_node_key_state
+
+        async def get_read_only_state(node):
+            state = await get_state(node)
+            assert state.read_only_directory is None
+            return replace(state, read_only_directory="/etc") if node.name == "node1" else state
+
+        admin.get_node_key_state = get_read_only_state
+        with pytest.raises(AdminError, match="node1 cannot write /etc"):
+            await rotate_node_keys(admin, print)
+    assert read_key_files(local.directory) == expected
+
+
+async def test_a_node_with_a_full_disk_does_not_block_a_rotation(start_cluster, tmp_path):
+    machines = start_cluster()
+    operator = copy_directory(machines, tmp_path / "operator")
+    tokens = enroll_sites(operator)
+    machines.kill_node("node3")
+    set_node_options(machines.directory / "node3", min_free_disk_bytes=1 << 60)
+    fail_key_writes(machines.directory / "node3")
+    machines.start_node("node3")
+    async with AdminClient(operator) as admin:
+        await wait_for_status(
+            admin, lambda status: bool(status.get_node("node3").disk_failure), "it is full", 60
+        )
+    result = run_cli("secrets", "rotate", "nodes", "--cluster", operator.directory)
+    assert "Continuing without node3" in result.stderr
+    others = update_cluster(operator, nodes=operator.nodes[:2])
+    assert list_open_ports(others, machines.directory / "node3") == []
+    assert len(list_open_ports(others, operator.directory / "node3")) == 6
+    run_round(others, tokens)
+
+
+async def test_a_paused_node_whose_member_leads_does_not_block_a_rotation(start_cluster, tmp_path):
+    machines = start_cluster()
+    operator = copy_directory(machines, tmp_path / "operator")
+    tokens = enroll_sites(operator)
+    async with AdminClient(operator) as admin:
+        status = await wait_for_status(
+            admin, lambda item: any(node.is_etcd_leader for node in item.nodes), "one leads", 60
+        )
+    name = next(node.name for node in status.nodes if node.is_etcd_leader)
+    with pause_processes(machines.get_pid(name)):
+        result = run_cli("secrets", "rotate", "nodes", "--cluster", operator.directory)
+        assert f"No answer from {name}" in result.stdout
+        others = [node for node in operator.nodes if node.name != name]
+        run_round(update_cluster(operator, nodes=others), tokens)
+
+
+def test_paths_on_a_nodes_machine_do_not_block_a_rotation_or_renewal(start_cluster, tmp_path):
+    machines = start_cluster(1)
+    operator = copy_directory(machines, tmp_path / "operator")
+    fields = "node_certificate", "node_key", "server_certificate", "server_key"
+    files = NodeFiles(**{field: str(tmp_path / "absent" / field) for field in fields})
+    set_node_options(operator.directory / "node1", files=files)
+    old_files = read_key_files(machines.directory)
+    run_cli("secrets", "rotate", "nodes", "--cluster", operator.directory)
+    assert read_key_files(operator.directory) == read_key_files(machines.directory) != old_files
+    assert renew_and_distribute(operator, machines) == {"node.pem", "server.pem"}
+
+
+def test_a_removed_bundle_from_a_fast_clock_does_not_block_a_rotation(
+    start_cluster, tmp_path, monkeypatch
+):
+    operator = copy_directory(start_cluster(1, 1), tmp_path / "operator")
+    monkeypatch.setattr(certificates, "CLOCK_SKEW_ALLOWANCE", timedelta(days=-23))
+    node = add_node(operator, "worker", "127.0.0.1:" + str(allocate_ports(4)))
+    result = run_cli("nodes", "remove", node.name, "--cluster", operator.directory)
+    assert "The nodes have new keys" in result.stdout
