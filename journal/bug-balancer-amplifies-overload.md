@@ -12,7 +12,7 @@ rejected, because an overload has no maximum duration. The other two fixes for
 [a cut-off node](bug-balancer-pins-sites-to-cut-off-node.md) need no check, as `tests/faults/test_balancer.py`
 shows.
 
-**Cost.** Sites leave a machine that has stopped answering by their own timeouts, in up to 48 s.
+**Cost.** Sites leave a machine that has stopped answering by their own timeouts, instead of after three checks.
 
 **Test.** `test_documented_checks_close_no_connection_of_an_overloaded_node` in
 `tests/cluster/test_load_balancer.py` runs the configuration from the page.

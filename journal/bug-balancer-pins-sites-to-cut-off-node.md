@@ -11,7 +11,8 @@ it, and HAProxy keeps established connections to a server that is marked down.
 - A node that serves no sites, hears no majority or whose state process is silent closes the
   connection with its 503. That also moves the SDKs of earlier releases.
 - The SDK closes a connection after the third 503 of one request, which covers earlier nodes.
-- The printed configuration has `on-marked-down shutdown-sessions`.
+- The printed configuration got `on-marked-down shutdown-sessions`, which was
+  [removed again](bug-balancer-amplifies-overload.md).
 
 Closing after every 503 was rejected: a slow call or a late blend under overload would cost a
 handshake, which is what overloads a node. For the same reason, a response with

@@ -23,8 +23,12 @@ a client's oldest connection when descriptors run out or past a large limit, and
 connection's next request waits 1 s, so the first request of a probe, admin or site never waits. In a full
 queue, the token with the most requests gives way.
 
+On a node of one core, 800 connections then repeated one request without a pause, in one run for each of five
+requests. Before the fix, a flood of admin requests failed 6 of 6 admin calls, and one of probes 6 of 6 probes.
+After it, all 90 calls of a probe, an admin and a site succeeded within 0.24 s.
+
 **What remains.** A handshake precedes the token, so a node cannot tell a flood of new connections from a
-fleet that reconnects behind one address.
+fleet that reconnects behind one address. `test_a_flood_of_new_connections_sheds_no_probe` is expected to fail.
 
 **Tests.** `tests/cluster/test_client_limits.py`, `tests/unit/node/frontend/test_client_limits.py` and
 `test_requests_with_an_invalid_token_cannot_fill_the_queue_of_the_admins`.

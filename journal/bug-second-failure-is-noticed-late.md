@@ -31,3 +31,7 @@ its check.
 
 All three alternating runs were slower after the change. Their times follow the driver's stalls, and the
 simultaneous runs show no difference, so the other load is the likely cause. No run had an idle machine.
+
+A repeat on reserved cores confirmed that. Alternating against the same nodes, the client of 0.3.0 took 15.5,
+15.7 and 15.6 s, and the new one 15.7, 15.6 and 15.6 s, including an outage of 5 s
+(`benchmarks/recovery.py --cores-per-node 1 --uploads typical --outage 5 --faults restart`).

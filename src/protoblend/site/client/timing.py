@@ -9,6 +9,8 @@ BACKOFF_BASE_SECONDS = 0.2
 OFFLINE_BACKOFF_CAP_SECONDS = 3.0
 REFUSED_BACKOFF_CAP_SECONDS = 15.0
 MIN_OVERLOAD_BACKOFF_SECONDS = 2.0
+# An overload is noticed some seconds after the close, and blends are due 60 s after that close.
+_BACKOFF_PEAK_TIME_SECONDS, _BLEND_DEADLINE_SECONDS = 22.0, 60.0
 
 
 def draw_backoff_seconds(retry_count: int, cap_seconds: float) -> float:
@@ -20,7 +22,11 @@ def draw_overload_seconds(elapsed_seconds: float) -> float:
     """Return a full-jitter delay for an overload that has lasted `elapsed_seconds`.
 
     With a limit that doubled, the last sites would return long after the overload has ended.
+    The limit falls again before the blend deadline: each attempt has the same chance of a
+    handshake, and clients without a backoff make many more.
     """
+    if elapsed_seconds < _BLEND_DEADLINE_SECONDS:
+        elapsed_seconds = min(elapsed_seconds, 2 * _BACKOFF_PEAK_TIME_SECONDS - elapsed_seconds)
     limit_seconds = max(MIN_OVERLOAD_BACKOFF_SECONDS, elapsed_seconds / 3)
     return random.uniform(0, min(limit_seconds, REFUSED_BACKOFF_CAP_SECONDS))
 

@@ -177,7 +177,7 @@ def test_backoff_has_full_jitter(retry_count, limit_seconds):
 
 def test_overload_delay_grows_with_the_overload(monkeypatch):
     monkeypatch.setattr(random, "uniform", max)
-    assert list(map(draw_overload_seconds, (0, 30, 600))) == [2, 10, 15]
+    assert list(map(draw_overload_seconds, (0, 21, 29, 40, 60, 600))) == [2, 7, 5, 2, 15, 15]
 
 
 def test_latency_estimate_ignores_one_outlier_and_follows_a_change():
