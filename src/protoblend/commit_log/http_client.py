@@ -180,6 +180,8 @@ class HttpClient:
                         endpoint.port,
                         ssl=self._context,
                         server_hostname=endpoint.server_name.rstrip("."),
+                        # This timer keeps an abandoned handshake in memory, by default for 60 s.
+                        ssl_handshake_timeout=timeout_seconds + 1,
                     )
             except OSError as error:
                 raise UnavailableError(type(error).__name__) from None
