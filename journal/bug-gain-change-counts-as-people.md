@@ -14,5 +14,5 @@ a change of gain can still be counted as people.
 
 **Cost,** together with [the fix for steady people](bug-steady-people-become-empty-room.md), in one run of
 `whole_days --quick --fleets 2` with 0, 30 and 100 labels: the MAE of occupied rows stayed at 1.94, 1.12
-and 0.80. That of empty rows with 30 labels rose from 0.01 to 0.04, and to 0.13 for `hotel`. Which of the
-two fixes causes that is unknown.
+and 0.80. That of empty rows with 30 labels rose from 0.01 to 0.04, and to 0.13 for `hotel`. That is
+[fixed](bug-empty-rows-nearer-to-class-1.md).

@@ -103,6 +103,12 @@ def align_curve(
     covariances = error.total[classes[:, :, None], classes[:, None, :]] + noise
     logits = _compute_log_priors(classes, curve.prior, sample.vacancy_log_odds, parameters)
     logits += _compute_log_likelihoods(classes, covariances, anchors, curve, metric, parameters)
+    distances = np.array(
+        [np.linalg.norm(metric.whiten_noise(curve.means - anchor), axis=1) for anchor in anchors]
+    )
+    if not (curve.has_empty_class or sample.is_empty.any()) and distances[0].argmin() == 0:
+        # Under another hypothesis, the regression would move an extrapolated class 0 past the rows.
+        logits[classes[:, 0] > 0] = -np.inf
     posteriors = np.tensordot(compute_softmax(logits), np.eye(len(curve.means))[classes], 1)
     along, across = (
         np.linalg.solve(posteriors @ kernel @ posteriors.T + noise, posteriors @ kernel).T
@@ -110,13 +116,13 @@ def align_curve(
         for kernel in (error.total, error.across)
     )
     mobility = min(max(np.sqrt(2 * signal_share), curve.label_deficit), 1)
-    # Without labels, only an empty anchor or a varying count shows a position along the curve.
-    mobility *= 1 - curve.label_deficit * (1 - max(signal_share, posteriors[:, 0].max()))
+    # Without labels, only an empty room or a varying count shows a position along the curve.
+    if sample.vacancy_log_odds <= 0:
+        mobility *= 1 - curve.label_deficit * (1 - max(signal_share, posteriors[:, 0].max()))
     # The occupied anchors' counts are guesses, so a curve that still fits the rows outweighs them.
     share = mobility * max(error.drift_share, posteriors[:, 0].min() * curve.label_deficit)
-    # An anchor outweighs an extrapolated class 0, unless it is nearer to an occupied class.
-    distances = np.linalg.norm(metric.whiten_noise(curve.means - anchors[0]), axis=1)
-    has_empty_anchor = sample.is_empty.any() or distances.argmin() == 0
+    # The low anchor outweighs an extrapolated class 0, unless it lies at an occupied class.
+    has_empty_anchor = sample.is_empty.any() or _is_low_anchor_empty(distances, curve, metric)
     is_empty_class_free = has_empty_anchor and not curve.has_empty_class
     across[int(is_empty_class_free) :] *= share
     along[int(sample.is_empty.any() or is_empty_class_free) :] *= share
@@ -135,6 +141,15 @@ def align_curve(
         error.drift_share * spreads
         + curve.label_deficit * (parameters.unspanned_share * unspanned) ** 2,
     )
+
+
+def _is_low_anchor_empty(distances: Floats, curve: LabelledCurve, metric: Metric) -> bool:
+    """Return whether it is nearest to class 0, or over half a step from every occupied class.
+
+    `distances` are by `[anchor, class]`. That of the high anchor is drift, and is subtracted.
+    """
+    step = np.linalg.norm(metric.whiten_noise(curve.means[2] - curve.means[1]))
+    return bool(distances[0].argmin() == 0 or distances[0].min() > distances[1].min() + step / 2)
 
 
 def _find_anchors(

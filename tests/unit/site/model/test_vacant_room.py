@@ -5,6 +5,11 @@ from functools import partial
 import numpy as np
 import pytest
 
+from protoblend.site.model.alignment import Sample, align_curve, estimate_curve_error
+from protoblend.site.model.curve import LabelledCurve
+from protoblend.site.model.noise import Metric
+from protoblend.site.model.parameters import Parameters
+from protoblend.site.model.unlabelled import split_runs
 from tests.support.promises import BrokenPromiseError, check_promise
 from tests.unit.site.model.test_wrong_counts import create_saturating_rows, create_unlabelled_model
 
@@ -27,3 +32,14 @@ def test_vacant_room_without_labels_is_counted_as_empty():
     assert min(mean_counts) < 0.5
     with check_promise():
         assert max(mean_counts) < 0.5
+
+
+@pytest.mark.parametrize(("vacancy_log_odds", "is_mobile"), [(-2.0, False), (2.0, True)])
+def test_steady_rows_move_an_unlabelled_curve_only_if_they_look_vacant(vacancy_log_odds, is_mobile):
+    means, parameters = np.outer(np.arange(12), np.ones(16)), Parameters()
+    curve = LabelledCurve(means, np.zeros((12, 12)), np.full(12, 1 / 12), 1.0, True)
+    metric = Metric(np.eye(16), 0.0, np.ones(16), np.zeros((0, 16)), 1.0)
+    rows = np.random.default_rng(0).normal(means[5], 1, (256, 16))
+    sample = Sample(rows, np.zeros(256, bool), split_runs(rows).mean(1), True, vacancy_log_odds)
+    error = estimate_curve_error(curve, metric, sample, parameters)
+    assert (align_curve(curve, error, metric, sample, parameters).mobility > 0.5) == is_mobile

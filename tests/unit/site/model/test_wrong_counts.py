@@ -177,12 +177,6 @@ def test_move_to_a_similar_room_is_noticed():
         assert model.is_moved
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="unmoved_site_reports_move: an unlabelled empty room with short visits is far from "
-    "the labelled rows",
-)
 def test_mostly_empty_room_without_its_label_is_no_move():
     moved_count = 0
     for index in range(8):
@@ -190,8 +184,7 @@ def test_mostly_empty_room_without_its_label_is_no_move():
         model = train_model(site.train.features, site.train.labels)
         model.add_unlabelled_rows(site.test.features)
         moved_count += model.is_moved
-    with check_promise():
-        assert moved_count == 0
+    assert moved_count == 0
 
 
 def test_move_to_another_room_is_noticed():
@@ -302,3 +295,22 @@ def test_sampling_noise_of_the_labels_does_not_tell_gain_from_people(
         )
         estimates = train_model(samples, labels).count_rows(rows)
         assert compute_mae(estimates.counts, counts) < 0.15, f"seed {seed}"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="gain_change_counts_as_people: adjacent counts differ by little more than a gain",
+)
+def test_change_of_gain_is_not_counted_where_the_labels_barely_separate_counts():
+    generator = np.random.default_rng(0)
+    labels, counts = np.arange(11).repeat(30), np.full(600, 2)
+    levels, step = generator.normal(-60, 3, 16), generator.normal(-0.3, 0.06, 16)
+    samples, rows = (
+        levels + np.outer(part, step) + generator.normal(0, 0.3, (len(part), 16))
+        for part in (labels, counts)
+    )
+    assert compute_mae(train_model(samples, labels).count_rows(rows).counts, counts) < 0.3
+    mae = compute_mae(train_model(samples, labels).count_rows(rows - 1).counts, counts)
+    with check_promise():
+        assert mae < 1
