@@ -14,8 +14,8 @@ Removing those sites from all searches was not built: they can be a site's only 
 Wrong guess: that it suffices to filter the tags' peers. The small fleet scale then gave one peer nearly
 all the weight, which is too few contributors, so that blend now has a scale of its own.
 
-**Open.** They still set the fleet scale, so a site with occupied labels and an unusual gain can be past its
-limit. A scale from the few other sites alone would
-[admit unlike peers](bug-local-scale-admits-unlike-peer.md).
+**Later.** [The search](bug-second-search-admits-other-type.md) and [the fallback](bug-empty-room-label-gets-unlike-blend.md)
+now need the site's room type and hardware. Those sites still [set the fleet scale](bug-empty-rooms-shrink-distance-limit.md).
+A scale from the few other sites alone would [admit unlike peers](bug-local-scale-admits-unlike-peer.md).
 
 **Tests.** `tests/unit/aggregation/test_empty_room_peers.py`.

@@ -11,7 +11,7 @@ saturated. It did not matter that both holders agreed.
 eight times as high for a row on which two holders agree, and not infinite, since two sites can have one
 fault. Such holders are still not aligned, so the wider limits cannot affect other classes. The MAE is 0.24.
 
-**Open.** A sole holder with a still steeper curve is rejected. Its rows equal those of a site with one
+**Open.** A sole holder with a still steeper curve [loses the rows past that step](bug-steep-sole-holder-is-rejected.md). Its rows equal those of a site with one
 wrong class.
 
 **Test.** `test_healthy_holders_of_a_saturating_curve_are_kept` in

@@ -51,17 +51,78 @@ def test_type_with_only_empty_rooms_gets_no_class_of_another_type(has_mean):
     assert {blend.classes for blend in blends} == {(0,)}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="empty_rooms_shrink_distance_limit: sites with only class 0 still set the fleet scale",
+@pytest.mark.parametrize("has_mean", [True, False])
+@pytest.mark.parametrize("offset", [0.1, 7])
+@pytest.mark.parametrize(
+    ("bus_tags", "hotel_tags"),
+    [({}, {}), ({"hardware": "ap1"},) * 2, (BUS_TAGS, BUS_TAGS | {"hardware": "ap2"})],
 )
+def test_holder_past_the_cutoff_needs_the_room_type_and_hardware(
+    bus_tags, hotel_tags, offset, has_mean
+):
+    options = {"has_mean": has_mean, "dimension": 256}
+    buses = create_cohort("bus", range(8), [0], bus_tags, **options)
+    hotels = create_cohort("hotel", range(3), range(5), hotel_tags, offset=offset, **options)
+    blends = prepare_round(buses | hotels).compute_blends(list(buses))
+    assert {blend.classes for blend in blends} == {(0,)}
+
+
+def test_site_with_only_a_hardware_tag_does_not_prefer_a_labelled_minority():
+    tags = {"hardware": "ap1"}
+    uploads = create_cohort("bus", range(8), [0], tags)
+    uploads |= create_cohort("bus", [8], [], tags, has_mean=False)
+    uploads |= create_cohort("hotel", range(3), range(5), tags, offset=7)
+    assert compute_blends(uploads)["bus-8"].classes == (0,)
+
+
+def test_equal_tags_do_not_overrule_an_unlike_curve():
+    uploads = create_cohort("hotel", range(3), CLASSES, BUS_TAGS)
+    uploads |= create_cohort("bus", [2], range(3), BUS_TAGS, offset=2)
+    uploads |= create_cohort("bus", range(10, 40), [0], BUS_TAGS, offset=2)
+    assert compute_blends(uploads)["bus-2"].classes == (0,)
+
+
 def test_site_with_occupied_labels_and_another_gain_keeps_its_peers():
     uploads = create_cohort("bus", range(2), CLASSES, BUS_TAGS)
     uploads |= create_cohort("bus", [2], range(3), BUS_TAGS, offset=2)
     uploads |= create_cohort("bus", [3], CLASSES, BUS_TAGS, offset=-2)
     assert compute_blends(uploads)["bus-2"].classes == CLASSES
     uploads |= create_cohort("bus", range(10, 40), [0], BUS_TAGS, offset=2)
+    blend = compute_blends(uploads)["bus-2"]
+    assert blend.classes == CLASSES
+    true_rows = create_linear_upload("bus", 0, CLASSES, {}, noise=0, offset=2).get_prototypes()
+    assert np.abs(blend.get_prototypes() - true_rows).max() < 1
+    explanations = prepare_round(uploads).explain_blend("bus-2")
+    assert "bus-2" not in {peer.site_id for item in explanations for peer in item.peers}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="empty_rooms_shrink_distance_limit: any occupied class prevents the second search",
+)
+def test_two_partly_labelled_sites_with_another_gain_keep_their_peers():
+    uploads = create_cohort("bus", range(2), CLASSES, BUS_TAGS)
+    uploads |= create_cohort("bus", [2, 4], range(3), BUS_TAGS, offset=2)
+    uploads |= create_cohort("bus", [3], CLASSES, BUS_TAGS, offset=-2)
+    assert compute_blends(uploads)["bus-2"].classes == CLASSES
+    uploads |= create_cohort("bus", range(10, 40), [0], BUS_TAGS, offset=2)
     classes = compute_blends(uploads)["bus-2"].classes
     with check_promise():
         assert classes == CLASSES
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="sole_holder_offset_stays: the alignment removes only a share of a peer's offset",
+)
+def test_offset_of_a_sole_holder_is_removed_beside_empty_rooms():
+    gains, uploads = np.random.default_rng(3).uniform(-2, 2, 9), {}
+    for index, gain in enumerate(gains):
+        uploads |= create_cohort("bus", [index], [0] if index else CLASSES, BUS_TAGS, offset=gain)
+    blend = compute_blends(uploads)["bus-8"]
+    assert blend.classes == CLASSES
+    expected = create_linear_upload("bus", 0, CLASSES, {}, noise=0, offset=gains[8])
+    with check_promise():
+        assert abs((blend.get_prototypes() - expected.get_prototypes())[1:].mean()) < 0.3

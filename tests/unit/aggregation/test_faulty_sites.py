@@ -70,6 +70,15 @@ def test_wrong_class_of_a_sole_holder_is_not_passed_on():
     check_healthy_blends(uploads, range(5), [((4, 0), 9999)], classes=range(5))
 
 
+@pytest.mark.parametrize("noise", [0, 0.05])
+def test_wrong_class_of_a_sole_holder_leaves_the_classes_before_it(noise):
+    uploads = create_cohort("bus", range(10), range(4), BUS_TAGS, noise=noise)
+    uploads |= create_cohort("bus", [41], range(9), BUS_TAGS, noise=noise, faults=[(7, 9999)])
+    blend = compute_blends(uploads)["bus-0"]
+    assert blend.classes == tuple(range(7))
+    assert compute_max_error("bus", [blend], range(7)) < 2 * MAX_ERROR
+
+
 @pytest.mark.parametrize("value", [-60, 30])
 @pytest.mark.parametrize("classes", [[0, 1, 2, 3], [0, 10]])
 def test_gap_between_classes_does_not_multiply_the_tolerated_error(classes, value):
@@ -173,5 +182,6 @@ def test_moderately_wrong_class_of_a_sole_holder_is_not_passed_on():
 def test_sole_holder_whose_first_person_causes_the_whole_signal_is_kept():
     uploads = create_saturating_fleet([range(10, 15)] * 10 + [range(21)], 0.2)[1]
     classes = compute_blends(uploads)["shop-0"].classes
+    assert set(classes) >= set(range(1, 21))
     with check_promise():
         assert classes == tuple(range(21))

@@ -12,7 +12,7 @@ from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.calibration import OwnRows
 from protoblend.aggregation.peer.blending.tiles import Reach, Tile, blend_tile
 from protoblend.aggregation.peer.cold_start import count_contributors
-from protoblend.aggregation.peer.search.distances import SITE_MASK, decode_distances
+from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, decode_distances
 from protoblend.aggregation.peer.search.local_scales import LocalScales, ScaleQueries
 from protoblend.aggregation.peer.search.room_types import MIN_PEER_COUNT, SiteTypes
 from protoblend.aggregation.peer.search.signatures import list_uploaded_rows
@@ -39,7 +39,7 @@ from protoblend.aggregation.sites import (
     split_evenly,
 )
 from protoblend.protocol.limits import CLASS_COUNT
-from protoblend.protocol.uploads import ROOM_TYPE_TAG
+from protoblend.protocol.uploads import HARDWARE_TAG, ROOM_TYPE_TAG
 
 # The cell of a site that has no row to search with.
 _TAGS_ONLY_CELL = -1
@@ -159,6 +159,7 @@ class PeerBlender:
         """Search again for the `sites` whose `support` has no occupied class.
 
         Peers that hold only class 0 can push all others past the cutoff, so this search omits them.
+        Only equal tags justify a peer past the cutoff, so it needs the site's type and hardware.
         Yields an index into `sites`, a tile with a better blend, and the blend's index in it.
         """
         if (scales := self._space.occupied_scales) is None:
@@ -173,14 +174,28 @@ class PeerBlender:
                 loses_class = mask and not mask & 1 and has_peers and not output.support[index, 0]
                 if output.support[index, 1:].any() and not (is_refused[index] or loses_class):
                     yield query, tile, index
-                elif has_peers and not mask & rule.OCCUPIED_MASK:
-                    tag_tile = self._space.tag_blender.compute_tile(
-                        self._get_tags(int(sites[query])),
-                        self._select_own_rows(sites[[query]]),
-                        bool(self._table.find_offset_only(sites[[query]])[0]),
-                    )
-                    if tag_tile.blends.support[0, 1:].any():
-                        yield query, tag_tile, 0
+                elif has_peers and (tag_tile := self._blend_cohort(int(sites[query]))):
+                    yield query, tag_tile, 0
+
+    def _blend_cohort(self, site: int) -> Tile | None:
+        """Return the blend of the peers with the room type and hardware of `site`, at any distance.
+
+        Returns None if it has no occupied class.
+        """
+        sites, tags = np.array([site]), self._get_tags(site)
+        if ROOM_TYPE_TAG not in tags:
+            return None
+        if (hardware := self._table.tags[site].get(HARDWARE_TAG)) is not None:
+            tags = tags | {HARDWARE_TAG: hardware}
+        tile = self._space.tag_blender.compute_fitted_tile(
+            tags,
+            int(self._reference_indices[site]),
+            self._rows.select_sites(sites),
+            self._select_own_rows(sites),
+            bool(self._table.find_offset_only(sites)[0]),
+        )
+        has_occupied_class = tile.blends.support[0, 1:].any()
+        return tile if has_occupied_class and not self._find_refused(sites, tile)[0] else None
 
     def _compare_sites(
         self, sites: Integers, cell: int, panels: Panels, scales: LocalScales | None = None
@@ -194,6 +209,9 @@ class PeerBlender:
             has_types = space.room_types and self._parameters.room_type_penalty > 0
             types = self._room_types.indices[sites] if has_types else np.full(len(sites), NO_TYPE)
             masks = self._table.class_masks[sites]
+            if scales is space.occupied_scales:
+                hardware = [self._table.tags[site].get(HARDWARE_TAG) for site in sites.tolist()]
+                keys[~scales.mark_cohorts(types, hardware, panels)] = NO_PEER_KEY
             scale_queries = ScaleQueries(queries, masks, types, self._noise[sites], limits)
             limits = scales.raise_limits(scale_queries, keys, cell, panels)
         return keys, limits

@@ -14,13 +14,14 @@ from protoblend.aggregation.peer.blending.calibration import OwnRows
 from protoblend.aggregation.peer.blending.curves import is_faulty_pair
 from protoblend.aggregation.peer.blending.screening import MIN_MEDIAN_COUNT
 from protoblend.aggregation.peer.blending.tiles import Fleet, Reach, Tile, blend_tile
-from protoblend.aggregation.peer.search.distances import SITE_MASK, decode_distances
+from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, decode_distances
 from protoblend.aggregation.peer.search.refinement import compute_refined_keys
 from protoblend.aggregation.peer.search.room_types import RoomTypes
 from protoblend.aggregation.peer.search.selection import Selection, list_smallest_keys
 from protoblend.aggregation.peer.search.signatures import Centroids, Signatures
 from protoblend.aggregation.peer.search.space_statistics import compute_bandwidths
-from protoblend.aggregation.quantization import PeerRows
+from protoblend.aggregation.peer.search.unlike_curves import remove_unlike_curves
+from protoblend.aggregation.quantization import PeerRows, SiteRows
 from protoblend.aggregation.sites import SiteTable, TileBlends, allocate_tile, sample_evenly
 from protoblend.protocol.blends import PEERS_ONLY_TAG
 from protoblend.protocol.limits import CLASS_COUNT
@@ -128,29 +129,52 @@ class TagBlender:
         match = self._find_match(site_tags)
         return match.blend if match else self.empty_tile.blends
 
-    def compute_tile(
-        self, site_tags: dict[str, str], own: OwnRows | None = None, is_offset_only: bool = True
+    def compute_tile(self, site_tags: dict[str, str]) -> Tile:
+        """Return the blend of `get_blend` with its holders and weights."""
+        match = self._find_match(site_tags)
+        return self._blend_keys(match.search) if match else self.empty_tile
+
+    def compute_fitted_tile(
+        self,
+        site_tags: dict[str, str],
+        reference_index: int,
+        query: SiteRows,
+        own: OwnRows,
+        is_offset_only: bool,
     ) -> Tile:
-        """Return the blend of `get_blend`, fitted to `own`, with its holders and weights."""
-        if match := self._find_match(site_tags):
-            return self._blend_keys(match.search, own, is_offset_only)
-        return self.empty_tile
+        """Return the blend of the strictest match of `site_tags`, fitted to `own`.
+
+        It omits the site `reference_index`, and unlike curves if `query` has an occupied class.
+        """
+        if (match := self._get_match(list_required_tags(site_tags)[0])) is None:
+            return self.empty_tile
+        keys, weights = match.search.keys.copy(), self._fleet.curves.feature_weights
+        keys[keys & SITE_MASK == reference_index] = NO_PEER_KEY
+        is_checked = np.ones(keys.shape, np.bool_)
+        remove_unlike_curves(keys, is_checked, query, self._signatures.rows, weights)
+        return self._blend_keys(match.search._replace(keys=keys), own, is_offset_only)
 
     def _find_match(self, site_tags: dict[str, str]) -> _Match | None:
         """Return the first match. From algorithm version 4, prefer one with an occupied class."""
         fallback = None
         for tags in list_required_tags(site_tags):
-            if tags not in self._matches:
-                self._matches[tags] = self._match_tags(tags)
-            match = self._matches[tags]
+            match = self._get_match(tags)
             if match and (match.has_occupied_class or self._table.algorithm_version < 4):
                 return match
             fallback = fallback or match
         return fallback
 
+    def _get_match(self, tags: tuple[Tag, ...]) -> _Match | None:
+        if tags not in self._matches:
+            self._matches[tags] = self._match_tags(tags)
+        return self._matches[tags]
+
     def _match_tags(self, tags: tuple[Tag, ...]) -> _Match | None:
         match = self._blend_median(peers := self._find_peers(tags))
         if self._table.algorithm_version < 4 or (match and match.has_occupied_class):
+            return match
+        if ROOM_TYPE_TAG not in dict(tags):
+            # The minority with occupied classes may be rooms of another type.
             return match
         is_occupied = self._table.class_masks[peers] & rule.OCCUPIED_MASK != 0
         return self._blend_median(peers[is_occupied], uses_own_scale=True) or match

@@ -118,13 +118,41 @@ def is_curve_steep(
 
     Signals saturate, so the limit grows for the counts below `first_label`.
     """
-    max_ratio, previous = _MAX_SLOPE_COUNT * _MAX_SLOPE_COUNT, int(curves.first_labels[site])
-    factor = tolerance * _compute_saturation(previous, first_label)
+    max_ratio, start = _MAX_SLOPE_COUNT * _MAX_SLOPE_COUNT, int(curves.first_labels[site])
+    factor = tolerance * _compute_saturation(start, first_label)
     if curves.slopes[site] > factor * max_ratio * (typical.step + typical.spacing):
         return True
     if curves.steps[site] <= max_ratio * (typical.slope + typical.spacing):
         return False
-    for label in range(previous + 1, CLASS_COUNT):
+    return _is_range_steep(curves, site, typical, first_label, tolerance, start, CLASS_COUNT - 1)
+
+
+@compile_subroutine
+def is_class_connected(
+    curves: Curves, site: int, label: int, own_addresses: Integers, typical: TypicalCurve
+) -> bool:
+    """Return whether `site` has no steep step between `label` and a class of `own_addresses`."""
+    for other in range(CLASS_COUNT):
+        if own_addresses[other] != 0 and curves.addresses[site, other] != 0:
+            first, last = min(label, other), max(label, other)
+            if not _is_range_steep(curves, site, typical, typical.first_label, 1.0, first, last):
+                return True
+    return False
+
+
+@compile_subroutine
+def _is_range_steep(
+    curves: Curves,
+    site: int,
+    typical: TypicalCurve,
+    first_label: float,
+    tolerance: float,
+    start_label: int,
+    last_label: int,
+) -> bool:
+    """Check the steps of `is_curve_steep` from `start_label`, which `site` holds."""
+    max_ratio, previous = _MAX_SLOPE_COUNT * _MAX_SLOPE_COUNT, start_label
+    for label in range(start_label + 1, last_label + 1):
         if curves.addresses[site, label] != 0:
             count = _MAX_SLOPE_COUNT + _SLOPES_PER_MISSING_CLASS * (label - previous - 1)
             limit = max(count * count * typical.slope, _MAX_STEP_RATIO * typical.step)

@@ -65,7 +65,8 @@ def mask_class(
     label: int,
     strength: float,
     fleet_scale: float,
-    max_span: float,
+    is_suspect: bool,
+    is_checked: bool,
     feature_weights: Rows,
     algorithm_version: int,
 ) -> None:
@@ -73,12 +74,17 @@ def mask_class(
 
     The noise's norm is `strength` times the distance between neighboring sites, or between the
     holder's adjacent classes if that is smaller, as it is in a fleet of unlike sites. From version
-    2 on it has lower bounds, because either distance can be 0. `max_span` limits those bounds.
+    2 on it has lower bounds, because either distance can be 0.
+
+    If the holder `is_suspect`, its distant classes do not set those bounds. Nor do its adjacent
+    ones if the row `is_checked` against another site's.
     """
     dimension = len(feature_weights)
     prototype = view_row(records[label]["address"], dimension)
     step, span = _measure_classes(records, label, feature_weights)
-    squared_norm, span = min(fleet_scale, step), min(span, max_span)
+    squared_norm = min(fleet_scale, step)
+    if is_suspect:
+        span = min(span, fleet_scale if is_checked else max(fleet_scale, step))
     if algorithm_version >= 2:
         scale = fleet_scale if fleet_scale > 0 else span
         # `span` only limits the lower bound, since one wrong class can make it arbitrarily large.

@@ -30,6 +30,7 @@ from protoblend.aggregation.native.simd import (
 from protoblend.aggregation.peer.blending.curves import (
     Curves,
     TypicalCurve,
+    is_class_connected,
     is_curve_steep,
     measure_curve,
 )
@@ -139,7 +140,11 @@ def _screen_holders(
                 if has_median:
                     is_wrong = work.values[rank] > 0
                 # The distance has already checked a class that the site holds.
-                elif is_steep and step > 0 and own[label] == 0:
+                elif (
+                    is_steep
+                    and step > 0
+                    and not is_class_connected(curves, site, label, own, typical)
+                ):
                     tolerance = _CONFIRMED_TOLERANCE if are_agreed else 1.0
                     is_wrong = is_curve_steep(curves, site, typical, typical.first_label, tolerance)
                 if is_steep or is_wrong:

@@ -243,7 +243,6 @@ def _finish_blend(fleet: Fleet, own: OwnRows, query: int, tile: Tile, work: _Wor
                 tile.selection.keys[label, query, rank],
                 tile.selection.counts[label, query],
             )
-            # A suspect holder's other classes must not set the noise of a row that was checked.
             is_checked = count > 1 or own.addresses[query, label] != 0
             mask_class(
                 work.blend[label],
@@ -251,7 +250,8 @@ def _finish_blend(fleet: Fleet, own: OwnRows, query: int, tile: Tile, work: _Wor
                 label,
                 fleet.parameters.masking * excess_weight,
                 fleet.scale,
-                fleet.scale if is_checked and work.is_suspect[label, query, rank] else np.inf,
+                work.is_suspect[label, query, rank],
+                is_checked,
                 fleet.feature_weights,
                 fleet.algorithm_version,
             )

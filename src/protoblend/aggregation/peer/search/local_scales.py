@@ -38,6 +38,9 @@ _MIN_UNCHECKED_COHORT_SIZE = 3
 # This many are one even if they do: noise can hide the common curve from every pair.
 _MIN_NOISY_COHORT_SIZE = 6
 
+# By room type and hardware.
+CohortIndices = dict[tuple[int, str | None], int]
+
 
 class ScaleQueries(NamedTuple):
     """`[query]`: the sites whose limits may be raised."""
@@ -61,14 +64,17 @@ class ScaleSites(NamedTuple):
     # The results of `index_cohorts`.
     cohorts: Integers
     cohort_sizes: Integers
+    cohort_indices: CohortIndices
     # `[feature]`
     feature_weights: Floats
 
 
-def index_cohorts(table: SiteTable, types: Integers, peers: Integers) -> tuple[Integers, Integers]:
+def index_cohorts(
+    table: SiteTable, types: Integers, peers: Integers
+) -> tuple[Integers, Integers, CohortIndices]:
     """Return an index of each site's room type and hardware, and the count of `peers` with both.
 
-    Both are 0 for a site that is no peer or has no type.
+    Both are 0 for a site that is no peer or has no type. The third result has each pair's index.
     """
     peers = peers[types[peers] != NO_TYPE]
     hardware = (table.tags[site].get(HARDWARE_TAG) for site in peers.tolist())
@@ -78,7 +84,7 @@ def index_cohorts(table: SiteTable, types: Integers, peers: Integers) -> tuple[I
     cohorts, sizes = np.zeros((2, len(types)), np.int64)
     cohorts[peers] = [indices[pair] for pair in pairs]
     sizes[peers] = [counts[pair] for pair in pairs]
-    return cohorts, sizes
+    return cohorts, sizes, indices
 
 
 class LocalScales:
@@ -103,6 +109,12 @@ class LocalScales:
             masks = self._sites.class_masks[panels.group_sites.ravel()]
             keys[:, masks & self._class_mask == 0] = NO_PEER_KEY
         return keys
+
+    def mark_cohorts(self, types: Integers, hardware: list[str | None], panels: Panels) -> Flags:
+        """Return `[query, column]`: whether both have a room type, and equal types and hardware."""
+        pairs = zip(types.tolist(), hardware, strict=True)
+        cohorts = np.array([self._sites.cohort_indices.get(pair, -1) for pair in pairs])
+        return np.asarray(cohorts[:, None] == self._sites.cohorts[panels.group_sites.ravel()])
 
     def raise_limits(
         self, queries: ScaleQueries, keys: Integers, cell: int, panels: Panels
