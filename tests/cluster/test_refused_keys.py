@@ -160,3 +160,39 @@ def test_a_removed_bundle_from_a_fast_clock_does_not_block_a_rotation(
     node = add_node(operator, "worker", "127.0.0.1:" + str(allocate_ports(4)))
     result = run_cli("nodes", "remove", node.name, "--cluster", operator.directory)
     assert "The nodes have new keys" in result.stdout
+    assert "a certificate was issued that starts only at" in result.stdout
+
+
+async def test_status_check_fails_until_a_rotation_has_finished(start_cluster):
+    local, exit_statuses = start_cluster(1), iter([1, 1, 0])
+    async with AdminClient(local.cluster) as admin:
+        set_node_keys = admin.set_node_keys
+
+        async def set_keys_and_check(node, keys):
+            await set_node_keys(node, keys)
+            expected = next(exit_statuses)
+            command = "status", "--check", "--cluster", local.directory
+            assert ("unfinished" in run_cli(*command, expected_status=expected).stdout) == expected
+
+        admin.set_node_keys = set_keys_and_check
+        await rotate_node_keys(admin, print)
+    assert list(exit_statuses) == []
+
+
+def test_status_warns_of_a_certificate_at_a_configured_path(start_cluster, tmp_path, monkeypatch):
+    machines = start_cluster(1, start=False)
+    bundle_directory = machines.directory / "node1"
+    set_node_options(bundle_directory, files=NodeFiles(server_certificate="public.pem"))
+    operator = copy_directory(machines, tmp_path / "operator")
+    monkeypatch.setattr(certificates, "CERTIFICATE_LIFETIME", timedelta(days=5))
+    key = certificates.load_generated_key(bundle_directory / "server.key")
+    authority = certificates.load_authority(machines.directory)
+    certificate = authority.issue_certificate(key, "node1", [], certificates.SERVER_USAGES)
+    certificates.write_certificates(bundle_directory / "public.pem", [certificate])
+    with machines:
+        for directory, source in (
+            (machines.directory, "node1/public.pem"),
+            (operator.directory, "the server certificate on node1"),
+        ):
+            output = run_cli("status", "--cluster", directory).stdout
+            assert re.findall("Warning: (.*) is valid until", output) == [source]

@@ -57,10 +57,11 @@ def issue_certificate(
     output: Annotated[Path, typer.Option(metavar="PEM", help="For the certificate and its key.")],
 ) -> None:
     """Issue a certificate for a load balancer that terminates TLS. Sites already trust it."""
+    from protoblend.admin.locks import lock_cluster
     from protoblend.admin.provisioning import renewal
-    from protoblend.config.cluster import load_cluster
 
-    renewal.issue_balancer_certificate(load_cluster(cluster), hosts, output)
+    with lock_cluster(cluster) as loaded_cluster:
+        renewal.issue_balancer_certificate(loaded_cluster, hosts, output)
     print_line(f"Wrote {output}, which is valid for two years. Keep it private.")
 
 

@@ -1,11 +1,12 @@
 """`protoblend secrets`."""
 
+import time
 from typing import Annotated
 
 import typer
 
 from protoblend.cli.options import ClusterOption, call_cluster, create_group
-from protoblend.cli.output import print_line, print_notice
+from protoblend.cli.output import format_time, print_line, print_notice
 
 app = create_group("Replace the secrets of a running cluster.")
 rotate_app = create_group("Replace a secret. No site needs a change.")
@@ -49,7 +50,7 @@ def rotate_node_keys(
 ) -> None:
     """Give every node new keys, and make nodes and sites refuse all earlier certificates."""
     from protoblend.admin.locks import lock_cluster
-    from protoblend.admin.provisioning import node_rotation
+    from protoblend.admin.provisioning import certificates, node_rotation
     from protoblend.config.cluster import DEFAULT_FILES
 
     with lock_cluster(cluster) as loaded_cluster:
@@ -61,6 +62,12 @@ def rotate_node_keys(
     print_line("The nodes have new keys, and refuse every earlier certificate.")
     print_line("Each site refuses them from its next round on.")
     print_line(f"Give new sites the updated {loaded_cluster.ca_path}. Earlier copies still work.")
+    start_time = max(certificates.load_authority(cluster).list_start_times(), default=0)
+    if start_time > time.time():
+        print_line(
+            f"Warning: a certificate was issued that starts only at {format_time(start_time)}, and "
+            "sites accept it. Check this machine's clock, and rotate again a day after that time."
+        )
     if missed_names and not loaded_cluster.config.is_local:
         print_line(
             f"No answer from {', '.join(missed_names)}. Such a node is refused too, until you copy "

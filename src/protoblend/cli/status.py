@@ -28,12 +28,17 @@ def show_status(
     status = call_cluster(cluster, collect_status)
     silent_names = status.silent_aggregators + status.silent_workers
     health = describe_health(status.nodes, silent_names, has_quorum=status.has_quorum)
+    if status.has_unfinished_rotation:
+        health.details.append(
+            "A rotation of the node keys is unfinished, so the old keys still work. Unless it is "
+            "running, repeat `protoblend secrets rotate nodes`."
+        )
     if as_json:
         print_json(status)
     else:
         _print_status(status, health)
-        _warn_of_expiry(cluster)
-    if check and health.level != "good":
+        _warn_of_expiry(cluster, status)
+    if check and (health.level != "good" or status.has_unfinished_rotation):
         raise typer.Exit(1)
 
 
@@ -54,11 +59,11 @@ def _print_status(status: "ClusterStatus", health: "Health") -> None:
         print_line(sentence)
 
 
-def _warn_of_expiry(directory: Path) -> None:
-    from protoblend.admin.provisioning.expiry import WARNING_SECONDS, list_file_expiries
+def _warn_of_expiry(directory: Path, status: "ClusterStatus") -> None:
+    from protoblend.admin.provisioning.expiry import WARNING_SECONDS, list_expiries
     from protoblend.config.cluster import load_cluster
 
-    for expiry in list_file_expiries(load_cluster(directory)):
+    for expiry in list_expiries(load_cluster(directory), status.certificate_expiries):
         if expiry.expires_at is not None and expiry.expires_at < time.time() + WARNING_SECONDS:
             print_line(
                 f"Warning: {expiry.source} is valid until {format_time(expiry.expires_at)}; "

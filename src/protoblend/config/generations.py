@@ -13,8 +13,7 @@ from typing import NamedTuple
 from cryptography import x509
 
 from protoblend.config.node import ConfigError, NodeBundle
-
-_SUFFIX = ".generation.invalid"
+from protoblend.protocol.certificates import GENERATION_SUFFIX, parse_cutoff_name
 
 
 class Generations(NamedTuple):
@@ -31,7 +30,7 @@ class Generations(NamedTuple):
 
 
 def create_generation() -> str:
-    return secrets.token_hex(8) + _SUFFIX
+    return secrets.token_hex(8) + GENERATION_SUFFIX
 
 
 def format_mailbox(required_generation: str | None) -> x509.RFC822Name:
@@ -41,7 +40,9 @@ def format_mailbox(required_generation: str | None) -> x509.RFC822Name:
 def get_generations(chain: Sequence[x509.Certificate]) -> Generations:
     """`chain` is a node certificate and, unless its etcd admits every node, the trust anchor."""
     names = chain[0].extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-    presented = [name for name in names.get_values_for_type(x509.DNSName) if name.endswith(_SUFFIX)]
+    presented = [
+        name for name in names.get_values_for_type(x509.DNSName) if name.endswith(GENERATION_SUFFIX)
+    ]
     required = next((name for name in presented if format_mailbox(name) in names), None)
     admitted = sorted(
         mailbox.value.partition("@")[2]
@@ -50,6 +51,17 @@ def get_generations(chain: Sequence[x509.Certificate]) -> Generations:
         for mailbox in extension.value.permitted_subtrees or ()
     )
     return Generations(required, presented, admitted or [None])
+
+
+def get_cutoff_time(certificate: x509.Certificate) -> int:
+    """Return the cutoff time that `certificate` announces, or 0 before the first rotation."""
+    names = (
+        name
+        for extension in certificate.extensions
+        if isinstance(extension.value, x509.SubjectAlternativeName)
+        for name in extension.value.get_values_for_type(x509.DNSName)
+    )
+    return max(map(parse_cutoff_name, names), default=0)
 
 
 def read_generations(bundle: NodeBundle) -> Generations:

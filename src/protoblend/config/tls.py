@@ -1,6 +1,9 @@
 """TLS contexts for a node's traffic with other nodes and with etcd."""
 
+import contextlib
 import ssl
+
+from cryptography import x509
 
 from protoblend.config.generations import read_generations
 from protoblend.config.key_pairs import KeyPairContext, load_public_key_pair
@@ -21,11 +24,33 @@ class NodeTls:
             KeyPairContext(self.node_client, *map(bundle.resolve_path, names), keeps_context=True),
         ]
         self._bundle = bundle
-        # The certificate generation that other nodes must present, or None for any.
-        self.generation = read_generations(bundle).required
+        self._read_certificates()
 
     def reload_changed_files(self) -> None:
         """Raises `ConfigError`, and keeps the old certificate, if a new one is unusable."""
         for key_pair in self._key_pairs:
             key_pair.reload_changed_files()
-        self.generation = read_generations(self._bundle).required
+        self._read_certificates()
+
+    def _read_certificates(self) -> None:
+        generations = read_generations(self._bundle)
+        # The certificate generation that other nodes must present, or None for any.
+        self.generation = generations.required
+        self.has_unfinished_rotation = generations.is_rotating
+        self.certificate_expiries = read_certificate_expiries(self._bundle)
+
+
+def read_certificate_expiries(bundle: NodeBundle) -> dict[str, float]:
+    """Return when the first certificate in each file expires, in Unix seconds."""
+    files, expiries = bundle.config.files, {}
+    paths = {
+        "ca": files.ca_certificate,
+        "node": files.node_certificate,
+        "server": files.server_certificate,
+    }
+    for name, path in paths.items():
+        # The certificate reload logs an unreadable file.
+        with contextlib.suppress(OSError, ValueError):
+            certificate = x509.load_pem_x509_certificate(bundle.resolve_path(path).read_bytes())
+            expiries[name] = certificate.not_valid_after_utc.timestamp()
+    return expiries

@@ -80,6 +80,12 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     # When the node's process started, in Unix seconds by its own clock.
     started_at: float | None = None
     removed_names: list[str] = []
+    # The node's clock.
+    unix_time: float | None = None
+    # Whether the node is between the first and the last step of a rotation of node keys.
+    has_unfinished_rotation: bool = False
+    # In Unix seconds, for "ca", "node" and "server".
+    certificate_expiries: dict[str, float] = {}
 
 
 class Versions(msgspec.Struct, frozen=True):

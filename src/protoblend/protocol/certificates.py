@@ -1,6 +1,9 @@
-"""The alternative name in which a server certificate announces its CA's cutoff time."""
+"""The alternative names in which a certificate announces a cutoff time or a generation."""
 
 import re
+
+# Only node certificates have such names. See config/generations.py.
+GENERATION_SUFFIX = ".generation.invalid"
 
 
 def format_cutoff_name(cutoff_time: int) -> str:

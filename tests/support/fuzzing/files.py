@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from protoblend.admin.errors import AdminError
+from protoblend.admin.provisioning.issued import IssuedCertificates
 from protoblend.admin.provisioning.site_list import read_sites
 from protoblend.config.cutoffs import Cutoffs
 from protoblend.config.node import ConfigError, load_toml
@@ -233,7 +234,19 @@ def check_cutoff_file(content):
     return True
 
 
+def check_issued_file(content):
+    with open_memory_file(content) as path:
+        try:
+            issued = load_toml(path, IssuedCertificates)
+        except ConfigError:
+            return False
+    for start_time in issued.start_times:
+        assert parse_cutoff_name(format_cutoff_name(start_time + 1)) == start_time + 1
+    return True
+
+
 TARGETS = {
+    "issued-file": Target([b"start_times = [1799431653, 1799431654]\n"], check_issued_file, 300),
     "cutoff-file": Target([b'[times]\n"protoblend CA 1" = 1799431653\n'], check_cutoff_file, 300),
     "agent-input": Target(AGENT_INPUTS, check_agent_input),
     "site-state": create_site_state_target(),

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import statistics
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -36,6 +37,11 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     nodes: list[NodeSummary]
     # `cluster.toml` may still list them.
     removed_names: list[str] = []
+    # The median of the nodes' clocks.
+    unix_time: float | None = None
+    has_unfinished_rotation: bool = False
+    # As in `NodeStatus`, by node name.
+    certificate_expiries: dict[str, dict[str, float]] = {}
 
     def get_node(self, name: str) -> NodeSummary | None:
         return next((node for node in self.nodes if node.name == name), None)
@@ -62,8 +68,10 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
             view if view and node.name in live_names else answer
             for node, answer in zip(nodes, answers, strict=True)
         ]
+    views = [answer for answer in answers if isinstance(answer, NodeStatus)]
+    unix_times = [item.unix_time for item in views if item.unix_time]
     best_view = max(
-        (answer for answer in answers if isinstance(answer, NodeStatus)),
+        views,
         key=_rank_view,
         default=NodeStatus(
             name="",
@@ -100,6 +108,9 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
         silent_workers=[node.name for node in silent if node.role == "worker"],
         nodes=summaries,
         removed_names=best_view.removed_names,
+        unix_time=statistics.median_low(unix_times) if unix_times else None,
+        has_unfinished_rotation=any(item.has_unfinished_rotation for item in views),
+        certificate_expiries={item.name: item.certificate_expiries for item in views},
     )
 
 

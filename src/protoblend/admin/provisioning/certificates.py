@@ -16,9 +16,10 @@ from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from protoblend.admin.errors import AdminError
+from protoblend.admin.provisioning.issued import read_start_times, record_start_times
 from protoblend.config.cluster import CA_KEY_FILE, DEFAULT_FILES
 from protoblend.config.cutoffs import read_cutoff_times
-from protoblend.config.generations import Generations, format_mailbox
+from protoblend.config.generations import Generations, format_mailbox, get_cutoff_time
 from protoblend.protocol.admin import KeyPair, NodeAddress
 from protoblend.protocol.certificates import format_cutoff_name
 from protoblend.runtime.files import PUBLIC_MODE, write_file
@@ -36,6 +37,8 @@ _LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 class CertificateAuthority:
     certificate: x509.Certificate
     key: ec.EllipticCurvePrivateKey
+    # The cluster directory.
+    directory: Path
     # Unix seconds. Server certificates tell clients to refuse those that start before it.
     cutoff_time: int = 0
     # The cutoff time that a rotation is about to announce. No certificate starts before either.
@@ -45,24 +48,32 @@ class CertificateAuthority:
     def name(self) -> str:
         return str(self.certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)[0].value)
 
-    def prepare_cutoff(self, issued_paths: Iterable[Path] = ()) -> "CertificateAuthority":
-        """Return an authority whose certificates start after all that were issued so far.
+    def prepare_cutoff(
+        self, issued_paths: Iterable[Path] = (), cluster_time: float = 0
+    ) -> "CertificateAuthority":
+        """Return an authority whose certificates start after all that have started so far.
 
-        Those in `issued_paths` may have been issued under a clock that was ahead of this one.
+        They may have been issued under a clock that was ahead of this one. `cluster_time`, in Unix
+        seconds, covers those of other directories. All in `issued_paths` must have started.
         """
         now = datetime.now(UTC)
-        start_times = [now - CLOCK_SKEW_ALLOWANCE]
         for path in issued_paths:
-            # The rotation also replaces a damaged file.
-            with contextlib.suppress(AdminError):
-                start_times.append(load_certificates(path)[0].not_valid_before_utc)
-            if start_times[-1] > now:
+            if (start_time := _read_start_time(path)) and start_time > now:
                 raise AdminError(
-                    f"{path} is valid only from {start_times[-1]}; correct this machine's clock, "
+                    f"{path} is valid only from {start_time}; correct this machine's clock, "
                     "or run `protoblend certificates renew` if it is right"
                 )
-        start_time = int(max(start_times).timestamp())
-        return replace(self, next_cutoff_time=max(start_time, self.cutoff_time) + 1)
+        allowance_seconds = CLOCK_SKEW_ALLOWANCE.total_seconds()
+        clock_times = (int(time - allowance_seconds) for time in (now.timestamp(), cluster_time))
+        start_times = *clock_times, *self.list_start_times()
+        latest_time = max(time for time in start_times if time < now.timestamp())
+        return replace(self, next_cutoff_time=max(latest_time, self.cutoff_time) + 1)
+
+    def list_start_times(self) -> set[int]:
+        """Return them in Unix seconds. Releases before 0.3.1 left no record but the bundles."""
+        paths = self.directory.glob(f"*/{DEFAULT_FILES.node_certificate}")
+        bundle_times = (int(time.timestamp()) for time in map(_read_start_time, paths) if time)
+        return read_start_times(self.directory).union(bundle_times)
 
     def issue_certificate(
         self,
@@ -72,8 +83,7 @@ class CertificateAuthority:
         usages: Iterable[x509.ObjectIdentifier],
     ) -> x509.Certificate:
         """Sign a certificate for `key` that is valid for `hosts` and the loopback addresses."""
-        cutoff_names = [format_cutoff_name(self.cutoff_time)] if self.cutoff_time else []
-        names = map(_convert_host, dict.fromkeys([*hosts, *_LOOPBACK_HOSTS, *cutoff_names]))
+        names = map(_convert_host, dict.fromkeys([*hosts, *_LOOPBACK_HOSTS]))
         return self._sign_leaf(key, name, names, usages)
 
     def issue_node_chain(
@@ -119,18 +129,32 @@ class CertificateAuthority:
         usages: Iterable[x509.ObjectIdentifier],
     ) -> x509.Certificate:
         subject, min_start_time = _create_name(name), max(self.cutoff_time, self.next_cutoff_time)
-        return (
+        names = list(alternative_names)
+        if self.cutoff_time:
+            names.append(x509.DNSName(format_cutoff_name(self.cutoff_time)))
+        certificate = (
             _start_certificate(
                 subject, key, self.key, CERTIFICATE_LIFETIME, min_start_time, is_authority=False
             )
             .issuer_name(self.certificate.subject)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
-            .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
+            .add_extension(x509.SubjectAlternativeName(names), critical=False)
             .sign(self.key, hashes.SHA256())
         )
+        # A read-only directory can still issue a load balancer's certificate.
+        with contextlib.suppress(OSError):
+            record_start_times(self.directory, [int(certificate.not_valid_before_utc.timestamp())])
+        return certificate
 
     def has_issued(self, certificate: x509.Certificate) -> bool:
         return certificate.issuer == self.certificate.subject
+
+
+def _read_start_time(path: Path) -> datetime | None:
+    # A rotation also replaces a damaged or missing file.
+    with contextlib.suppress(AdminError, OSError):
+        return load_certificates(path)[0].not_valid_before_utc
+    return None
 
 
 def create_authority(directory: Path) -> CertificateAuthority:
@@ -144,15 +168,17 @@ def create_authority(directory: Path) -> CertificateAuthority:
         .sign(key, hashes.SHA256())
     )
     write_certificates(directory / DEFAULT_FILES.ca_certificate, [certificate])
-    return CertificateAuthority(certificate, key)
+    return CertificateAuthority(certificate, key, directory)
 
 
 def load_authority(directory: Path) -> CertificateAuthority:
     if not (directory / CA_KEY_FILE).exists():
         raise AdminError(f"{directory} has no {CA_KEY_FILE}, so it cannot issue certificates")
     certificate = load_certificates(directory / DEFAULT_FILES.ca_certificate)[0]
-    authority = CertificateAuthority(certificate, load_generated_key(directory / CA_KEY_FILE))
-    return replace(authority, cutoff_time=read_cutoff_times(directory).get(authority.name, 0))
+    key = load_generated_key(directory / CA_KEY_FILE)
+    authority = CertificateAuthority(certificate, key, directory)
+    saved_time = read_cutoff_times(directory).get(authority.name, 0)
+    return replace(authority, cutoff_time=max(saved_time, get_cutoff_time(certificate)))
 
 
 def publish_cutoff_time(authority: CertificateAuthority, paths: Iterable[Path]) -> None:

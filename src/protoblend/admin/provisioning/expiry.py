@@ -1,6 +1,9 @@
 """When certificates expire: those in the cluster directory, and those that nodes present."""
 
+import contextlib
+import os
 import socket
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -11,27 +14,47 @@ from cryptography import x509
 from protoblend.admin.client.tls import create_client_context, get_certificate_name
 from protoblend.admin.provisioning.certificates import load_certificates
 from protoblend.config.cluster import DEFAULT_FILES, Cluster
+from protoblend.config.node import ConfigError, load_node_bundle
 
 WARNING_SECONDS = 30 * 86400
 
 
 class CertificateExpiry(msgspec.Struct):
-    # A file in the cluster directory, or a node's URL.
+    # A file's path from the cluster directory, a node's URL, or a node's file.
     source: str
     # Unix seconds, or None if the node presents no valid certificate.
     expires_at: float | None
 
 
-def list_file_expiries(cluster: Cluster) -> list[CertificateExpiry]:
-    paths = [Path(DEFAULT_FILES.ca_certificate)] + [
-        Path(node.name, certificate_name)
-        for node in cluster.nodes
-        for certificate_name in (DEFAULT_FILES.node_certificate, DEFAULT_FILES.server_certificate)
+def list_expiries(
+    cluster: Cluster, node_expiries: Mapping[str, Mapping[str, float]]
+) -> list[CertificateExpiry]:
+    """Return the expiry of each file, and those in `node_expiries` that no file has."""
+    expiries = list_file_expiries(cluster)
+    file_times = {expiry.expires_at for expiry in expiries}
+    return expiries + [
+        CertificateExpiry(f"the {kind} certificate on {name}", expires_at)
+        for name, items in node_expiries.items()
+        for kind, expires_at in items.items()
+        if expires_at not in file_times
     ]
+
+
+def list_file_expiries(cluster: Cluster) -> list[CertificateExpiry]:
+    paths = [Path(DEFAULT_FILES.ca_certificate)]
+    for node in cluster.nodes:
+        files = DEFAULT_FILES
+        with contextlib.suppress(ConfigError):
+            files = load_node_bundle(cluster.get_bundle_directory(node.name)).config.files
+        paths += [
+            Path(node.name, files.node_certificate),
+            Path(node.name, files.server_certificate),
+        ]
     return [
         CertificateExpiry(str(path), _get_expiry(load_certificates(cluster.directory / path)[0]))
-        for path in paths
-        if (cluster.directory / path).exists()
+        for path in dict.fromkeys(paths)
+        # A path outside the bundle may be readable only on the node's machine.
+        if os.access(cluster.directory / path, os.R_OK)
     ]
 
 

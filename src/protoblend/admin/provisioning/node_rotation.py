@@ -50,11 +50,14 @@ async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -
         for bundle in bundles.list_bundles(cluster)
         if bundle.config.node.name not in status.removed_names
     }
-    authority = authority.prepare_cutoff(
+    paths = (
         item.resolve_path(item.config.files.node_certificate) for item in local_bundles.values()
     )
+    authority = authority.prepare_cutoff(paths, status.unix_time or 0)
     client.ca_signatures = {
-        node.name: create_ca_signature(authority.key, cluster.config.cluster_id, node.name)
+        node.name: create_ca_signature(
+            authority.key, cluster.config.cluster_id, node.name, authority.next_cutoff_time
+        )
         for node in map(cluster.get_node, client.outdated_names)
     }
     client.expected_key_ids = {}

@@ -71,7 +71,7 @@ async def _fetch_generation(client: AdminClient, status: ClusterStatus) -> str |
 
     ready_nodes = [node for node in client.cluster.nodes if status.is_ready(node.name)]
     await asyncio.gather(*map(collect_generations, ready_nodes))
-    if len(generations) > 1:
+    if len(generations) > 1 or (not generations and status.has_unfinished_rotation):
         raise AdminError(
             "a rotation of the node keys is unfinished; run `protoblend secrets rotate nodes`, "
             "and then add the node"

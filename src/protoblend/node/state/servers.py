@@ -48,7 +48,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     is_kernel_verified = rounds.kernel_check.is_verified
     replica, registry = replication.replicator.replica, node.metrics.registry
     status = StatusReader(
-        config, follower, heartbeats, replication.role, node.readiness.create_heartbeat
+        config, follower, heartbeats, replication.role, node.readiness.create_heartbeat, tls
     )
     registry.register(
         NodeCollector(

@@ -15,8 +15,13 @@ from typing import Any, NamedTuple
 import aiohttp
 from aiohttp.connector import Connection
 
-from protoblend.protocol.certificates import parse_cutoff_name
-from protoblend.site.client.tls import may_skip_date_check, record_verification_error
+from protoblend.protocol.certificates import GENERATION_SUFFIX, parse_cutoff_name
+from protoblend.site.client.tls import (
+    is_date_check_suspended,
+    list_issuers,
+    may_skip_date_check,
+    record_verification_error,
+)
 
 
 class OutdatedCertificateError(aiohttp.ClientConnectionError):
@@ -29,6 +34,7 @@ class _ServerCertificate(NamedTuple):
     start_time: int
     end_time: int
     cutoff_time: int
+    is_node_certificate: bool
 
 
 class CutoffConnector(aiohttp.TCPConnector):
@@ -50,29 +56,39 @@ class CutoffConnector(aiohttp.TCPConnector):
                 self._raise_cutoff_time(_parse_certificate(fields))
 
     async def connect(self, *arguments: Any, **options: Any) -> Connection:
+        was_suspended = is_date_check_suspended(self._context)
         try:
             connection = await super().connect(*arguments, **options)
         except aiohttp.ClientConnectorCertificateError as error:
             record_verification_error(self._context, error.certificate_error)
             raise
         try:
-            self._check_certificate(self._get_certificate(connection))
+            self._check_certificate(self._get_certificate(connection, was_suspended))
         except aiohttp.ClientError:
             connection.close()
             raise
         return connection
 
-    def _get_certificate(self, connection: Connection) -> _ServerCertificate:
+    def _get_certificate(self, connection: Connection, was_suspended: bool) -> _ServerCertificate:
+        """`was_suspended` tells whether OpenSSL's date check was off before the handshake."""
         if connection.protocol not in self._certificates:
             transport = connection.transport
             if transport is None or not (fields := transport.get_extra_info("peercert")):
                 raise aiohttp.ServerDisconnectedError
+            if was_suspended or is_date_check_suspended(self._context):
+                for issuer in list_issuers(transport.get_extra_info("ssl_object")):
+                    _check_expiry(_parse_certificate(issuer))
             self._certificates[connection.protocol] = _parse_certificate(fields)
         return self._certificates[connection.protocol]
 
     def _check_certificate(self, certificate: _ServerCertificate) -> None:
-        if may_skip_date_check(self._context) and certificate.end_time < time.time():
-            raise OutdatedCertificateError(f"{certificate.subject_name}: certificate has expired")
+        if may_skip_date_check(self._context):
+            _check_expiry(certificate)
+        # No node presents it to clients, and with another CA's certificates they learn no cutoff.
+        if certificate.is_node_certificate:
+            raise OutdatedCertificateError(
+                f"the certificate of {certificate.subject_name} is only for traffic between nodes"
+            )
         cutoff_time = self._cutoff_times.get(certificate.issuer_name, 0)
         if (
             certificate.start_time < cutoff_time
@@ -89,14 +105,20 @@ class CutoffConnector(aiohttp.TCPConnector):
             self._cutoff_times[certificate.issuer_name] = certificate.cutoff_time
 
 
+def _check_expiry(certificate: _ServerCertificate) -> None:
+    if certificate.end_time < time.time():
+        raise OutdatedCertificateError(f"{certificate.subject_name}: certificate has expired")
+
+
 def _parse_certificate(fields: dict[str, Any]) -> _ServerCertificate:
     """`fields` has the format of `SSLSocket.getpeercert`."""
     issuer, subject = (dict(part[0] for part in fields[key]) for key in ("issuer", "subject"))
-    names = (name for kind, name in fields.get("subjectAltName", ()) if kind == "DNS")
+    names = [name for kind, name in fields.get("subjectAltName", ()) if kind == "DNS"]
     return _ServerCertificate(
         issuer.get("commonName", ""),
         subject.get("commonName", ""),
         ssl.cert_time_to_seconds(fields["notBefore"]),
         ssl.cert_time_to_seconds(fields["notAfter"]),
         max(map(parse_cutoff_name, names), default=0),
+        any(name.endswith(GENERATION_SUFFIX) for name in names),
     )

@@ -3,6 +3,7 @@
 import ssl
 import time
 from os import PathLike
+from typing import Any
 
 CertificateAuthority = str | PathLike[str] | ssl.SSLContext
 
@@ -54,6 +55,21 @@ def record_verification_error(context: ssl.SSLContext, error: Exception) -> None
 def may_skip_date_check(context: ssl.SSLContext) -> bool:
     """Whether the caller must check for expiry itself."""
     return isinstance(context, _SiteContext)
+
+
+def is_date_check_suspended(context: ssl.SSLContext) -> bool:
+    return may_skip_date_check(context) and bool(context.verify_flags & _NO_CHECK_TIME)
+
+
+def list_issuers(ssl_object: Any) -> list[dict[str, Any]]:
+    """Return the CAs in a connection's verified chain, in the format of `getpeercert`."""
+    # The method is public from Python 3.13 on, and then returns DER.
+    source = ssl_object if hasattr(ssl_object, "get_verified_chain") else ssl_object._sslobj
+    # The standard library parses a certificate only for a trust store.
+    store = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    for item in source.get_verified_chain()[1:]:
+        store.load_verify_locations(cadata=item if isinstance(item, bytes) else item.public_bytes())
+    return store.get_ca_certs()
 
 
 def resolve_ssl_context(ca: CertificateAuthority) -> ssl.SSLContext:

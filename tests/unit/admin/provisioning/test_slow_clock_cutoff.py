@@ -1,27 +1,59 @@
-"""A rotation of node keys on a machine whose clock is slow."""
+"""A rotation of node keys on a machine whose clock is, or was, wrong."""
 
-from datetime import timedelta
+import time
+from datetime import UTC, datetime, timedelta
+from types import SimpleNamespace
 
 import pytest
 
 from protoblend.admin.provisioning import certificates
+from protoblend.admin.provisioning.issued import ISSUED_FILE
 from tests.support.promises import BrokenPromiseError, check_promise
+
+
+def issue_certificate(authority):
+    """Return its start time."""
+    key = certificates.generate_key()
+    certificate = authority.issue_certificate(key, "node1", [], certificates.SERVER_USAGES)
+    return certificate.not_valid_before_utc.timestamp()
+
+
+def set_clock_lag(monkeypatch, lag):
+    """A larger allowance has the effect of a slow clock."""
+    allowance = certificates.CLOCK_SKEW_ALLOWANCE + lag
+    monkeypatch.setattr(certificates, "CLOCK_SKEW_ALLOWANCE", allowance)
+
+
+def test_cutoff_under_a_slow_clock_follows_every_issued_certificate(tmp_path, monkeypatch):
+    authority = certificates.create_authority(tmp_path)
+    start_time = issue_certificate(authority)
+    assert authority.prepare_cutoff().next_cutoff_time > start_time
+    set_clock_lag(monkeypatch, timedelta(minutes=10))
+    for item in (authority, certificates.load_authority(tmp_path)):
+        assert item.prepare_cutoff().next_cutoff_time > start_time
+
+
+def test_the_nodes_clocks_cover_a_certificate_without_a_record(tmp_path, monkeypatch):
+    authority = certificates.create_authority(tmp_path)
+    start_time = issue_certificate(authority)
+    (tmp_path / ISSUED_FILE).unlink()
+    slow_time = datetime.now(UTC) - timedelta(minutes=10)
+    monkeypatch.setattr(certificates, "datetime", SimpleNamespace(now=lambda zone: slow_time))
+    assert authority.prepare_cutoff([], time.time()).next_cutoff_time > start_time
+    assert authority.prepare_cutoff([], time.time() + 1e8).next_cutoff_time < time.time()
 
 
 @pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="rotation_keeps_future_certificate: nothing records the start of a certificate that is "
-    "not in the cluster directory, such as a load balancer's",
+    reason="rotation_keeps_future_certificate: a cutoff time cannot follow a certificate that has "
+    "not started, because the new ones would not be valid",
 )
-def test_cutoff_under_a_slow_clock_follows_every_issued_certificate(tmp_path, monkeypatch):
-    authority, key = certificates.create_authority(tmp_path), certificates.generate_key()
-    certificate = authority.issue_certificate(key, "node1", [], certificates.SERVER_USAGES)
-    start_time = certificate.not_valid_before_utc.timestamp()
-    assert authority.prepare_cutoff().next_cutoff_time > start_time
-    # A larger allowance has the effect of a slow clock.
-    allowance = certificates.CLOCK_SKEW_ALLOWANCE + timedelta(minutes=10)
-    monkeypatch.setattr(certificates, "CLOCK_SKEW_ALLOWANCE", allowance)
+def test_cutoff_follows_a_certificate_from_a_clock_that_was_a_month_fast(tmp_path, monkeypatch):
+    authority = certificates.create_authority(tmp_path)
+    with monkeypatch.context() as patch:
+        set_clock_lag(patch, timedelta(days=-30))
+        start_time = issue_certificate(authority)
     cutoff_time = authority.prepare_cutoff().next_cutoff_time
     with check_promise():
         assert cutoff_time > start_time

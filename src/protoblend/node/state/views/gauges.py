@@ -7,12 +7,12 @@ import asyncio
 import contextlib
 from collections.abc import Iterator
 
-from cryptography import x509
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from protoblend.commit_log.state import ClusterState
 from protoblend.config.node import NodeBundle
+from protoblend.config.tls import read_certificate_expiries
 from protoblend.membership.roles import Role
 from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.node.state.rounds.scheduler import Scheduler
@@ -102,18 +102,8 @@ class NodeCollector(Collector):
             "When the first certificate in the file expires.",
             labels=["certificate"],
         )
-        files = self._bundle.config.files
-        paths = {
-            "ca": files.ca_certificate,
-            "node": files.node_certificate,
-            "server": files.server_certificate,
-        }
-        for name, path in paths.items():
-            # The certificate reload logs an unreadable file.
-            with contextlib.suppress(OSError, ValueError):
-                content = self._bundle.resolve_path(path).read_bytes()
-                certificate = x509.load_pem_x509_certificates(content)[0]
-                family.add_metric([name], certificate.not_valid_after_utc.timestamp())
+        for name, expires_at in read_certificate_expiries(self._bundle).items():
+            family.add_metric([name], expires_at)
         return family
 
 

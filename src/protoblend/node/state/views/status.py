@@ -6,6 +6,7 @@ from collections.abc import Callable
 from protoblend.commit_log.state import ClusterState
 from protoblend.commit_log.voters import get_majority_size
 from protoblend.config.node import NodeConfig
+from protoblend.config.tls import NodeTls
 from protoblend.membership.heartbeats import FailureDetector, Heartbeat
 from protoblend.membership.roles import Role
 from protoblend.protocol.admin import NodeAddress, NodeStatus, NodeSummary, RoundSummary
@@ -20,11 +21,13 @@ class StatusReader:
         heartbeats: FailureDetector,
         role: Role,
         create_heartbeat: Callable[[], Heartbeat],
+        tls: NodeTls,
     ) -> None:
         self._config = config
         self._follower = follower
         self._heartbeats = heartbeats
         self._role = role
+        self._tls = tls
         self._create_heartbeat = create_heartbeat
         self._name = config.node.name
         self._started_at = time.time()
@@ -64,6 +67,9 @@ class StatusReader:
             nodes=summaries,
             started_at=self._started_at,
             removed_names=list(removed_names),
+            unix_time=time.time(),
+            has_unfinished_rotation=self._tls.has_unfinished_rotation,
+            certificate_expiries=self._tls.certificate_expiries,
         )
 
     def list_addresses(self) -> list[NodeAddress]:

@@ -1,0 +1,34 @@
+"""The start times of the certificates that a cluster directory has issued.
+
+A rotation's cutoff time must follow them, also if its clock is slow and their files are elsewhere.
+"""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from protoblend.config.cutoffs import CertificateTime
+from protoblend.config.node import load_toml
+from protoblend.runtime.files import write_file
+
+ISSUED_FILE = "certificates.issued"
+
+
+class IssuedCertificates(msgspec.Struct, forbid_unknown_fields=True, kw_only=True):
+    format_version: Literal[1] = 1
+    start_times: list[CertificateTime]
+
+
+def read_start_times(directory: Path) -> set[int]:
+    """Raises `ConfigError`."""
+    path = directory / ISSUED_FILE
+    return set(load_toml(path, IssuedCertificates).start_times if path.exists() else ())
+
+
+def record_start_times(directory: Path, start_times: Iterable[int]) -> None:
+    saved = read_start_times(directory)
+    if (merged := saved.union(start_times)) != saved:
+        content = msgspec.toml.encode(IssuedCertificates(start_times=sorted(merged)))
+        write_file(directory / ISSUED_FILE, content)
