@@ -37,6 +37,7 @@ from protoblend.admin.backup.survivors import decode_saved_state
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.bundles import list_bundles, list_identity_files
+from protoblend.admin.provisioning.key_files import locate_key_files
 from protoblend.commit_log.snapshots import encode_state
 from protoblend.commit_log.state import ClusterState
 from protoblend.config.cluster import (
@@ -184,7 +185,7 @@ def _list_cluster_files(cluster: Cluster) -> dict[str, Path]:
     names = CLUSTER_CONFIG_FILE, *list_identity_files(cluster), cluster.config.trusted_certificates
     paths = {name: cluster.directory / name for name in names}
     for bundle in list_bundles(cluster):
-        files = bundle.config.files
+        files = locate_key_files(cluster, bundle, is_read_only=True).config.files
         for default_name, name in (
             (NODE_CONFIG_FILE, NODE_CONFIG_FILE),
             (DEFAULT_FILES.server_certificate, files.server_certificate),

@@ -1,16 +1,17 @@
 """Writes a restored cluster's directory and bundles, with the old one's secrets and options."""
 
 import contextlib
-import os
 from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import asdict, replace
 
+from protoblend.admin.backup.restored_certificates import keep_own_certificates
 from protoblend.admin.client.tls import save_cutoff_times
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import bundles, certificates
 from protoblend.admin.provisioning.addresses import get_listen_host
+from protoblend.admin.provisioning.issued import read_start_times, record_start_times
 from protoblend.admin.provisioning.toml import write_toml
 from protoblend.commit_log.registry import Registry
 from protoblend.config.cluster import (
@@ -23,7 +24,7 @@ from protoblend.config.cluster import (
 )
 from protoblend.config.cutoffs import read_cutoff_times
 from protoblend.config.generations import create_generation
-from protoblend.config.node import ConfigError, NodeBundle, NodeConfig
+from protoblend.config.node import ConfigError, NodeBundle, NodeConfig, load_node_bundle, load_toml
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.tokens import ADMIN_NAME, compute_verifier
 from protoblend.runtime.files import PUBLIC_MODE, SECRET_MODE, write_file
@@ -35,14 +36,17 @@ def write_restored_bundles(
     registry: Registry,
     directory: Path,
     config: ClusterConfig,
+    survivor_directories: Sequence[Path] = (),
 ) -> tuple[Cluster, list[str]]:
     """Return the cluster in `directory`, and notes for the operator.
 
-    `other_directories` are related cluster directories, for what `old_cluster` lacks.
+    `other_directories` are related cluster directories, for what `old_cluster` lacks, and
+    `survivor_directories` are bundles from the old nodes' machines.
     """
+    old_nodes = _list_old_bundles(old_cluster, survivor_directories, other_directories)
     config = replace(
         config,
-        trusted_certificates=old_cluster.config.trusted_certificates,
+        trusted_certificates=_choose_trusted_file(old_cluster, other_directories),
         extra_names=old_cluster.config.extra_names,
     )
     sources = [old_cluster.directory, *other_directories]
@@ -57,9 +61,12 @@ def write_restored_bundles(
         write_file(directory / name, path.read_bytes(), PUBLIC_MODE if is_public else SECRET_MODE)
     for source in other_directories:
         save_cutoff_times(directory, read_cutoff_times(source))
+        record_start_times(directory, read_start_times(source))
+    ca_paths = {directory / DEFAULT_FILES.ca_certificate, directory / config.trusted_certificates}
+    certificates.publish_cutoff_time(certificates.load_authority(directory), ca_paths)
     notes = _write_admin_token(sources, registry, directory)
     bundles.write_generation(directory, create_generation())
-    old_bundles = bundles.list_bundles(old_cluster)
+    old_bundles = [copies[0] for copies in old_nodes]
     for node in config.nodes:
         node_config = _create_node_config(old_cluster, old_bundles, config, node)
         bundles.write_bundle(directory, config, node_config)
@@ -68,9 +75,40 @@ def write_restored_bundles(
     if needs_import:
         bundles.copy_bundle_secrets(cluster)
     for bundle in old_bundles:
-        _keep_own_certificate(bundle, cluster, other_directories)
         notes += _describe_dropped_options(bundle, cluster)
-    return cluster, notes
+    notes += keep_own_certificates(cluster, old_nodes)
+    return cluster, notes + _describe_dropped_urls(old_cluster, cluster)
+
+
+def _list_old_bundles(
+    old_cluster: Cluster, survivor_directories: Sequence[Path], other_directories: Sequence[Path]
+) -> list[list[NodeBundle]]:
+    """Return the copies of each old node's bundle. An operator's directory may have none."""
+    copies = bundles.list_bundles(old_cluster)
+    paths = (item / node.name for item in other_directories for node in old_cluster.nodes)
+    for path in (*survivor_directories, *paths):
+        with contextlib.suppress(ConfigError):
+            copies.append(load_node_bundle(path))
+    groups = (
+        [item for item in copies if item.config.node.name == node.name]
+        for node in old_cluster.nodes
+    )
+    return [
+        [item for item in group if _has_same_address(item.config.node, group[0].config.node)]
+        for group in groups
+        if group
+    ]
+
+
+def _choose_trusted_file(old_cluster: Cluster, other_directories: Sequence[Path]) -> str:
+    """An operator's `cluster.toml` may predate `certificates install`."""
+    names = [old_cluster.config.trusted_certificates]
+    for directory in other_directories:
+        with contextlib.suppress(ConfigError):
+            config = load_toml(directory / CLUSTER_CONFIG_FILE, ClusterConfig)
+            if (directory / config.trusted_certificates).exists():
+                names.append(config.trusted_certificates)
+    return next((name for name in names if name != DEFAULT_FILES.ca_certificate), names[0])
 
 
 def _write_admin_token(sources: Sequence[Path], registry: Registry, directory: Path) -> list[str]:
@@ -90,7 +128,7 @@ def _create_node_config(
     old_cluster: Cluster, old_bundles: list[NodeBundle], config: ClusterConfig, node: NodeAddress
 ) -> NodeConfig:
     """A node at an old node's address has that node's options, and any other the first node's."""
-    options = bundles.read_node_options(old_cluster)
+    options = bundles.get_shared_options(old_bundles[0]) if old_bundles else {}
     for bundle in old_bundles:
         if _has_same_address(bundle.config.node, node):
             options = {key: getattr(bundle.config, key) for key in (*options, "listen_host")}
@@ -103,26 +141,15 @@ def _has_same_address(node: NodeAddress, other: NodeAddress) -> bool:
     return (node.host, node.port) == (other.host, other.port)
 
 
-def _keep_own_certificate(
-    old_bundle: NodeBundle, cluster: Cluster, other_directories: Sequence[Path]
-) -> None:
-    """A node at an old node's public host presents the certificate that the operator gave it."""
-    old_node, files = old_bundle.config.node, old_bundle.config.files
-    names = DEFAULT_FILES.server_certificate, DEFAULT_FILES.server_key
-    # A backup has the pair under the default names, wherever the node kept it.
-    pairs = [
-        [old_bundle.resolve_path(name) for name in (files.server_certificate, files.server_key)],
-        *([item / old_node.name / name for name in names] for item in other_directories[-1:]),
+def _describe_dropped_urls(old_cluster: Cluster, cluster: Cluster) -> list[str]:
+    """A copy that kept a public URL would send its commands and sites to the old cluster."""
+    urls = {node.url for node in old_cluster.nodes if node.public_url} - set(cluster.urls)
+    if not urls or cluster.config.is_local:
+        return []
+    return [
+        f"No new node has the old public URL {', '.join(sorted(urls))}. If sites use it, run "
+        "`protoblend nodes set-public-url` before you copy the bundles."
     ]
-    paths = next((pair for pair in pairs if all(os.access(path, os.R_OK) for path in pair)), None)
-    authority = certificates.load_authority(cluster.directory)
-    if paths is None or authority.has_issued(certificates.load_certificates(paths[0])[0]):
-        return
-    host = bundles.get_hosts(old_node)[-1]
-    for node in cluster.nodes:
-        if bundles.get_hosts(node)[-1] == host:
-            for name, path in zip(names, paths, strict=True):
-                write_file(cluster.directory / node.name / name, path.read_bytes())
 
 
 def _describe_dropped_options(old_bundle: NodeBundle, cluster: Cluster) -> list[str]:

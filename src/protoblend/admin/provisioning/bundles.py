@@ -137,10 +137,12 @@ def create_node_config(
 
 def read_node_options(cluster: Cluster) -> dict[str, Any]:
     """Return the `node.toml` options that a new node takes over from an existing one."""
-    for bundle in list_bundles(cluster):
-        fields = msgspec.structs.asdict(bundle.config)
-        return {key: fields[key] for key in fields.keys() - _NODE_SPECIFIC_FIELDS}
-    return {}
+    return next(map(get_shared_options, list_bundles(cluster)), {})
+
+
+def get_shared_options(bundle: NodeBundle) -> dict[str, Any]:
+    fields = msgspec.structs.asdict(bundle.config)
+    return {key: fields[key] for key in fields.keys() - _NODE_SPECIFIC_FIELDS}
 
 
 def find_etcd() -> str:

@@ -203,9 +203,11 @@ def publish_cutoff_time(authority: CertificateAuthority, paths: Iterable[Path]) 
     new = builder.add_extension(names, critical=False).sign(authority.key, hashes.SHA256())
     for path in paths:
         items = load_certificates(path)
-        write_certificates(
-            path, dict.fromkeys(new if item.subject == old.subject else item for item in items)
-        )
+        own_items = [item for item in items if item.subject == old.subject]
+        if any(get_cutoff_time(item) < authority.cutoff_time for item in own_items):
+            write_certificates(
+                path, dict.fromkeys(new if item in own_items else item for item in items)
+            )
 
 
 def generate_key() -> ec.EllipticCurvePrivateKey:

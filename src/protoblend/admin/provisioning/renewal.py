@@ -106,7 +106,7 @@ def install_certificate(
         raise AdminError(f"{key_path} is not the key of the first certificate in {chain_path}")
     bundles = _load_bundles(cluster, names)
     for bundle in bundles:
-        _verify_handshake(get_hosts(bundle.config.node)[-1], chain_path, key_path, ca_path)
+        verify_handshake(get_hosts(bundle.config.node)[-1], chain_path, key_path, ca_path)
 
     # The earlier CAs stay trusted, because nodes switch one by one.
     trusted = dict.fromkeys(certificates.load_certificates(cluster.ca_path) + authorities)
@@ -129,7 +129,7 @@ def _load_bundles(cluster: Cluster, names: Sequence[str]) -> list[NodeBundle]:
     return [locate_key_files(cluster, load_node_bundle(path)) for path in directories]
 
 
-def _verify_handshake(host: str, chain_path: Path, key_path: Path, ca_path: Path) -> None:
+def verify_handshake(host: str, chain_path: Path, key_path: Path, ca_path: Path) -> None:
     """Run a TLS handshake in memory, to verify as a real client does."""
     to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
     try:
