@@ -59,9 +59,12 @@ export function computeDigest(upload) {
   return createHash("sha256").update(canonical).digest("hex");
 }
 
-// Returns an error if the certificate predates the last known rotation of node keys.
+// Returns an error for a node certificate, or one that predates the last known key rotation.
 // `cutoffTimes` maps a CA's name to the highest cutoff, in Unix seconds, that it has announced.
 export function checkCutoff(certificate, cutoffTimes) {
+  if (/\.generation\.invalid(?:,|$)/.test(certificate.subjectaltname)) {
+    return Error("the certificate is only for traffic between nodes");
+  }
   const knownTime = cutoffTimes.get(certificate.issuer.CN) ?? 0;
   if (Date.parse(certificate.valid_from) < knownTime * 1000) {
     return Error("the certificate predates the last rotation of node keys");

@@ -10,7 +10,6 @@ one, while other nodes required another.
 to repeat the rotation, after which the addition succeeds.
 
 The tester expected the first addition to succeed. It does not rotate by itself, because that would lock
-out any node that is down, and abort a rotation that is still running. `status` still does not show an
-unfinished rotation.
+out any node that is down, and abort a rotation that is still running.
 
 **Test.** `test_an_add_is_refused_during_a_key_rotation`.

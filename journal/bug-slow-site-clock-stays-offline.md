@@ -8,7 +8,7 @@ that of the nodes' certificates, a site stayed offline.
 **Fix.** Any certificate that the CA has signed is such a proof, and OpenSSL reports "not yet valid" only
 after it has verified the signature. That error suspends its date check for an hour of the site's clock. The
 client itself still refuses a server certificate that has expired by that clock, or that predates a cutoff.
-The expiry of a CA's certificate is not checked in that hour.
+It does [the same for each CA](bug-slow-clock-trusts-expired-ca.md).
 
 Starting every certificate with the CA would also help other clients. But
 [cutoffs](certificate-cutoff.md) order certificates by their start, also after a restore from an older backup.
