@@ -137,10 +137,6 @@ SITE_REQUESTS = [
     ),
     format_upload_request(
         encode_delta(uploads.encode_upload(UPLOADS[0]), BASE),
-        MSGPACK_HEADER + b"\r\nProtoblend-Base-Upload: 1/1",
-    ),
-    format_upload_request(
-        encode_delta(uploads.encode_upload(UPLOADS[0]), BASE),
         MSGPACK_HEADER
         + b"\r\nProtoblend-Base-Upload: 1/1\r\n%b: %b"
         % (UPLOAD_DIGEST_HEADER.encode(), uploads.compute_upload_digest(UPLOADS[0]).encode()),
