@@ -69,7 +69,7 @@ def estimate_curve_error(
     """
     rises = metric.whiten_noise(curve.means - curve.means[0])
     points = sample.rows.mean(axis=0, keepdims=True)
-    if not curve.has_empty_class:
+    if curve.extrapolates_empty_class:
         # Empty rows are then far from the curve without any drift, so the nearest anchor decides.
         points = np.vstack([points, _find_anchors(sample, curve.means, metric, parameters)[0]])
     axes, residuals = compute_axes(rises), metric.whiten_noise(points - curve.means[:-1].mean(0))
@@ -106,7 +106,7 @@ def align_curve(
     distances = np.array(
         [np.linalg.norm(metric.whiten_noise(curve.means - anchor), axis=1) for anchor in anchors]
     )
-    if not (curve.has_empty_class or sample.is_empty.any()) and distances[0].argmin() == 0:
+    if curve.extrapolates_empty_class and not sample.is_empty.any() and distances[0].argmin() == 0:
         # Under another hypothesis, the regression would move an extrapolated class 0 past the rows.
         logits[classes[:, 0] > 0] = -np.inf
     posteriors = np.tensordot(compute_softmax(logits), np.eye(len(curve.means))[classes], 1)
@@ -123,7 +123,7 @@ def align_curve(
     share = mobility * max(error.drift_share, posteriors[:, 0].min() * curve.label_deficit)
     # The low anchor outweighs an extrapolated class 0, unless it lies at an occupied class.
     has_empty_anchor = sample.is_empty.any() or _is_low_anchor_empty(distances, curve, metric)
-    is_empty_class_free = has_empty_anchor and not curve.has_empty_class
+    is_empty_class_free = has_empty_anchor and curve.extrapolates_empty_class
     across[int(is_empty_class_free) :] *= share
     along[int(sample.is_empty.any() or is_empty_class_free) :] *= share
 

@@ -28,8 +28,8 @@ class LabelledCurve(NamedTuple):
     prior: Floats
     # From 0 to 1: see `Parameters.half_deficit_sample_count`.
     label_deficit: float
-    # Whether a sample or the blend has class 0. Otherwise its mean is extrapolated.
-    has_empty_class: bool
+    # Whether the samples and the blend lack class 0, but have two classes to extrapolate it from.
+    extrapolates_empty_class: bool
 
 
 class Discriminant(NamedTuple):

@@ -182,7 +182,8 @@ class ScaledSite:
             calibration = self._calibrate_blend(blend, whiten)
             means = calibration.estimate_means(whiten)[classes]
             covariance = calibration.compute_mean_covariance()[classes, classes]
-        if not self._has_empty_class(blend):
+        known_labels = np.union1d(self._own.labels, blend.labels if blend else [])
+        if 0 not in known_labels:
             # The first person changes the signal far more than an extrapolation suggests.
             covariance[0, 0] += 10 * np.square(whiten(means[-1] - means[0])).mean()
         extension, rest = build_extrapolation(len(means)), self._data.parameters.out_of_range_prior
@@ -194,7 +195,7 @@ class ScaledSite:
             extension @ covariance @ extension.T,
             np.append(prior, rest),
             self._label_deficit,
-            self._has_empty_class(blend),
+            len(known_labels) > 1 and 0 not in known_labels,
         )
 
     def stack_centered_means(self) -> Floats:
@@ -215,9 +216,6 @@ class ScaledSite:
         # Choosing a blend costs far more than this check, and rarely changes its result.
         results = {is_moved(scaled) for _, scaled in self._candidates}
         return results.pop() if len(results) == 1 else is_moved(self._blend)
-
-    def _has_empty_class(self, blend: ClassMeans | None) -> bool:
-        return 0 in self._own.labels or (blend is not None and 0 in blend.labels)
 
     def _stack_means(self, blend: ClassMeans | None) -> Floats:
         parts = [part.means for part in (self._own, blend) if part and len(part.labels)]

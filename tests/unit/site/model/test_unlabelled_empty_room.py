@@ -67,3 +67,13 @@ def test_move_is_noticed_without_a_label_of_the_empty_room():
             model = train_model(samples, labels)
             model.add_unlabelled_rows(rows + np.random.default_rng(9).normal(0, offset_size, 32))
             assert model.is_moved == (offset_size > 0), f"seed {seed}"
+
+
+def test_rows_of_the_only_labelled_count_do_not_become_class_0():
+    for seed in range(10):
+        labels = np.full(10, 5)
+        model = train_model(create_rows(labels, seed, 16), labels)
+        rows = create_rows(np.full(320, 5), seed, 16)
+        rows += np.random.default_rng(99).normal(0, 0.3, 16)
+        model.add_unlabelled_rows(rows)
+        assert np.mean(model.predict(rows) == 0) < 0.1, f"seed {seed}"

@@ -37,7 +37,7 @@ def test_vacant_room_without_labels_is_counted_as_empty():
 @pytest.mark.parametrize(("vacancy_log_odds", "is_mobile"), [(-2.0, False), (2.0, True)])
 def test_steady_rows_move_an_unlabelled_curve_only_if_they_look_vacant(vacancy_log_odds, is_mobile):
     means, parameters = np.outer(np.arange(12), np.ones(16)), Parameters()
-    curve = LabelledCurve(means, np.zeros((12, 12)), np.full(12, 1 / 12), 1.0, True)
+    curve = LabelledCurve(means, np.zeros((12, 12)), np.full(12, 1 / 12), 1.0, False)
     metric = Metric(np.eye(16), 0.0, np.ones(16), np.zeros((0, 16)), 1.0)
     rows = np.random.default_rng(0).normal(means[5], 1, (256, 16))
     sample = Sample(rows, np.zeros(256, bool), split_runs(rows).mean(1), True, vacancy_log_odds)
