@@ -93,6 +93,12 @@ counts above, and the demo's error is 1.951. No MAE rose in `deployment` (20 and
 `faulty` (100 sites). CPU seconds for 4,000 typical uploads, alternately: 0.60, 0.66 and 0.59 before, and
 0.54, 0.66 and 0.54 after.
 
+## The demo against 0.3.0
+
+With all corrections, also those of the site model, the demo's error is 1.952, against 1.993. Its fleet with
+30 seeds, in one process, has 2.102 against 2.116. The standard error of that difference is 0.006. Twelve
+seeds are worse, by at most 0.047.
+
 ## Left open
 
 - [Cells miss small cohorts](bug-cells-miss-small-cohorts.md).

@@ -23,4 +23,6 @@ curves vary by 70%, beside ten unrelated hotels, in 60 fleets.
 The last row shows that the links which helped have unlike curves. The ratio stays: one link on one day is
 too little evidence for admitting those.
 
+The benchmark now has 0.30 for `vacant`, and 1.76 for occupied rows.
+
 **Test.** `test_steady_rows_move_an_unlabelled_curve_only_if_they_look_vacant`.
