@@ -1,20 +1,59 @@
-# Clients without a backoff keep an overloaded cluster overloaded (open)
+# Clients without a backoff kept an overloaded cluster overloaded (partly fixed)
 
-**Found by** a review of the guarantees, which listed such clients as untested.
+**Found by** a review of the guarantees, which listed such clients as untested. On busy cores, 4,000 of them got
+blends after 75 and 92 s. On reserved cores, the second of those loads took 13 s, but larger fleets failed.
 
-`benchmarks/recovery.py --plain-fraction 1 --cores-per-node 1 --uploads typical --outage 5` ran with
-`plain_backs_off=False`. Other programs kept the machine's 32 cores at a load of 36 to 79, and shared those of
-the driver and of a node. So these single runs show the direction, and not a capacity.
+**Cause.** The backlog was served oldest first, and shed only after 1 s. Clients that retry at once keep it full,
+so every handshake went to a connection that had waited almost 1 s. With a short timeout, its client left before
+the response, and connected again.
 
-| Plain clients, 45 s rounds | Sites in the round of the restart | Close to last blend | Sites in the next round |
-|---|---|---|---|
-| 4,000 without a backoff | 154 | 75 s; 72 were late, and 6 had none | 1,636 |
-| The same | 4,000 | 45 s | 712 |
-| 1,500 without a backoff | 1,500 | 52 s | 0 |
-| 4,000 with a backoff | 3,755 | 36 s | 3,884 |
+**Fix.** Under overload, a connection that has waited 0.2 s is deferred. Deferred ones are served newest first
+while the backlog is empty, and shed after 1 s as before. Shedding them at 0.2 s was rejected: released SDKs
+recognize overload by that second, and clients without a backoff would retry five times as often. Handshakes
+also end an iteration of the event loop after 40 ms; the gain of that alone was not measured.
 
-The checker found no lost upload and no wrong blend. The first run also had 2,264 late receipts.
+**Tests.** The three on overload, deferral and slow handshakes in `tests/unit/node/http/test_listener.py`.
 
-**Likely cause.** Each timeout closes a connection, and its immediate retry costs a handshake, which delays
-other requests until they time out too. No fix was tried. A front end could limit its handshakes while requests
-on open connections are slow.
+## Measurements
+
+The command is in [Performance](../docs/performance.md#a-full-restart). Times are from the close to the last blend,
+with an outage of 5 s. Twelve cores were reserved, but other programs sometimes ran on them. P1 to P3 held in every
+run that finished. One run before the fix was stopped, because tests disturbed it.
+
+| One run each, on 3 x 1 core | Before | With deferral |
+|---|---|---|
+| 8,000, half plain with 1 s timeouts | **3,860 late**; 3,757 had none after 185 s | 25 s |
+| 12,000, 90% plain with 2 s timeouts, full uploads | 69 s, **168 late** | 35 s; again: 68 s, **1 late** |
+| 12,000, half plain with 2 s timeouts, typical uploads | 30 s | |
+| 8,000 in bursts, half plain | 25 s with 2 s timeouts | 28 s with 1 s |
+| 4,000, 80% or 90% plain | 16 s with 2 s timeouts | 18 s with 1 s |
+| 8,000, 10% plain with a backoff, outage of 15 s | 37 s | |
+| 12,000 on 3 x 2 cores, 20% plain with 2 s timeouts | | 25 s |
+
+The one late blend led to [a shorter backoff](bug-backoff-outlasts-deadline.md). With both changes:
+
+| Load | Run | Last blend | Late blends, receipts | Sites in the next round | Driver's event loop lag, p99 |
+|---|---|---|---|---|---|
+| 4,000 | 1 | 18 s | 0, 0 | 4,000 | 0.06 s |
+| | 2 | 20 s | 0, 0 | 4,000 | 0.08 s |
+| | 3 | 20 s | 0, 0 | 4,000 | 0.09 s |
+| 8,000 in bursts | 1 | 26 s | 0, 0 | 7,106 | 0.14 s |
+| | 2 | 29 s | 0, 0 | 7,052 | 0.15 s |
+| | 3 | 142 s | **182, 153** | 6,485 | 1.0 s |
+| 12,000 | 1 | 66 s | **1**, 0 | 8,462 | 0.36 s |
+| | 2 | 122 s | **1,792, 778** | 736 | 2.6 s |
+| | 3 | 137 s | **66, 681** | 2,915 | 2.5 s |
+
+The time is that of the last blend that arrived. In the three runs above 100 s, 4, 110 and 6 sites never got that of
+the restart's round.
+
+## What remains
+
+- **A handshake is a matter of chance.** In the first run of 12,000, an SDK site was shed 15 times in a row. A node
+  cannot prefer a site that awaits a blend, because the request follows the handshake.
+  `test_a_flood_of_new_connections_sheds_no_probe` shows that, and is expected to fail.
+- **The driver can saturate.** Where its lag reached the clients' timeout, one of its processes stayed at a full
+  core and timed out on every request, while the nodes had spare time. All 20 listed violations of the third run of
+  8,000 were in one process. The nodes were saturated earlier in those runs too, so they count as failures.
+- 450 plain clients with 2 s timeouts, against handshakes slowed to 60 ms on busy cores, failed before the fix, and
+  passed one of two runs with it. The failed one had the 40 ms limit. That load is not among the tests.
