@@ -62,7 +62,14 @@ def recover_cluster(
         LocalCluster(old_cluster.directory).stop()
         saved_at, failures = get_change_time(disks.state), list(disks.log_failures)
         batches = _merge_segments(disks.stores, scratch_directory, failures)
-        source = RestoreSource(disks.state, saved_at, batches, later, has_open_round=True)
+        source = RestoreSource(
+            disks.state,
+            saved_at,
+            batches,
+            later,
+            has_open_round=True,
+            survivor_directories=tuple(survivor_directories),
+        )
         restoration = create_restored_cluster(source, directory, config, scratch_directory)
         restoration.notes.extend(failures)
         return restoration

@@ -49,6 +49,8 @@ class RestoreSource(NamedTuple):
     backup_directory: Path | None = None
     # Whether `batches` include the uploads of the open round.
     has_open_round: bool = False
+    # Bundles from the old nodes' machines.
+    survivor_directories: tuple[Path, ...] = ()
 
 
 class Restoration(NamedTuple):
@@ -96,7 +98,12 @@ def create_restored_cluster(
     other_directories = [history.cluster.directory for history in later.merged[1:]]
     other_directories += filter(None, [source.backup_directory])
     cluster, notes = write_restored_bundles(
-        old_cluster, other_directories, state, staging_directory, config
+        old_cluster,
+        other_directories,
+        state,
+        staging_directory,
+        config,
+        source.survivor_directories,
     )
     data_directories = [
         cluster.get_bundle_directory(node.name) / DEFAULT_FILES.data_directory

@@ -57,11 +57,6 @@ def test_the_backup_supplies_a_missing_bundle(prod, tmp_path, is_outdated, has_r
     assert (tmp_path / "own/ca.pem").read_bytes() in cluster.ca_path.read_bytes()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="recover_drops_own_certificate: recover reads only the data of a --from bundle",
-)
 def test_a_survivor_supplies_a_missing_bundle(prod, tmp_path):
     certificate = install_own_certificate(prod, tmp_path / "own")
     prod.stop()
