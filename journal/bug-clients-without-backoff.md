@@ -57,3 +57,6 @@ the restart's round.
   8,000 were in one process. The nodes were saturated earlier in those runs too, so they count as failures.
 - 450 plain clients with 2 s timeouts, against handshakes slowed to 60 ms on busy cores, failed before the fix, and
   passed one of two runs with it. The failed one had the 40 ms limit. That load is not among the tests.
+- One run of 12,000 sites on 3 x 2 cores, half of them plain with 2 s timeouts, reached the driver's stall timeout, and
+  was stopped before its history was checked. All six cores of the driver were saturated, and the nodes at about 80%.
+  It has no control on the earlier code.
