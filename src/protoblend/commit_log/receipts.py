@@ -8,7 +8,7 @@ import array
 import enum
 import itertools
 import sys
-from collections.abc import Collection, Iterator, KeysView, Set
+from collections.abc import Iterator, KeysView, Set
 from typing import NamedTuple
 
 import msgspec
@@ -62,7 +62,7 @@ class LimitRules(NamedTuple):
     # The spaces of these sites leave room for those of other sites.
     excluded_sites: Set[str] = frozenset()
     withdrawn_sites: tuple[str, ...] = ()
-    # The spaces of the previous round, which other spaces cannot displace.
+    # Spaces of the previous round that are admitted even if the round is full.
     reserved_space_keys: tuple[str, ...] = ()
 
 
@@ -146,13 +146,13 @@ class RoundReceipts:
                 self._space_keys[row],
             )
 
-    def list_shared_spaces(self, rules: LimitRules) -> tuple[str, ...]:
-        """Return the sorted keys of the spaces with a site that is not excluded or withdrawn."""
-        excluded_ids = {*(self.site_ids & rules.excluded_sites), *rules.withdrawn_sites}
-        site_counts = self._site_counts_by_space.copy()
-        for site_id in self.site_ids & excluded_ids:
-            site_counts[self._space_keys[self._effective_rows[site_id]]] -= 1
-        return tuple(sorted(key for key, count in site_counts.items() if count))
+    def select_reserved_spaces(self, rules: LimitRules) -> tuple[str, ...]:
+        """Return the next round's `reserved_space_keys`. A space in use keeps its reservation."""
+        counts = self._count_shared_sites(rules)
+        keys = sorted(
+            counts, key=lambda key: (key not in rules.reserved_space_keys, -counts[key], key)
+        )
+        return tuple(keys[:MAX_SPACES_PER_ROUND])
 
     def classify_upload(
         self,
@@ -257,21 +257,22 @@ class RoundReceipts:
 
     def _can_add_space(self, site_id: str, space_key: str, rules: LimitRules) -> bool:
         """Against an excluded site every space counts, and none is reserved for it."""
-
-        def has_capacity(space_keys: Collection[str]) -> bool:
-            # Without the second limit, each round could add to the reserved spaces.
-            total_count = len({space_key, *space_keys, *rules.reserved_space_keys})
-            return (
-                len(space_keys) < MAX_SPACES_PER_ROUND and total_count <= 2 * MAX_SPACES_PER_ROUND
-            )
-
-        if has_capacity(self._site_counts_by_space):
+        if len(self._site_counts_by_space) < MAX_SPACES_PER_ROUND:
             return True
         if site_id in rules.excluded_sites or site_id in rules.withdrawn_sites:
             return False
-        return space_key in rules.reserved_space_keys or has_capacity(
-            self.list_shared_spaces(rules)
+        return (
+            space_key in rules.reserved_space_keys
+            or len(self._count_shared_sites(rules)) < MAX_SPACES_PER_ROUND
         )
+
+    def _count_shared_sites(self, rules: LimitRules) -> dict[str, int]:
+        """Return the nonzero counts of sites that are neither excluded nor withdrawn, by space."""
+        excluded_ids = {*(self.site_ids & rules.excluded_sites), *rules.withdrawn_sites}
+        site_counts = self._site_counts_by_space.copy()
+        for site_id in self.site_ids & excluded_ids:
+            site_counts[self._space_keys[self._effective_rows[site_id]]] -= 1
+        return {key: count for key, count in site_counts.items() if count}
 
     def _append_row(self, upload: UploadReference, sketch: int, payload_age: int) -> None:
         self._site_ids.append(upload.site_id)

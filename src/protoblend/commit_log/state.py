@@ -351,7 +351,7 @@ class ClusterState(Registry, kw_only=True):
             self._record_withdrawals()
         receipts, record = self.open_round, self.open_round.record
         if self.feature_level >= commands.FEATURE_LEVEL_0_3_1 and receipts.upload_count:
-            self.reserved_space_keys = receipts.list_shared_spaces(self._get_limit_rules())
+            self.reserved_space_keys = receipts.select_reserved_spaces(self._get_limit_rules())
         self.unsealed_rounds[record.round] = receipts
         self.closed_rounds[record.round] = ClosedRound(
             strategy=record.strategy,

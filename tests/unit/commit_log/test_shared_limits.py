@@ -1,6 +1,7 @@
 """Other sites cannot displace a space in use, and the reserved capacity is bounded."""
 
 import itertools
+import random
 
 import pytest
 
@@ -14,7 +15,7 @@ from tests.unit.commit_log.test_state import create_close, create_commit, create
 
 @pytest.mark.parametrize(
     ("feature_level", "expected_counts"),
-    [(3, [[64], [64, 0], [64, 0, 0]]), (4, [[64], [64, 64], [0, 64, 64]])],
+    [(3, [[64], [64, 0], [64, 0, 0]]), (4, [[64], [64, 64], [64, 0, 64]])],
 )
 def test_new_spaces_do_not_displace_those_of_the_previous_round(feature_level, expected_counts):
     def count_accepted_uploads(prefix):
@@ -43,3 +44,20 @@ def test_later_sites_get_two_definitions_from_a_bounded_reserve(feature_level, r
         state.apply(commands.DefineSpace(site_id=site_id, definition=definition))
     owners = [site_id for _, site_id in state.space_definitions.entries.values()]
     assert list(map(owners.count, state.sites)) == [16] * 16 + [reserved_count] * 128 + [0]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_reservations_refuse_no_space_and_stay_bounded(seed):
+    generator, state = random.Random(seed), create_state()
+    state.feature_level = 4
+    names = [f"bus-{index}" for index in range(200)]
+    assert state.apply(create_commit(state.round, "healthy", space="oldest")) == [CREATED]
+    for _ in range(8):
+        state.apply(create_close(state.round))
+        outcomes = [
+            state.apply(create_commit(state.round, name, space=name))
+            for name in generator.sample(names, len(names))
+        ]
+        assert outcomes[:64] == [[CREATED]] * 64
+        assert state.apply(create_commit(state.round, "healthy", space="oldest")) == [CREATED]
+        assert state.open_round.upload_count <= 128
