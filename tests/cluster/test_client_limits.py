@@ -5,6 +5,7 @@ import os
 import resource
 import signal
 import socket
+import ssl
 import time
 
 import pytest
@@ -72,3 +73,19 @@ def test_requests_without_a_token_are_throttled(api, path):
         seconds = time.monotonic() - start_time
     assert request_count <= SITE_REQUEST_BURST + (SITE_REQUESTS_PER_SECOND + 2) * seconds
     assert api.send_request("GET", "/readyz").status == 200
+
+
+def test_a_first_poll_counts_for_its_token_while_it_waits(api):
+    site_ids = [api.enroll_site() for _ in range(100)]
+    with contextlib.ExitStack() as stack:
+        streams = []
+        for site_id in site_ids * 4:
+            streams.append(stack.enter_context(open_stream(api)))
+            streams[-1].sendall(
+                f"GET /v1/sites/{site_id}/blend?wait=600 HTTP/1.1\r\nHost: n\r\n"
+                f"Authorization: Bearer {api.tokens[site_id]}\r\n\r\n".encode()
+            )
+        for stream in streams:
+            stream.setblocking(False)
+            with pytest.raises(ssl.SSLWantReadError):
+                stream.recv(1)

@@ -17,6 +17,8 @@ CLIENT_HOST_HEADER = "X-Forwarded-For"
 # For each queue.
 _MAX_REQUEST_COUNT = 256
 _MAX_SITE_REQUEST_COUNT = 4
+# An admin's request may be what blocks the state process, so it expires later than the others.
+_MAX_ADMIN_SILENCE_SECONDS = 60.0
 _READ_SIZE_BYTES = 1 << 20
 _REPLACED_HEADERS = {b"connection", b"expect", b"upgrade", CLIENT_HOST_HEADER.lower().encode()}
 
@@ -55,11 +57,14 @@ class Forwarder:
         request.on_abort = task.cancel
 
     def expire_requests(self) -> None:
-        """Call this once in each status interval. An admin's request may be what takes so long."""
+        """Call this once in each status interval."""
         try:
             self._state.require_answering()
         except ProblemError as error:
-            for queue in (self._probe_queue, self._site_queue, self._other_queue):
+            queues = [self._probe_queue, self._site_queue, self._other_queue]
+            if self._state.silence_seconds > _MAX_ADMIN_SILENCE_SECONDS:
+                queues.append(self._admin_queue)
+            for queue in queues:
                 for request in list(queue.tasks):
                     self._refuse_queued_request(queue, request, error)
 

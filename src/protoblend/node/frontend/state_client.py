@@ -51,9 +51,12 @@ class StateClient:
         self._refusal_counts: collections.Counter[ErrorCode] = collections.Counter()
 
     @property
+    def silence_seconds(self) -> float:
+        return self._missed_status_count * messages.STATUS_INTERVAL_SECONDS
+
+    @property
     def is_unresponsive(self) -> bool:
-        seconds = self._missed_status_count * messages.STATUS_INTERVAL_SECONDS
-        return seconds > _UNRESPONSIVE_SECONDS
+        return self.silence_seconds > _UNRESPONSIVE_SECONDS
 
     def require_answering(self) -> None:
         if self.is_unresponsive:
@@ -155,6 +158,10 @@ class StateClient:
         if isinstance(message, messages.Status):
             self.status, self._probe_count = message, 0
             self._on_status(message)
+            return
+        if isinstance(message, messages.TokenConfirmation):
+            if (call := self._calls.get(message.call_id)) is not None:
+                call.request.mark_authenticated()
             return
         if isinstance(message.reply, messages.BlendReply):
             self._deviations.restore_reply(message.reply)

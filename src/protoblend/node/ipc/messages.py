@@ -164,6 +164,12 @@ class Response(_Message):
     reply: Reply
 
 
+class TokenConfirmation(_Message):
+    """The call has a valid token, and waits. Its `Response` may take minutes."""
+
+    call_id: int
+
+
 class Status(_Message):
     # Never above the state process's open round.
     open_round: int
@@ -184,7 +190,7 @@ class Status(_Message):
 
 
 FrontEndMessage = Call | Cancellation | FrontEndReport
-StateMessage = Response | Status
+StateMessage = Response | TokenConfirmation | Status
 
 
 class FrontEndSettings(msgspec.Struct):

@@ -26,6 +26,8 @@ MAX_STEPS_PER_ITERATION = 256
 class Caller(Protocol):
     def send_reply(self, call_id: int, reply: Reply) -> None: ...
 
+    def confirm_token(self, call_id: int) -> None: ...
+
 
 class SiteCall:
     __slots__ = ("_call_id", "_caller", "credential", "is_pending", "on_end", "site_id")
@@ -45,6 +47,10 @@ class SiteCall:
         if self.is_pending:
             self._caller.send_reply(self._call_id, reply)
             self.end()
+
+    def confirm_token(self) -> None:
+        if self.is_pending:
+            self._caller.confirm_token(self._call_id)
 
     def fail(self, error: Exception) -> None:
         if not isinstance(error, ProblemError):

@@ -70,6 +70,8 @@ class Dispatcher:
                 self._ingest.probe_upload(call, query)
             case messages.GetBlend() as query:
                 self._delivery.start_poll(call, query)
+                if query.wait_seconds:
+                    call.confirm_token()
             case messages.GetReceipt() as query:
                 self._ingest.get_receipt(call, query)
             case messages.Refuse() as query:

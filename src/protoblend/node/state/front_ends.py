@@ -105,6 +105,9 @@ class FrontEnd:
             self._metrics.refusals.labels(reply.code.value).inc()
         self.channel.send_message(messages.Response(call_id, reply))
 
+    def confirm_token(self, call_id: int) -> None:
+        self.channel.send_message(messages.TokenConfirmation(call_id))
+
     def end_calls(self) -> None:
         while self._calls:
             self._calls.popitem()[1].end()

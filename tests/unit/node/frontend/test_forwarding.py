@@ -8,6 +8,7 @@ import pytest
 
 from protoblend.node.frontend import forwarding
 from protoblend.node.frontend.state_client import StateClient
+from protoblend.node.ipc.messages import STATUS_INTERVAL_SECONDS
 from tests.support.cluster import wait_until
 from tests.support.http_connection import open_connection
 
@@ -118,3 +119,13 @@ async def test_a_relayed_refusal_of_a_cut_off_node_closes_the_connection(front_e
     transport = front_end.send_request("PUT", "/v1/sites/a/space-definition", "a", b"{}")
     await wait_until(lambda: transport.output.endswith(b"ok"), 10, 0.01)
     assert (b"Connection: close" in transport.output) == is_cut_off
+
+
+async def test_an_admin_request_ends_when_the_state_process_is_silent_for_a_minute(front_end):
+    front_end.is_answering.clear()
+    transport = front_end.send_request("GET", "/v1/admin/sites")
+    for _ in range(round(60 / STATUS_INTERVAL_SECONDS) + 1):
+        assert not transport.output
+        front_end.state.expire_calls()
+        front_end.forwarder.expire_requests()
+    assert transport.output.startswith(b"HTTP/1.1 503")
