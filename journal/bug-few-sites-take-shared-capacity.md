@@ -5,9 +5,9 @@ other site's upload fail with `too_many_spaces`. 16 sites could store all 256 sp
 
 **Cause.** Both limits went to whoever came first.
 
-**Fix,** from feature level 4 on. A space of the last round with uploads is always admitted. A new one needs
-fewer than 64 spaces in the round, as before, and at most 128 together with those reserved ones. Two rounds of
-0.3.0 never exceed that. A site's first two definitions, which are all that the SDK needs, are stored until
+**Fix,** from feature level 4 on. Up to 64 spaces of the last round with uploads are always admitted. Another
+needs fewer than 64 spaces in the round, as before. A first version
+[could refuse every upload](bug-reserved-spaces-refuse-every-upload.md). A site's first two definitions, which are all that the SDK needs, are stored until
 there are 512.
 
 | Rejected | Why |
