@@ -9,9 +9,10 @@ wrong ones, every row of the empty room was `stuck`.
 1. The ratio exceeds the 3 samples of a dead sensor's run with 6 or more features, and was not
 tuned.
 
-Late labels can be the majority, because a run gives few samples. So a ratio of 1 to 10 is enough if the
-occupied classes grow from the flat row, and nine tenths of the class's other samples have an occupied
-room's distance from it. Those samples are then not used. Either condition alone would also hold for a
-dead sensor at a site with a small baseline or a weak signal.
+**Open.** Late labels can be the majority, because a run gives few samples. The room is then `stuck`.
+
+**Failed attempt.** A ratio of 1 to 10 was enough if the class's other samples had an occupied room's
+distance from the flat row. That passed with 20 and 50 wrong labels, but let a dead sensor's three rows
+[make 50 of 50 counts wrong](bug-three-zero-rows-replace-empty-room.md), and was undone.
 
 **Tests.** `tests/unit/site/model/test_sample_identity.py`.

@@ -6,16 +6,25 @@ difference of two uploads was one reading. A block with two rows of zeros reveal
 **Cause.** [Equal coarse rows at different times](bug-equal-rows-lose-labels.md) had become different
 samples.
 
-**Fix.** A block with two equal rows is not published, unless all three are flat. With 6 or more
-features, a run of equal rows gives one sample, as in 0.3.0, so such a logger still shares. With fewer,
-two coarse rows are often equal by chance, so their block is withheld only if they are zeros, or if the
-third is equal too or not coarse. Noise was rejected: its seed would be a few integers, which an
-observer can enumerate.
+**Fix.** Only the first sample with a row's values enters a block, so those values are in at most one.
+A repeat is learned, and has a reserved label in its digest. A class's repeats and other samples are
+evicted by age together, but repeats leave an eighth of the class to the others. A narrow row's digest
+has 24 bits for its values instead of 20: after a million distinct rows, 6% of new ones look like repeats.
 
-A first version still published the sums `2a + b`, `2b + c` and so on, which give `a`. So such a block is
-also withheld if it continues a run.
+**Failed attempt.** Withholding some blocks with equal rows [still leaked](bug-narrow-pairs-reveal-rows.md),
+and [stopped other sites from sharing](bug-held-readings-share-nothing.md). Noise was rejected: its seed
+would be a few integers, which an observer can enumerate.
 
-**Cost.** Of 2,043 samples, three integer features with a deviation of 1 or 0.4 published 2,043 or 1,491.
-Two with 0.2 published 81. All still count locally.
+**Cost.** As in 0.3.0, a prototype is a mean of distinct rows, so rare rows weigh too much where classes
+overlap. One run each, with 2,000 rounded normal rows of four classes:
 
-**Test.** `test_equal_rows_in_a_block_reveal_no_row` in `tests/unit/site/model/test_sample_identity.py`.
+| Features, deviation, signal per person | Published samples | In 0.3.0 | Largest prototype error in people, also after 20,000 rows |
+|---|---|---|---|
+| 1, 1, 3 | 12 | 0 | One class has no prototype |
+| 2, 1, 1.5 | 69 | 3 | 0.46, 0.57 |
+| 3, 1, 1.5 | 309 | 78 | 0.17, 0.44 |
+| 4, 1.5, 3 | 1,521 | 1,437 | 0.01, 0.04 |
+| 8, 0.5, 1 | 1,299 | 1,293 | 0.01, 0.02 |
+
+**Test.** `test_values_of_a_row_are_in_at_most_one_published_block` in
+`tests/unit/site/model/test_sample_identity.py`.

@@ -5,7 +5,7 @@
 **Cause.** The date and time are preferred, and recorded as UTC. Labels in Unix time, on a device in
 UTC, gave no reason to ask for their zone.
 
-**Fix.** If another column of every row is an absolute time that differs by a zone's offset, an import
+**Fix.** If another column of most rows is an absolute time that differs by a zone's offset, an import
 needs `--row-time-zone`. Preferring the Unix time was rejected: the week of rows that 0.3.0 recorded
 would then be off instead.
 

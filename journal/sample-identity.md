@@ -18,7 +18,7 @@ are also equal by chance, or because the sensor is stuck.
 - A row without a time matches every retained sample with its values, and the reverse.
 - With 6 or more features, that also holds after eviction. A time that is rounded to a minute, second
   or millisecond then matches a retained sample too.
-- A run of equal rows gives one sample, 3 if they are flat, or 30 with under 6 features. Later rows
+- A run of equal rows gives 3 samples, or 30 with under 6 features. Later rows
   enter only the log of digests, so a replay ignores them too. Its rows with label 0 have their own limit.
 - A flat sample is kept but not used if it is far from the other samples of every class, unless it
   has label 0 and over four fifths of that class are flat.

@@ -136,8 +136,10 @@ class ColumnTypes:
     On a pipe, one number in the first rows is enough, because the first count waits for it.
     """
 
-    def __init__(self, indices: Sequence[int], *, is_file: bool) -> None:
+    def __init__(self, indices: Sequence[int], *, is_file: bool, has_numbers: bool = False) -> None:
+        """With `has_numbers`, the columns are features, and removing one takes more text."""
         self._is_file = is_file
+        self._min_text_count = COUNTER_ROW_COUNT if has_numbers else DECIDING_CELL_COUNT
         self._number_counts = collections.Counter[int]()
         self.undecided_indices = self._indices = list(indices)
         self._row_count = 0
@@ -160,7 +162,7 @@ class ColumnTypes:
             index
             for index in self.undecided_indices
             if number_counts[index] < min_number_count
-            and self._text_counts[index] < DECIDING_CELL_COUNT
+            and self._text_counts[index] < self._min_text_count
         ]
 
     def list_numeric_indices(self) -> list[int]:

@@ -102,8 +102,8 @@ class RowReader:
         self._label_name = normalize_name(options.label)
         self.is_file = stream.seekable()
         self._records = RecordReader(stream, isolates_rows=True)
-        # Whether another column of every row shows that its time is local. None before the first.
-        self.has_local_times: bool | None = None
+        # By other time column: the rows in which it shows a zone's offset, minus its other rows.
+        self._local_time_votes = collections.Counter[str]()
         self._error_count = 0
         # For this many more rows, a feature may still turn out to be text.
         self._provisional_row_count = 0
@@ -124,6 +124,11 @@ class RowReader:
     def invalid_row_count(self) -> int:
         """Rows of a warm-up count only until it ends."""
         return self._error_count + self._warm_up_counts.total()
+
+    @property
+    def has_local_times(self) -> bool:
+        """Whether most absolute times of another column show that the rows' times are local."""
+        return bool(+self._local_time_votes)
 
     @property
     def has_naive_times(self) -> bool:
@@ -163,7 +168,9 @@ class RowReader:
             return
         is_live = has_live_rows and not self.is_file
         self._provisional_row_count = DECIDING_CELL_COUNT if is_live and may_revise else 0
-        indices = self._find_numeric_columns(self._feature_indices, is_live=is_live)
+        indices = self._find_numeric_columns(
+            ColumnTypes(self._feature_indices, is_file=not is_live)
+        )
         self.select_features([self.header.names[index] for index in indices])
 
     def _revise_features(self, record: Record) -> bool:
@@ -179,7 +186,8 @@ class RowReader:
         if not (self._has_valid_header and 0 < len(indices) < len(self._feature_indices)):
             return False
         self._records.unread_records([record])
-        text_indices = set(indices).difference(self._find_numeric_columns(indices, is_live=True))
+        types = ColumnTypes(indices, is_file=False, has_numbers=True)
+        text_indices = set(indices).difference(self._find_numeric_columns(types))
         if not text_indices:
             next(self._records)
             self._provisional_row_count -= 1
@@ -188,8 +196,7 @@ class RowReader:
         self.select_features([self.header.names[index] for index in kept_indices])
         return True
 
-    def _find_numeric_columns(self, indices: Sequence[int], *, is_live: bool) -> list[int]:
-        types = ColumnTypes(indices, is_file=not is_live)
+    def _find_numeric_columns(self, types: ColumnTypes) -> list[int]:
         records, length = list[Record](), 0
         for record in self._records:
             records.append(record)
@@ -321,10 +328,7 @@ class RowReader:
             except IncompleteTimeError as error:
                 seconds, time_warning = error.day_start, str(error)
             if self.has_naive_times and not self._time_parser.has_only_dates:
-                self.has_local_times = self.has_local_times is not False and any(
-                    is_shifted_by_zone(seconds, header.names[index], cells[index])
-                    for index in header.other_time_indices
-                )
+                self._add_local_time_votes(cells, seconds)
         return Row(
             row_number,
             features,
@@ -341,13 +345,22 @@ class RowReader:
             self.feature_names,
         )
 
+    def _add_local_time_votes(self, cells: Sequence[str], seconds: float) -> None:
+        for index in self.header.other_time_indices:
+            name = self.header.names[index]
+            if (is_shifted := is_shifted_by_zone(seconds, name, cells[index])) is not None:
+                self._local_time_votes[name] += 1 if is_shifted else -1
+
     def _find_period_time(self, cells: Sequence[str], day_start: float) -> float | None:
         if not self._time_parser.has_only_dates or self._options.time:
             return None
+        # An uptime's unit may be unknown.
+        if (seconds := find_clock_time(cells, day_start)) is not None:
+            return seconds
         for index in self.header.time_indices[1:] + self.header.other_time_indices:
             with contextlib.suppress(ValueError):
                 return parse_uptime(self.header.names[index], cells[index])
-        return find_clock_time(cells, day_start)
+        return None
 
     def _parse_plain_row(self, text: str) -> tuple[list[str], NDArray[np.float64]] | None:
         """Parse adjacent features as one JSON array, which is several times faster than `float`.

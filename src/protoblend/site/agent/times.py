@@ -279,16 +279,17 @@ class TimeParser:
         return time.timestamp()
 
 
-def is_shifted_by_zone(seconds: float, name: str, text: str) -> bool:
-    """Whether `text` is an absolute time that differs from `seconds` by a zone's offset."""
+def is_shifted_by_zone(seconds: float, name: str, text: str) -> bool | None:
+    """Whether `text` differs from `seconds` by a zone's offset. None if it is no absolute time."""
     parser = TimeParser(name)
     try:
         difference = seconds - parser.parse_time(text.strip())
     except ValueError:
-        return False
+        return None
+    if parser.has_used_time_zone or parser.has_only_dates:
+        return None
     offset = round(difference / _ZONE_STEP_SECONDS) * _ZONE_STEP_SECONDS
-    is_absolute = not (parser.has_used_time_zone or parser.has_only_dates)
-    return is_absolute and 0 < abs(offset) < 86400 and abs(difference - offset) <= 60
+    return 0 < abs(offset) < 86400 and abs(difference - offset) <= 60
 
 
 def parse_uptime(name: str, text: str) -> float:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from protoblend.site.model.arrays import Integers
+from protoblend.site.model.arrays import Booleans, Integers
 
 # A digest is the hash of a row, with the label in these low bits.
 LABEL_BITS = 5
@@ -62,6 +62,13 @@ class DigestLog(NamedTuple):
             stops = values.searchsorted(lowest[is_found] | mask, "right")
             matches += map(values.__getitem__, map(slice, starts[is_found], stops))
         return np.concatenate(matches)
+
+    def contains_rows(self, digests: Integers, mask: int) -> Booleans:
+        """Mark the `digests` from which a logged one differs only in the low `mask`."""
+        lowest, is_found = digests & ~mask, np.zeros(len(digests), bool)
+        for _, values, _, _ in self.chunks:
+            is_found |= values.take(values.searchsorted(lowest), mode="clip") & ~mask == lowest
+        return is_found
 
     def get_last_digests(self, count: int) -> Integers:
         """Return up to `count` of the latest digests, in order of arrival."""

@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 
 from protoblend.site.model.arrays import Booleans, Floats, Integers
 from protoblend.site.model.digests import LABEL_MASK, DigestLog
-from protoblend.site.model.unlabelled import find_flat_rows
 
 # By number of decimals: a row with up to this many features is coarse.
 _MAX_COARSE_FEATURE_COUNTS = (32, 8, 3, 2)
@@ -21,16 +20,11 @@ _MAX_COARSE_VALUE = 1e5
 # A coarse row with this many features is wide: it seldom equals another by chance.
 _MIN_WIDE_FEATURE_COUNT = 6
 # The low bits of a coarse row's digest that depend on its time, or hold its label.
-_WIDE_TIME_MASK, _NARROW_TIME_MASK = (1 << 24) - 1, (1 << 44) - 1
+_WIDE_TIME_MASK, _NARROW_TIME_MASK = (1 << 24) - 1, (1 << 40) - 1
 # After this many consecutive equal rows, the sensor is stuck.
-_MAX_WIDE_RUN_LENGTH, _MAX_FLAT_RUN_LENGTH, _MAX_NARROW_RUN_LENGTH = 1, 3, 30
-# Consecutive rows are a replay if they repeat earlier ones in order, and enough of them differ.
-REPLAY_LENGTH = 16
-_MIN_DISTINCT_REPLAY_COUNT = 6
-_MAX_REPLAY_DISTANCE = 65_536
-_CHECKSUM_WEIGHTS = 3 ** np.arange(REPLAY_LENGTH, dtype=np.int64)
-# The label in the digest of a replayed row, which gives no sample.
-REPLAY_LABEL = 30
+_MAX_WIDE_RUN_LENGTH, _MAX_NARROW_RUN_LENGTH = 3, 30
+# A repeat's digest has one of these instead of label 0 or another, so it is in no block of the log.
+EMPTY_REPEAT_LABEL, OCCUPIED_REPEAT_LABEL = 29, 30
 
 
 def hash_rows(rows: NDArray[np.float32], times: Floats | None = None) -> Integers:
@@ -73,6 +67,21 @@ def find_logged_rows(
     return is_logged
 
 
+def find_repeated_rows(log: DigestLog, rows: NDArray[np.float32], hashes: Integers) -> Booleans:
+    """Mark the new coarse rows whose values occurred before, here or in `log`."""
+    if not (is_coarse := find_coarse_rows(rows)).any():
+        return is_coarse
+    mask = _get_mask(rows)
+    is_first = mark_first_occurrences(hashes & ~mask, hashes[:0])
+    return is_coarse & (~is_first | log.contains_rows(hashes, mask))
+
+
+def mark_first_occurrences(values: Integers, earlier_values: Integers) -> Booleans:
+    is_first = np.zeros(len(earlier_values) + len(values), bool)
+    is_first[np.unique(np.concatenate([earlier_values, values]), return_index=True)[1]] = True
+    return is_first[len(earlier_values) :]
+
+
 def find_stuck_rows(log: DigestLog, rows: NDArray[np.float32], digests: Integers) -> Booleans:
     """Mark the new rows that extend too long a run of equal ones, which may start in `log`.
 
@@ -80,56 +89,14 @@ def find_stuck_rows(log: DigestLog, rows: NDArray[np.float32], digests: Integers
     """
     if not (is_coarse := find_coarse_rows(rows)).any():
         return is_coarse
-    wide_length = np.where(find_flat_rows(rows), _MAX_FLAT_RUN_LENGTH, _MAX_WIDE_RUN_LENGTH)
-    max_length = wide_length if _is_wide(rows) else _MAX_NARROW_RUN_LENGTH
+    max_length = _MAX_WIDE_RUN_LENGTH if _is_wide(rows) else _MAX_NARROW_RUN_LENGTH
     digests = np.append(_read_last_run(log, digests[0], _get_mask(rows)), digests)
     values, indices = digests & ~_get_mask(rows), np.arange(len(digests))
     starts = np.maximum.accumulate(np.where(values != np.roll(values, 1), indices, 0))
-    is_empty = digests & LABEL_MASK == 0
+    is_empty = np.isin(digests & LABEL_MASK, (0, EMPTY_REPEAT_LABEL))
     empty_counts = np.cumsum(is_empty) - is_empty
     offsets = np.where(is_empty, empty_counts - empty_counts[starts], indices - starts)
-    return np.asarray(is_coarse & (offsets[-len(rows) :] >= max_length))
-
-
-def find_replayed_rows(log: DigestLog, rows: NDArray[np.float32], hashes: Integers) -> Booleans:
-    """Mark the new rows that end a replay of `REPLAY_LENGTH` rows, which may start in `log`."""
-    is_replayed = np.zeros(len(rows), bool)
-    if not find_coarse_rows(rows).any() or log.length + len(rows) <= REPLAY_LENGTH:
-        return is_replayed
-    logged = log.get_last_digests(_MAX_REPLAY_DISTANCE + REPLAY_LENGTH)
-    values = np.append(logged, hashes) & ~_get_mask(rows)
-    sequences = np.lib.stride_tricks.sliding_window_view(values, REPLAY_LENGTH)
-    if len(np.unique(values[-len(rows) - REPLAY_LENGTH :])) < _MIN_DISTINCT_REPLAY_COUNT:
-        return is_replayed
-    first_new_index, checksums = len(sequences) - len(rows), sequences @ _CHECKSUM_WEIGHTS
-    indices = np.flatnonzero(np.isin(checksums, checksums[-len(rows) :]))
-    last_indices: dict[bytes, int] = {}
-    for index in indices.tolist():
-        last_index = last_indices.get(key := sequences[index].tobytes(), -np.inf)
-        if index >= first_new_index and index - last_index <= _MAX_REPLAY_DISTANCE:
-            distinct_count = len(set(sequences[index].tolist()))
-            is_replayed[index - first_new_index] = distinct_count >= _MIN_DISTINCT_REPLAY_COUNT
-        last_indices[key] = index
-    return is_replayed
-
-
-def find_revealing_blocks(log: DigestLog, samples: NDArray[np.void], blocks: Integers) -> Booleans:
-    """Mark the `[block, 3]` indices of `samples` whose sum reveals a row, as two are equal.
-
-    Equal flat rows reveal no signal. Two narrow rows are often equal by chance, so their block
-    reveals a row only if they are zeros, if the third is not coarse, or if it continues a run:
-    the sums `2a + b`, `2b + c` and so on give `a`.
-    """
-    rows: NDArray[np.float32] = samples["features"]
-    values = np.array([hash((row + 0).tobytes()) for row in rows], np.int64)[blocks]
-    is_equal = values == np.roll(values, 1, axis=1)
-    is_constant, has_pair = is_equal.all(axis=1), is_equal.any(axis=1)
-    if not _is_wide(rows) and has_pair.any():
-        logged = log.to_array() & ~_NARROW_TIME_MASK
-        is_repeat = np.append(False, logged[1:] == logged[:-1])[samples["index"][blocks[:, 0]]]
-        is_zero, is_coarse = np.asarray(~rows.any(axis=1)), find_coarse_rows(rows)
-        has_pair &= is_repeat | ((is_equal & is_zero[blocks]) | ~is_coarse[blocks]).any(axis=1)
-    return np.where(is_constant, (rows.any(axis=1) & ~find_flat_rows(rows))[blocks[:, 0]], has_pair)
+    return np.asarray(is_coarse & (offsets >= max_length)[-len(rows) :])
 
 
 def match_times(

@@ -6,7 +6,8 @@ linear combination of uploads therefore weighs the samples of a block equally, a
 sample. The state depends only on the sequence of samples, not on how calls split it, so this also
 holds when a site restores an older state and reads the same samples again. A reset keeps the
 digests of the blocks: a row that is added again is published only in the block that it had before.
-A correction never moves a sample to another block.
+A correction never moves a sample to another block. A sample that repeats the values of an earlier
+one is learned, but is in no published block.
 """
 
 import heapq
@@ -29,15 +30,15 @@ from protoblend.site.model.arrays import (
 )
 from protoblend.site.model.digests import LABEL_BITS, LABEL_MASK, DigestLog
 from protoblend.site.model.sample_identity import (
-    REPLAY_LABEL,
-    REPLAY_LENGTH,
+    EMPTY_REPEAT_LABEL,
+    OCCUPIED_REPEAT_LABEL,
     encode_rows,
     find_coarse_rows,
     find_logged_rows,
-    find_replayed_rows,
-    find_revealing_blocks,
+    find_repeated_rows,
     find_stuck_rows,
     hash_rows,
+    mark_first_occurrences,
     match_times,
 )
 from protoblend.site.model.unlabelled import find_flat_rows
@@ -48,8 +49,14 @@ WINDOW_SIZE = 2048
 # window thus spans more days, whose differences a single day does not show.
 _MAX_EXTENSION_RATIO = 4
 # A sample's status. Versions up to 0.3.0 stored a correction as a sample that supersedes its row's
-# earlier one.
-_ORIGINAL, _CORRECTION, _SUPERSEDED = range(3)
+# earlier one. A sample with repeated values has `_REPEAT` plus the label that it arrived with.
+_ORIGINAL, _CORRECTION, _SUPERSEDED, _REPEAT = range(4)
+# A repeat's queue is its label plus this.
+_REPEAT_QUEUE_OFFSET = 2 * CLASS_COUNT
+# Repeats evict a class's other samples only up to this ratio, so that it keeps a prototype.
+_MAX_REPEAT_RATIO = 7
+# Version 0.3.0 may have read only the local date of a sample's time, as midnight in UTC.
+_MAX_DATE_ERROR_SECONDS = 36 * 3600
 # In `set_labels`, this label withdraws a sample.
 NO_LABEL = -1
 # A value is corrupt beyond this multiple of its feature's robust range.
@@ -61,12 +68,6 @@ _NO_DIGEST = 0
 _DEAD_DISTANCE_RATIO = 4.0
 # Flat samples with label 0 are valid if they outnumber that class's others by more than this ratio.
 _FLAT_MAJORITY_RATIO = 4
-# Above this ratio, they are valid if that class's others look occupied.
-_MIN_FLAT_RATIO = 0.1
-# Version 0.3.0 may have read only the local date of a sample's time.
-_MAX_RELEASED_TIME_ERROR_SECONDS = 36 * 3600
-# The first people may cause this many times the signal of as many later ones.
-_MAX_CONCAVITY = 3
 
 
 def create_sample_dtype(feature_count: int) -> np.dtype[np.void]:
@@ -80,7 +81,7 @@ class SampleWindow:
     """The retained samples in order of arrival, and the digest of every sample ever added."""
 
     samples: NDArray[np.void]
-    # Of each retained sample, with the label that it arrived with. That label decides its block.
+    # Of each retained sample, with its first label or that of a repeat, which decides its block.
     digests: Integers
     log: DigestLog
     # The blocks that were complete before a reset, as `BLOCK_SIZE` consecutive digests each.
@@ -96,7 +97,7 @@ class SampleWindow:
         """Return an empty window that remembers every block that may have been published."""
         digests = self.log.to_array()
         blocks = _find_blocks(self._compute_queues(digests))
-        is_original = _mark_first_occurrences(digests >> LABEL_BITS, digests[:0])
+        is_original = mark_first_occurrences(digests >> LABEL_BITS, digests[:0])
         digests = digests[blocks[is_original[blocks].all(axis=1)]]
         separator = np.full(BLOCK_SIZE if len(self.retired_digests) else 0, _NO_DIGEST, np.int64)
         digests = np.concatenate([self.retired_digests, separator, digests.ravel()])
@@ -119,22 +120,18 @@ class SampleWindow:
         hashes = hash_rows(rows, new["time"])
         is_new = ~find_logged_rows(self.log, rows, new["time"], hashes) & (new["label"] != NO_LABEL)
         is_new[list(self._match_samples(rows, new["time"], hashes))] = False
-        added = np.flatnonzero(is_new)[_mark_first_occurrences(hashes[is_new], hashes[:0])]
+        added = np.flatnonzero(is_new)[mark_first_occurrences(hashes[is_new], hashes[:0])]
         # A stuck sensor's row enters only the log, so that it is also ignored when it is repeated.
         samples = new[added]
-        is_replayed = find_replayed_rows(self.log, samples["features"], hashes[added])
-        digests = hashes[added] | np.where(is_replayed, REPLAY_LABEL, samples["label"])
-        is_stuck = find_stuck_rows(self.log, samples["features"], digests)
-        digests[is_stuck] |= NO_LABEL & LABEL_MASK
-        samples["label"][is_stuck | is_replayed] = NO_LABEL
+        is_stuck = find_stuck_rows(self.log, samples["features"], hashes[added] | samples["label"])
+        samples["label"][is_stuck] = NO_LABEL
         added_count = int((samples["label"] != NO_LABEL).sum())
+        is_repeat = find_repeated_rows(self.log, samples["features"], hashes[added]) & ~is_stuck
+        samples["status"][is_repeat] = _REPEAT + samples["label"][is_repeat]
+        repeat_labels = np.where(samples["label"], OCCUPIED_REPEAT_LABEL, EMPTY_REPEAT_LABEL)
+        digests = hashes[added] | np.where(is_repeat, repeat_labels, samples["label"]) & LABEL_MASK
         window = self._append_samples(samples, digests) if len(added) else self
-        if is_replayed.any():
-            window, copies = window._supersede_copies(self.log.length + np.flatnonzero(is_replayed))
-            new = np.concatenate([copies, new])
-            rows, hashes = new["features"], hash_rows(new["features"], new["time"])
-            added_count -= int((copies["index"] >= self.log.length).sum())
-        elif len(added) == len(new):
+        if len(added) == len(new):
             return window, added_count
         corrected = window.samples["label"].copy()
         for row_index, indices in window._match_samples(rows, new["time"], hashes).items():
@@ -181,7 +178,7 @@ class SampleWindow:
         samples = _create_samples(features, labels, times)
         digests = hash_rows(samples["features"]) | samples["label"] & LABEL_MASK
         # A repeat keeps its position, so that later blocks stay the same, but is not published.
-        is_original = _mark_first_occurrences(digests >> LABEL_BITS, digests[:0])
+        is_original = mark_first_occurrences(digests >> LABEL_BITS, digests[:0])
         samples["status"] = np.where(is_original, _ORIGINAL, _CORRECTION)
         return cls.create_empty(features.shape[1])._append_samples(samples, digests)
 
@@ -196,6 +193,10 @@ class SampleWindow:
         for name in ("index", "label", "status", "time"):
             samples[name] = self.samples[name]
         samples["features"] = self.samples["features"][:, indices]
+        # A row that now equals an earlier one keeps its block, which is no longer published.
+        originals = np.flatnonzero(samples["status"] == _ORIGINAL)
+        hashes = hash_rows(samples["features"][originals])
+        samples["status"][originals[~mark_first_occurrences(hashes, hashes[:0])]] = _CORRECTION
         logged, renamed = self.log.to_array(), dict[int, int]()
         known_hashes = np.append(logged, self.retired_digests) & ~LABEL_MASK
         own_rows = zip(self.samples["time"], self.samples["features"], strict=True)
@@ -212,7 +213,9 @@ class SampleWindow:
 
     def list_corrections(self) -> list[tuple[int, int]]:
         """Return the index and the label of each sample that had another label when it arrived."""
-        is_corrected = self.samples["label"] != self.digests & LABEL_MASK
+        statuses = self.samples["status"]
+        first_labels = np.where(statuses >= _REPEAT, statuses - _REPEAT, self.digests & LABEL_MASK)
+        is_corrected = self.samples["label"] != first_labels
         return list(self.samples[["index", "label"]][is_corrected].tolist())
 
     def find_valid_indices(self) -> Integers:
@@ -237,8 +240,6 @@ class SampleWindow:
         blocks = _find_blocks(self._compute_queues(self.digests))
         is_agreed = is_valid[blocks] & (labels[blocks] == labels[blocks[:, :1]])
         is_published[blocks[is_agreed.all(axis=1)]] = True
-        blocks = np.concatenate([self._find_digests(retired[is_restored]), blocks])
-        is_published[blocks[find_revealing_blocks(self.log, self.samples, blocks)]] = False
         return self.samples[is_published]
 
     def select_later_blocks(self, published: NDArray[np.void]) -> NDArray[np.void]:
@@ -248,23 +249,11 @@ class SampleWindow:
         retired = self.retired_digests.reshape(-1, BLOCK_SIZE)
         retired = retired[np.logical_or.accumulate((retired == _NO_DIGEST).all(axis=1))]
         retired = retired[np.isin(retired, self.digests).all(axis=1)]
-        restored = self._find_digests(retired)
+        order = np.argsort(self.digests)
+        restored = order[self.digests.searchsorted(retired, sorter=order)]
         blocks = np.concatenate([restored, _find_blocks(self._compute_queues(self.digests))])
         is_published = np.isin(self.samples["index"][blocks[:, 0]], published["index"])
         return np.asarray(self.samples[blocks[is_published]])
-
-    def _find_digests(self, digests: Integers) -> Integers:
-        """Return the index of the sample of each of `digests`, which must all have one."""
-        order = np.argsort(self.digests)
-        return order[self.digests.searchsorted(digests, sorter=order)]
-
-    def _supersede_copies(self, end_indices: Integers) -> "tuple[SampleWindow, NDArray[np.void]]":
-        """Also return the samples of the rows before `end_indices`, at which a replay showed."""
-        samples = self.samples.copy()
-        is_copy = np.isin(samples["index"], end_indices[:, None] - np.arange(REPLAY_LENGTH))
-        is_copy &= samples["status"] != _SUPERSEDED
-        samples["status"][is_copy] = _SUPERSEDED
-        return replace(self, samples=samples), samples[is_copy]
 
     def _match_samples(
         self, rows: NDArray[np.float32], times: Floats, hashes: Integers
@@ -278,13 +267,12 @@ class SampleWindow:
         }
         if not is_coarse.any():
             return matches
-        # The time of a replayed row is not that of its measurement.
-        is_replayed = np.isin(hashes | REPLAY_LABEL, self.log.find_same_rows(hashes))
-        times = np.where(is_replayed | np.isin(hashes, own_hashes[~is_kept]), np.nan, times)
         groups: dict[bytes, list[int]] = {}
         for index, content in enumerate(encode_rows(self.samples["features"])):
             groups.setdefault(content, []).append(index)
-        untimed_hashes = hash_rows(rows)
+        has_only_date = own_times % 86400 == 0
+        untimed_hashes = hash_rows(self.samples["features"][has_only_date])
+        has_only_date[has_only_date] = own_hashes[has_only_date] == untimed_hashes
         latest_time = np.fmax.reduce(own_times, initial=-np.inf)
         for index, content in enumerate(encode_rows(rows)):
             if is_coarse[index] and content in groups:
@@ -292,9 +280,8 @@ class SampleWindow:
                 indices = indices[is_kept[indices]]
                 is_match = match_times(rows[index], times[index], own_times[indices], latest_time)
                 if not is_match.any():
-                    is_match = own_hashes[indices] == untimed_hashes[index]
                     errors = np.abs(own_times[indices] - times[index])
-                    is_match &= errors < _MAX_RELEASED_TIME_ERROR_SECONDS
+                    is_match = has_only_date[indices] & (errors < _MAX_DATE_ERROR_SECONDS)
                 if is_match.any():
                     matches[index] = indices[is_match]
         return matches
@@ -320,10 +307,13 @@ class SampleWindow:
         is_retained = np.ones(len(indices), bool)
         if len(indices) > WINDOW_SIZE:
             expiries = indices + row_hashes % (_MAX_EXTENSION_RATIO * WINDOW_SIZE)
-            is_retained = _select_retained(self._compute_queues(digests), expiries)
+            statuses = np.concatenate([self.samples["status"], new["status"]])
+            repeat_queues = statuses - _REPEAT + _REPEAT_QUEUE_OFFSET
+            queues = np.where(statuses >= _REPEAT, repeat_queues, self._compute_queues(digests))
+            is_retained = _select_retained(queues, expiries)
         samples = concatenate_selected(self.samples, new, is_retained)
         if (new["status"] == _CORRECTION).any():
-            is_latest = _mark_first_occurrences(row_hashes[::-1], row_hashes[:0])[::-1]
+            is_latest = mark_first_occurrences(row_hashes[::-1], row_hashes[:0])[::-1]
             samples["status"][~is_latest[is_retained]] = _SUPERSEDED
         return SampleWindow(samples, digests[is_retained], log, self.retired_digests)
 
@@ -333,30 +323,21 @@ class SampleWindow:
         return np.asarray(self._find_corrupt() | self._find_dead() | is_withdrawn)
 
     def _find_dead(self) -> Booleans:
-        """Mark the flat samples, such as rows of zeros, that lie outside every class's others.
-
-        If the empty room is flat, its other samples have wrong labels, and are marked too.
-        """
+        """Mark the flat samples, such as rows of zeros, that lie outside every class's others."""
         features, labels = self.samples["features"], self.samples["label"]
         if not (is_flat := find_flat_rows(features)).any():
             return is_flat
         counts = np.bincount(labels[~is_flat & (labels != NO_LABEL)], minlength=1)
         # An empty room may give only flat rows.
         is_dead = is_flat & (np.where(labels == 0, counts[0], counts.max()) >= BLOCK_SIZE)
-        is_empty = is_flat & (labels == 0)
-        is_common = bool(is_empty.sum() > _MIN_FLAT_RATIO * counts[0])
-        has_late_labels = is_common and _has_only_occupied_rows(
-            features[~is_flat] - np.median(features[is_empty].astype(np.float64), axis=0),
-            labels[~is_flat],
-        )
-        if has_late_labels or is_empty.sum() > _FLAT_MAJORITY_RATIO * counts[0]:
+        if (is_flat & (labels == 0)).sum() > _FLAT_MAJORITY_RATIO * counts[0]:
             is_dead &= labels != 0
         for label in np.flatnonzero(counts >= BLOCK_SIZE):
             rows = features[~is_flat & (labels == label)].astype(np.float64)
             center = np.median(rows, axis=0)
             limit = _DEAD_DISTANCE_RATIO * np.median(np.linalg.norm(rows - center, axis=1))
             is_dead[is_dead] = np.linalg.norm(features[is_dead] - center, axis=1) > limit
-        return np.asarray(is_dead | has_late_labels & ~is_flat & (labels == 0))
+        return np.asarray(is_dead)
 
     def _find_corrupt(self) -> Booleans:
         """Mark the samples with a value far outside the range of its feature in every class."""
@@ -373,19 +354,6 @@ class SampleWindow:
         ranges = np.maximum(ranges, np.maximum(np.median(ranges[ranges > 0]), 0.1 * np.abs(center)))
         limits = _CORRUPTION_RATIO * (1 + 2 * BLOCK_SIZE / len(labels)) * ranges
         return np.asarray(((features < center - limits) | (features > center + limits)).any(axis=1))
-
-
-def _has_only_occupied_rows(offsets: Floats, labels: Integers) -> bool:
-    """Whether the signal grows from the origin of `offsets`, and class 0 has a person's signal."""
-    distances = np.linalg.norm(offsets, axis=1)
-    classes = np.flatnonzero(np.bincount(labels[labels > 0]) >= BLOCK_SIZE)
-    if len(classes) < 2 or 0 not in labels:
-        return False
-    medians = np.array([np.median(distances[labels == label]) for label in classes])
-    # The signal of the lowest class's people, at the steepest slope towards another class.
-    signal = classes[0] * np.max((medians[1:] - medians[0]) / (classes[1:] - classes[0]))
-    min_distance = np.quantile(distances[labels == 0], 0.1)
-    return bool(medians[0] <= _MAX_CONCAVITY * signal and min_distance > medians[0] - signal / 2)
 
 
 def _compute_median_and_deviation(rows: NDArray[np.float32]) -> tuple[Floats, Floats]:
@@ -409,20 +377,27 @@ def _find_blocks(queues: Integers) -> Integers:
 def _select_retained(queues: Integers, expiries: Integers) -> Booleans:
     """Replay the arrivals. When the window overflows, its largest queue loses a block.
 
-    That is the complete block whose first sample has the lowest of `expiries`.
+    That is the complete block whose first sample has the lowest of `expiries`. A class's repeats
+    count as part of its queue, but form their own blocks.
     """
     is_retained = np.ones(len(queues), bool)
-    heaps: list[list[tuple[int, list[int]]]] = [[] for _ in range(2 * CLASS_COUNT)]
+    heaps: list[list[tuple[int, list[int]]]] = [[] for _ in range(2 * _REPEAT_QUEUE_OFFSET)]
     pending: list[list[int]] = [[] for _ in heaps]
-    sample_count = 0
+    sample_count, block_counts = 0, [0] * _REPEAT_QUEUE_OFFSET
     for index, queue in enumerate(queues.tolist()):
         pending[queue].append(index)
         if len(block := pending[queue]) == BLOCK_SIZE:
             heapq.heappush(heaps[queue], (int(expiries[block[0]]), block))
             pending[queue] = []
+            block_counts[queue % _REPEAT_QUEUE_OFFSET] += 1
         sample_count += 1
         if sample_count > WINDOW_SIZE:
-            is_retained[heapq.heappop(max(heaps, key=len))[1]] = False
+            largest_queue = block_counts.index(max(block_counts))
+            heap, repeats = heaps[largest_queue::_REPEAT_QUEUE_OFFSET]
+            if repeats and (len(repeats) > _MAX_REPEAT_RATIO * len(heap) or repeats[0] < heap[0]):
+                heap = repeats
+            is_retained[heapq.heappop(heap)[1]] = False
+            block_counts[largest_queue] -= 1
             sample_count -= BLOCK_SIZE
     return is_retained
 
@@ -430,12 +405,6 @@ def _select_retained(queues: Integers, expiries: Integers) -> Booleans:
 def _rename_digests(digests: Integers, new_hashes: dict[int, int]) -> Integers:
     hashes = [new_hashes.get(value, value) for value in (digests & ~LABEL_MASK).tolist()]
     return np.asarray(np.array(hashes, np.int64) | digests & LABEL_MASK)
-
-
-def _mark_first_occurrences(values: Integers, earlier_values: Integers) -> Booleans:
-    is_first = np.zeros(len(earlier_values) + len(values), bool)
-    is_first[np.unique(np.concatenate([earlier_values, values]), return_index=True)[1]] = True
-    return is_first[len(earlier_values) :]
 
 
 def _create_samples(

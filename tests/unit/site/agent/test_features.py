@@ -232,3 +232,12 @@ def test_garbled_second_row_of_a_pipe_removes_no_feature(cell):
     _, invalid, last = reader
     assert "line 3: b is" in invalid.message
     assert last.features.tolist() == [3, 4]
+
+
+@pytest.mark.parametrize("error_count", [3, 31])
+def test_errors_after_the_first_row_of_a_pipe_remove_no_feature(error_count):
+    text = "label,a,b\n,1,2\n" + error_count * ",1,ERR\n" + 3 * ",3,4\n"
+    reader = RowReader(PipeInput(text), reads_ahead=False)
+    reader.drop_text_columns(may_revise=True)
+    assert list(reader)[-1].features.tolist() == [3, 4]
+    assert reader.invalid_row_count == error_count

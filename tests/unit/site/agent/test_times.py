@@ -286,3 +286,20 @@ async def test_unix_time_beside_a_local_time_requires_its_zone(call_agent, tmp_p
         periods = read_labels(text, row_zone=zone)
         import_labels(store, replace(periods, is_wall_clock=zone is PARIS))
         assert np.array_equal(store.model.get_samples()[0], rows[6:])
+
+
+@pytest.mark.parametrize("cell", ["", "0", "ERR", TIME + 3600])
+@pytest.mark.parametrize("index", range(3))
+def test_one_unix_time_does_not_hide_that_times_are_local(cell, index):
+    lines = [f"{cell if n == index else TIME + n},2027-01-08,14:30:0{n},,1\n" for n in range(3)]
+    reader = RowReader(io.StringIO("timestamp,date,time,label,a\n" + "".join(lines)))
+    assert len(list(reader)) == 3
+    assert reader.has_local_times
+
+
+async def test_periods_follow_a_time_of_day_rather_than_an_uptime(call_agent):
+    labels, clocks = np.repeat([0, 3], 9), [f"09:0{n // 6}:{n % 6}0" for n in range(18)]
+    columns = {"date": 18 * ["2027-01-08"], "Uhrzeit": clocks, "uptime": range(0, 180_000, 10_000)}
+    await call_agent(format_rows(draw_features(labels, 0), labels))
+    output = await call_agent(format_rows(draw_features(labels, 1), **columns), "--every", "60")
+    assert len(output.splitlines()[1:]) == 3

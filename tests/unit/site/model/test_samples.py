@@ -213,11 +213,9 @@ def test_equal_coarse_rows_at_other_times_are_other_samples():
     model, labels, times = SiteModel(create_encoder(3)), np.repeat([0, 1], 30), np.arange(60)
     rows = np.random.default_rng(0).integers(-52, -50, (60, 3))
     assert [model.add_samples(rows, labels, times) for _ in range(2)] == [60, 0]
-    # A block is withheld if it has three equal rows, or has two and continues a run.
-    distinct_counts = [len(np.unique(block, axis=0)) for block in rows.reshape(20, 3, 3)]
-    continues_run = np.append(False, (rows[3::3] == rows[2:-1:3]).all(axis=1))
-    is_published = (1 + continues_run < distinct_counts).reshape(2, 10)
-    assert model.build_upload().sample_counts == tuple(3 * is_published.sum(axis=1))
+    assert np.array_equal(model.get_samples()[1], labels)
+    # The 8 distinct rows all occur first in class 0, and fill two blocks.
+    assert model.build_upload().sample_counts == (6,)
     model = model.select_features([0, 1])
     assert model.add_samples(rows[:, :2], labels, times) == 0
     assert model.add_samples(rows[:1, :2], [1], times[:1]) == 1
