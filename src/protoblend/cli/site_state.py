@@ -84,6 +84,7 @@ def label_rows(
         clears_gaps=input_path != "-",
         has_local_times=(has_local_time or is_device_local) and not row_zone,
         is_wall_clock=row_zone not in (None, UTC),
+        has_utc_rows=row_zone == UTC,
     )
     if (result := submit_request(state_directory, labels)) is None:
         raise ExpectedError(

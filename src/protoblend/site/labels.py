@@ -46,6 +46,8 @@ class LabelPeriods(msgspec.Struct, frozen=True):
     clears_gaps: bool = True
     # Ascending indices of the periods whose label is unknown. They take back no earlier label.
     unknown_indices: list[int] = []
+    # Whether the user has stated that the times of the rows are in UTC.
+    has_utc_rows: bool = False
 
     def __post_init__(self) -> None:
         if len(self.periods) != len(self.labels):

@@ -94,7 +94,7 @@ def find_stuck_rows(log: DigestLog, rows: NDArray[np.float32], digests: Integers
     values, indices = digests & ~_get_mask(rows), np.arange(len(digests))
     starts = np.maximum.accumulate(np.where(values != np.roll(values, 1), indices, 0))
     is_empty = np.isin(digests & LABEL_MASK, (0, EMPTY_REPEAT_LABEL))
-    empty_counts = np.cumsum(is_empty) - is_empty
+    empty_counts: Integers = np.cumsum(is_empty) - is_empty
     offsets = np.where(is_empty, empty_counts - empty_counts[starts], indices - starts)
     return np.asarray(is_coarse & (offsets >= max_length)[-len(rows) :])
 

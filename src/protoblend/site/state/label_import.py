@@ -76,7 +76,7 @@ def add_direct_samples(
 
 def import_labels(store: SiteStore, labels: LabelPeriods) -> LabelResult:
     """Change the samples of `store.model`, without saving. Raises `StateError`, `ValueError`."""
-    if store.settings.has_local_times and not labels.is_wall_clock:
+    if store.settings.has_local_times and not (labels.is_wall_clock or labels.has_utc_rows):
         raise ValueError(
             "the sensor's rows were recorded by their local date and time; pass their zone as "
             "--row-time-zone"

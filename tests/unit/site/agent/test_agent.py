@@ -164,3 +164,12 @@ async def test_environment_and_column_options(cluster, tmp_path):
     assert "matched 3 recorded rows" in await run_command(
         "when,people\n08/01/2027 03:00,4\n", *arguments
     )
+
+
+async def test_row_time_zone_utc_overrides_a_shifted_unix_time(call_agent, tmp_path):
+    await call_agent("timestamp,date,time,label,a,b\n1799370000,2027-01-08,00:00:00,,1,2\n")
+    arguments = "site", "label", "-", "--state", tmp_path / "state", "--row-time-zone", "UTC"
+    result = await asyncio.to_thread(
+        run_cli, *arguments, input="start,end,label\n1799366400,1799366460,4\n"
+    )
+    assert "matched 1 recorded row" in result.stdout

@@ -247,7 +247,8 @@ async def test_date_beside_an_uptime_gives_every_period(call_agent, name, cells)
     columns = {"date": 18 * ["2027-01-08"], name: cells}
     await call_agent(format_rows(draw_features(labels, 0), labels))
     output = await call_agent(format_rows(draw_features(labels, 1), **columns), "--every", "60")
-    assert len(output.splitlines()[1:]) == 3
+    times = [float(line.split(",")[1]) for line in output.splitlines()[1:]]
+    assert np.diff(times).tolist() == [60, 60]
 
 
 @pytest.mark.parametrize("hours", ["22:00-06:15", "18:00-08:15"])
@@ -302,4 +303,5 @@ async def test_periods_follow_a_time_of_day_rather_than_an_uptime(call_agent):
     columns = {"date": 18 * ["2027-01-08"], "Uhrzeit": clocks, "uptime": range(0, 180_000, 10_000)}
     await call_agent(format_rows(draw_features(labels, 0), labels))
     output = await call_agent(format_rows(draw_features(labels, 1), **columns), "--every", "60")
-    assert len(output.splitlines()[1:]) == 3
+    times = [float(line.split(",")[1]) for line in output.splitlines()[1:]]
+    assert np.diff(times).tolist() == [60, 60]

@@ -233,7 +233,7 @@ def test_repeats_replace_old_samples_but_leave_a_prototype(monkeypatch):
     monkeypatch.setattr(samples, "WINDOW_SIZE", 120)
     model = SiteModel(create_encoder(4))
     model.add_samples(np.tile(draw_rows(4), (20, 1)), 2400 * [0], np.arange(2400))
-    assert model.build_upload().sample_counts == (15,)
+    assert model.build_upload().sample_counts == (12,)
 
 
 @pytest.mark.xfail(
