@@ -20,7 +20,7 @@ not counted at all.
 **Fix.** A client is a token, and all connections without an accepted one are one client. A front end closes
 a client's oldest connection when descriptors run out or past a large limit, and its largest ones past
 128 MiB of buffers. All answers without an accepted token share one token bucket. When that is empty, the
-connection's next request waits 1 s, so the first request of a probe, admin or site never waits. In a full
+answer [waits 1 s](bug-throttle-delays-other-sites.md), but the first request of a probe, admin or site never waits. In a full
 queue, the token with the most requests gives way.
 
 On a node of one core, 800 connections then repeated one request without a pause, in one run for each of five

@@ -104,7 +104,7 @@ class AnonymousThrottle:
         self._update_time = get_time()
 
     def count_request(self) -> float:
-        """Return the seconds for which the request's connection must start no other request."""
+        """Return the delay of the request's response in seconds."""
         now = self._get_time()
         refill = (now - self._update_time) * SITE_REQUESTS_PER_SECOND
         self._balance, self._update_time = min(self._balance + refill, SITE_REQUEST_BURST), now

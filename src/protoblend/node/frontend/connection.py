@@ -65,6 +65,7 @@ class Request:
         "on_body_progress",
         "path",
         "query",
+        "response_delay_seconds",
         "start_time",
         "url",
         "version",
@@ -98,6 +99,7 @@ class Request:
         self.is_body_late = False
         # Calls to the state process so far.
         self.call_count = 0
+        self.response_delay_seconds = 0.0
         self.is_head_sent = self.is_finished = False
         # Called after any of the body's fields has changed.
         self.on_body_progress: Callable[[], None] | None = None
@@ -114,12 +116,24 @@ class Request:
         token = self.get_header(b"authorization").partition(" ")[2].strip()
         self.connection.limits.assign_connection(self.connection, token)
 
-    def throttle_connection(self) -> None:
-        """Call this before a response to a missing, invalid or rate-limited token."""
-        if delay_seconds := self.connection.limits.throttle.count_request():
-            self.connection.delay_next_request(delay_seconds)
+    def throttle_response(self) -> None:
+        """Call this before a response to a missing, invalid or rate-limited token.
+
+        The first one on a connection is not delayed, because it may answer a probe.
+        """
+        delay_seconds = self.connection.limits.throttle.count_request()
+        if self.connection.is_throttled:
+            self.response_delay_seconds = delay_seconds
+        self.connection.is_throttled = True
 
     def send_response(self, status: int, headers: dict[str, str], body: bytes = b"") -> None:
+        if delay_seconds := self.response_delay_seconds:
+            self.response_delay_seconds = 0.0
+            self.discard_body()
+            loop = asyncio.get_running_loop()
+            timer = loop.call_later(delay_seconds, self.send_response, status, headers, body)
+            self.on_abort = timer.cancel
+            return
         lines = [_STATUS_LINES[status], _format_date_header(int(time.time()))]
         lines += [f"{name}: {value}\r\n" for name, value in headers.items()]
         if status != 204:
@@ -179,7 +193,6 @@ class HttpConnection(asyncio.Protocol):
         "_input_size_bytes",
         "_is_advancing",
         "_is_reading_paused",
-        "_is_throttled",
         "_open_time",
         "_parser",
         "_probe_size_bytes",
@@ -192,6 +205,7 @@ class HttpConnection(asyncio.Protocol):
         "is_authenticated",
         "is_draining",
         "is_reusable",
+        "is_throttled",
         "is_trusted",
         "is_writing_paused",
         "limits",
@@ -205,6 +219,8 @@ class HttpConnection(asyncio.Protocol):
         limits: ClientLimits,
     ) -> None:
         self.limits = limits
+        # Whether a response on this connection has counted toward `limits.throttle`.
+        self.is_throttled = False
         # Whether a request on this connection has had a valid token.
         self.is_authenticated = False
         # Whether the state process accepted the token of the latest site request.
@@ -234,7 +250,7 @@ class HttpConnection(asyncio.Protocol):
         self._head_without_upgrade = b""
         # How much of `_RESPONSE_PREFIX` has been sent ahead of the next response.
         self._probe_size_bytes = 0
-        self._is_reading_paused = self._is_throttled = False
+        self._is_reading_paused = False
         self._is_advancing = False
         # If false, the next request is the last.
         self.is_reusable = True
@@ -261,10 +277,6 @@ class HttpConnection(asyncio.Protocol):
 
     def estimate_buffer_size_bytes(self) -> int:
         return self._input_size_bytes + self.is_writing_paused * _PAUSED_OUTPUT_SIZE_BYTES
-
-    def delay_next_request(self, delay_seconds: float) -> None:
-        self._is_throttled = True
-        asyncio.get_running_loop().call_later(delay_seconds, self._end_throttle)
 
     def drain(self) -> None:
         """Close after the current response, or now if there is no request."""
@@ -431,10 +443,6 @@ class HttpConnection(asyncio.Protocol):
             loop = asyncio.get_running_loop()
             loop.call_later(_PROBE_DELAYS_SECONDS[index], self._probe_client, request)
 
-    def _end_throttle(self) -> None:
-        self._is_throttled = False
-        self.advance_queue()
-
     def _start_next_request(self) -> bool:
         if (request := self._active) is not None:
             if self._parser is None and not request.is_body_complete:
@@ -451,7 +459,7 @@ class HttpConnection(asyncio.Protocol):
                 return False
         if not self._queue and self._parser is None:
             self._refuse_input()
-        if not self._queue or self.is_writing_paused or self._is_throttled:
+        if not self._queue or self.is_writing_paused:
             return False
         self._active = self._queue.pop(0)
         self._handle_request(self._active)

@@ -84,7 +84,7 @@ class Forwarder:
             for request in (new, *reversed(list(others))):
                 by_token[request.headers.get(b"authorization")].append(request)
             refused = max(by_token.values(), key=len)[0]
-        refused.throttle_connection()
+        refused.throttle_response()
         if refused is new:
             raise error
         self._refuse_queued_request(queue, refused, error)
@@ -158,7 +158,9 @@ async def _relay_response(request: Request, head: bytes, reader: asyncio.StreamR
     status_line, *lines = head.splitlines(keepends=True)[:-1]
     status = status_line.split()[1]
     if not request.path.startswith("/v1/") or status.startswith(b"4"):
-        request.throttle_connection()
+        request.throttle_response()
+        if request.response_delay_seconds:
+            await asyncio.sleep(request.response_delay_seconds)
     elif status.startswith(b"2"):
         request.mark_authenticated()
     headers = {line.partition(b":")[0].lower(): line for line in lines}

@@ -65,7 +65,7 @@ class SiteApi:
                     error = ProblemError(
                         ErrorCode.METHOD_NOT_ALLOWED, f"this path allows {allowed}"
                     )
-                    request.throttle_connection()
+                    request.throttle_response()
                     send_failure(request, messages.Failure.from_error(error), {"Allow": allowed})
                 return True
         return False

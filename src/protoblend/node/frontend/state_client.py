@@ -173,7 +173,7 @@ class StateClient:
             if connection.is_trusted:
                 request.mark_authenticated()
             elif code is not ErrorCode.UNAVAILABLE:
-                request.throttle_connection()
+                request.throttle_response()
             if isinstance(reply, messages.Failure):
                 self._send_failure(request, reply)
             else:

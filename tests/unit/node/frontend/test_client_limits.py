@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import pytest
 
 from protoblend.node.frontend import client_limits
@@ -82,10 +84,20 @@ def test_the_throttle_allows_a_burst_and_then_a_constant_rate():
     assert [throttle.count_request() for _ in range(51)] == [0] * 50 + [1]
 
 
-async def test_a_delayed_request_is_answered():
-    connection, transport = open_connection(lambda request: request.send_response(204, {}))
-    connection.delay_next_request(0.01)
-    connection.data_received(GET)
-    assert not transport.output
-    await wait_until(lambda: transport.output.startswith(b"HTTP/1.1 204"), 10, 0.01)
+async def test_the_throttle_delays_only_repeated_refusals_on_a_shared_connection():
+    def handle_request(request):
+        if request.path == "/":
+            request.throttle_response()
+        request.send_response(401 if request.path == "/" else 204, {})
+
+    limits = ClientLimits(1000)
+    limits.throttle = SimpleNamespace(count_request=lambda: 0.01)
+    connection, transport = open_connection(handle_request, limits)
+    for count in (1, 2, 3):
+        connection.data_received(GET)
+        assert transport.output.count(b"HTTP/1.1 401") == max(1, count - 1)
+        await wait_until(lambda: not connection.is_waiting(), 10, 0.01)
+        assert transport.output.count(b"HTTP/1.1 401") == count
+        connection.data_received(GET.replace(b"GET /", b"GET /valid"))
+        assert transport.output.count(b"HTTP/1.1 204") == count
     assert not transport.is_reading_paused
