@@ -106,13 +106,21 @@ class BlendPoll:
         wait_seconds = remaining_seconds + POLL_MARGIN_SECONDS
         if remaining_seconds > MAX_POLL_SECONDS:
             lead_seconds = int(random.uniform(MIN_POLL_LEAD_SECONDS, MAX_POLL_SECONDS))
-            wait_seconds = min(MAX_POLL_SECONDS, remaining_seconds - lead_seconds)
+            wait_seconds = min(self._get_max_wait_seconds(), remaining_seconds - lead_seconds)
         is_on_owner = self._ranking.owner_urls[:1] in ([], self._ranking.rank_nodes()[:1])
         will_connect = not is_on_owner and self._ranking.get_overload_seconds() < remaining_seconds
         if will_connect and remaining_seconds > 2 * MIN_CONNECTION_LEAD_SECONDS:
             # The next poll can use the connection to the owner.
             return min(wait_seconds, math.ceil(WINDOW_FRACTION * remaining_seconds) + 1)
         return wait_seconds
+
+    def _get_max_wait_seconds(self) -> int:
+        """Count from the latest answer: since then, the round may have closed and a node paused."""
+        idle_seconds = min(map(self._ranking.get_idle_seconds, self._ranking.rank_nodes()))
+        if math.isinf(idle_seconds):
+            # A new connection's handshake tests the node.
+            return MAX_POLL_SECONDS
+        return max(1, MAX_POLL_SECONDS - int(idle_seconds))
 
     async def _wait_for_hedge(self, wait_seconds: int, polled_urls: Sequence[str]) -> None:
         start_time = time.monotonic()

@@ -258,3 +258,15 @@ async def test_no_optional_connection_is_opened_soon_after_a_shed_handshake(
     await run_round(cluster, client, uploads[0])
     await wait_until(lambda: count_handshakes(cluster) == [1, 1, 0], 20, 0.05)
     assert time.monotonic() - start_time > 1.1 + 5
+
+
+@pytest.mark.parametrize(("idle_seconds", "expected_seconds"), [(0.1, 40), (23, 17), (300, 1)])
+async def test_a_late_poll_expires_when_an_immediate_one_would(
+    cluster, client, uploads, attempts, monkeypatch, idle_seconds, expected_seconds
+):
+    await client.send_upload(uploads[0])
+    monkeypatch.setattr(routing.NodeRanking, "get_idle_seconds", lambda self, url: idle_seconds)
+    cluster.close_round()
+    assert (await client.wait_for_blend()).round == 1
+    paths = [attempt.path for attempt in attempts if "/blend" in attempt.path]
+    assert [path.partition("wait=")[2] for path in paths] == [str(expected_seconds)]

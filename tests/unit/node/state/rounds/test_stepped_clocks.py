@@ -3,6 +3,7 @@
 import asyncio
 import math
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -74,3 +75,20 @@ async def test_a_node_that_restarts_after_a_step_learns_the_age_of_the_round(mon
     assert restarted_clock.get_seconds_until_close() == 395
     time.seconds += 395
     assert restarted_clock.get_seconds_until_close() == 0
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="full_restart_after_step_closes_round: the measured deadline is only in memory",
+)
+async def test_a_full_restart_after_a_step_keeps_the_round_open(monkeypatch):
+    monkeypatch.setattr(clock, "time", Clock())
+    state = create_state()
+    follower = AsyncMock(state=state, submit=AsyncMock(side_effect=state.apply))
+    heartbeats = SimpleNamespace(find_round_deadline=lambda _: None, get_cluster_time=lambda **_: 0)
+    round_clock = clock.RoundClock(follower, heartbeats)
+    await round_clock.close_round_when_due()
+    heartbeats.get_cluster_time = lambda **_: 3600
+    await round_clock.close_round_when_due()
+    assert clock.RoundClock(follower, heartbeats).get_seconds_until_close() >= 595
