@@ -8,10 +8,12 @@ its copy. The empty node never votes, so one more failure stops the cluster.
 **Cause.** A backfill ended only when each record was fetched, or lacking on every aggregator. That was kept
 at first, because a ready node tells the operator that the next disk may be replaced.
 
-**Fix.** Voting and the status are separate. An admission goes on without records that a majority lacks,
-since waiting adds no copy. The node keeps looking for them, and `status` shows it as not ready until then.
+**Tried, and undone.** An admission went on without records that a majority lacked, and `status` showed the
+node as not ready until it had them. An independent test of that change found that a restart made the node
+ready without the record. From reading, two emptied nodes also counted each other toward that majority, and
+so could both vote without an acknowledged upload.
 
-A removal still waits, because it may take the last copy away. The cluster serves meanwhile, and starting
-the absent node with an empty disk ends the wait.
+**Decision.** A node catches up before it votes. The wait costs no data, the cluster serves meanwhile, and it
+ends when the absent node returns, also with an empty disk. A removal waits for the same reason.
 
-**Test.** `tests/faults/test_absent_holder.py`.
+**Test.** `tests/faults/test_absent_holder.py` has its earlier assertions again.

@@ -13,7 +13,7 @@ def count_retries(cluster, name):
 
 
 @pytest.mark.parametrize(("is_disk_replaced", "expected_status"), [(False, 200), (True, 410)])
-async def test_node_rejoins_without_the_holder_and_is_complete_after_its_return(
+async def test_rejoin_ends_when_the_holder_returns_or_is_replaced(
     create_cluster, is_disk_replaced, expected_status
 ):
     cluster = await create_cluster(5)
@@ -26,14 +26,8 @@ async def test_node_rejoins_without_the_holder_and_is_complete_after_its_return(
     await cluster.damage_disk("node4", "empty")
     cluster.start_nodes(*cluster.list_others("node5"))
     await cluster.wait_until_ready("node1", "node2", "node3")
-    await wait_until(lambda: cluster.local.is_ready("node4") or count_retries(cluster, "node4") > 9)
-    assert cluster.local.is_ready("node4")
-    # The node votes, but the status must not tell the operator that its disk is complete.
-    summary = await cluster.get_own_summary("node4")
-    assert not summary.ready
-    assert "no reachable node holds 1 records" in summary.detail
-    async with cluster.pause_nodes("node3"):
-        await cluster.admin.change_sites(["tram"])
+    await wait_until(lambda: cluster.count_log_lines("node4", "the backfill will be retried") > 1)
+    assert not cluster.local.is_ready("node4")
 
     if is_disk_replaced:
         await cluster.damage_disk("node5", "empty")
@@ -43,13 +37,6 @@ async def test_node_rejoins_without_the_holder_and_is_complete_after_its_return(
     assert call_until_answered(config, config.admin_token, "POST", path)[0] == 200
     status, _ = call_until_answered(config, tokens["bus"], "GET", "/v1/sites/bus/blend")
     assert status == expected_status
-
-    async def is_complete():
-        return (summary := await cluster.get_own_summary("node4")) and summary.ready
-
-    await wait_until(is_complete)
-    if not is_disk_replaced:
-        await cluster.wait_for_replica("node4")
 
 
 async def test_node_rejoins_while_the_backfill_of_another_keeps_failing(create_cluster):

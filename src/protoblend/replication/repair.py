@@ -10,7 +10,6 @@ import time
 from collections.abc import Iterable, Iterator, Sequence
 
 from protoblend.commit_log.receipts import RoundReceipts
-from protoblend.commit_log.voters import get_majority_size
 from protoblend.protocol.errors import ProblemError, UnavailableError
 from protoblend.replication.archive import ReceiptArchive
 from protoblend.replication.expected_records import UploadLister, select_digests
@@ -84,8 +83,6 @@ class Repairer:
         # The membership epoch of the latest backfill, and the segments that it has yet to scan.
         self._backfill_epoch: int | None = None
         self._unscanned_keys: set[SegmentKey] = set()
-        # The segments that a backfill could not complete from the reachable nodes.
-        self._unfetched_keys: set[SegmentKey] = set()
         self._root_digests: dict[SegmentKey, bytes | None] = {}
         # Since when each segment has failed to read.
         self._unreadable_times: dict[SegmentKey, float] = {}
@@ -142,7 +139,6 @@ class Repairer:
         for key_set in (
             self.lost_segments,
             self._unscanned_keys,
-            self._unfetched_keys,
             self._replica.incomplete_keys,
             self._replica.unrepaired_keys,
         ):
@@ -175,11 +171,6 @@ class Repairer:
                 except MissingRecordsError as error:
                     # Another aggregator is unreachable or failing, which its own status shows.
                     failures.append(error)
-                    # A disk that was admitted without these records is not reported as complete.
-                    if includes_newest or key in self._unfetched_keys:
-                        self._unfetched_keys.add(key)
-                        self._replica.unrepaired_keys.add(key)
-                        continue
                 except OSError as error:
                     failures.append(UnavailableError(f"cannot replace a segment: {error}"))
                     continue
@@ -189,27 +180,13 @@ class Repairer:
                         continue
                     return
                 self._replica.unrepaired_keys.discard(key)
-                self._unfetched_keys.discard(key)
 
         async with asyncio.TaskGroup() as task_group:
             for _ in range(_CONCURRENT_ROUND_COUNT):
                 task_group.create_task(repair_next_groups())
         self._replica.repair_failure = failures[-1].detail if failures else None
-        for failure in reversed(failures):
-            if not includes_newest or self._blocks_backfill(failure):
-                raise failure
-
-    def _blocks_backfill(self, failure: ProblemError) -> bool:
-        """An admission does not wait for records that a majority lacks, which would add no copy.
-
-        A removal does wait, because it may take away the last one.
-        """
-        membership = self._follower.state.membership
-        is_admission = membership.changing_name in (membership.next_voters or {})
-        if not is_admission or not isinstance(failure, MissingRecordsError):
-            return True
-        answer_count = len(failure.answered_names & membership.voters.keys())
-        return answer_count < get_majority_size(len(membership.voters))
+        if failures:
+            raise failures[-1]
 
     async def _repair_open_round(
         self, key: SegmentKey, receipts: RoundReceipts, includes_newest: bool
@@ -350,7 +327,7 @@ class Repairer:
             if records:
                 await self._replica.store_records(StoreRequest(key, records))
                 self.repaired_record_count += len(records)
-        for failure in sorted(failures, key=lambda failure: len(failure.answered_names)):
+        for failure in failures:
             await self._handle_missing_records(key, failure)
         return not failures
 
