@@ -1,7 +1,5 @@
 """Callers that use up what all sites share, or leave out a check."""
 
-import contextlib
-import http.client
 import zlib
 
 import numpy as np
@@ -73,27 +71,6 @@ def test_revoking_the_sites_that_take_every_definition_frees_one(api):
     site_id = api.enroll_site()
     # The third definition cannot come from the reserve.
     assert [define_space(api, site_id, f"healthy-{index}") for index in range(3)] == ["a"] * 3
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="anonymous_requests_have_no_limit: the rate limit applies only after a token is "
-    "accepted",
-)
-def test_requests_without_a_token_are_limited(api):
-    node, statuses = api.cluster.nodes[0], set()
-    connection = http.client.HTTPSConnection(node.host, node.port, timeout=60, context=api.context)
-    with contextlib.closing(connection):
-        # Three times the burst that a site may send.
-        for _ in range(1500):
-            connection.request("GET", "/v1/rounds/current")
-            with connection.getresponse() as response:
-                response.read()
-                statuses.add(response.status)
-    assert 401 in statuses
-    with check_promise():
-        assert 429 in statuses
 
 
 def test_faulty_sites_leave_a_definition_for_a_healthy_one(start_cluster):

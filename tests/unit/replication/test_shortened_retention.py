@@ -38,9 +38,13 @@ async def cluster(tmp_path):
 
 
 async def test_receipts_leave_the_disk_in_time(cluster):
-    for node in cluster.nodes.values():
-        numbers = node.store.list_numbers("manifest") + node.store.list_numbers("manifest-copy")
-        assert min(node.follower.state.closed_rounds) - min(numbers) <= ROUNDS_PER_DELTA_BASE
+    for _ in range(60):
+        for node in cluster.nodes.values():
+            numbers = node.store.list_numbers("manifest") + node.store.list_numbers("manifest-copy")
+            assert min(node.follower.state.closed_rounds) - min(numbers) <= ROUNDS_PER_DELTA_BASE
+        await ScriptedIngest(cluster.nodes["a"]).put_upload("s", CONTENT)
+        await cluster.close_round()
+        await cluster.maintain_disks()
 
 
 async def test_a_rejoin_copies_the_payload_whose_manifest_is_deleted(cluster):

@@ -1,7 +1,9 @@
 import asyncio
 import contextlib
+import itertools
 import socket
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -44,7 +46,8 @@ async def run_iterations(count):
 
 
 async def test_one_iteration_accepts_several_connections_but_not_all(connect_clients, monkeypatch):
-    monkeypatch.setattr(listener, "_MAX_SECONDS_PER_ITERATION", 60)
+    clock = SimpleNamespace(monotonic=itertools.count(step=0.001).__next__)
+    monkeypatch.setattr(listener, "time", clock)
     _, accepted = connect_clients(64)
     await run_iterations(5)
     assert 16 <= len(accepted) <= 40
