@@ -12,8 +12,10 @@ records alone cannot decide, because a site that one cluster deleted looks like 
 enrolled. An old backup of a merged cluster, and a predecessor that its link shows to be unchanged, need
 no comparison.
 
-**Cost.** That many entries after the loss of a cluster's disks, a restore refuses while the lost cluster's
-directory is still in place.
+**Cost.** That many entries after a restore by 0.3.0 or earlier, whose link has no revision, the next restore
+refuses while the old cluster's directory is still in place.
 
 **Test.** `tests/unit/admin/backup/test_truncated_audit_log.py`. It replaces an expected failure that
 required the merge to succeed without the token.
+A second reviewer noticed that the replacement no longer checked a recent deletion. Put back, that check
+failed with `--trust-backup-tokens`, so such a merge now keeps every withdrawal that is still listed.

@@ -193,4 +193,5 @@ def test_explanation_does_not_deny_an_unsampled_holder(unsampled_holder_uploads)
         return prepared.explain_blend(format_site_id(0))[label].unfilled_reason
 
     assert get_reason(200, 4) == NO_HOLDER_REASON
-    assert get_reason(10, 3) == "no peer in this space's reference set holds the class"
+    for label in (3, 4):
+        assert get_reason(10, label) == "no peer in this space's reference set holds the class"

@@ -21,9 +21,11 @@ from protoblend.admin.backup.later_registry import find_later_registry
 from protoblend.admin.backup.lineage import has_same_authority
 from protoblend.admin.backup.members import (
     CLUSTER_PREFIX,
+    LIST_MEMBER,
     SNAPSHOT_MEMBERS,
     read_state,
     repair_backup,
+    verify_member_list,
 )
 from protoblend.admin.backup.restoration import (
     RecordBatch,
@@ -52,9 +54,6 @@ from protoblend.protocol.uploads import compute_digest
 from protoblend.runtime.files import SECRET_MODE
 from protoblend.storage.parts import split_payload
 from protoblend.storage.segments import SegmentKey
-
-# The names of the members before it, as JSON. Backups of 0.3.0 and earlier lack it.
-_LIST_MEMBER = "members.json"
 
 
 class Backup(NamedTuple):
@@ -93,7 +92,7 @@ async def create_backup(client: AdminClient, path: Path) -> Backup:
                 lost_uploads[number] = site_ids
             else:
                 state.oldest_upload_round = max(state.oldest_upload_round, number + 1)
-        archive.writestr(_LIST_MEMBER, msgspec.json.encode(archive.namelist()))
+        archive.writestr(LIST_MEMBER, msgspec.json.encode(archive.namelist()))
         snapshot = encode_state(state)
         for name in SNAPSHOT_MEMBERS:
             archive.writestr(name, snapshot)
@@ -115,7 +114,7 @@ def restore_backup(path: Path, directory: Path, options: RestoreOptions) -> Rest
         ) as (archive, header),
     ):
         with _handle_damage(archive, options.skips_damage):
-            _verify_member_list(archive)
+            verify_member_list(archive)
         for name in archive.namelist():
             if name.startswith(CLUSTER_PREFIX):
                 with _handle_damage(archive, options.skips_damage):
@@ -207,21 +206,6 @@ def _handle_damage(archive: zipfile.ZipFile, skips_damage: bool) -> Iterator[Non
                 f"{archive.filename} is not an intact backup: {error}; --skip-damaged restores "
                 "every round that is intact"
             ) from None
-
-
-def _verify_member_list(archive: zipfile.ZipFile) -> None:
-    """Raises `BadZipFile` if a member is absent or renamed, because no reader would ask for it."""
-    for member in archive.infolist():
-        # With a damaged length, the comment takes in the next entries of the central directory.
-        if member.comment:
-            raise zipfile.BadZipFile(f"the entry of {member.filename!r} is damaged")
-    record_names = {name for _, name in archives.list_record_members(archive)}
-    for name in set(archive.namelist()) - record_names:
-        archive.read(name)
-    if _LIST_MEMBER in archive.namelist():
-        names = msgspec.json.decode(archive.read(_LIST_MEMBER), type=set[str])
-        if missing_names := names.difference(archive.namelist()):
-            raise zipfile.BadZipFile(f"the member {min(missing_names)!r} is missing")
 
 
 def _read_records(

@@ -12,6 +12,7 @@ from protoblend.admin.backup.registry_merge import (
     copy_registry,
     list_missing_changes,
     merge_registry,
+    revoke_withdrawn_tokens,
 )
 from protoblend.admin.errors import AdminError
 from protoblend.commit_log.registry import Registry
@@ -60,6 +61,7 @@ def find_later_registry(reader: HistoryReader) -> LaterRegistry:
                     f"so it is unknown which of them has withdrawn {names}; if sites used another "
                     "cluster last, pass its directory as --cluster"
                 )
+            revoke_withdrawn_tokens(registry, other)
         if commands := [f"`{item}`" for item in dict.fromkeys(merge_registry(registry, other))]:
             omissions.append(
                 f"operators were changed both in {named.cluster.directory} and in {name}, so "

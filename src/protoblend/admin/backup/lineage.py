@@ -26,6 +26,8 @@ class Link(msgspec.Struct, kw_only=True):
     created_at: float = 0.0
     # The source's revision plus its open round, if both were known. It rises without a clock.
     source_progress: int | None = None
+    # The revision of the source's registry that the restore merged, even if it was not the last.
+    merged_revision: int = -1
     # The lowest round that the restored cluster may open.
     first_round: int = 0
     # Whether the restored cluster took over an address that sites use.

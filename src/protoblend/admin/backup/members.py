@@ -19,6 +19,8 @@ from protoblend.config.cluster import CLUSTER_CONFIG_FILE
 CLUSTER_PREFIX = "cluster/"
 # Equal copies. Backups of 0.3.0 and earlier have only the first.
 SNAPSHOT_MEMBERS = "snapshot", "snapshot-copy"
+# The names of the members before it, as JSON. Backups of 0.3.0 and earlier lack it.
+LIST_MEMBER = "members.json"
 # Of a ZIP member: the signature, the CRC, and the sizes of the content, name and extra field.
 _LOCAL_HEADER = struct.Struct("<4s10xII4xHH")
 _LOCAL_SIGNATURE = b"PK\x03\x04"
@@ -31,16 +33,33 @@ def read_state(archive: zipfile.ZipFile) -> ClusterState:
     return decode_saved_state(archive.read(name))
 
 
+def verify_member_list(archive: zipfile.ZipFile) -> None:
+    """Raises `BadZipFile` if a member is absent or renamed, because no reader would ask for it."""
+    for member in archive.infolist():
+        # With a damaged length, the comment takes in the next entries of the central directory.
+        if member.comment:
+            raise zipfile.BadZipFile(f"the entry of {member.filename!r} is damaged")
+    record_names = {name for _, name in archives.list_record_members(archive)}
+    for name in set(archive.namelist()) - record_names:
+        archive.read(name)
+    if LIST_MEMBER in archive.namelist():
+        names = msgspec.json.decode(archive.read(LIST_MEMBER), type=set[str])
+        if missing_names := names.difference(archive.namelist()):
+            raise zipfile.BadZipFile(f"the member {min(missing_names)!r} is missing")
+
+
 def repair_backup(path: Path, scratch_directory: Path) -> Path:
-    """Return a repaired copy if `path` cannot be opened and has a repair, and otherwise `path`."""
+    """Return a repaired copy if the structure of `path` needs and has a repair, or else `path`."""
     with contextlib.suppress(*archives.DAMAGE_ERRORS), archives.ArchiveReader(path) as archive:
         archives.read_header(archive)
+        verify_member_list(archive)
         return path
     copy_path = scratch_directory / "repaired-backup"
     with contextlib.suppress(*archives.DAMAGE_ERRORS):
         with path.open("rb") as file, zipfile.ZipFile(copy_path, "x") as copy:
             for name, content in _iterate_intact_members(file, path.stat().st_size):
                 copy.writestr(name, content)
+            _copy_listed_members(path, copy)
             state = read_state(copy)
             if archives.HEADER_MEMBER not in copy.namelist():
                 config = tomllib.loads(copy.read(CLUSTER_PREFIX + CLUSTER_CONFIG_FILE).decode())
@@ -53,6 +72,16 @@ def repair_backup(path: Path, scratch_directory: Path) -> Path:
                 copy.writestr(archives.HEADER_MEMBER, msgspec.json.encode(header))
         return copy_path
     return path
+
+
+def _copy_listed_members(path: Path, copy: zipfile.ZipFile) -> None:
+    """Add the intact members that only the central directory leads to."""
+    with contextlib.suppress(*archives.DAMAGE_ERRORS), archives.ArchiveReader(path) as archive:
+        copied_names = set(copy.namelist())
+        for name in archive.namelist():
+            if name not in copied_names:
+                with contextlib.suppress(*archives.DAMAGE_ERRORS):
+                    copy.writestr(name, archive.read(name))
 
 
 def _iterate_intact_members(file: BinaryIO, file_size_bytes: int) -> Iterator[tuple[str, bytes]]:

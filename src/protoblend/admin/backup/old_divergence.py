@@ -21,7 +21,7 @@ def is_taken_over(history: History, merged: Sequence[History]) -> bool:
     """Return whether one of `merged` was restored from `history`, which has not changed since."""
     cluster_ids = {item.cluster.config.cluster_id for item in merged}
     return any(
-        link.cluster_id in cluster_ids and history.progress <= (link.source_progress or -1)
+        link.cluster_id in cluster_ids and history.registry.revision <= link.merged_revision
         for link in lineage.list_successors(history.cluster.directory)
     )
 

@@ -87,6 +87,15 @@ def merge_registry(registry: Registry, other: Registry) -> list[str]:
     return lost_commands
 
 
+def revoke_withdrawn_tokens(registry: Registry, other: Registry) -> None:
+    """Keep each withdrawal that `other` still lists, if the audit logs cannot be compared."""
+    for site_id in _collect_names(other.audit_log, _TOKEN_WITHDRAWALS) & registry.sites.keys():
+        site = registry.sites[site_id]
+        is_valid = other.has_token(site_id) and other.sites[site_id].verifier == site.verifier
+        if not is_valid and site.token_generation < other.get_next_generation(site_id):
+            registry.sites[site_id] = replace(site, revoked=True, verifier=b"")
+
+
 def _list_missing_entries(registry: Registry, other: Registry) -> list[AuditRecord]:
     """The entries that the audit log of `registry` has dropped count as shared."""
     dropped_count = registry.revision - len(registry.audit_log)

@@ -158,7 +158,11 @@ def _publish_directory(
     notes, links = [], {}
     for history in predecessors:
         directory = history.cluster.directory
-        own_link = replace(link, source_progress=history.progress if history.source else None)
+        own_link = replace(
+            link,
+            source_progress=history.progress if history.source else None,
+            merged_revision=history.registry.revision,
+        )
         try:
             lineage.record_successor(directory, replace(own_link, is_pending=True))
             links[directory] = own_link

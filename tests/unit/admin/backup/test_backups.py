@@ -89,7 +89,10 @@ def test_a_restore_deletes_the_files_of_a_killed_one_but_not_of_a_live_one(machi
         assert list(machine.directory.glob(".restore-*")) == [live_directory]
 
 
-@pytest.mark.parametrize("name", ["header.json", "snapshot", "central directory", "end record"])
+@pytest.mark.parametrize(
+    "name",
+    ["header.json", "snapshot", "central directory", "end record", "signature", "name", "comment"],
+)
 def test_skipping_damage_restores_every_round_despite_damage_outside_of_them(
     machine, prod, backup, name
 ):
@@ -97,7 +100,10 @@ def test_skipping_damage_restores_every_round_despite_damage_outside_of_them(
     with zipfile.ZipFile(backup) as archive:
         offsets = {item.filename: item.header_offset + 50 for item in archive.infolist()}
         offsets |= {"central directory": archive.start_dir, "end record": -22}
-    content[offsets[name]] ^= 1
+    entry_offset = content.rindex(b"cluster/ca.key") - ENTRY_HEADER_SIZE_BYTES
+    offsets |= {"signature": 0, "comment": entry_offset + COMMENT_LENGTH_OFFSET + 1}
+    offsets["name"] = content.rindex(b"segments/2.uploads")
+    content[offsets[name]] ^= 16
     backup.write_bytes(content)
     with pytest.raises(AdminError, match="not an intact backup"):
         machine.restore_backup(backup, prod)

@@ -38,10 +38,12 @@ def restore_without_disk(machine, backup, cluster):
 def test_old_divergence_revives_no_token(
     machine, prod, action, is_in_successor, first_count, second_count
 ):
+    recent_token = prod.issue_token("recent")
     token, backup = prod.issue_token("old"), prod.create_backup()
     if not is_in_successor:
         withdraw_token(prod, action)
     enroll_sites(prod, "first", first_count)
+    prod.change_site("delete", "recent")
     second = restore_without_disk(machine, backup, prod)
     if is_in_successor:
         withdraw_token(second, action)
@@ -50,7 +52,9 @@ def test_old_divergence_revives_no_token(
     assert (token in second.list_tokens()) != is_in_successor
     with pytest.raises(AdminError, match="diverged before the oldest audit entry"):
         machine.restore_backup(backup, second)
-    assert machine.restore_backup(backup, second, trusts=True).list_tokens()
+    tokens = machine.restore_backup(backup, second, trusts=True).list_tokens()
+    assert tokens
+    assert recent_token not in tokens
 
 
 def test_recent_divergence_is_merged_although_older_entries_are_dropped(machine, prod):
@@ -78,4 +82,16 @@ def test_old_backup_and_old_predecessor_need_no_shared_entry(machine, prod, name
     if names_predecessor:
         with pytest.raises(AdminError, match="diverged before the oldest audit entry"):
             machine.restore_backup(backup, prod)
+    assert machine.restore_backup(backup, second).list_tokens() == second.list_tokens()
+
+
+def test_predecessor_whose_disk_was_lost_needs_no_shared_entry(machine, prod):
+    prod.issue_token("old")
+    backup = prod.create_backup()
+    prod.stop()
+    prod.data_directory.rename(machine.create_path("disk"))
+    second = machine.restore_backup(backup, prod, trusts=True)
+    enroll_sites(second, "second", 30)
+    backup = second.create_backup()
+    second.stop()
     assert machine.restore_backup(backup, second).list_tokens() == second.list_tokens()
