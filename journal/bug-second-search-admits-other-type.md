@@ -24,3 +24,4 @@ that the fleet's limit suffices. Empty rooms of different types are often within
 type's classes where version 3 gave none. They do not come from the second search.
 
 **Test.** `test_holder_past_the_cutoff_needs_the_room_type_and_hardware`.
+`test_site_with_only_a_hardware_tag_gets_no_class_of_partly_labelled_other_rooms` is expected to fail.

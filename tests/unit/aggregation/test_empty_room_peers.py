@@ -1,9 +1,18 @@
 """Sites that have labelled only their empty room must not hide the holders of other classes."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
-from tests.support.linear_sites import BUS_TAGS, HOTEL_TAGS, create_cohort, create_linear_upload
+from protoblend.protocol.uploads import create_upload
+from tests.support.linear_sites import (
+    BUS_TAGS,
+    HOTEL_TAGS,
+    compute_max_error,
+    create_cohort,
+    create_linear_upload,
+)
 from tests.support.promises import BrokenPromiseError, check_promise
 from tests.unit.aggregation.fleets import compute_blends, prepare_round
 
@@ -126,3 +135,68 @@ def test_offset_of_a_sole_holder_is_removed_beside_empty_rooms():
     expected = create_linear_upload("bus", 0, CLASSES, {}, noise=0, offset=gains[8])
     with check_promise():
         assert abs((blend.get_prototypes() - expected.get_prototypes())[1:].mean()) < 0.3
+
+
+def compute_error_beside_holders(holder_classes, scale, has_mean=True):
+    """Return the largest error of 20 sites with only class 0. `scale` multiplies one holder."""
+    generator, uploads = np.random.default_rng(1), {}
+    level, step = generator.normal(size=(2, 16))
+    true_rows = -60 + 3 * level + np.outer(CLASSES, step)
+    for index, classes in enumerate([[0]] * 20 + [list(CLASSES), *holder_classes]):
+        rows = generator.normal(true_rows, 0.05) + generator.normal(0 if index < 20 else -2, 0.2)
+        rows *= scale if index == 20 else 1
+        mean = {"unlabelled_mean": rows[2], "unlabelled_count": 300} if has_mean else {}
+        uploads[f"bus-{index}"] = create_upload(
+            "default", classes, [30] * len(classes), rows[classes], BUS_TAGS, **mean
+        )
+    return max(
+        np.abs(blend.get_prototypes() - true_rows[list(blend.classes)]).max()
+        for blend in prepare_round(uploads).compute_blends(list(uploads)[:20])
+    )
+
+
+@pytest.mark.parametrize("classes", [list(CLASSES), [0, 3], [0, 1, 2, 3]])
+def test_empty_rooms_do_not_confirm_a_holder_with_wrong_units(classes):
+    assert compute_error_beside_holders([classes], 100) < 5
+
+
+@pytest.mark.parametrize(
+    ("has_mean", "holder_classes"), [(True, [[0, 3]]), (False, [[3, 4], [5, 6]])]
+)
+def test_wrong_class_of_the_nearest_holder_does_not_reach_empty_rooms(has_mean, holder_classes):
+    create_sites = partial(create_cohort, "bus", tags=BUS_TAGS, has_mean=has_mean)
+    empty_rooms = create_sites(range(10, 30), [0], offset=2)
+    uploads = empty_rooms | create_sites([5], CLASSES, offset=0.6, faults=[(7, 9999)])
+    for index, classes in enumerate(holder_classes):
+        uploads |= create_sites([index], classes)
+    blends = prepare_round(uploads).compute_blends(list(empty_rooms))
+    assert compute_max_error("bus", blends, CLASSES) < 5
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="second_search_admits_faulty_site: no class of the cohort has three occupied holders",
+)
+def test_holder_with_wrong_units_is_removed_beside_holders_without_a_common_class():
+    assert compute_error_beside_holders([[3, 4], [5, 6]], 1, has_mean=False) < 5
+    max_error = compute_error_beside_holders([[3, 4], [5, 6]], 100, has_mean=False)
+    with check_promise():
+        assert max_error < 5
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="untyped_site_gets_other_type: a hardware tag also matches a minority of other rooms",
+)
+def test_site_with_only_a_hardware_tag_gets_no_class_of_partly_labelled_other_rooms():
+    create_sites = partial(create_cohort, tags={"hardware": "ap1"}, has_mean=False)
+    uploads = create_sites("bus", range(8), [0]) | create_sites("bus", [8], [])
+    uploads |= create_sites("hotel", [0], [0, 8, 9], offset=5)
+    uploads |= create_sites("hotel", [1], [4, 8], offset=5)
+    assert compute_blends(uploads)["bus-8"].classes == (0,)
+    uploads |= create_sites("shop", [0], [4, 6, 8], offset=-5)
+    classes = compute_blends(uploads)["bus-8"].classes
+    with check_promise():
+        assert classes == (0,)

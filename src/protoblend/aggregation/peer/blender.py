@@ -167,7 +167,8 @@ class PeerBlender:
         for queries in split_evenly(np.flatnonzero(~support[:, 1:].any(axis=1)), TILE_SIZE):
             output = allocate_tile(len(queries), self._table.dimension)
             tile = self._blend_sites(sites[queries], cell, panels, output, scales)
-            is_refused = self._find_refused(sites[queries], tile)
+            # The screening compares two curves, so a site without one cannot check a sole peer.
+            is_refused = self._find_refused(sites[queries], tile, min_class_count=2)
             for index, query in enumerate(queries.tolist()):
                 mask, has_peers = int(self._table.class_masks[sites[query]]), support[query, 0] > 0
                 # A labelled site without class 0 keeps its only source of that class.
@@ -270,14 +271,17 @@ class PeerBlender:
         )
         return tile
 
-    def _find_refused(self, sites: Integers, tile: Tile) -> NDArray[np.bool_]:
+    def _find_refused(
+        self, sites: Integers, tile: Tile, min_class_count: int = 1
+    ) -> NDArray[np.bool_]:
         """Mark the cold starts that have fewer than `min_cold_start_peers` sites behind them.
 
         A blend with none of the site's own classes is a cold start: nothing shifts it away from
-        the peers' prototypes.
+        the peers' prototypes. So is that of a site with fewer than `min_class_count` classes.
         """
         is_own = self._table.addresses[sites] != 0
         is_refused: NDArray[np.bool_] = ~np.any(is_own & (tile.blends.support > 0), axis=1)
+        is_refused |= is_own.sum(axis=1) < min_class_count
         if len(queries := np.flatnonzero(is_refused)):
             min_count = int(self._parameters.min_cold_start_peers)
             is_refused[queries] = count_contributors(tile, queries, min_count) < min_count

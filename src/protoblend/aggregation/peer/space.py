@@ -84,8 +84,13 @@ class PeerSpace:
         self.local_scales = LocalScales(signatures, scale_sites, parameters)
         # For a second search without the peers that hold only class 0. None if it cannot differ.
         self.occupied_scales: LocalScales | None = None
-        occupied_count = np.count_nonzero(table.class_masks[signatures.peers] & rule.OCCUPIED_MASK)
-        if table.algorithm_version >= 4 and 0 < occupied_count < len(signatures.peers):
+        holders = signatures.peers[table.class_masks[signatures.peers] & rule.OCCUPIED_MASK != 0]
+        if table.algorithm_version >= 4 and 0 < len(holders) < len(signatures.peers):
+            # A site that the search omits cannot confirm that two holders are one cohort.
+            cohorts, sizes, indices = index_cohorts(table, site_types, holders)
+            scale_sites = scale_sites._replace(
+                cohorts=cohorts, cohort_sizes=sizes, cohort_indices=indices
+            )
             self.occupied_scales = LocalScales(
                 signatures, scale_sites, parameters, rule.OCCUPIED_MASK
             )
