@@ -13,7 +13,7 @@ sites that had not moved, the rule added no report.
 **Still open.** A similar room has a distance of about 0.9 ([recorded-csi](recorded-csi.md)), but 22 of
 those 788 sites exceed that without a move, before and after this fix. Seven are recorded ones, at 1.0 to
 14; nine have an unlabelled empty room with short visits. No limit separates the two.
-Those nine were [fixed later](bug-unmoved-site-reports-move.md).
+A fix of those nine was [tried and undone](bug-unmoved-site-reports-move.md).
 
 **Tests.** `test_move_to_another_room_is_noticed` and `test_steady_count_far_beyond_the_labels_is_no_move`.
 The two tests between them show what is open.

@@ -12,3 +12,5 @@ it. With one known class, there is no curve to extrapolate, and any rows can be 
 the empty room is found gained 0.07, and took `multipath` with `mostly_empty` from 1.01 to 1.56.
 
 **Test.** `test_rows_of_the_only_labelled_count_do_not_become_class_0`.
+`test_adapting_does_not_raise_the_error_with_a_few_labels_of_two_counts` is expected to fail: its MAE is 2.95,
+against 2.03 without adapting and 2.07 in 0.3.0.

@@ -25,4 +25,6 @@ too little evidence for admitting those.
 
 The benchmark now has 0.30 for `vacant`, and 1.76 for occupied rows.
 
-**Test.** `test_steady_rows_move_an_unlabelled_curve_only_if_they_look_vacant`.
+**Test.** `test_steady_rows_move_an_unlabelled_curve_only_if_they_look_vacant`. The recordings cannot be
+in the repository, so the second cause has no test. `test_vacant_room_without_labels_is_counted_as_empty` shows
+the symptom, and is expected to fail.

@@ -27,7 +27,7 @@ from protoblend.site.model.curve import (
     move_means,
 )
 from protoblend.site.model.empty_room import EmptyRoom, estimate_vacancy_log_odds, find_empty_room
-from protoblend.site.model.filtering import estimate_change_rate, smooth_runs
+from protoblend.site.model.filtering import INTERVAL_TAIL_SHARE, estimate_change_rate, smooth_runs
 from protoblend.site.model.labelled import ScaledSite
 from protoblend.site.model.noise import Metric, Scatter
 from protoblend.site.model.parameters import Parameters
@@ -54,6 +54,8 @@ class Adaptation(NamedTuple):
     empty_room: EmptyRoom | None = None
     # Fitted without the blend, and the `[class]` weights of its logits.
     local: tuple[Discriminant, Floats] | None = None
+    # In counts: how far each interval is extended below and above.
+    interval_margins: tuple[int, int] = (0, 0)
 
 
 def fit_without_rows(site: ScaledSite, parameters: Parameters) -> Adaptation:
@@ -84,14 +86,18 @@ def adapt_to_rows(site: ScaledSite, rows: Floats, parameters: Parameters) -> Ada
     scatter = scatter.add_rows(residuals[~sample.is_empty], parameters.residual_weight)
     del residuals
 
-    def fit_site(site: ScaledSite) -> Adaptation:
+    def fit_site(site: ScaledSite) -> tuple[Adaptation, Floats]:
         metric = site.estimate_metric(scatter)
-        return _fit_curve(site.estimate_curve(metric), metric, sample, parameters)[0]
+        return _fit_curve(site.estimate_curve(metric), metric, sample, parameters)
 
     weights = site.compute_local_weights()
-    local = (fit_site(site.remove_blend()).discriminant, weights) if weights.any() else None
-    adaptation = fit_site(site)
+    local = (fit_site(site.remove_blend())[0].discriminant, weights) if weights.any() else None
+    adaptation, posteriors = fit_site(site)
     deviations = adaptation.count_deviations
+    if len(np.unique(site.own_labels)) > 1 and (unlimited_site := site.remove_gain_limit()):
+        # The counts assume a nearly constant gain, so the interval also covers a fit that does not.
+        margins = _compute_interval_margins(posteriors, fit_site(unlimited_site)[1])
+        adaptation = adaptation._replace(interval_margins=margins)
     if empty_room:
         deviations[0] = 0
         # If the quiet rows are occupied, a curve without labels is misplaced by their count.
@@ -120,6 +126,19 @@ def _fit_curve(
     )
     discriminant = build_discriminant(means, metric, parameters.inverse_temperature)
     return Adaptation(discriminant, curve.prior, deviations, change_rate), posteriors
+
+
+def _compute_interval_margins(posteriors: Floats, other_posteriors: Floats) -> tuple[int, int]:
+    """Return how much farther below and above the counts `other_posteriors` put the bounds."""
+    counts = (posteriors.cumsum(axis=1) < 0.5).sum(axis=1)
+    errors = (np.arange(posteriors.shape[1]) - counts[:, None]).ravel()
+    order = errors.argsort()
+    ranks = len(counts) * np.array([INTERVAL_TAIL_SHARE, 1 - INTERVAL_TAIL_SHARE])
+    (low, high), (other_low, other_high) = (
+        errors[order[weights.ravel()[order].cumsum().searchsorted(ranks)]].tolist()
+        for weights in (posteriors, other_posteriors)
+    )
+    return max(low - other_low, 0), max(other_high - high, 0)
 
 
 def _assign_rows(

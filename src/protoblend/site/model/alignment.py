@@ -106,7 +106,10 @@ def align_curve(
     distances = np.array(
         [np.linalg.norm(metric.whiten_noise(curve.means - anchor), axis=1) for anchor in anchors]
     )
+    low_variance = 0.0
     if curve.extrapolates_empty_class and not sample.is_empty.any() and distances[0].argmin() == 0:
+        # The rows do not refute the other hypotheses, so the interval keeps them.
+        low_variance = float(compute_softmax(logits) @ classes[:, 0] ** 2)
         # Under another hypothesis, the regression would move an extrapolated class 0 past the rows.
         logits[classes[:, 0] > 0] = -np.inf
     posteriors = np.tensordot(compute_softmax(logits), np.eye(len(curve.means))[classes], 1)
@@ -139,6 +142,7 @@ def align_curve(
         move_means(curve.means, along, across, metric),
         mobility,
         error.drift_share * spreads
+        + low_variance * (counts == 0)
         + curve.label_deficit * (parameters.unspanned_share * unspanned) ** 2,
     )
 

@@ -66,10 +66,6 @@ def is_other_room(
         extent = compute_squared_distances(means, means).max() / means.shape[1]
         along = np.square(offsets[:, is_typical] - residuals).mean(axis=1)
         min_distance = min_distance + np.maximum(extent, along)
-    elif not has_empty_label and (distances > min_distance).all():
-        # Between short visits, the rows move toward an empty room that is not on the curve.
-        points = remove_directions((rows / deviations)[:, is_typical], directions[:, is_typical])
-        distances = np.square(remove_directions(residuals, compute_axes(points)[-1:])).mean(axis=1)
     return bool((distances > min_distance).all())
 
 

@@ -136,7 +136,9 @@ class CountClassifier:
         return ratios, own.is_used[other.is_used].astype(np.float64)
 
     def _create_estimates(self, values: Integers, is_beyond: Booleans) -> CountEstimates:
-        counts, low, high = np.minimum(values, self._max_known_count)
+        low_margin, high_margin = self.adaptation.interval_margins
+        values = values + np.array([[0], [-low_margin], [high_margin]])
+        counts, low, high = np.clip(values, 0, self._max_known_count)
         estimates = CountEstimates(counts, low, high, OK if self.is_calibrated else UNCALIBRATED)
         estimates.high[is_beyond], estimates.status[is_beyond] = self.max_count, OUT_OF_RANGE
         return estimates

@@ -109,6 +109,10 @@ class ScaledSite:
 
     @cached_property
     def _gain_errors(self) -> Floats:
+        gains = self.scaler.compute_gain_directions()
+        return self._estimate_gain_errors(is_limited=not self._can_separate_counts(gains))
+
+    def _estimate_gain_errors(self, *, is_limited: bool) -> Floats:
         """The effects of the usual change of gain, and of the largest that a run shows."""
         gains, scales = self.scaler.compute_gain_directions(), self.noise_scales
         origin = (self._own if len(self._own.labels) else self._blend or self._own).means.mean(0)
@@ -126,11 +130,17 @@ class ScaledSite:
         norms = np.linalg.norm(remove_directions(offsets, axes), axis=1) * np.linalg.norm(across)
         changes *= np.abs(offsets @ across) / np.maximum(norms, np.abs(offsets @ across) + 1e-30)
         usual = self._data.parameters.gain_deviation * gains
-        if not self._can_separate_counts(gains):
+        if is_limited:
             usual = scales * _limit_errors(usual / scales, axes[-1])
         errors: Floats = np.vstack([usual, changes.max(initial=0) * gains[0]])
         errors /= np.maximum(np.abs(errors).max(axis=1, keepdims=True) / _MAX_DEVIATION, 1)
         return errors
+
+    def remove_gain_limit(self) -> "ScaledSite | None":
+        """Return the site whose metric has the whole usual gain error; None if this one has it."""
+        site = copy.copy(self)
+        site._gain_errors = self._estimate_gain_errors(is_limited=False)
+        return None if np.allclose(site._gain_errors, self._gain_errors) else site
 
     def _can_separate_counts(self, gains: Floats) -> bool:
         """Return whether the samples separate adjacent counts without the directions `gains`."""

@@ -77,3 +77,58 @@ def test_rows_of_the_only_labelled_count_do_not_become_class_0():
         rows += np.random.default_rng(99).normal(0, 0.3, 16)
         model.add_unlabelled_rows(rows)
         assert np.mean(model.predict(rows) == 0) < 0.1, f"seed {seed}"
+
+
+def test_move_to_an_unrelated_curve_is_noticed_without_a_label_of_the_empty_room():
+    labels = np.arange(1, 6).repeat(30)
+    for seed in range(4):
+        model = train_model(create_rows(labels, seed, 64), labels)
+        counts = np.random.default_rng(seed).integers(1, 6, 16).repeat(32)
+        model.add_unlabelled_rows(create_rows(counts, seed + 100, 64))
+        assert model.is_moved, f"seed {seed}"
+
+
+def count_one_person_below_the_labels(seed):
+    """The site has labels of 2 and 8 people on a bent curve."""
+    generator, labels = np.random.default_rng(seed), np.repeat([2, 8], 30)
+    level, *axes = generator.normal(size=(3, 16))
+    samples, rows = (
+        5 * np.column_stack([np.sin(part / 5), np.cos(part / 5)]) @ axes
+        + generator.normal(3 * level - 60, 0.7, (len(part), 16))
+        for part in (labels, np.ones(600))
+    )
+    return train_model(samples, labels).count_rows(rows)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_interval_covers_one_person_near_an_extrapolated_class_0(seed):
+    _, low, high = count_one_person_below_the_labels(seed)
+    assert np.mean((low <= 1) & (high >= 1)) > 0.8
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="one_person_becomes_class_0: an extrapolated class 0 follows the rows nearest to it",
+)
+def test_one_person_near_an_extrapolated_class_0_is_counted():
+    counts = count_one_person_below_the_labels(0).counts
+    with check_promise():
+        assert np.mean(counts == 0) < 0.3
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="two_labelled_counts_adapt_badly: without class 0 or a blend, adapting raises the error",
+)
+def test_adapting_does_not_raise_the_error_with_a_few_labels_of_two_counts():
+    site = GENERATORS["motion"](SCENARIOS["deployment"], 0, 108)
+    assert len(np.unique(site.train.labels)) == 2
+    assert site.train.labels.min() > 0
+    model = train_model(site.train.features, site.train.labels)
+    unadapted_mae = compute_mae(model.predict(site.test.features), site.test.labels)
+    model.add_unlabelled_rows(site.test.features)
+    mae = compute_mae(model.predict(site.test.features), site.test.labels)
+    with check_promise():
+        assert mae < unadapted_mae + 0.2

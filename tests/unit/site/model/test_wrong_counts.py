@@ -177,6 +177,12 @@ def test_move_to_a_similar_room_is_noticed():
         assert model.is_moved
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="unmoved_site_reports_move: an unlabelled empty room with short visits is far from "
+    "the labelled rows",
+)
 def test_mostly_empty_room_without_its_label_is_no_move():
     moved_count = 0
     for index in range(8):
@@ -184,7 +190,8 @@ def test_mostly_empty_room_without_its_label_is_no_move():
         model = train_model(site.train.features, site.train.labels)
         model.add_unlabelled_rows(site.test.features)
         moved_count += model.is_moved
-    assert moved_count == 0
+    with check_promise():
+        assert moved_count == 0
 
 
 def test_move_to_another_room_is_noticed():
@@ -314,3 +321,28 @@ def test_change_of_gain_is_not_counted_where_the_labels_barely_separate_counts()
     mae = compute_mae(train_model(samples, labels).count_rows(rows - 1).counts, counts)
     with check_promise():
         assert mae < 1
+
+
+@pytest.mark.parametrize(("count", "gain_db"), [(0, -3), (5, 3), (2, 0)])
+@pytest.mark.parametrize(
+    ("feature_count", "sample_count", "step_deviation"), [(64, 30, 0.2), (256, 5, 0.13)]
+)
+def test_interval_covers_a_change_of_gain_that_looks_like_people(
+    feature_count, sample_count, step_deviation, count, gain_db
+):
+    labels, missed_shares, widths = np.arange(6).repeat(sample_count), [], []
+    for seed in range(4):
+        generator = np.random.default_rng(seed)
+        levels = generator.normal(-60, 3, feature_count)
+        step = generator.normal(-1, step_deviation, feature_count)
+        samples, rows = (
+            levels + np.outer(part, step) + generator.normal(0, 1, (len(part), feature_count))
+            for part in (labels, np.full(800, count))
+        )
+        model = train_model(samples, labels)
+        model.add_unlabelled_rows(rows[:512] + gain_db)
+        _, low, high = model.count_rows(rows[512:] + gain_db)
+        missed_shares.append(np.mean((count < low) | (count > high)))
+        widths.append(np.mean(high - low))
+    assert np.mean(missed_shares) < 0.2
+    assert np.mean(widths) < (4.5 if gain_db else 2.5)

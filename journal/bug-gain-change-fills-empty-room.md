@@ -1,0 +1,30 @@
+# After a change of gain, the interval of an empty room excluded 0
+
+**Found by** an independent test of counting. Each person lowered every feature by about 1 dB. After the gain
+fell by 3 dB, an empty room counted 2 to 3, and 99% to 100% of the intervals missed with the status `ok`.
+Version 0.3.0 counted 0 to 1, and none missed.
+
+**Cause.** If the labels [barely tell gain from people](bug-gain-change-counts-as-people.md), the metric
+assumes a nearly constant gain. The interval assumed it too.
+
+**Fix.** Such a site also adapts without that assumption, and extends its interval to that fit's bounds.
+Now 2% to 23% miss, and no count changes. Counting 1,500 rows took 0.42 to 0.50 s of CPU time at such a
+site, against 0.33 to 0.37 s, in three alternating runs.
+
+**Open.** The count itself stays wrong, and the interval follows only at the next adaptation. These attempts
+changed the count. The last column has the test cases with a constant gain that then failed.
+
+| Attempt | MAE with 64 and 256 features | With a constant gain |
+|---|---|---|
+| **None** | 2.0 and 2.8 | 0 |
+| No limit of the gain's error, as in 0.3.0 | 0.02 and 1.0 | 16, with an MAE up to 0.95 |
+| A limit only if the labels show no difference from a gain | 0.02 and 1.0 | 2, with 0.41 and 0.59 |
+| The measured change of gain is not shrunk | 3.0 and 1.2 | 5, with 0.2 |
+
+The limit stays, since a constant gain is the more ordinary use. With the second attempt, any small difference
+would pass once a site has enough labels, so more labels would raise its error.
+
+**Tried for the interval.** Three ways of adding the fits' disagreement as a variance each left a site at
+which all intervals missed. The error has one sign, and a symmetric kernel hardly reaches the end of the range.
+
+**Test.** `test_interval_covers_a_change_of_gain_that_looks_like_people`.
