@@ -59,8 +59,10 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
     """
     nodes = client.cluster.nodes
     answers = await asyncio.gather(*(_request_status(client, node) for node in nodes))
-    if not any(isinstance(answer, NodeStatus) for answer in answers):
-        view = await _request_balancer_status(client)
+    views = [answer for answer in answers if isinstance(answer, NodeStatus)]
+    if not views:
+        views = await _request_balancer_views(client)
+        view = max(views, key=_rank_view, default=None)
         _raise_token_error([] if view else answers)
         # Each summary of a live node is that node's own heartbeat.
         live_names = {summary.name for summary in view.nodes if summary.pid} if view else set()
@@ -68,7 +70,6 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
             view if view and node.name in live_names else answer
             for node, answer in zip(nodes, answers, strict=True)
         ]
-    views = [answer for answer in answers if isinstance(answer, NodeStatus)]
     unix_times = [item.unix_time for item in views if item.unix_time]
     best_view = max(
         views,
@@ -114,6 +115,22 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
     )
 
 
+async def collect_rotation_status(client: AdminClient) -> ClusterStatus:
+    """Like `collect_status`, but `has_unfinished_rotation` also covers nodes of release 0.3.0."""
+    status = await collect_status(client)
+
+    async def check_node(node: NodeAddress) -> None:
+        with contextlib.suppress(ProblemError, TimeoutError):
+            state = await asyncio.wait_for(client.get_node_key_state(node), 1.5)
+            if len({state.generation, *(state.admitted_generations or ())}) > 1:
+                status.has_unfinished_rotation = True
+
+    # The status of a release before 0.3.1 has no expiries.
+    nodes = (n for n in client.cluster.nodes if status.certificate_expiries.get(n.name) == {})
+    await asyncio.gather(*map(check_node, nodes))
+    return status
+
+
 def require_listed_nodes(cluster: Cluster, status: ClusterStatus) -> None:
     """Raise `AdminError` if a command that goes by `cluster.toml` would miss a node."""
     listed_names = {node.name for node in cluster.nodes}
@@ -155,8 +172,8 @@ async def _request_status(client: AdminClient, node: NodeAddress) -> NodeStatus 
     return status
 
 
-async def _request_balancer_status(client: AdminClient) -> NodeStatus | None:
-    """Return the best view behind the balancers, which may still choose dead nodes."""
+async def _request_balancer_views(client: AdminClient) -> list[NodeStatus]:
+    """Return each node's best view through the balancers, which may still choose dead nodes."""
     cluster = client.cluster
     results = await asyncio.gather(
         *(client.get_balancer_status(url) for url in cluster.balancer_urls for _ in cluster.nodes),
@@ -165,7 +182,7 @@ async def _request_balancer_status(client: AdminClient) -> NodeStatus | None:
     views = [result for result in results if isinstance(result, NodeStatus)]
     _raise_token_error([] if views else results)
     own_views = [view for view in views if view.cluster_id == cluster.config.cluster_id]
-    return max(own_views, key=_rank_view, default=None)
+    return list({view.name: view for view in sorted(own_views, key=_rank_view)}.values())
 
 
 def _raise_token_error(answers: Sequence[object]) -> None:

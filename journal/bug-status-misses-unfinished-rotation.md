@@ -1,0 +1,12 @@
+# `status --check` passed during an unfinished rotation
+
+**Found by** an independent test of key rotation, with nodes of 0.3.0 and through a load balancer.
+
+**Cause.** The status of 0.3.0 lacks the field. Of the answers through a balancer, only one was kept.
+
+**Fix.** `status` asks an older node for its key state, and reads every answer through a balancer.
+
+**Open.** A balancer may send every request to a node that the rotation has not reached or has finished.
+Closing that would take the field in the nodes' heartbeats. That case is expected to fail.
+
+**Test.** `tests/cluster/test_refused_keys.py` and `tests/unit/admin/client/test_status.py`.
