@@ -174,3 +174,15 @@ async def test_node_that_also_missed_the_admin_rotation_is_readmitted(local, mac
     assert (machine_directory / "node3/node.key").read_bytes() != old_key
     machine.wait_until_ready(["node3"])
     assert not is_ca_signature_valid(load_node_bundle(machine_directory / "node3"), signature)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="ca_signature_never_expires: a signature is valid until the node's next rotation",
+)
+def test_ca_signature_expires_with_its_own_rotation(local):
+    authority, cluster_id = load_authority(local.directory), local.cluster.config.cluster_id
+    signature = create_ca_signature(authority.key, cluster_id, "node1", authority.cutoff_time)
+    with check_promise():
+        assert not is_ca_signature_valid(load_node_bundle(local.directory / "node1"), signature)

@@ -1,5 +1,6 @@
 """Rotations and renewals with nodes that cannot write their keys, or keep them at other paths."""
 
+import contextlib
 import re
 import shutil
 from datetime import timedelta
@@ -9,22 +10,25 @@ import pytest
 from msgspec.structs import replace
 
 from protoblend.admin.client.api import AdminClient
-from protoblend.admin.client.status import wait_for_status
+from protoblend.admin.client.status import collect_rotation_status, wait_for_status
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.bundles import update_cluster
+from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.admin.provisioning.node_rotation import rotate_node_keys
 from protoblend.admin.provisioning.nodes import add_node
 from protoblend.admin.provisioning.ports import allocate_ports
+from protoblend.admin.provisioning.renewal import renew_certificates, require_current_bundles
 from protoblend.admin.provisioning.toml import write_toml
 from protoblend.config.node import NodeFiles, load_node_bundle
 from protoblend.config.tls import NodeTls
 from protoblend.protocol.errors import ProblemError
 from tests.cluster.test_directory_copies import copy_directory
 from tests.cluster.test_front_ends import pause_processes
-from tests.support.cluster import run_cli
+from tests.support.cluster import create_own_certificate, run_cli
 from tests.support.credentials import list_open_ports
 from tests.support.operations import enroll_sites, run_round
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 def set_node_options(directory, **options):
@@ -196,3 +200,60 @@ def test_status_warns_of_a_certificate_at_a_configured_path(start_cluster, tmp_p
         ):
             output = run_cli("status", "--cluster", directory).stdout
             assert re.findall("Warning: (.*) is valid until", output) == [source]
+
+
+async def test_status_finds_an_unfinished_rotation_that_the_nodes_do_not_report(start_cluster):
+    results = []
+    async with AdminClient(start_cluster(1).cluster) as admin:
+        set_node_keys, get_status = admin.set_node_keys, admin.get_status
+
+        async def get_released_status(*arguments):
+            status = await get_status(*arguments)
+            return replace(status, has_unfinished_rotation=False, certificate_expiries={})
+
+        async def set_keys_and_check(node, keys):
+            await set_node_keys(node, keys)
+            results.append((await collect_rotation_status(admin)).has_unfinished_rotation)
+
+        admin.set_node_keys, admin.get_status = set_keys_and_check, get_released_status
+        assert not (await collect_rotation_status(admin)).has_unfinished_rotation
+        await rotate_node_keys(admin, print)
+    assert results == [True, True, False]
+
+
+def test_a_renewal_omits_the_server_pair_of_a_node_with_an_own_certificate(start_cluster, tmp_path):
+    machines = start_cluster(1, start=False)
+    chain_path, key_path, ca_path = create_own_certificate(tmp_path / "own", "127.0.0.1")
+    files = NodeFiles(server_certificate=chain_path.name, server_key=key_path.name)
+    set_node_options(machines.directory / "node1", files=files)
+    trusted = (machines.directory / "ca.pem").read_bytes() + ca_path.read_bytes()
+    (machines.directory / "trusted.pem").write_bytes(trusted)
+    update_cluster(machines.cluster, trusted_certificates="trusted.pem")
+    operator = copy_directory(machines, tmp_path / "operator")
+    for path in (chain_path, key_path):
+        shutil.copy(path, machines.directory / "node1")
+    with LocalCluster(machines.directory):
+        assert renew_and_distribute(operator, machines) == {"node.pem"}
+        command = "nodes", "set-public-url", operator.urls[0], "--cluster", operator.directory
+        assert "server.pem" not in run_cli(*command).stdout
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="renewal_after_failed_rotation: only a node can report another directory's rotation",
+)
+async def test_an_outdated_directory_that_reaches_no_node_renews_no_replaced_key(
+    start_cluster, tmp_path
+):
+    machines = start_cluster(1)
+    operator = copy_directory(machines, tmp_path / "operator")
+    run_cli("secrets", "rotate", "nodes", "--cluster", machines.directory)
+    machines.stop()
+    paths = []
+    async with AdminClient(operator) as admin:
+        with contextlib.suppress(AdminError):
+            await require_current_bundles(admin)
+            paths = renew_certificates(operator)
+    with check_promise():
+        assert paths == []

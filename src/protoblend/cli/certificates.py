@@ -47,7 +47,7 @@ def renew_certificates(cluster: ClusterOption, extra_names: ExtraNamesOption = N
         if extra_names:
             renewal.add_extra_names(loaded_cluster, extra_names)
         paths = renewal.renew_certificates(load_cluster(cluster))
-    print_changed_files(paths, loaded_cluster.config.is_local)
+    print_renewed_files(cluster, paths)
 
 
 @app.command("issue")
@@ -84,11 +84,22 @@ def install_certificate(
 
     with lock_cluster(cluster) as loaded_cluster:
         paths = renewal.install_certificate(loaded_cluster, names or [], certificate, key, ca)
-    print_changed_files(paths, loaded_cluster.config.is_local)
+    _print_changed_files(paths, loaded_cluster.config.is_local)
     print_line(f"{load_cluster(cluster).ca_path} holds every CA that a site has to trust.")
 
 
-def print_changed_files(paths: list[Path], is_local: bool) -> None:
+def print_renewed_files(directory: Path, paths: list[Path]) -> None:
+    from protoblend.admin.provisioning.renewal import omit_unused_server_files
+    from protoblend.config.cluster import DEFAULT_FILES, load_cluster
+
+    cluster = load_cluster(directory)
+    config = cluster.config
+    _print_changed_files(omit_unused_server_files(cluster, paths), config.is_local)
+    if not config.is_local and config.trusted_certificates != DEFAULT_FILES.ca_certificate:
+        print_line("Do not overwrite a certificate of your own CA, or its key.")
+
+
+def _print_changed_files(paths: list[Path], is_local: bool) -> None:
     for path in paths:
         print_line(f"Wrote {path}")
     if not is_local:

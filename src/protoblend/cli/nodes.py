@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from protoblend.cli.certificates import print_changed_files
+from protoblend.cli.certificates import print_renewed_files
 from protoblend.cli.options import ClusterOption, call_cluster, create_group
 from protoblend.cli.output import print_line, print_notice
 from protoblend.cli.secrets import rotate_node_keys
@@ -101,7 +101,7 @@ def set_public_url(
     with lock_cluster(cluster) as loaded_cluster:
         call_cluster(cluster, renewal.require_current_bundles)
         paths = nodes.change_public_url(loaded_cluster, names or [], url)
-    print_changed_files(paths, loaded_cluster.config.is_local)
+    print_renewed_files(cluster, paths)
     print_line("Run `protoblend cluster restart`, after which the nodes announce the new URL.")
 
 

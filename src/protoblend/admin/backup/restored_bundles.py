@@ -61,7 +61,8 @@ def write_restored_bundles(
         write_file(directory / name, path.read_bytes(), PUBLIC_MODE if is_public else SECRET_MODE)
     for source in other_directories:
         save_cutoff_times(directory, read_cutoff_times(source))
-        record_start_times(directory, read_start_times(source))
+        with contextlib.suppress(ConfigError):
+            record_start_times(directory, read_start_times(source))
     ca_paths = {directory / DEFAULT_FILES.ca_certificate, directory / config.trusted_certificates}
     certificates.publish_cutoff_time(certificates.load_authority(directory), ca_paths)
     notes = _write_admin_token(sources, registry, directory)
@@ -76,7 +77,7 @@ def write_restored_bundles(
         bundles.copy_bundle_secrets(cluster)
     for bundle in old_bundles:
         notes += _describe_dropped_options(bundle, cluster)
-    notes += keep_own_certificates(cluster, old_nodes)
+    notes += keep_own_certificates(cluster, old_cluster, old_nodes, survivor_directories)
     return cluster, notes + _describe_dropped_urls(old_cluster, cluster)
 
 

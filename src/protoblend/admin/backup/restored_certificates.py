@@ -1,15 +1,18 @@
 """Gives a restored cluster's nodes the server certificates of the operator's own CA."""
 
 import contextlib
-import os
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from cryptography import x509
+
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.bundles import get_hosts
-from protoblend.admin.provisioning.renewal import verify_handshake
+from protoblend.admin.provisioning.handshakes import verify_handshake
+from protoblend.admin.provisioning.key_files import locate_key_files
 from protoblend.config.cluster import DEFAULT_FILES, Cluster
 from protoblend.config.node import NodeBundle, NodeFiles
 from protoblend.runtime.files import write_file
@@ -20,13 +23,21 @@ class _Pair(NamedTuple):
     key_path: Path
 
 
-def keep_own_certificates(cluster: Cluster, old_nodes: Sequence[Sequence[NodeBundle]]) -> list[str]:
+def keep_own_certificates(
+    cluster: Cluster,
+    old_cluster: Cluster,
+    old_nodes: Sequence[Sequence[NodeBundle]],
+    survivor_directories: Sequence[Path],
+) -> list[str]:
     """Return notes for the operator. `old_nodes` has each node's bundles, the most current first.
 
     A node takes the certificate of an old node at its public host, or else any that is valid there.
     """
-    authority = certificates.load_authority(cluster.directory)
-    pairs = {copies[0].config.node: _find_own_pair(authority, copies) for copies in old_nodes}
+    survivor_paths = {path.resolve() for path in survivor_directories}
+    pairs = {
+        copies[0].config.node: _find_own_pair(cluster, old_cluster, copies, survivor_paths)
+        for copies in old_nodes
+    }
     own_pairs = {node: pair for node, pair in pairs.items() if pair}
     missing_names = []
     for node in cluster.nodes:
@@ -51,21 +62,42 @@ def keep_own_certificates(cluster: Cluster, old_nodes: Sequence[Sequence[NodeBun
 
 
 def _find_own_pair(
-    authority: certificates.CertificateAuthority, copies: Sequence[NodeBundle]
+    cluster: Cluster, old_cluster: Cluster, copies: Sequence[NodeBundle], survivor_paths: set[Path]
 ) -> _Pair | None:
-    """Return the first intact pair that `authority` did not issue."""
-    # A backup has the pair under the default names, wherever the node kept it.
-    pairs = (
-        _get_pair(item, files) for item in copies for files in (item.config.files, DEFAULT_FILES)
-    )
-    for pair in pairs:
-        if all(os.access(path, os.R_OK) for path in pair):
-            # A survivor's disk may be damaged.
-            with contextlib.suppress(AdminError, OSError):
-                certificate = certificates.load_certificates(pair.certificate_path)[0]
-                key = certificates.load_key(pair.key_path).public_key()
-                if not authority.has_issued(certificate) and certificate.public_key() == key:
+    """Return the first intact pair of another CA, and an expired one only if all have expired.
+
+    A generated pair at a cluster directory's configured paths supersedes the directories after it.
+    A survivor's pair always counts, because the operator may have replaced it on that machine.
+    """
+    authority = certificates.load_authority(cluster.directory)
+    expired_pair, is_superseded = None, False
+    for bundle in copies:
+        is_survivor = bundle.directory in survivor_paths
+        if is_superseded and not is_survivor:
+            continue
+        files = locate_key_files(old_cluster, bundle, is_read_only=True).config.files
+        # A backup has the pair under the default names, wherever the node kept it.
+        for pair in (_get_pair(bundle, files), _get_pair(bundle, DEFAULT_FILES)):
+            if (certificate := _load_intact_certificate(pair)) is None:
+                continue
+            if not authority.has_issued(certificate):
+                if certificate.not_valid_after_utc.timestamp() > time.time():
                     return pair
+                expired_pair = expired_pair or pair
+            elif pair == _get_pair(bundle, bundle.config.files):
+                # A directory without this file predates `certificates install`.
+                trusted_path = bundle.directory.parent / cluster.config.trusted_certificates
+                is_superseded |= not is_survivor and trusted_path.exists()
+                break
+    return expired_pair
+
+
+def _load_intact_certificate(pair: _Pair) -> x509.Certificate | None:
+    # A survivor's disk may be damaged.
+    with contextlib.suppress(AdminError, OSError):
+        certificate = certificates.load_certificates(pair.certificate_path)[0]
+        if certificate.public_key() == certificates.load_key(pair.key_path).public_key():
+            return certificate
     return None
 
 

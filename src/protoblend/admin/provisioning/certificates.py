@@ -20,6 +20,7 @@ from protoblend.admin.provisioning.issued import read_start_times, record_start_
 from protoblend.config.cluster import CA_KEY_FILE, DEFAULT_FILES
 from protoblend.config.cutoffs import read_cutoff_times
 from protoblend.config.generations import Generations, format_mailbox, get_cutoff_time
+from protoblend.config.node import ConfigError
 from protoblend.protocol.admin import KeyPair, NodeAddress
 from protoblend.protocol.certificates import format_cutoff_name
 from protoblend.runtime.files import PUBLIC_MODE, write_file
@@ -141,8 +142,9 @@ class CertificateAuthority:
             .add_extension(x509.SubjectAlternativeName(names), critical=False)
             .sign(self.key, hashes.SHA256())
         )
-        # A read-only directory can still issue a load balancer's certificate.
-        with contextlib.suppress(OSError):
+        # A read-only directory can still issue a load balancer's certificate, and only a
+        # rotation needs an intact record.
+        with contextlib.suppress(OSError, ConfigError):
             record_start_times(self.directory, [int(certificate.not_valid_before_utc.timestamp())])
         return certificate
 

@@ -10,7 +10,7 @@ from typing import Literal
 import msgspec
 
 from protoblend.config.cutoffs import CertificateTime
-from protoblend.config.node import load_toml
+from protoblend.config.node import ConfigError, load_toml
 from protoblend.runtime.files import write_file
 
 ISSUED_FILE = "certificates.issued"
@@ -24,7 +24,10 @@ class IssuedCertificates(msgspec.Struct, forbid_unknown_fields=True, kw_only=Tru
 def read_start_times(directory: Path) -> set[int]:
     """Raises `ConfigError`."""
     path = directory / ISSUED_FILE
-    return set(load_toml(path, IssuedCertificates).start_times if path.exists() else ())
+    try:
+        return set(load_toml(path, IssuedCertificates).start_times if path.exists() else ())
+    except ConfigError as error:
+        raise ConfigError(f"{error}; copy {ISSUED_FILE} from a backup, or delete it") from None
 
 
 def record_start_times(directory: Path, start_times: Iterable[int]) -> None:

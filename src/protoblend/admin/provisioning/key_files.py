@@ -10,7 +10,9 @@ import os
 from msgspec.structs import replace
 
 from protoblend.admin.errors import AdminError
+from protoblend.admin.provisioning.bundles import get_hosts
 from protoblend.admin.provisioning.certificates import load_certificates
+from protoblend.admin.provisioning.handshakes import is_issued_for_host
 from protoblend.config.cluster import DEFAULT_FILES, Cluster
 from protoblend.config.node import NodeBundle
 
@@ -24,17 +26,18 @@ def locate_key_files(
 ) -> NodeBundle:
     """Return `bundle`, with the default paths for each key pair that this machine does not hold.
 
-    Unless `is_read_only`, a pair outside the bundle counts only if it was issued to this node.
+    A pair outside the bundle counts only if the cluster's CA issued it to this node or, with
+    `is_read_only`, if any CA issued it for one of this node's hosts.
     """
     if cluster.config.is_local:
         return bundle
-    files = bundle.config.files
+    files, hosts = bundle.config.files, get_hosts(bundle.config.node)
     for fields in _PAIR_FIELDS:
         paths = [bundle.resolve_path(getattr(files, field)) for field in fields]
         is_usable = all(os.access(path, os.R_OK) for path in paths) and (
-            is_read_only
-            or all(path.resolve().is_relative_to(bundle.directory) for path in paths)
+            all(path.resolve().is_relative_to(bundle.directory) for path in paths)
             or _is_issued_to_node(cluster, bundle, getattr(files, fields[0]))
+            or (is_read_only and any(is_issued_for_host(host, *paths) for host in hosts))
         )
         if not is_usable:
             files = replace(files, **{field: getattr(DEFAULT_FILES, field) for field in fields})

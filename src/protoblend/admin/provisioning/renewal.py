@@ -4,7 +4,10 @@ import asyncio
 import contextlib
 import ssl
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+from cryptography import x509
 
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
@@ -12,6 +15,7 @@ from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.addresses import parse_hosts
 from protoblend.admin.provisioning.bundles import get_hosts, list_server_names, update_cluster
 from protoblend.admin.provisioning.certificates import SERVER_USAGES
+from protoblend.admin.provisioning.handshakes import verify_handshake
 from protoblend.admin.provisioning.key_files import UNCONFIRMED_KEYS_FILE, locate_key_files
 from protoblend.config.cluster import DEFAULT_FILES, Cluster
 from protoblend.config.generations import get_generations, read_generations
@@ -78,6 +82,30 @@ def renew_certificates(cluster: Cluster) -> list[Path]:
     return sorted([*renewed, *unconfirmed_keys])
 
 
+def omit_unused_server_files(cluster: Cluster, paths: list[Path]) -> list[Path]:
+    """Return `paths` without the server pair of each node that presents another CA's certificate.
+
+    That certificate may exist only on the node's machine, where a copy would overwrite it.
+    """
+    if cluster.config.is_local:
+        return paths
+    authority = certificates.load_authority(cluster.directory)
+
+    def list_unused_paths(bundle: NodeBundle) -> list[Path]:
+        files, node = bundle.config.files, bundle.config.node
+        with contextlib.suppress(OSError, ValueError):
+            # A proxy with its own certificate may answer at the public URL.
+            content = ssl.get_server_certificate((node.host, node.port), timeout=2)
+            if not authority.has_issued(x509.load_pem_x509_certificate(content.encode())):
+                return list(map(bundle.resolve_path, (files.server_certificate, files.server_key)))
+        return []
+
+    with ThreadPoolExecutor(len(cluster.nodes)) as executor:
+        results = executor.map(list_unused_paths, _load_bundles(cluster, []))
+        unused_paths = {path for result in results for path in result}
+    return [path for path in paths if path not in unused_paths]
+
+
 def add_extra_names(cluster: Cluster, hosts: Sequence[str]) -> Cluster:
     """Make later server certificates valid for `hosts` too."""
     names = dict.fromkeys([*(cluster.config.extra_names or ()), *parse_hosts(hosts)])
@@ -127,23 +155,3 @@ def _load_bundles(cluster: Cluster, names: Sequence[str]) -> list[NodeBundle]:
     nodes = [cluster.get_node(name) for name in names] or cluster.nodes
     directories = (cluster.get_bundle_directory(node.name) for node in nodes)
     return [locate_key_files(cluster, load_node_bundle(path)) for path in directories]
-
-
-def verify_handshake(host: str, chain_path: Path, key_path: Path, ca_path: Path) -> None:
-    """Run a TLS handshake in memory, to verify as a real client does."""
-    to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
-    try:
-        server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        server_context.load_cert_chain(chain_path, key_path)
-        server = server_context.wrap_bio(to_server, to_client, server_side=True)
-        client_context = ssl.create_default_context(cafile=ca_path)
-        client = client_context.wrap_bio(to_client, to_server, server_hostname=host)
-        for endpoint in (client, server):
-            with contextlib.suppress(ssl.SSLWantReadError):
-                endpoint.do_handshake()
-        client.do_handshake()
-    except ssl.SSLError as error:
-        reason = getattr(error, "verify_message", error.reason)
-        raise AdminError(
-            f"clients that trust {ca_path} would refuse {chain_path} from {host}: {reason}"
-        ) from None

@@ -8,7 +8,7 @@ from typing import Any
 CertificateAuthority = str | PathLike[str] | ssl.SSLContext
 
 # OpenSSL's X509_V_FLAG_NO_CHECK_TIME, for which the ssl module has no name.
-_NO_CHECK_TIME = 0x200000
+NO_CHECK_TIME = 0x200000
 # X509_V_ERR_CERT_NOT_YET_VALID. OpenSSL checks a certificate's dates only after its signature.
 _NOT_YET_VALID_CODE = 9
 # For how long, on the site's wall clock, that error suspends OpenSSL's date check.
@@ -41,8 +41,8 @@ def update_date_check(context: ssl.SSLContext) -> None:
     """
     if isinstance(context, _SiteContext):
         flags = int(context.verify_flags)
-        if (time.time() < context.earliest_time) != bool(flags & _NO_CHECK_TIME):
-            context.verify_flags = ssl.VerifyFlags(flags ^ _NO_CHECK_TIME)
+        if (time.time() < context.earliest_time) != bool(flags & NO_CHECK_TIME):
+            context.verify_flags = ssl.VerifyFlags(flags ^ NO_CHECK_TIME)
 
 
 def record_verification_error(context: ssl.SSLContext, error: Exception) -> None:
@@ -58,7 +58,7 @@ def may_skip_date_check(context: ssl.SSLContext) -> bool:
 
 
 def is_date_check_suspended(context: ssl.SSLContext) -> bool:
-    return may_skip_date_check(context) and bool(context.verify_flags & _NO_CHECK_TIME)
+    return may_skip_date_check(context) and bool(context.verify_flags & NO_CHECK_TIME)
 
 
 def list_issuers(ssl_object: Any) -> list[dict[str, Any]]:

@@ -1,6 +1,7 @@
 """The certificates and node options of a restore from an incomplete or outdated directory."""
 
 import shutil
+from datetime import timedelta
 
 import pytest
 
@@ -9,12 +10,13 @@ from protoblend.admin.backup.recovery import recover_cluster
 from protoblend.admin.client.tls import save_cutoff_times
 from protoblend.admin.provisioning import bundles, certificates
 from protoblend.admin.provisioning.nodes import change_public_url
-from protoblend.admin.provisioning.renewal import install_certificate
+from protoblend.admin.provisioning.renewal import install_certificate, issue_balancer_certificate
 from protoblend.config.cluster import load_cluster
 from protoblend.config.generations import get_cutoff_time
-from protoblend.config.node import NodeFiles, load_node_bundle
+from protoblend.config.node import ConfigError, NodeFiles, load_node_bundle
 from tests.cluster.test_refused_keys import set_node_options
 from tests.support.cluster import create_own_certificate
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 def install_own_certificate(prod, directory, host="127.0.0.1"):
@@ -85,3 +87,101 @@ def test_an_outdated_ca_file_gets_the_cutoff_time_of_the_backup(prod, tmp_path):
     for name in ("ca.pem", "trusted.pem"):
         certificate = certificates.load_certificates(tmp_path / "new" / name)[0]
         assert get_cutoff_time(certificate) == authority.next_cutoff_time
+
+
+def test_a_directory_from_before_the_installation_does_not_supersede_the_backup(prod, tmp_path):
+    outdated = shutil.copytree(prod.directory, tmp_path / "outdated")
+    certificate = install_own_certificate(prod, tmp_path / "own")
+    restore_cluster(prod, tmp_path / "new", cluster_directory=outdated)
+    assert (tmp_path / "new/node1/server.pem").read_bytes() == certificate
+
+
+REMOTE_PATHS_FAIL = pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="restore_reinstalls_withdrawn_certificate: the cluster directory does not show what a "
+    "path on the node's machine holds",
+)
+
+
+@pytest.mark.parametrize("has_remote_paths", [False, pytest.param(True, marks=REMOTE_PATHS_FAIL)])
+def test_a_replaced_certificate_does_not_return_from_the_backup(prod, tmp_path, has_remote_paths):
+    certificate = install_own_certificate(prod, tmp_path / "own")
+    if has_remote_paths:
+        files = NodeFiles(server_certificate=f"{tmp_path}/a.pem", server_key=f"{tmp_path}/a.key")
+        set_node_options(prod.directory / "node1", files=files)
+    backup, cluster, path = (
+        prod.create_backup(),
+        load_cluster(prod.directory),
+        tmp_path / "pair.pem",
+    )
+    issue_balancer_certificate(cluster, ["127.0.0.1"], path)
+    install_certificate(cluster, [], path, path, prod.directory / "ca.pem")
+    prod.stop()
+    restore_backup(backup, tmp_path / "new", RestoreOptions(cluster_directory=prod.directory))
+    with check_promise():
+        assert (tmp_path / "new/node1/server.pem").read_bytes() != certificate
+
+
+@pytest.mark.parametrize("is_directory_lost", [False, True])
+@pytest.mark.parametrize("host", ["a.blend.example", "b.blend.example"])
+def test_a_configured_path_counts_only_with_a_certificate_for_the_node(
+    prod, tmp_path, monkeypatch, is_directory_lost, host
+):
+    change_public_url(prod.cluster, [], "https://a.blend.example")
+    with monkeypatch.context() as patch:
+        patch.setattr(certificates, "_LOOPBACK_HOSTS", ())
+        installed = install_own_certificate(prod, tmp_path / "own", "a.blend.example")
+        chain_path, key_path, _ = create_own_certificate(tmp_path / "tls", host)
+    files = NodeFiles(server_certificate=str(chain_path), server_key=str(key_path))
+    set_node_options(prod.directory / "node1", files=files)
+    directory = None if is_directory_lost else shutil.copytree(prod.directory, tmp_path / "copy")
+    restore_cluster(prod, tmp_path / "new", cluster_directory=directory)
+    expected = chain_path.read_bytes() if host == "a.blend.example" else installed
+    assert_node_is_kept(load_cluster(tmp_path / "new"), expected)
+
+
+@pytest.mark.parametrize("is_installed", [False, True])
+def test_a_survivors_certificate_replaces_an_expired_or_generated_one(
+    prod, tmp_path, monkeypatch, is_installed
+):
+    def copy_pair(paths, directory):
+        for path, name in zip(paths[:2], ("server.pem", "server.key"), strict=True):
+            shutil.copy(path, directory / name)
+
+    prod.stop()
+    survivor = shutil.copytree(prod.directory / "node1", tmp_path / "survivor")
+    copy_pair(create_own_certificate(tmp_path / "own", "127.0.0.1"), survivor)
+    if is_installed:
+        with monkeypatch.context() as patch:
+            patch.setattr(certificates, "CERTIFICATE_LIFETIME", timedelta(days=-1))
+            paths = create_own_certificate(tmp_path / "expired", "127.0.0.1")
+        copy_pair(paths, prod.directory / "node1")
+    recover_cluster(prod.cluster, [survivor], tmp_path / "new", None, trusts_tokens=True)
+    expected = (survivor / "server.pem").read_bytes()
+    assert (tmp_path / "new/node1/server.pem").read_bytes() == expected
+
+
+def test_a_damaged_record_of_issued_certificates_blocks_only_a_rotation(prod, tmp_path):
+    (prod.directory / "certificates.issued").write_bytes(b"\xff\0")
+    issue_balancer_certificate(prod.cluster, ["127.0.0.1"], tmp_path / "balancer.pem")
+    cluster = restore_cluster(prod, tmp_path / "new").cluster
+    with pytest.raises(ConfigError, match="from a backup, or delete it"):
+        certificates.load_authority(cluster.directory).prepare_cutoff()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="restore_reinstalls_withdrawn_certificate: the named directory precedes its successors",
+)
+def test_a_certificate_that_a_successor_replaced_does_not_return(machine, prod, tmp_path):
+    install_own_certificate(prod, tmp_path / "first")
+    backup = prod.create_backup()
+    prod.stop()
+    successor = machine.restore_backup(backup, prod)
+    certificate = install_own_certificate(successor, tmp_path / "second")
+    successor.stop()
+    restored = machine.restore_backup(backup, prod)
+    with check_promise():
+        assert (restored.directory / "node1/server.pem").read_bytes() == certificate
