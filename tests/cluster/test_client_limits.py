@@ -6,7 +6,9 @@ import resource
 import signal
 import socket
 import ssl
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -73,6 +75,30 @@ def test_requests_without_a_token_are_throttled(api, path):
         seconds = time.monotonic() - start_time
     assert request_count <= SITE_REQUEST_BURST + (SITE_REQUESTS_PER_SECOND + 2) * seconds
     assert api.send_request("GET", "/readyz").status == 200
+
+
+def test_throttled_refusals_delay_no_probe_on_a_reused_connection(api):
+    def send_refused_requests():
+        while not is_finished.is_set():
+            for stream in streams:
+                stream.sendall(b"HEAD /v1/rounds/current HTTP/1.1\r\nHost: n\r\n\r\n")
+            for stream in streams:
+                stream.recv(4096)
+            completed_batches.release()
+
+    is_finished, completed_batches = threading.Event(), threading.Semaphore(0)
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(1) as executor:
+        probe_stream, *streams = (stack.enter_context(open_stream(api)) for _ in range(201))
+        future = executor.submit(send_refused_requests)
+        try:
+            assert all(completed_batches.acquire(timeout=15) for _ in range(6))
+            for _ in range(150):
+                start_time = time.monotonic()
+                assert get_status(probe_stream, path="/healthz") == 200
+                assert time.monotonic() - start_time < 1
+        finally:
+            is_finished.set()
+        future.result()
 
 
 def test_a_first_poll_counts_for_its_token_while_it_waits(api):

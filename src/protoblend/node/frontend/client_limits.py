@@ -33,6 +33,8 @@ class Connection(Protocol):
 class ClientLimits:
     def __init__(self, max_connection_count: int) -> None:
         self.throttle = AnonymousThrottle()
+        # Separate, so that refused requests delay no health check.
+        self.probe_throttle = AnonymousThrottle()
         self._max_connection_count = max_connection_count
         # Every open socket, also during its handshake and while it is closing.
         self._tokens: dict[Connection, str] = {}
@@ -96,7 +98,7 @@ class ClientLimits:
 
 
 class AnonymousThrottle:
-    """One token bucket for all requests that were answered without an accepted token."""
+    """A token bucket for requests that were answered without an accepted token."""
 
     def __init__(self, get_time: Callable[[], float] = time.monotonic) -> None:
         self._get_time = get_time

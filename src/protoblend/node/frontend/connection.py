@@ -116,12 +116,13 @@ class Request:
         token = self.get_header(b"authorization").partition(" ")[2].strip()
         self.connection.limits.assign_connection(self.connection, token)
 
-    def throttle_response(self) -> None:
+    def throttle_response(self, *, is_probe: bool = False) -> None:
         """Call this before a response to a missing, invalid or rate-limited token.
 
         The first one on a connection is not delayed, because it may answer a probe.
         """
-        delay_seconds = self.connection.limits.throttle.count_request()
+        limits = self.connection.limits
+        delay_seconds = (limits.probe_throttle if is_probe else limits.throttle).count_request()
         if self.connection.is_throttled:
             self.response_delay_seconds = delay_seconds
         self.connection.is_throttled = True
@@ -219,7 +220,7 @@ class HttpConnection(asyncio.Protocol):
         limits: ClientLimits,
     ) -> None:
         self.limits = limits
-        # Whether a response on this connection has counted toward `limits.throttle`.
+        # Whether a response on this connection has counted toward a throttle of `limits`.
         self.is_throttled = False
         # Whether a request on this connection has had a valid token.
         self.is_authenticated = False

@@ -158,7 +158,7 @@ async def _relay_response(request: Request, head: bytes, reader: asyncio.StreamR
     status_line, *lines = head.splitlines(keepends=True)[:-1]
     status = status_line.split()[1]
     if not request.path.startswith("/v1/") or status.startswith(b"4"):
-        request.throttle_response()
+        request.throttle_response(is_probe=not status.startswith(b"4"))
         if request.response_delay_seconds:
             await asyncio.sleep(request.response_delay_seconds)
     elif status.startswith(b"2"):
