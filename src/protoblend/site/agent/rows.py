@@ -354,13 +354,16 @@ class RowReader:
     def _find_period_time(self, cells: Sequence[str], day_start: float) -> float | None:
         if not self._time_parser.has_only_dates or self._options.time:
             return None
+        ignored_names = set(map(normalize_name, self._options.ignored))
+        named_cells = zip(self.header.names, cells, strict=False)
+        used_cells = [cell for name, cell in named_cells if name not in ignored_names]
         # An uptime's unit may be unknown.
-        if (seconds := find_clock_time(cells, day_start)) is not None:
+        if (seconds := find_clock_time(used_cells, day_start)) is not None:
             return seconds
         for index in self.header.time_indices[1:] + self.header.other_time_indices:
             with contextlib.suppress(ValueError):
                 return parse_uptime(self.header.names[index], cells[index])
-        return None
+        return find_clock_time(cells, day_start)
 
     def _parse_plain_row(self, text: str) -> tuple[list[str], NDArray[np.float64]] | None:
         """Parse adjacent features as one JSON array, which is several times faster than `float`.

@@ -15,6 +15,7 @@ from protoblend.site.agent.times import AmbiguousTimeError, TimeParser
 from protoblend.site.state.label_import import import_labels
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features, format_rows, parse_counts
+from tests.support.promises import BrokenPromiseError, check_promise
 
 PARIS = ZoneInfo("Europe/Paris")
 TIME = int(datetime(2027, 1, 8, 14, 30, tzinfo=PARIS).timestamp())
@@ -296,6 +297,30 @@ def test_one_unix_time_does_not_hide_that_times_are_local(cell, index):
     reader = RowReader(io.StringIO("timestamp,date,time,label,a\n" + "".join(lines)))
     assert len(list(reader)) == 3
     assert reader.has_local_times
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        ["--ignore-column", "Departure"],
+        pytest.param(
+            [],
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=BrokenPromiseError,
+                reason="departure_time_merges_periods: a constant time of day overrides an uptime",
+            ),
+        ),
+    ],
+)
+async def test_periods_follow_an_uptime_rather_than_a_departure_time(call_agent, options):
+    labels, uptimes = np.repeat([0, 3], 9), range(0, 180, 10)
+    columns = {"date": 18 * ["2027-01-08"], "Departure": 18 * ["07:30"], "uptime": uptimes}
+    await call_agent(format_rows(draw_features(labels, 0), labels))
+    text = format_rows(draw_features(labels, 1), **columns)
+    output = await call_agent(text, "--every", "60", *options)
+    with check_promise():
+        assert len(output.splitlines()[1:]) == 3
 
 
 async def test_periods_follow_a_time_of_day_rather_than_an_uptime(call_agent):
