@@ -7,7 +7,7 @@ sample. The state depends only on the sequence of samples, not on how calls spli
 holds when a site restores an older state and reads the same samples again. A reset keeps the
 digests of the blocks: a row that is added again is published only in the block that it had before.
 A correction never moves a sample to another block. A sample that repeats the values of an earlier
-one is learned, but is in no published block.
+one is learned, but is published only as a substitute for that one, in the same block.
 """
 
 import heapq
@@ -32,6 +32,7 @@ from protoblend.site.model.digests import LABEL_BITS, LABEL_MASK, DigestLog
 from protoblend.site.model.sample_identity import (
     EMPTY_REPEAT_LABEL,
     OCCUPIED_REPEAT_LABEL,
+    clear_time_bits,
     encode_rows,
     find_coarse_rows,
     find_logged_rows,
@@ -53,8 +54,6 @@ _MAX_EXTENSION_RATIO = 4
 _ORIGINAL, _CORRECTION, _SUPERSEDED, _REPEAT = range(4)
 # A repeat's queue is its label plus this.
 _REPEAT_QUEUE_OFFSET = 2 * CLASS_COUNT
-# Repeats evict a class's other samples only up to this ratio, so that it keeps a prototype.
-_MAX_REPEAT_RATIO = 7
 # Version 0.3.0 may have read only the local date of a sample's time, as midnight in UTC.
 _MAX_DATE_ERROR_SECONDS = 36 * 3600
 # In `set_labels`, this label withdraws a sample.
@@ -118,8 +117,7 @@ class SampleWindow:
         """Return the window in which each row has its last label, and how many samples changed."""
         new = _create_samples(rows, labels, times, min_label)
         hashes = hash_rows(rows, new["time"])
-        is_new = ~find_logged_rows(self.log, rows, new["time"], hashes) & (new["label"] != NO_LABEL)
-        is_new[list(self._match_samples(rows, new["time"], hashes))] = False
+        is_new = ~self._find_added_rows(rows, new["time"], hashes) & (new["label"] != NO_LABEL)
         added = np.flatnonzero(is_new)[mark_first_occurrences(hashes[is_new], hashes[:0])]
         # A stuck sensor's row enters only the log, so that it is also ignored when it is repeated.
         samples = new[added]
@@ -158,8 +156,7 @@ class SampleWindow:
     ) -> tuple[Booleans, Booleans]:
         """Mark the rows that were added since the last reset, and those only in retired blocks."""
         hashes, retired = hash_rows(rows, times), self.retired_digests & ~LABEL_MASK
-        is_added = find_logged_rows(self.log, rows, times, hashes)
-        is_added[list(self._match_samples(rows, times, hashes))] = True
+        is_added = self._find_added_rows(rows, times, hashes)
         return is_added, ~is_added & (np.isin(hashes, retired) | np.isin(hash_rows(rows), retired))
 
     def compute_current_digests(self) -> Integers:
@@ -232,7 +229,8 @@ class SampleWindow:
         A block is left out if the `index` of one of its samples is in `excluded_indices`.
         """
         is_valid = (self.samples["status"] == _ORIGINAL) & ~self._is_unusable
-        is_valid &= ~np.isin(self.samples["index"], excluded_indices)
+        is_excluded = np.isin(self.samples["index"], excluded_indices)
+        is_valid &= ~is_excluded
         labels, retired = self.samples["label"], self.retired_digests.reshape(-1, BLOCK_SIZE)
         is_unchanged = is_valid & (labels == self.digests & LABEL_MASK)
         is_restored = np.isin(retired, self.digests[is_unchanged]).all(axis=1)
@@ -240,6 +238,9 @@ class SampleWindow:
         blocks = _find_blocks(self._compute_queues(self.digests))
         is_agreed = is_valid[blocks] & (labels[blocks] == labels[blocks[:, :1]])
         is_published[blocks[is_agreed.all(axis=1)]] = True
+        values = clear_time_bits(self.digests, self.samples["features"])
+        is_unused = ~np.isin(values, values[is_published | is_excluded])
+        is_published[self._find_repeated_blocks(is_unused & ~self._is_unusable)] = True
         return self.samples[is_published]
 
     def select_later_blocks(self, published: NDArray[np.void]) -> NDArray[np.void]:
@@ -252,8 +253,53 @@ class SampleWindow:
         order = np.argsort(self.digests)
         restored = order[self.digests.searchsorted(retired, sorter=order)]
         blocks = np.concatenate([restored, _find_blocks(self._compute_queues(self.digests))])
-        is_published = np.isin(self.samples["index"][blocks[:, 0]], published["index"])
-        return np.asarray(self.samples[blocks[is_published]])
+        is_published = np.isin(self.samples["index"], published["index"])
+        blocks = np.concatenate([blocks, self._find_repeated_blocks(is_published)])
+        return np.asarray(self.samples[blocks[is_published[blocks[:, 0]]]])
+
+    def _find_repeated_blocks(self, is_candidate: Booleans) -> Integers:
+        """Return the `[block, BLOCK_SIZE]` indices of repeats with the values of a logged block.
+
+        They have one label: that under which these values are most frequent.
+        """
+        indices = np.flatnonzero(is_candidate & (self.samples["status"] >= _REPEAT))
+        if not len(indices):
+            return indices.reshape(0, BLOCK_SIZE)
+        digests, features = self.log.to_array(), self.samples["features"]
+        logged_values = clear_time_bits(digests, features)
+        values, groups = np.unique(
+            clear_time_bits(self.digests[indices], features), return_inverse=True
+        )
+        is_repeated = np.isin(logged_values, values)
+        is_repeated[is_repeated] = mark_first_occurrences(logged_values[is_repeated], values[:0])
+        blocks = _find_blocks(self._compute_queues(digests))
+        blocks = values.searchsorted(logged_values[blocks[is_repeated[blocks].all(axis=1)]])
+        counts, last_indices = np.zeros((2, len(values), CLASS_COUNT), np.int64)
+        np.add.at(counts, (groups, self.samples["label"][indices]), 1)
+        np.maximum.at(last_indices, (groups, self.samples["label"][indices]), indices)
+        scores = counts[blocks].prod(axis=1)
+        return np.asarray(last_indices[blocks, scores.argmax(axis=1)[:, None]][scores.any(axis=1)])
+
+    def _find_added_rows(
+        self, rows: NDArray[np.float32], times: Floats, hashes: Integers
+    ) -> Booleans:
+        """Mark the rows that were added since the last reset.
+
+        Digests of versions up to 0.3.0 have no time. An evicted one matches an equal row that is
+        no later than a retained sample with such a digest, or than every retained sample.
+        """
+        is_added = find_logged_rows(self.log, rows, times, hashes)
+        is_added[list(self._match_samples(rows, times, hashes))] = True
+        indices = np.flatnonzero(~is_added & find_coarse_rows(rows))
+        untimed_hashes, own_hashes = hash_rows(rows[indices]), self.digests & ~LABEL_MASK
+        if (is_evicted := self.log.contains_rows(untimed_hashes, LABEL_MASK)).any():
+            is_evicted &= ~np.isin(untimed_hashes, own_hashes)
+            features, own_times = self.samples["features"], self.samples["time"]
+            is_untimed = find_coarse_rows(features) & (own_hashes == hash_rows(features))
+            earliest_time = np.fmin.reduce(own_times, initial=np.nan)
+            max_time = np.fmax.reduce(own_times[is_untimed], initial=earliest_time)
+            is_added[indices] = is_evicted & (times[indices] <= max_time)
+        return is_added
 
     def _match_samples(
         self, rows: NDArray[np.float32], times: Floats, hashes: Integers
@@ -394,7 +440,7 @@ def _select_retained(queues: Integers, expiries: Integers) -> Booleans:
         if sample_count > WINDOW_SIZE:
             largest_queue = block_counts.index(max(block_counts))
             heap, repeats = heaps[largest_queue::_REPEAT_QUEUE_OFFSET]
-            if repeats and (len(repeats) > _MAX_REPEAT_RATIO * len(heap) or repeats[0] < heap[0]):
+            if repeats and (not heap or repeats[0] < heap[0]):
                 heap = repeats
             is_retained[heapq.heappop(heap)[1]] = False
             block_counts[largest_queue] -= 1

@@ -79,6 +79,20 @@ def test_coarse_recording_that_is_read_again_in_another_time_zone_adds_no_sample
         assert added_count == 0
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="shifted_replay_adds_samples: coarse rows with other times correct no sample",
+)
+@pytest.mark.parametrize("feature_count", [3, 16])
+def test_shifted_replay_corrects_the_first_samples(feature_count):
+    model, rows = SiteModel(create_encoder(feature_count)), draw_rows(feature_count)
+    model.add_samples(rows, LABELS, TIMES)
+    model.add_samples(rows, LABELS + 4, TIMES + 3600)
+    with check_promise():
+        assert np.array_equal(model.get_samples()[1:], [LABELS + 4, TIMES])
+
+
 @pytest.mark.parametrize("batch_size", [1, 7, 120])
 def test_late_label_keeps_samples_of_a_constant_empty_room(batch_size):
     model, rows = SiteModel(create_encoder(16)), draw_rows()
@@ -94,13 +108,16 @@ def test_late_label_keeps_samples_of_a_constant_empty_room(batch_size):
     "wrong_label_count",
     [
         3,
-        pytest.param(
-            20,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=BrokenPromiseError,
-                reason="dead_rule_drops_empty_room: 20 of 80 labels 0 are wrong",
-            ),
+        *(
+            pytest.param(
+                count,
+                marks=pytest.mark.xfail(
+                    strict=True,
+                    raises=BrokenPromiseError,
+                    reason="dead_rule_drops_empty_room: over a fifth of the labels 0 are wrong",
+                ),
+            )
+            for count in (20, 50)
         ),
     ],
 )
@@ -202,14 +219,20 @@ def test_values_of_a_row_are_in_at_most_one_published_block(monkeypatch, feature
     monkeypatch.setattr(samples, "WINDOW_SIZE", 60)
     random, model = np.random.default_rng(seed), SiteModel(create_encoder(feature_count))
     indices = random.integers(60, size=120).repeat(random.integers(1, 4, 120))
-    rows, blocks = draw_rows(feature_count)[indices], set()
+    rows, weights = draw_rows(feature_count)[indices], []
+    value_indices = np.unique(rows, axis=0, return_inverse=True)[1].ravel()
     for batch in np.array_split(np.arange(len(rows)), 60):
         model.add_samples(rows[batch], batch // 20 % 2, batch)
         model = SiteModel.from_records(model.export_records())
-        published = np.sort(model.sample_window.select_published(), order=["label", "index"])
-        blocks.update(map(tuple, published["time"].astype(int).reshape(-1, 3)))
-    published_rows = rows[np.ravel(list(blocks))]
-    assert len(np.unique(published_rows, axis=0)) == len(published_rows) >= 30
+        published = model.sample_window.select_published()
+        for label in range(2):
+            times = published["time"][published["label"] == label].astype(int)
+            weights.append(np.bincount(value_indices[times], minlength=60))
+        assert (weights[-2] + weights[-1]).max() <= 1
+    # The three values of a block have equal weights in every prototype.
+    columns = np.transpose(weights)[np.any(weights, axis=0)]
+    assert len(columns) >= 30
+    assert not (np.unique(columns, axis=0, return_counts=True)[1] % 3).any()
     assert not model.list_corrections()
 
 
@@ -233,7 +256,43 @@ def test_repeats_replace_old_samples_but_leave_a_prototype(monkeypatch):
     monkeypatch.setattr(samples, "WINDOW_SIZE", 120)
     model = SiteModel(create_encoder(4))
     model.add_samples(np.tile(draw_rows(4), (20, 1)), 2400 * [0], np.arange(2400))
-    assert model.build_upload().sample_counts == (12,)
+    assert model.build_upload().sample_counts == (69,)
+
+
+@pytest.mark.parametrize("feature_count", [3, 4])
+def test_prototypes_follow_levels_that_return_to_earlier_values(monkeypatch, feature_count):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 300)
+    model, offsets = SiteModel(create_encoder(feature_count)), np.repeat([0, 9, 0], 3000)
+    labels = np.arange(9000) // 25 % 3
+    means = -60 - offsets - 3 * labels
+    rows = np.random.default_rng(0).normal(means[:, None], 0.5, (9000, feature_count)).round()
+    model.add_samples(rows - 4 * np.arange(feature_count), labels, np.arange(9000))
+    prototypes = model.build_upload().get_prototypes() + 4 * np.arange(feature_count)
+    assert np.allclose(prototypes.mean(axis=1), [-60, -63, -66], atol=0.3)
+
+
+def test_repeats_of_a_block_after_a_reset_have_the_same_noise():
+    model, rows = SiteModel(create_encoder(16)), draw_rows()
+    model.add_samples(rows[3:6], 3 * [0], TIMES[3:6])
+    model = model.create_successor(model.encoder)
+    model.add_samples(rows[:3], 3 * [0], TIMES[:3])
+    expected = model.build_upload().get_prototypes()
+    assert not np.allclose(expected, rows[:3].mean(axis=0))
+    model.add_samples(rows[:1], [1], TIMES[:1])
+    assert not model.build_upload().classes
+    model.add_samples(rows[2::-1], 3 * [0], TIMES[:3] + 1000)
+    assert np.array_equal(model.build_upload().get_prototypes(), expected)
+
+
+@pytest.mark.parametrize("later_row_count", [0, 600])
+def test_evicted_rows_from_an_earlier_version_are_not_learned_again(monkeypatch, later_row_count):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 30)
+    rows, times = np.arange(2880, dtype=np.float32).reshape(-1, 4), TIMES[0] + np.arange(720)
+    labels, later = np.zeros(720, int), slice(120, 120 + later_row_count)
+    window = samples.SampleWindow.import_samples(rows[:120], labels[:120], TIMES)
+    window, _ = window.set_labels(rows[later], labels[later], times[later], 0)
+    counts = [window.set_labels(rows[:120], labels[:120], TIMES + n, 0)[1] for n in (0, 1000)]
+    assert counts == [0, 120]
 
 
 @pytest.mark.xfail(
@@ -248,3 +307,16 @@ def test_prototypes_of_two_integer_features_are_the_class_means():
     counts = (-60 - model.build_upload().get_prototypes().mean(axis=1)) / 1.5
     with check_promise():
         assert np.allclose(counts, range(4), atol=0.2)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="distinct_rows_bias_prototypes: a block is published in only one class",
+)
+def test_classes_with_the_same_rows_both_have_a_prototype():
+    model, rows = SiteModel(create_encoder(3)), np.random.default_rng(0).integers(-52, -50, (60, 3))
+    model.add_samples(rows, np.repeat([0, 1], 30), np.arange(60))
+    classes = model.build_upload().classes
+    with check_promise():
+        assert classes == (0, 1)
