@@ -8,7 +8,7 @@ samples.
 
 **Fix.** Only the first sample with a row's values enters a block, so those values are in at most one.
 A repeat is learned, and has a reserved label in its digest. A class's repeats and other samples are
-evicted by age together, but repeats leave about an eighth to the others. A narrow row's digest
+evicted by age together, and [repeats can replace a block](bug-stale-prototypes-miscount-peers.md). A narrow row's digest
 has 24 bits for its values instead of 20: after a million distinct rows, 6% of new ones look like repeats.
 
 **Failed attempt.** Withholding some blocks with equal rows [still leaked](bug-narrow-pairs-reveal-rows.md),
