@@ -166,7 +166,8 @@ async def test_agent_is_killed_during_every_write(admin, device):
         process.stdin.close()
         assert await process.wait() == 0
     assert 6 < confirmed_count <= upload.sample_counts[0] <= sent_count
-    assert {path.name for path in device.state_directory.iterdir()} == {"lock", *FILE_NAMES}
+    names = {path.name for path in device.state_directory.iterdir()}
+    assert names == {"lock", "rows.bin", *FILE_NAMES}
 
 
 @pytest.mark.fault_matrix
