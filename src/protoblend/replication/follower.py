@@ -66,7 +66,7 @@ _WITNESS_TIMEOUT_SECONDS = 2.0
 _RETRY_DELAY_SECONDS = 0.05
 _TIMER_RESOLUTION_SECONDS = 0.001
 
-# No answer to a site or an operator rests on these, so they need no witness.
+# No answer to a site or an operator rests on these, so they are not witnessed or published.
 _Maintenance = ConfirmRound | SealRound | RecordCheckpoint | RecordOutcomes | RecordReport
 # Takes the index after which to read.
 _LogCall = Callable[[int], Awaitable[LogPage]]
@@ -179,7 +179,7 @@ class LogFollower:
     async def synchronize_blends(self, is_lazy: bool) -> ClusterState:
         """Like `synchronize`, but also while etcd cannot be read, as when disks stall.
 
-        The state then has every entry that any node has applied, except receipts of the open round.
+        The state then has every close and admin change that any node has applied.
         """
         try:
             return await (self.synchronize_lazily() if is_lazy else self.synchronize())
@@ -285,12 +285,12 @@ class LogFollower:
             return False
         return True
 
-    async def _publish_entry(self, index: int, command: Command, page: LogPage) -> None:
-        """Call this before applying an entry of `page` that does more than add receipts."""
+    async def _publish_entry(self, index: int, page: LogPage) -> None:
+        """Call this before applying an entry of `page` on which a blend or a token can depend."""
         if (quorum := self._get_active_quorum()) is None:
             return
         witnessing = None
-        if index > self._witness_attempt_index and not isinstance(command, _Maintenance):
+        if index > self._witness_attempt_index:
             witnessing = spawn_task(quorum.witness_index(page.head_index))
         if index > quorum.published_index:
             await quorum.publish_index(page.last_index)
@@ -423,8 +423,8 @@ class LogFollower:
                 if index <= self.applied_index:
                     continue
                 command = decode_command(entry)
-                if not _is_batch(command):
-                    await self._publish_entry(index, command, page)
+                if not _is_batch(command) and not isinstance(command, _Maintenance):
+                    await self._publish_entry(index, page)
                 # A checkpoint may have been loaded meanwhile.
                 if index > self.applied_index:
                     self._apply_entry(index, command)

@@ -5,8 +5,9 @@ member has logged it. Every later majority then includes a member that has the e
 that has lost it does not start. See journal/bug-damaged-wal-tail.md.
 
 An entry is *published* once a majority hold its index in memory. No node applies an unpublished
-entry, except one that only adds receipts. So any majority can tell, without a disk, whether a node
-lacks a close or a revocation. See journal/bug-stalled-majority-serves-no-blend.md.
+entry, except one that only adds receipts or does maintenance. So any majority can tell, without a
+disk, whether a node lacks a close or a revocation.
+See journal/bug-stalled-majority-serves-no-blend.md.
 """
 
 import asyncio
