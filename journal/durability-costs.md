@@ -26,3 +26,14 @@ under 2 s in the other runs. Those figures are listed, but say little about the 
 
 Unchanged uploads fell to a quarter of their rate, and new ones by up to 15%. The fix stays, because the
 earlier rate counted copies that nobody had read. 4,000 sites send about 7 uploads a second.
+
+## With witnessed receipts
+
+392c1ad also [waits for witnesses](bug-damaged-wal-tail.md). The first command ran again, without a warm-up:
+
+| Uploads, offered a second | Receipts a second, 0.3.0 | After | Receipt p99 in ms, 0.3.0 | After |
+|---|---|---|---|---|
+| New, 12,000 | 5,946, 8,206, 7,680 | 6,432, 7,002, 6,276 | 1,961, 752, 1,007 | 1,109, 904, 1,174 |
+| New, 50,000 | 7,247, 8,522, 6,701 | 5,209, 6,117, 5,587 | 2,363, 1,815, 2,345 | 1,935, 1,943, 2,527 |
+| Unchanged, 5,000 | 4,994, 5,002, 5,014 | 3,392, 3,794, 3,330 | 72, 84, 110 | 661, 587, 564 |
+| Unchanged, 19,000 | 18,826, 18,942, 18,746 | 3,785, 4,050, 3,890 | 123, 130, 248 | 1,637, 2,026, 2,581 |
