@@ -31,6 +31,7 @@ def create_follower(command):
     ("command", "expected_call_count"),
     [
         (REVOCATION, 1),
+        (commands.CloseRound(round=1, closed_at=600.0, is_scheduled=True), 1),
         (commands.ConfirmRound(round=1, confirmed_at=0.0), 0),
         (commands.SealRound(round=1, epoch=0, manifest_digest=bytes(32)), 0),
     ],
