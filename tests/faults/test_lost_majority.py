@@ -22,6 +22,14 @@ def read_survivor(cluster, name, tmp_path):
     return read_disks(config, [config.get_bundle_directory(name)], tmp_path)
 
 
+async def wait_for_later_checkpoint(log, index):
+    async def has_later_checkpoint():
+        return (await log.get_checkpoint()).log_index > index
+
+    await wait_until(has_later_checkpoint)
+    return await log.get_checkpoint()
+
+
 async def test_an_upload_that_only_the_leader_logged_gets_no_receipt(create_cluster, tmp_path):
     cluster = await create_cluster()
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
@@ -87,10 +95,12 @@ async def test_commits_that_etcd_has_compacted_are_kept(create_cluster, tmp_path
     copy = await cluster.copy_data_directory("node1")
     for _ in range(5):
         await asyncio.to_thread(run_round, config, tokens)
-    await cluster.admin.change_sites(["shop"], "revoke")
     async with open_etcd_client(cluster, "node1") as etcd:
         log = EtcdLog(etcd, config.config.cluster_id, "test", lambda: 1)
-        checkpoint = await log.get_checkpoint()
+        header = (await etcd.call("kv/range", {"key": ABSENT_KEY}, dict))["header"]
+        await cluster.admin.change_sites(["shop"], "revoke")
+        # The compaction below deletes only the revisions that a checkpoint covers.
+        checkpoint = await wait_for_later_checkpoint(log, int(header["revision"]))
         await etcd.call("maintenance/alarm", {"action": "GET"}, dict)
         await etcd.call("kv/deleterange", {"key": ABSENT_KEY}, dict)
         # The comparisons fail, so the other branch of each transaction writes.
