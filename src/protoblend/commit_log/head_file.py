@@ -1,9 +1,11 @@
-"""A number that says how far a log must reach, format version 1. Blocking.
+"""Numbers that say how far a log must reach, format version 1. Blocking.
 
 SQLite and etcd take a damaged frame of their write-ahead logs for a torn write, and silently drop
-every transaction from there on. Only a record outside their files shows that.
+every transaction from there on. Only a record outside their files shows that. The file holds two
+copies in separate blocks, and each copy has one slot for each number.
 """
 
+import contextlib
 import errno
 import os
 import struct
@@ -14,43 +16,57 @@ from protoblend.runtime.files import write_file
 
 _MAGIC = b"PBHEAD01"
 # The magic bytes, the index, and the CRC-32 of the index in decimal.
-_CONTENT = struct.Struct("<8sQI")
+_SLOT = struct.Struct("<8sQI")
+_SECOND_COPY_OFFSET = 4096
 
 
-def read_head_index(path: Path) -> int:
-    """Return 0 if the file is missing or damaged. The log beside it is then trusted."""
+def read_head_index(path: Path, slot_index: int = 0) -> int:
+    """Return 0 if the file is missing. Raises `ValueError` if no copy of the slot is intact."""
     try:
-        content = path.read_bytes()
-    except OSError as error:
-        if error.errno not in (errno.ENOENT, errno.EIO):
-            raise
+        file = path.open("rb", buffering=0)
+    except FileNotFoundError:
         return 0
-    index: int = _CONTENT.unpack(content)[1] if len(content) == _CONTENT.size else 0
-    return index if content == _encode_index(index) else 0
+    indexes: list[int] = []
+    with file:
+        for offset in (0, _SECOND_COPY_OFFSET):
+            with contextlib.suppress(OSError, struct.error):
+                content = os.pread(file.fileno(), _SLOT.size, offset + slot_index * _SLOT.size)
+                if content == _encode_slot(index := _SLOT.unpack(content)[1]):
+                    indexes.append(index)
+    if not indexes:
+        raise ValueError(f"{path} is damaged or unreadable")
+    return max(indexes)
 
 
-def create_head_file(path: Path, index: int) -> None:
-    write_file(path, _encode_index(index))
+def create_head_file(path: Path, *indexes: int) -> None:
+    write_file(path, _encode_file(indexes))
 
 
-def write_head_index(path: Path, index: int) -> None:
+def write_head_file(path: Path, *indexes: int) -> None:
     """Overwrite the file in place, which needs one flush and no free space."""
     try:
         descriptor = os.open(path, os.O_WRONLY)
     except FileNotFoundError:
-        return create_head_file(path, index)
+        return create_head_file(path, *indexes)
+    content, offset = _encode_file(indexes), 0
     try:
-        os.pwrite(descriptor, _encode_index(index), 0)
+        while offset < len(content):
+            offset += os.pwrite(descriptor, content[offset:], offset)
     except OSError as error:
         # A write to part of a block first reads it.
         if error.errno != errno.EIO:
             raise
-        create_head_file(path, index)
+        create_head_file(path, *indexes)
     else:
         os.fdatasync(descriptor)
     finally:
         os.close(descriptor)
 
 
-def _encode_index(index: int) -> bytes:
-    return _CONTENT.pack(_MAGIC, index, zlib.crc32(b"%d" % index))
+def _encode_file(indexes: tuple[int, ...]) -> bytes:
+    slots = b"".join(map(_encode_slot, indexes))
+    return slots.ljust(_SECOND_COPY_OFFSET, b"\0") + slots
+
+
+def _encode_slot(index: int) -> bytes:
+    return _SLOT.pack(_MAGIC, index, zlib.crc32(b"%d" % index))

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-from protoblend.commit_log.head_file import create_head_file, read_head_index, write_head_index
+from protoblend.commit_log.head_file import create_head_file, read_head_index, write_head_file
 from protoblend.commit_log.interface import Checkpoint, CompactedError, LogPage
 from protoblend.config.node import ConfigError
 from protoblend.protocol.errors import UnavailableError
@@ -62,7 +62,7 @@ class SqliteLog:
         self.write_failure: str | None = None
         self._has_written = False
         try:
-            self._head_index = read_head_index(self._head_path)
+            self._head_index = _read_required_index(self._head_path)
             _verify_database(path, self._head_index)
             self._connection = _open_database(path, cluster_id)
             if not self._head_index:
@@ -137,7 +137,7 @@ class SqliteLog:
 
         def rewrite_files() -> None:
             self._connection.execute(f"PRAGMA user_version = {len(_MIGRATIONS)}")
-            write_head_index(self._head_path, self._head_index)
+            write_head_file(self._head_path, self._head_index)
 
         if self.write_failure is not None or not self._has_written:
             await self._run_write(rewrite_files)
@@ -179,7 +179,7 @@ class SqliteLog:
         if (last_index := after_index + len(entries)) == after_index:
             raise _create_damage_error(f"entry {after_index + 1} is absent or fails its checksum")
         if last_index > self._head_index:
-            write_head_index(self._head_path, last_index)
+            write_head_file(self._head_path, last_index)
             self._head_index = last_index
             if last_index < head_index:
                 self._tail = None
@@ -195,6 +195,16 @@ class SqliteLog:
             return await asyncio.get_running_loop().run_in_executor(self._executor, operation)
         except _DATABASE_ERRORS as error:
             raise UnavailableError(f"commit log: {error}") from None
+
+
+def _read_required_index(head_path: Path) -> int:
+    try:
+        return read_head_index(head_path)
+    except ValueError as error:
+        raise ConfigError(
+            f"{error}, so the end of the commit log cannot be verified; run `protoblend recover`, "
+            "or delete that file if the disk has no other damage"
+        ) from None
 
 
 def _verify_database(path: Path, head_index: int) -> None:

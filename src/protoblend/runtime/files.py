@@ -22,6 +22,15 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
+def is_path_present(path: Path) -> bool:
+    """Unlike `Path.exists` from Python 3.14 on, this raises `OSError` for an unreadable inode."""
+    try:
+        path.stat()
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    return True
+
+
 def create_directory(path: Path) -> None:
     """Create a private directory and its parents, durably."""
     if not path.is_dir():

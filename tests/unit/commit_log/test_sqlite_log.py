@@ -74,7 +74,27 @@ async def test_a_damaged_file_is_refused_or_costs_nothing(crashed_directory, tmp
         except (ConfigError, UnavailableError, CompactedError):
             refusal_count += 1
         shutil.rmtree(directory)
-    assert bool(refusal_count) == (name in (NAME, f"{NAME}-wal"))
+    if name == "log-head":
+        # Only the empty file has no intact copy.
+        assert refusal_count == 1
+    else:
+        assert bool(refusal_count) == (name in (NAME, f"{NAME}-wal"))
+
+
+@pytest.mark.parametrize("unreadable_offsets", [[0], [4096], [0, 4096]])
+async def test_an_unreadable_head_file_does_not_hide_a_damaged_log(
+    crashed_directory, monkeypatch, unreadable_offsets
+):
+    def read_at_offset(descriptor, size_bytes, offset, read_at_offset=os.pread):
+        if offset in unreadable_offsets:
+            raise OSError(errno.EIO, "injected")
+        return read_at_offset(descriptor, size_bytes, offset)
+
+    monkeypatch.setattr(os, "pread", read_at_offset)
+    (crashed_directory / f"{NAME}-wal").write_bytes(b"")
+    expected = "had reached 30" if len(unreadable_offsets) == 1 else "cannot be verified"
+    with pytest.raises(ConfigError, match=expected):
+        await read_log(crashed_directory)
 
 
 async def test_a_refusal_keeps_the_files_for_their_repair(crashed_directory):

@@ -96,8 +96,10 @@ def read_disks(cluster: Cluster, directories: Sequence[Path], scratch_directory:
         # SQLite writes to a database that it opens after a crash, so it gets a copy.
         with tempfile.TemporaryDirectory(dir=scratch_directory) as directory:
             for path in newest_disk.store.directory.parent.glob(f"{_LOG_FILE}*"):
-                with contextlib.suppress(OSError):
+                try:
                     shutil.copyfile(path, Path(directory, path.name))
+                except OSError as error:
+                    log_failures.append(f"Cannot read {path}: {error.strerror}.")
             path = Path(directory, _LOG_FILE)
             asyncio.run(_apply_log(path, cluster.config.cluster_id, state, log_index))
     else:

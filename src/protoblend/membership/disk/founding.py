@@ -8,7 +8,7 @@ import hashlib
 import os
 
 from protoblend.config.node import NEW_CLUSTER_FILE, RESTORE_FILE, STARTED_FILE, NodeBundle
-from protoblend.runtime.files import PUBLIC_MODE, write_file
+from protoblend.runtime.files import PUBLIC_MODE, is_path_present, write_file
 
 
 class Founding:
@@ -21,11 +21,12 @@ class Founding:
     def has_started(self) -> bool:
         path = self._marker_path
         return (
-            path.exists() and path.read_bytes().strip() == self._bundle.config.cluster_id.encode()
+            is_path_present(path)
+            and path.read_bytes().strip() == self._bundle.config.cluster_id.encode()
         )
 
     def has_snapshot(self) -> bool:
-        return self._snapshot_path.exists()
+        return is_path_present(self._snapshot_path)
 
     def find_obstacle(self) -> str | None:
         """Return why this node must not store the cluster's first state, or None if it may."""

@@ -6,12 +6,13 @@ from protoblend.commit_log.initial_state import get_min_first_round
 from protoblend.commit_log.snapshots import decode_state
 from protoblend.commit_log.state import ClusterState
 from protoblend.config.node import RESTORE_FILE
+from protoblend.runtime.files import is_path_present
 from protoblend.storage.segments import SEGMENT_DIRECTORY, SegmentStore
 
 
 def read_restore_snapshot(data_directory: Path) -> ClusterState | None:
     path = data_directory / RESTORE_FILE
-    return decode_state(path.read_bytes()) if path.exists() else None
+    return decode_state(path.read_bytes()) if is_path_present(path) else None
 
 
 def has_segments_after(data_directory: Path, log_index: int, round_number: int) -> bool:

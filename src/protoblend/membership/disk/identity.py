@@ -5,6 +5,7 @@ nodes keep the highest value that they have received. Each copy names a sentinel
 and ctime no file copy preserves.
 """
 
+import contextlib
 import secrets
 import shutil
 import zlib
@@ -22,11 +23,12 @@ from protoblend.membership.etcd.wal import (
     WalPosition,
     find_intact_end,
     find_wal_position,
+    has_torn_end,
     verify_wal_position,
 )
 from protoblend.membership.etcd.witness import read_witnessed_location
 from protoblend.protocol.admin import NodeAddress
-from protoblend.runtime.files import create_directory, sync_path
+from protoblend.runtime.files import create_directory, is_path_present, sync_path
 from protoblend.storage.segments import (
     SEGMENT_DIRECTORY,
     UNREADABLE_FILE_ERRNOS,
@@ -101,6 +103,8 @@ class Disk:
         self.etcd_directory = self._member_directory.parent
         self._cluster_id = cluster_id
         self._member_file: _MemberFile | None = None
+        # A starting member cuts off a torn write, so the checksum must not cover one.
+        self._may_have_torn_end = False
         self.record = DiskRecord(cluster_id=cluster_id, phase="lost", progress=Progress(""))
 
     def load(self) -> tuple[DiskStatus, str]:
@@ -109,7 +113,7 @@ class Disk:
         record = _try_read_file(self.directory, DiskRecord)
         if record is None:
             is_empty = not (
-                self.etcd_directory.exists()
+                is_path_present(self.etcd_directory)
                 or self._has_progress_file()
                 or has_history(self.directory)
             )
@@ -132,8 +136,9 @@ class Disk:
         member = self._member_file = _try_read_file(self._member_directory, _MemberFile)
         if member is None or not self._is_wal_intact(member.wal_position):
             return "lost", "etcd's files are missing or damaged"
-        if member.wal_position and self._lacks_newest_entries(member.wal_position):
-            return "lost", "etcd's write-ahead log lacks entries that were confirmed or applied"
+        if member.wal_position and not self._has_newest_entries(member.wal_position):
+            return "lost", "etcd's write-ahead log may lack entries that were confirmed or applied"
+        self._may_have_torn_end = True
         # The member's copy is written first, so a crash can leave it one ahead.
         counter_difference = member.progress.counter - record.progress.counter
         if member.progress.disk_id != record.progress.disk_id or counter_difference not in (0, 1):
@@ -166,17 +171,30 @@ class Disk:
             return verify_wal_position(self._wal_directory, position)
         return False
 
-    def _lacks_newest_entries(self, position: WalPosition) -> bool:
+    def _has_newest_entries(self, position: WalPosition) -> bool:
         """The witness file and the database are the evidence of the entries from `position` on."""
-        try:
+        with suppress_file_damage(UNREADABLE_FILE_ERRNOS), contextlib.suppress(ValueError):
             end = find_intact_end(self._wal_directory, position)
-            if end.location < read_witnessed_location(self._member_directory):
-                return True
+            return (
+                end.location >= read_witnessed_location(self._member_directory)
+                and end.position.raft_index >= self._read_applied_index()
+            )
+        return False
+
+    def _read_applied_index(self) -> int:
+        try:
             with open_database(self._member_directory) as database:
-                return end.position.raft_index < database.read_applied_index()
-        except (OSError, ValueError):
-            # etcd rebuilds a missing database, and exits on a damaged one.
-            return False
+                return database.read_applied_index()
+        except (FileNotFoundError, PermissionError, ValueError):
+            # etcd rebuilds a missing database, and exits on one that it cannot open.
+            return 0
+
+    def _advance_wal_position(self) -> WalPosition:
+        previous = self._member_file.wal_position if self._member_file else None
+        if previous and self._may_have_torn_end and has_torn_end(self._wal_directory, previous):
+            return previous
+        self._may_have_torn_end = False
+        return find_wal_position(self._wal_directory, previous)
 
     def _has_valid_sentinels(self) -> bool:
         member_sentinel = self._member_file.sentinel if self._member_file else None
@@ -203,9 +221,7 @@ class Disk:
             sentinel=_create_sentinel(self._member_directory)
             if renew_sentinels or previous is None
             else previous.sentinel,
-            wal_position=find_wal_position(
-                self._wal_directory, previous.wal_position if previous else None
-            ),
+            wal_position=self._advance_wal_position(),
         )
         _write_file(self._member_directory, member)
         self._member_file = member
@@ -224,7 +240,7 @@ class Disk:
         return self._member_directory / "wal"
 
     def _has_progress_file(self) -> bool:
-        return (self.directory / _PROGRESS_FILE).exists()
+        return is_path_present(self.directory / _PROGRESS_FILE)
 
 
 def _read_file(directory: Path, file_type: type[_File]) -> _File | None:

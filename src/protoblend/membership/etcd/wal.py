@@ -69,12 +69,18 @@ class _ChainedRecord(NamedTuple):
 
 
 def find_wal_position(directory: Path, previous: WalPosition | None) -> WalPosition:
-    """Return the start of the last frame, after making everything before it durable."""
-    path = max(directory.glob("*.wal"), default=directory / "missing.wal")
+    """Return the start of the last frame, after making everything before it durable.
+
+    If that frame is a complete `HardState`, which holds the member's vote, return its end.
+    """
+    path = _find_newest_file(directory)
     start = previous if previous and previous.file_name == path.name else WalPosition("", 0, 0)
     offset = start.offset
     with path.open("rb") as file:
-        offset = max((frame[0] for frame in _iterate_frames(file, offset)), default=offset)
+        if frame := max(_iterate_frames(file, offset), default=None):
+            offset, size_bytes = frame
+            if _is_complete_state(file, frame):
+                offset += _FRAME_HEADER_SIZE_BYTES + size_bytes + _get_padding_size(size_bytes)
         os.fdatasync(file.fileno())
     return WalPosition(path.name, offset, _extend_checksum(path, start, offset))
 
@@ -87,20 +93,21 @@ def verify_wal_position(directory: Path, position: WalPosition | None) -> bool:
 
 def find_intact_end(directory: Path, verified: WalPosition) -> WalEnd:
     """Return the end that remains once etcd has cut off a damaged end of the log."""
-    path = max(directory.glob("*.wal"))
-    verified_offset = verified.offset if verified.file_name == path.name else 0
+    path = _find_newest_file(directory)
     with path.open("rb") as file:
-        frames = list(_iterate_frames(file, 0))
-        # The first record only holds the CRC of the files before it.
-        count = max(sum(offset < verified_offset for offset, _ in frames), 1)
-        records = (_read_record(file, *frame) for frame in frames[count - 1 :])
-        with contextlib.suppress(ValueError):
-            for previous, record in itertools.pairwise(records):
-                if not _ChainedRecord(previous, record).is_intact():
-                    break
-                count += 1
+        frames = _list_intact_frames(path, file, verified)
         start = WalEnd(_get_file_location(path), RaftPosition(0, _parse_first_index(path) - 1))
-        return _advance_end(start, path, file, frames[1:count])
+        with contextlib.suppress(ValueError):
+            return _advance_end(start, path, file, frames[1:])
+    return WalEnd()
+
+
+def has_torn_end(directory: Path, verified: WalPosition) -> bool:
+    """Return whether a frame after `verified` is damaged or incomplete."""
+    path = _find_newest_file(directory)
+    with path.open("rb") as file:
+        frame_count = sum(1 for _ in _iterate_frames(file, 0))
+        return len(_list_intact_frames(path, file, verified)) < frame_count
 
 
 def find_written_end(directory: Path, end: WalEnd) -> WalEnd:
@@ -124,11 +131,44 @@ def sync_wal(directory: Path, location: int) -> None:
         os.fdatasync(file.fileno())
 
 
-def _is_last_frame_complete(file: BinaryIO, frames: list[tuple[int, int]]) -> bool:
+def _find_newest_file(directory: Path) -> Path:
+    return max(directory.glob("*.wal"), default=directory / "missing.wal")
+
+
+def _list_intact_frames(path: Path, file: BinaryIO, verified: WalPosition) -> list[tuple[int, int]]:
+    """Return the frames before the first damaged one."""
+    verified_offset = verified.offset if verified.file_name == path.name else 0
+    frames = list(_iterate_frames(file, 0))
+    # The first record only holds the CRC of the files before it.
+    count = max(sum(offset < verified_offset for offset, _ in frames), 1)
+    records = (_read_record(file, *frame) for frame in frames[count - 1 :])
+    with contextlib.suppress(ValueError):
+        for previous, record in itertools.pairwise(records):
+            if not _ChainedRecord(previous, record).is_intact():
+                break
+            count += 1
+    return frames[:count]
+
+
+def _has_last_byte(file: BinaryIO, offset: int, size_bytes: int) -> bool:
     """etcd writes in order into a zeroed file, so a nonzero last byte spares the slow checksum."""
-    offset, size_bytes = frames[-1]
-    file.seek(offset + _FRAME_HEADER_SIZE_BYTES + size_bytes - 1)
-    if any(file.read(1)):
+    file.seek(offset + _FRAME_HEADER_SIZE_BYTES + min(size_bytes, _MAX_RECORD_SIZE_BYTES) - 1)
+    return any(file.read(1))
+
+
+def _is_complete_state(file: BinaryIO, frame: tuple[int, int]) -> bool:
+    with contextlib.suppress(ValueError):
+        record_type = _read_record(file, *frame).integers.get(_RECORD_TYPE)
+        return record_type == _STATE_RECORD and _has_last_byte(file, *frame)
+    return False
+
+
+def _get_padding_size(record_size_bytes: int) -> int:
+    return -record_size_bytes % _FRAME_HEADER_SIZE_BYTES
+
+
+def _is_last_frame_complete(file: BinaryIO, frames: list[tuple[int, int]]) -> bool:
+    if _has_last_byte(file, *frames[-1]):
         return True
     try:
         return _ChainedRecord(*(_read_record(file, *frame) for frame in frames[-2:])).is_intact()
@@ -164,7 +204,7 @@ def create_empty_wal(directory: Path, member_id: int, cluster_id: int) -> None:
             record = encode_message(
                 {_RECORD_TYPE: record_type, _RECORD_CRC: checksum, _RECORD_DATA: data}
             )
-            padding = -len(record) % _FRAME_HEADER_SIZE_BYTES
+            padding = _get_padding_size(len(record))
             header = len(record) | (padding and 0x80 | padding) << 56
             file.write(
                 header.to_bytes(_FRAME_HEADER_SIZE_BYTES, "little") + record + bytes(padding)
@@ -202,13 +242,19 @@ def _read_entries(directory: Path, after_index: int) -> tuple[dict[int, _Chained
         except ValueError:
             break
         if record_type == _STATE_RECORD:
-            commit_index = message.integers.get(_COMMIT_INDEX, 0)
+            # No checksum covers a record's type, but only an entry has data.
+            if _ChainedRecord(previous, record).is_intact() and not message.strings:
+                commit_index = message.integers.get(_COMMIT_INDEX, 0)
         elif record_type == _ENTRY_RECORD:
             if (index := message.integers.get(_ENTRY_INDEX, 0)) > after_index:
                 # A new leader's entry replaces an uncommitted one with the same index.
                 entries[index] = _ChainedRecord(previous, record)
                 terms[index] = message.integers.get(_ENTRY_TERM)
         elif record_type == _SNAPSHOT_RECORD:
+            if not _ChainedRecord(previous, record).is_intact():
+                # It may have replaced the entries that were not committed yet.
+                entries = {key: item for key, item in entries.items() if key <= commit_index}
+                continue
             index = message.integers.get(_SNAPSHOT_INDEX, 0)
             term = terms[index] if index in entries else None
             # A leader's snapshot replaces the whole log.
@@ -227,6 +273,8 @@ def _iterate_requests(entries: dict[int, _ChainedRecord], indexes: range) -> Ite
         # The other types change etcd's membership.
         if not entry.integers.get(_ENTRY_TYPE):
             yield entry.strings.get(_ENTRY_DATA, b"")
+        elif not entry.strings:
+            raise ValueError(f"entry {index} of etcd's write-ahead log has a damaged record type")
 
 
 def _iterate_records(paths: Iterable[Path]) -> Iterator[Message]:

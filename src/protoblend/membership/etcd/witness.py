@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from protoblend.commit_log.etcd_log import RaftPosition
-from protoblend.commit_log.head_file import read_head_index, write_head_index
+from protoblend.commit_log.head_file import read_head_index, write_head_file
 from protoblend.membership.etcd.wal import WalEnd, find_written_end, sync_wal
 from protoblend.protocol.errors import UnavailableError
 from protoblend.runtime.tasks import spawn_task
@@ -24,7 +24,10 @@ _executor = ThreadPoolExecutor(1, "wal-witness")
 
 
 def read_witnessed_location(member_directory: Path) -> int:
-    """Return the `WalEnd.location` up to which the log must be intact, or 0. Blocking."""
+    """Return the `WalEnd.location` up to which the log must be intact, or 0. Blocking.
+
+    Raises `ValueError` if the record is damaged.
+    """
     return read_head_index(member_directory / _WITNESS_FILE)
 
 
@@ -58,5 +61,5 @@ class WalWitness:
         end = find_written_end(wal_directory, self._end)
         if end.location > self._end.location:
             sync_wal(wal_directory, end.location)
-            write_head_index(self._directory / _WITNESS_FILE, end.location)
+            write_head_file(self._directory / _WITNESS_FILE, end.location)
         return end

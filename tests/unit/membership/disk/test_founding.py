@@ -1,5 +1,8 @@
+import errno
 import os
 import shutil
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -43,3 +46,13 @@ def test_a_restored_bundle_founds_only_its_own_snapshot(cluster, damage):
     assert load_founding(cluster).find_obstacle() is None
     damage(cluster.directory / "node1/data" / RESTORE_FILE)
     assert "missing or damaged" in load_founding(cluster).find_obstacle()
+
+
+def test_an_unreadable_marker_permits_no_founding(cluster, monkeypatch):
+    (founding := load_founding(cluster)).record_start()
+    with monkeypatch.context() as patch:
+        # As from Python 3.14 on.
+        patch.setattr(Path, "exists", lambda path: os.path.exists(path))
+        patch.setattr(os, "stat", Mock(side_effect=OSError(errno.EIO, "injected")))
+        with pytest.raises(OSError, match="injected"):
+            founding.find_obstacle()

@@ -1,10 +1,13 @@
 """The record of how far etcd's write-ahead log reaches, against logs that the test writes."""
 
+import errno
 import os
+from unittest.mock import Mock
 
 import pytest
 
 from protoblend.commit_log.etcd_log import RaftPosition
+from protoblend.membership.disk import identity
 from protoblend.membership.disk.identity import MEMBER_DIRECTORY, Disk
 from protoblend.membership.etcd import wal, witness
 from protoblend.membership.etcd.protobuf import encode_message
@@ -31,7 +34,8 @@ class Member:
         data = encode_message(fields)
         self._checksum = wal._compute_crc32c(data, self._checksum)
         record = encode_message({1: record_type, 2: self._checksum, 3: data})
-        self._content += len(record).to_bytes(8, "little") + record
+        padding = bytes(-len(record) % 8)
+        self._content += (len(record) | len(padding) << 56).to_bytes(8, "little") + record + padding
         self.write_file()
 
     def append_entry(self, term, index, data=b"request"):
@@ -39,6 +43,10 @@ class Member:
 
     def write_file(self, missing_byte_count=0):
         self.path.write_bytes(self._content[: -missing_byte_count or None].ljust(4096, b"\0"))
+
+    def replace_bytes(self, old, new):
+        assert self._content.count(old) == 1
+        self.path.write_bytes(self._content.replace(old, new).ljust(4096, b"\0"))
 
     async def has_recorded(self, term, index):
         try:
@@ -59,13 +67,13 @@ def member(tmp_path, monkeypatch):
 async def test_a_partly_written_entry_is_not_recorded(member, data):
     member.append_entry(1, 1)
     member.append_entry(1, 2, data)
-    member.write_file(missing_byte_count=3)
+    member.write_file(missing_byte_count=9)
     assert not await member.has_recorded(1, 2)
     assert member.disk.load()[0] == "intact"
     member.write_file()
     assert await member.has_recorded(1, 2)
     assert member.disk.load()[0] == "intact"
-    member.write_file(missing_byte_count=3)
+    member.write_file(missing_byte_count=9)
     assert member.disk.load()[0] == "lost"
 
 
@@ -102,3 +110,68 @@ async def test_nothing_is_recorded_before_the_log_is_fsynced(member, monkeypatch
     with pytest.raises(UnavailableError, match=member.path.name):
         await member.witness.record_position(RaftPosition(1, 1))
     assert witness.read_witnessed_location(member.directory) == 0
+
+
+@pytest.mark.parametrize("damage", ["unreadable", "zeroed", "empty", "first-copy"])
+async def test_a_damaged_witness_file_does_not_hide_a_damaged_log(member, monkeypatch, damage):
+    member.append_entry(1, 1)
+    assert await member.has_recorded(1, 1)
+    member.write_file(missing_byte_count=20)
+    content = (path := member.directory / "wal-head").read_bytes()
+    if damage == "unreadable":
+        error = Mock(side_effect=OSError(errno.EIO, "injected"))
+        monkeypatch.setattr(os, "pread", error)
+    else:
+        zeroed_contents = {"zeroed": bytes(len(content)), "first-copy": bytes(20) + content[20:]}
+        path.write_bytes(zeroed_contents.get(damage, b""))
+    assert member.disk.load()[0] == "lost"
+    member.write_file()
+    assert member.disk.load()[0] == ("intact" if damage == "first-copy" else "lost")
+
+
+@pytest.mark.parametrize("reader_name", ["find_intact_end", "open_database"])
+def test_an_unreadable_log_end_or_database_leads_to_a_rejoin(member, monkeypatch, reader_name):
+    monkeypatch.setattr(identity, reader_name, Mock(side_effect=OSError(errno.EIO, "injected")))
+    assert member.disk.load()[0] == "lost"
+
+
+def test_the_checksum_covers_a_complete_vote_at_the_end_of_the_log(member):
+    member.append_entry(1, 1)
+    member.append_record(3, {1: 2, 2: 77, 3: 1})
+    for missing_byte_count in (9, 0):
+        member.write_file(missing_byte_count)
+        member.disk.advance(member.disk.record)
+        assert identity.Disk(member.disk.directory, "cluster").load()[0] == "intact"
+    member.write_file(missing_byte_count=9)
+    assert member.disk.load()[0] == "lost"
+
+
+def test_the_checksum_does_not_cover_a_write_whose_sectors_were_torn_out_of_order(member):
+    for index in (1, 2, 3):
+        member.append_entry(1, index, b"request %d" % index)
+    member.replace_bytes(b"request 1", bytes(9))
+    assert member.disk.load()[0] == "intact"
+    member.disk.advance(member.disk.record)
+    # etcd cuts the entries off, and receives them again.
+    member.write_file()
+    member.disk.advance(member.disk.record)
+    assert member.disk.load()[0] == "intact"
+    member.replace_bytes(b"request 1", bytes(9))
+    assert member.disk.load()[0] == "lost"
+
+
+def test_a_damaged_commit_index_commits_no_entry(member):
+    for index in (1, 2, 3):
+        member.append_entry(1, index, b"request %d" % index)
+        member.append_record(3, {1: 1, 2: 77, 3: index - 1})
+    member.replace_bytes(encode_message({2: 77, 3: 2}), encode_message({2: 77, 3: 3}))
+    assert list(wal.read_committed_requests(member.path.parent, 0)) == [b"request 1"]
+
+
+def test_a_damaged_snapshot_record_revives_no_replaced_entry(member):
+    member.append_entry(1, 1)
+    member.append_record(5, {1: 50, 2: 2})
+    member.append_record(3, {1: 2, 3: 50})
+    member.replace_bytes(encode_message({1: 50, 2: 2}), encode_message({1: 0, 2: 2}))
+    with pytest.raises(ValueError, match="lacks entry 1"):
+        next(wal.read_committed_requests(member.path.parent, 0))
