@@ -8,8 +8,12 @@ only newer keys from the CA.
 
 **Fix.** It also names its rotation's cutoff time. Node certificates now announce theirs, and a node refuses
 a signature for an earlier one. An expiry by the clock would lock out a node with a wrong clock, and a
-nonce would need a route without authentication. Until a later rotation reaches the node, a replay is
+nonce would need a route without authentication.
+
+**Second fix.** The signature stayed valid until the next rotation. Now a node accepts one for the cutoff time
+that it announces only while its rotation is unfinished. If no node is ready, the second pass already finishes
+the rotation, so the third, which would change nothing, is skipped. Until the node has finished, a replay is
 possible, but the receiver of the signature also got the admin token and that rotation's keys.
 
-**Test.** `test_node_that_also_missed_the_admin_rotation_is_readmitted` in
+**Test.** `test_node_that_also_missed_the_admin_rotation_is_readmitted` and the two `test_ca_signature_` tests in
 `tests/cluster/test_outdated_keys.py`.

@@ -10,9 +10,11 @@ import pytest
 
 from protoblend import AsyncSiteClient, ClusterUnavailableError
 from protoblend.admin.client.api import AdminClient
+from protoblend.admin.client.status import ClusterStatus
 from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.certificates import generate_key, load_authority
 from protoblend.admin.provisioning.launcher import LocalCluster
+from protoblend.admin.provisioning.node_rotation import rotate_node_keys
 from protoblend.config.ca_signatures import create_ca_signature, is_ca_signature_valid
 from protoblend.config.cluster import load_cluster
 from protoblend.config.node import load_node_bundle
@@ -176,13 +178,25 @@ async def test_node_that_also_missed_the_admin_rotation_is_readmitted(local, mac
     assert not is_ca_signature_valid(load_node_bundle(machine_directory / "node3"), signature)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="ca_signature_never_expires: a signature is valid until the node's next rotation",
-)
 def test_ca_signature_expires_with_its_own_rotation(local):
     authority, cluster_id = load_authority(local.directory), local.cluster.config.cluster_id
     signature = create_ca_signature(authority.key, cluster_id, "node1", authority.cutoff_time)
-    with check_promise():
-        assert not is_ca_signature_valid(load_node_bundle(local.directory / "node1"), signature)
+    assert not is_ca_signature_valid(load_node_bundle(local.directory / "node1"), signature)
+
+
+@pytest.mark.parametrize("is_ready", [True, False])
+async def test_ca_signature_is_valid_for_every_pass(start_cluster, monkeypatch, is_ready):
+    local = start_cluster(1)
+    bundle = load_node_bundle(local.directory / "node1")
+    if not is_ready:
+        monkeypatch.setattr(ClusterStatus, "is_ready", lambda status, name: False)
+    async with AdminClient(local.cluster, outdated_names=["node1"]) as admin:
+        set_node_keys = admin.set_node_keys
+
+        async def check_signature_and_set_keys(node, keys):
+            assert is_ca_signature_valid(bundle, admin.ca_signatures["node1"])
+            await set_node_keys(node, keys)
+
+        admin.set_node_keys = check_signature_and_set_keys
+        assert await rotate_node_keys(admin, print) == []
+    assert not is_ca_signature_valid(bundle, admin.ca_signatures["node1"])

@@ -1,7 +1,7 @@
 """The signature with which the holder of `ca.key` may replace one node's keys without a token.
 
 A node that has missed a rotation cannot read the commit log, so it may know no current token.
-A signature names its rotation's cutoff time, and expires when the node completes a later rotation.
+A signature names its rotation's cutoff time, and expires when the node completes that rotation.
 """
 
 from cryptography import x509
@@ -9,7 +9,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from protoblend.config.generations import get_cutoff_time
+from protoblend.config.generations import get_cutoff_time, read_generations
 from protoblend.config.node import NodeBundle
 
 _ALGORITHM = ec.ECDSA(hashes.SHA256())
@@ -37,7 +37,10 @@ def is_ca_signature_valid(bundle: NodeBundle, signature: str) -> bool:
         key.verify(bytes.fromhex(signature_text), message, _ALGORITHM)
     except (ValueError, InvalidSignature):
         return False
-    return cutoff_time >= get_cutoff_time(certificate)
+    if cutoff_time == get_cutoff_time(certificate):
+        # The second pass of a rotation announces its cutoff time, and the third is still to come.
+        return read_generations(bundle).is_rotating
+    return cutoff_time > get_cutoff_time(certificate)
 
 
 def _format_message(cluster_id: str, node_name: str, cutoff_time: int) -> bytes:

@@ -142,7 +142,9 @@ async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -
     certificates.publish_cutoff_time(authority, ca_paths)
     report("Making the nodes refuse the old keys...")
     await replace_keys(authority, lambda _: Generations(new_generation, presented, admitted))
-    await replace_keys(authority, lambda _: Generations(new_generation, presented))
+    # If no node was ready, pass 2 has finished the rotation, and `ca_signatures` have expired.
+    if admitted != [new_generation]:
+        await replace_keys(authority, lambda _: Generations(new_generation, presented))
     return [node.name for node in nodes if node.name not in states]
 
 
