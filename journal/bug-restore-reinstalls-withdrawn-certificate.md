@@ -8,9 +8,14 @@ returned to the generated CA, and its sites refused the restored nodes.
 **Fix.** A generated pair at a bundle's configured paths supersedes later directories and the backup, unless
 its directory predates `certificates install`. A survivor's own certificate still counts.
 
-**Open.** If `[files]` names a path that this machine lacks, the generated pair in the cluster directory may
-be unused, so the backup's certificate wins. Stopping there too would lose a certificate that only the backup
-has. A predecessor that is named as `--cluster` also precedes its successor. The reverse order would prefer a
-restored copy that never served. Both cases are expected to fail.
+**Second fix.** No order of the directories covers two more cases. If `[files]` names a path that this machine
+lacks, the generated pair in the cluster directory may be unused, and stopping there would lose a certificate that
+only the backup has. A predecessor that is named as `--cluster` precedes its successor, and the reverse order would
+prefer a restored copy that never served.
+
+So `certificates install` records each certificate that it replaces, by node, in `certificates.replaced`. A restore
+merges the records of the related directories, and skips a certificate if another directory has a replacement of it
+that its own directory lacks. A plain list of fingerprints would not do: after a return to an earlier certificate, it
+would list both. A replacement by hand or by 0.3.0 leaves no record, so only the first fix applies to it.
 
 **Test.** `tests/unit/admin/backup/test_restored_certificates.py`.

@@ -12,6 +12,7 @@ import numpy as np
 
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.issued import IssuedCertificates
+from protoblend.admin.provisioning.replacements import Replacement, ReplacementRecord
 from protoblend.admin.provisioning.site_list import read_sites
 from protoblend.config.cutoffs import Cutoffs
 from protoblend.config.node import ConfigError, load_toml
@@ -245,7 +246,21 @@ def check_issued_file(content):
     return True
 
 
+def check_replacements_file(content):
+    with open_memory_file(content) as path:
+        try:
+            record = load_toml(path, ReplacementRecord)
+        except ConfigError:
+            return False
+    assert msgspec.toml.decode(msgspec.toml.encode(record), type=ReplacementRecord) == record
+    return True
+
+
+REPLACEMENTS = msgspec.toml.encode(
+    ReplacementRecord(replacements=[Replacement("node1", "0a" * 32, "1b" * 8)])
+)
 TARGETS = {
+    "replacements-file": Target([REPLACEMENTS], check_replacements_file, 300),
     "issued-file": Target([b"start_times = [1799431653, 1799431654]\n"], check_issued_file, 300),
     "cutoff-file": Target([b'[times]\n"protoblend CA 1" = 1799431653\n'], check_cutoff_file, 300),
     "agent-input": Target(AGENT_INPUTS, check_agent_input),

@@ -12,6 +12,7 @@ from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import bundles, certificates
 from protoblend.admin.provisioning.addresses import get_listen_host
 from protoblend.admin.provisioning.issued import read_start_times, record_start_times
+from protoblend.admin.provisioning.replacements import read_replacements, record_replacements
 from protoblend.admin.provisioning.toml import write_toml
 from protoblend.commit_log.registry import Registry
 from protoblend.config.cluster import (
@@ -61,6 +62,7 @@ def write_restored_bundles(
         write_file(directory / name, path.read_bytes(), PUBLIC_MODE if is_public else SECRET_MODE)
     for source in other_directories:
         save_cutoff_times(directory, read_cutoff_times(source))
+        record_replacements(directory, read_replacements(source))
         with contextlib.suppress(ConfigError):
             record_start_times(directory, read_start_times(source))
     ca_paths = {directory / DEFAULT_FILES.ca_certificate, directory / config.trusted_certificates}

@@ -13,6 +13,7 @@ from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.bundles import get_hosts
 from protoblend.admin.provisioning.handshakes import verify_handshake
 from protoblend.admin.provisioning.key_files import locate_key_files
+from protoblend.admin.provisioning.replacements import compute_fingerprint, read_replacements
 from protoblend.config.cluster import DEFAULT_FILES, Cluster
 from protoblend.config.node import NodeBundle, NodeFiles
 from protoblend.runtime.files import write_file
@@ -67,6 +68,7 @@ def _find_own_pair(
     """Return the first intact pair of another CA, and an expired one only if all have expired.
 
     A generated pair at a cluster directory's configured paths supersedes the directories after it.
+    A certificate is skipped if `cluster` has a record of its replacement that its directory lacks.
     A survivor's pair always counts, because the operator may have replaced it on that machine.
     """
     authority = certificates.load_authority(cluster.directory)
@@ -75,12 +77,15 @@ def _find_own_pair(
         is_survivor = bundle.directory in survivor_paths
         if is_superseded and not is_survivor:
             continue
+        replaced = set() if is_survivor else _list_replaced_fingerprints(cluster, bundle)
         files = locate_key_files(old_cluster, bundle, is_read_only=True).config.files
         # A backup has the pair under the default names, wherever the node kept it.
         for pair in (_get_pair(bundle, files), _get_pair(bundle, DEFAULT_FILES)):
             if (certificate := _load_intact_certificate(pair)) is None:
                 continue
             if not authority.has_issued(certificate):
+                if compute_fingerprint(certificate) in replaced:
+                    continue
                 if certificate.not_valid_after_utc.timestamp() > time.time():
                     return pair
                 expired_pair = expired_pair or pair
@@ -90,6 +95,11 @@ def _find_own_pair(
                 is_superseded |= not is_survivor and trusted_path.exists()
                 break
     return expired_pair
+
+
+def _list_replaced_fingerprints(cluster: Cluster, bundle: NodeBundle) -> set[str]:
+    later = read_replacements(cluster.directory) - read_replacements(bundle.directory.parent)
+    return {item.fingerprint for item in later if item.node_name == bundle.config.node.name}
 
 
 def _load_intact_certificate(pair: _Pair) -> x509.Certificate | None:

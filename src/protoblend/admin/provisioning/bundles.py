@@ -20,6 +20,7 @@ from protoblend.admin.provisioning.addresses import (
     set_public_url,
 )
 from protoblend.admin.provisioning.issued import ISSUED_FILE
+from protoblend.admin.provisioning.replacements import REPLACEMENTS_FILE
 from protoblend.admin.provisioning.toml import write_toml
 from protoblend.config.cluster import (
     CA_KEY_FILE,
@@ -240,7 +241,7 @@ def delete_bundle_secrets(cluster: Cluster) -> None:
 
 def list_identity_files(cluster: Cluster) -> list[str]:
     """Return the files that sites and operators know the cluster by, which a restore keeps."""
-    optional_names = DEFAULT_FILES.token_secret, CUTOFF_FILE, ISSUED_FILE
+    optional_names = DEFAULT_FILES.token_secret, CUTOFF_FILE, ISSUED_FILE, REPLACEMENTS_FILE
     return [*_IDENTITY_FILES, *(n for n in optional_names if (cluster.directory / n).exists())]
 
 

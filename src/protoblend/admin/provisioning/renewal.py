@@ -17,6 +17,11 @@ from protoblend.admin.provisioning.bundles import get_hosts, list_server_names, 
 from protoblend.admin.provisioning.certificates import SERVER_USAGES
 from protoblend.admin.provisioning.handshakes import verify_handshake
 from protoblend.admin.provisioning.key_files import UNCONFIRMED_KEYS_FILE, locate_key_files
+from protoblend.admin.provisioning.replacements import (
+    Replacement,
+    compute_fingerprint,
+    record_replacements,
+)
 from protoblend.config.cluster import DEFAULT_FILES, Cluster
 from protoblend.config.generations import get_generations, read_generations
 from protoblend.config.node import NodeBundle, load_node_bundle
@@ -142,6 +147,7 @@ def install_certificate(
     update_cluster(cluster, trusted_certificates=TRUSTED_CERTIFICATES_FILE)
     paths = []
     for bundle in bundles:
+        _record_replaced_certificates(cluster, bundle, chain[0])
         files = bundle.config.files
         paths += [
             bundle.resolve_path(name) for name in (files.server_key, files.server_certificate)
@@ -149,6 +155,22 @@ def install_certificate(
         certificates.write_key(paths[-2], key)
         certificates.write_certificates(paths[-1], chain)
     return paths
+
+
+def _record_replaced_certificates(
+    cluster: Cluster, bundle: NodeBundle, new_certificate: x509.Certificate
+) -> None:
+    """Include the one at the node's configured path, which a backup prefers if it can read it."""
+    configured = locate_key_files(cluster, load_node_bundle(bundle.directory), is_read_only=True)
+    for name in {item.config.files.server_certificate for item in (bundle, configured)}:
+        try:
+            certificate = certificates.load_certificates(bundle.resolve_path(name))[0]
+        except (AdminError, OSError):
+            # An installation also replaces a damaged or missing file.
+            continue
+        if certificate != new_certificate:
+            replacement = Replacement(bundle.config.node.name, compute_fingerprint(certificate))
+            record_replacements(cluster.directory, [replacement])
 
 
 def _load_bundles(cluster: Cluster, names: Sequence[str]) -> list[NodeBundle]:

@@ -96,15 +96,7 @@ def test_a_directory_from_before_the_installation_does_not_supersede_the_backup(
     assert (tmp_path / "new/node1/server.pem").read_bytes() == certificate
 
 
-REMOTE_PATHS_FAIL = pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="restore_reinstalls_withdrawn_certificate: the cluster directory does not show what a "
-    "path on the node's machine holds",
-)
-
-
-@pytest.mark.parametrize("has_remote_paths", [False, pytest.param(True, marks=REMOTE_PATHS_FAIL)])
+@pytest.mark.parametrize("has_remote_paths", [False, True])
 def test_a_replaced_certificate_does_not_return_from_the_backup(prod, tmp_path, has_remote_paths):
     certificate = install_own_certificate(prod, tmp_path / "own")
     if has_remote_paths:
@@ -119,8 +111,7 @@ def test_a_replaced_certificate_does_not_return_from_the_backup(prod, tmp_path, 
     install_certificate(cluster, [], path, path, prod.directory / "ca.pem")
     prod.stop()
     restore_backup(backup, tmp_path / "new", RestoreOptions(cluster_directory=prod.directory))
-    with check_promise():
-        assert (tmp_path / "new/node1/server.pem").read_bytes() != certificate
+    assert (tmp_path / "new/node1/server.pem").read_bytes() != certificate
 
 
 @pytest.mark.parametrize("is_directory_lost", [False, True])
@@ -170,11 +161,6 @@ def test_a_damaged_record_of_issued_certificates_blocks_only_a_rotation(prod, tm
         certificates.load_authority(cluster.directory).prepare_cutoff()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="restore_reinstalls_withdrawn_certificate: the named directory precedes its successors",
-)
 def test_a_certificate_that_a_successor_replaced_does_not_return(machine, prod, tmp_path):
     install_own_certificate(prod, tmp_path / "first")
     backup = prod.create_backup()
@@ -183,5 +169,49 @@ def test_a_certificate_that_a_successor_replaced_does_not_return(machine, prod, 
     certificate = install_own_certificate(successor, tmp_path / "second")
     successor.stop()
     restored = machine.restore_backup(backup, prod)
+    assert (restored.directory / "node1/server.pem").read_bytes() == certificate
+
+
+@pytest.mark.parametrize("is_installed_again", [False, True])
+def test_a_restore_keeps_the_latest_installation_of_a_successor(
+    machine, prod, tmp_path, is_installed_again
+):
+    first, second = (create_own_certificate(tmp_path / name, "127.0.0.1") for name in "ab")
+    for paths in (first, second):
+        install_certificate(load_cluster(prod.directory), [], *paths)
+    backup = prod.create_backup()
+    prod.stop()
+    successor = machine.restore_backup(backup, prod)
+    installations = [first, second] if is_installed_again else [first]
+    for paths in installations:
+        install_certificate(load_cluster(successor.directory), [], *paths)
+    successor.stop()
+    restored = machine.restore_backup(backup, prod)
+    expected = installations[-1][0].read_bytes()
+    assert (restored.directory / "node1/server.pem").read_bytes() == expected
+
+
+def test_a_damaged_record_of_replacements_blocks_no_installation_or_restore(prod, tmp_path):
+    (prod.directory / "certificates.replaced").write_bytes(b"\xff\0")
+    certificate = install_own_certificate(prod, tmp_path / "own")
+    (prod.directory / "certificates.replaced").write_bytes(b"\xff\0")
+    assert_node_is_kept(restore_cluster(prod, tmp_path / "new").cluster, certificate)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="restore_reinstalls_withdrawn_certificate: a replacement by hand leaves no record",
+)
+def test_a_certificate_that_was_replaced_by_hand_does_not_return(machine, prod, tmp_path):
+    certificate = install_own_certificate(prod, tmp_path / "first")
+    backup = prod.create_backup()
+    prod.stop()
+    successor = machine.restore_backup(backup, prod)
+    chain_path, key_path, _ = create_own_certificate(tmp_path / "second", "127.0.0.1")
+    shutil.copy(chain_path, successor.directory / "node1/server.pem")
+    shutil.copy(key_path, successor.directory / "node1/server.key")
+    successor.stop()
+    restored = machine.restore_backup(backup, prod)
     with check_promise():
-        assert (restored.directory / "node1/server.pem").read_bytes() == certificate
+        assert (restored.directory / "node1/server.pem").read_bytes() != certificate
