@@ -138,6 +138,7 @@ Each `bug-*.md` file records one bug: who found it, how it showed, its cause, it
 | [history-checker](history-checker.md) | Checking the promises from the clients' records | |
 | [separate-machines](separate-machines.md) | The promises on separate machines | |
 | [promise-audit](promise-audit.md) | Each promise, and what checks it | |
+| [document-audit](document-audit.md) | Where the documents promised less than the brief, or contradicted each other | |
 | [promise-audit-0.3](promise-audit-0.3.md) | The promises of 0.3.0 on separate machines, and the sharded fault matrix | |
 | [compatibility-tests](compatibility-tests.md) | Testing against released versions | |
 | [audit](audit.md) | The node and the SDK against their libraries | |
