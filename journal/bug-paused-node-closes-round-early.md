@@ -12,8 +12,6 @@ majority's time is within the round, and no unheard clock could move it by over 
 the round by at most 5 s. The very first reading would not do, because it can come from one slow clock.
 
 **Limit.** A step while every node is down cannot be told from a longer outage, after which the round is due.
-An independent test showed the same for a full restart later in the round of a step, because the measured
-deadline is only in memory. That stays open, and no fix was tried. Committing the deadline to the log would need
-a majority's agreement: otherwise, one suspended machine could extend the round for all.
+A full restart later in the round of a step was [another bug](bug-full-restart-after-step-closes-round.md).
 
 **Tests.** `tests/unit/node/state/rounds/test_stepped_clocks.py`.

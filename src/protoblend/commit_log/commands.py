@@ -165,6 +165,15 @@ class ConfirmRound(_Command, frozen=True, tag="confirm/1"):
     confirmed_at: float
 
 
+class ShiftDeadline(_Command, frozen=True, tag="shift/1"):
+    """The clocks have stepped forward, so `round` closes at `closes_at` by their new time."""
+
+    feature_level: ClassVar[int] = FEATURE_LEVEL_0_3_1
+    round: int
+    previous_closes_at: float
+    closes_at: float
+
+
 class SealRound(_Command, frozen=True, tag="seal/1"):
     """The round's manifest is on a quorum, so the state need not hold its receipts."""
 
@@ -326,6 +335,7 @@ Command = (
     | CommitReceipts
     | CloseRound
     | ConfirmRound
+    | ShiftDeadline
     | SealRound
     | RecordCheckpoint
     | AdminChange

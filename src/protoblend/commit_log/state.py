@@ -188,6 +188,8 @@ class ClusterState(Registry, kw_only=True):
             case commands.ConfirmRound():
                 if command.round == self.round and not self.is_deadline_confirmed:
                     self._confirm_deadline(command.confirmed_at)
+            case commands.ShiftDeadline():
+                self._shift_deadline(command)
             case _ if isinstance(command, commands.AdminChange):
                 return self._apply_once(command)
             case commands.DefineSpace():
@@ -379,6 +381,11 @@ class ClusterState(Registry, kw_only=True):
                 record, closes_at=closes_at, duration_seconds=closes_at - now
             )
 
+    def _shift_deadline(self, command: commands.ShiftDeadline) -> None:
+        record = self.open_round.record
+        if (command.round, command.previous_closes_at) == (record.round, record.closes_at):
+            self.open_round.record = msgspec.structs.replace(record, closes_at=command.closes_at)
+
     def _get_next_deadline(self, origin: float, now: float) -> float:
         """Return the first time on the grid through `origin` that is not too soon after `now`."""
         interval = self.settings.round_interval_seconds
@@ -492,7 +499,7 @@ class ClusterState(Registry, kw_only=True):
             return
         self._exclude_from_open_round(filter(self.open_round.get_site_receipts, site_ids))
         latest_rounds = (self.latest_rounds.get(site_id, -1) for site_id in site_ids)
-        # A restore forgets `latest_rounds`.
+        # `latest_rounds` omits the rounds before a restore.
         has_restored_blends = (
             self.feature_level >= commands.FEATURE_LEVEL_0_3_1
             and self.first_valid_round < self.first_restored_round

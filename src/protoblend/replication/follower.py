@@ -26,6 +26,7 @@ from protoblend.commit_log.commands import (
     RecordOutcomes,
     RecordReport,
     SealRound,
+    ShiftDeadline,
     decode_command,
     encode_command,
 )
@@ -67,7 +68,9 @@ _RETRY_DELAY_SECONDS = 0.05
 _TIMER_RESOLUTION_SECONDS = 0.001
 
 # No answer to a site or an operator rests on these, so they are not witnessed or published.
-_Maintenance = ConfirmRound | SealRound | RecordCheckpoint | RecordOutcomes | RecordReport
+_Maintenance = (
+    ConfirmRound | ShiftDeadline | SealRound | RecordCheckpoint | RecordOutcomes | RecordReport
+)
 # Takes the index after which to read.
 _LogCall = Callable[[int], Awaitable[LogPage]]
 

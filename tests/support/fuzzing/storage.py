@@ -70,6 +70,9 @@ COMMANDS = [
     ),
     commands.CloseRound(request_id=b"5", round=1, closed_at=600.0, is_scheduled=True),
     commands.ConfirmRound(request_id=b"y", round=2, confirmed_at=601.0),
+    commands.ShiftDeadline(
+        request_id=b"shift", round=2, previous_closes_at=1200.0, closes_at=4800.0
+    ),
     commands.FinishRotation(request_id=b"z", rotated_for="ana", base_revision=1),
     commands.SealRound(request_id=b"6", round=1, epoch=0, manifest_digest=bytes(32)),
     commands.RecordOutcomes(

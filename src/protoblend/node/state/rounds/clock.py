@@ -7,7 +7,7 @@ failover stands between a deadline and its close.
 import math
 import time
 
-from protoblend.commit_log.commands import AuditRecord, CloseRound, ConfirmRound
+from protoblend.commit_log.commands import AuditRecord, CloseRound, ConfirmRound, ShiftDeadline
 from protoblend.membership.heartbeats import FailureDetector
 from protoblend.protocol.messages import CurrentRound
 from protoblend.protocol.rounds import RoundRecord
@@ -42,8 +42,9 @@ class RoundClock:
         """Return the time until the close by the wall clocks, and by the monotonic clock."""
         record = self._follower.state.open_round.record
         wall_seconds = record.closes_at - self._heartbeats.get_cluster_time()
-        if (record.round, record.closes_at) != self._timed_deadline:
-            self._timed_deadline = record.round, record.closes_at
+        # `ConfirmRound` starts a new duration. `ShiftDeadline` keeps it, and so the measurements.
+        if (record.round, record.duration_seconds) != self._timed_deadline:
+            self._timed_deadline = record.round, record.duration_seconds
             self._monotonic_deadline = time.monotonic() + record.duration_seconds
             saw_round_open = abs(record.duration_seconds - wall_seconds) <= _CLOCK_TOLERANCE_SECONDS
             self._measured_deadline = self._monotonic_deadline if saw_round_open else None
@@ -61,11 +62,32 @@ class RoundClock:
         """For a round whose opening this node missed. The wall clocks may have stepped since."""
         if (deadline := self._heartbeats.find_round_deadline(record.closes_at)) is not None:
             return deadline
-        # A clock that this node has not heard yet may still move the majority's time.
-        min_seconds = record.closes_at - self._heartbeats.get_cluster_time(is_upper_bound=True)
-        is_reliable = wall_seconds - min_seconds <= _CLOCK_TOLERANCE_SECONDS
         is_in_round = 0 < wall_seconds <= record.duration_seconds
-        return now + wall_seconds if is_reliable and is_in_round else None
+        return now + wall_seconds if self._is_cluster_time_reliable() and is_in_round else None
+
+    def _is_cluster_time_reliable(self) -> bool:
+        """A clock that this node has not heard yet may still move the majority's time."""
+        upper_bound = self._heartbeats.get_cluster_time(is_upper_bound=True)
+        return upper_bound - self._heartbeats.get_cluster_time() <= _CLOCK_TOLERANCE_SECONDS
+
+    def _create_deadline_shift(self) -> ShiftDeadline | None:
+        """After a step, commit the measured deadline, because a full restart would lose it."""
+        record, heartbeats = self._follower.state.open_round.record, self._heartbeats
+        # In this order, a pause of the process between the two readings can only lower the sum.
+        cluster_time = heartbeats.get_cluster_time()
+        remaining_seconds = self.get_seconds_until_close()
+        # The earliest node closes the round. This node's machine may have been suspended.
+        if (deadline := heartbeats.find_round_deadline(record.closes_at)) is not None:
+            other_seconds = deadline - time.monotonic() - _CLOCK_TOLERANCE_SECONDS
+            remaining_seconds = min(remaining_seconds, other_seconds)
+        closes_at = cluster_time + remaining_seconds
+        is_needed = min(remaining_seconds, closes_at - record.closes_at) > _CLOCK_TOLERANCE_SECONDS
+        has_level = self._follower.state.feature_level >= ShiftDeadline.feature_level
+        if not (is_needed and has_level and self._is_cluster_time_reliable()):
+            return None
+        return ShiftDeadline(
+            round=record.round, previous_closes_at=record.closes_at, closes_at=closes_at
+        )
 
     def get_seconds_since_close(self, round_number: int) -> float:
         """Count from the scheduled close, or from an earlier close by an operator."""
@@ -87,6 +109,8 @@ class RoundClock:
             now = self._heartbeats.get_cluster_time()
             await self._follower.submit(ConfirmRound(round=state.round, confirmed_at=now))
             return
+        if (shift := self._create_deadline_shift()) is not None:
+            await self._follower.submit(shift)
         if (remaining_seconds := self.get_seconds_until_close()) > 0:
             await self._follower.round_signal.wait(min(remaining_seconds, _MAX_WAIT_SECONDS))
         if self._follower.state.is_deadline_confirmed and self.get_seconds_until_close() == 0:

@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from protoblend.commit_log.commands import ShiftDeadline
 from protoblend.membership import heartbeats as heartbeats_module
 from protoblend.node.state.rounds import clock
 from tests.support.scripted import Clock
@@ -77,11 +78,6 @@ async def test_a_node_that_restarts_after_a_step_learns_the_age_of_the_round(mon
     assert restarted_clock.get_seconds_until_close() == 0
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="full_restart_after_step_closes_round: the measured deadline is only in memory",
-)
 async def test_a_full_restart_after_a_step_keeps_the_round_open(monkeypatch):
     monkeypatch.setattr(clock, "time", Clock())
     state = create_state()
@@ -92,3 +88,49 @@ async def test_a_full_restart_after_a_step_keeps_the_round_open(monkeypatch):
     heartbeats.get_cluster_time = lambda **_: 3600
     await round_clock.close_round_when_due()
     assert clock.RoundClock(follower, heartbeats).get_seconds_until_close() >= 595
+
+
+@pytest.mark.parametrize(
+    ("cluster_time", "upper_bound", "other_seconds", "feature_level", "expected"),
+    [
+        pytest.param(3600, 3600, 600, 4, 4195, id="step"),
+        pytest.param(8, 8, 600, 4, 600, id="small-step"),
+        pytest.param(300, 300, 300, 4, 600, id="suspended-machine"),
+        pytest.param(3600, math.inf, 600, 4, 600, id="unheard-majority"),
+        pytest.param(3600, 3600, 600, 3, 600, id="rolling-upgrade"),
+    ],
+)
+async def test_only_a_step_shifts_the_deadline_and_the_close_stays_in_time(
+    monkeypatch, cluster_time, upper_bound, other_seconds, feature_level, expected
+):
+    monkeypatch.setattr(clock, "time", time := Clock())
+    state = create_state()
+    state.feature_level = feature_level
+    follower = AsyncMock(state=state, submit=AsyncMock(side_effect=state.apply))
+    heartbeats = SimpleNamespace(
+        find_round_deadline=lambda _: time.monotonic() + other_seconds,
+        get_cluster_time=lambda **_: 0,
+    )
+    round_clock = clock.RoundClock(follower, heartbeats)
+    await round_clock.close_round_when_due()
+    heartbeats.get_cluster_time = lambda is_upper_bound=False: (
+        upper_bound if is_upper_bound else cluster_time
+    )
+    remaining_seconds = round_clock.get_seconds_until_close()
+    for _ in range(2):
+        await round_clock.close_round_when_due()
+    assert follower.submit.call_count == (expected != 600)
+    assert state.open_round.record.closes_at == expected
+    assert round_clock.get_seconds_until_close() == remaining_seconds
+    # The clocks are corrected.
+    heartbeats.get_cluster_time, time.seconds = lambda **_: 600, time.seconds + 600
+    assert round_clock.get_seconds_until_close() == 0
+
+
+def test_a_late_shift_changes_nothing():
+    state = create_state()
+    for number, previous_closes_at in ((0, 600), (1, 500)):
+        state.apply(
+            ShiftDeadline(round=number, previous_closes_at=previous_closes_at, closes_at=9000)
+        )
+    assert state.open_round.record.closes_at == 600
