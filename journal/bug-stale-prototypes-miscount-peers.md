@@ -15,7 +15,8 @@ are still in at most one block. Both errors are now 0.02.
 has no prototype. Only removing the reserve was rejected, as every class of few distinct rows would lose
 its prototype.
 
-**Open.** Rare rows still weigh too much where classes overlap. One run each, with six classes:
+**Replaced** by [rounded means](bug-repeats-evict-prototype.md), because rare rows still weighed too much
+where classes overlap. One run each, with six classes:
 
 | Features, decimals, deviation, signal per person | Rows | Largest prototype error in people |
 |---|---|---|
@@ -26,5 +27,5 @@ its prototype.
 | 1, 2, 0.05, 0.1 | 2,000 | 0.59 |
 
 **Tests.** `test_prototypes_follow_levels_that_return_to_earlier_values` and
-`test_repeats_of_a_block_after_a_reset_have_the_same_noise` in
+`test_repeats_of_a_block_after_a_reset_do_not_reveal_its_sum` in
 `tests/unit/site/model/test_sample_identity.py`.

@@ -256,7 +256,7 @@ def test_repeats_replace_old_samples_but_leave_a_prototype(monkeypatch):
     monkeypatch.setattr(samples, "WINDOW_SIZE", 120)
     model = SiteModel(create_encoder(4))
     model.add_samples(np.tile(draw_rows(4), (20, 1)), 2400 * [0], np.arange(2400))
-    assert model.build_upload().sample_counts == (69,)
+    assert model.build_upload().sample_counts == (117,)
 
 
 @pytest.mark.parametrize("feature_count", [3, 4])
@@ -271,7 +271,7 @@ def test_prototypes_follow_levels_that_return_to_earlier_values(monkeypatch, fea
     assert np.allclose(prototypes.mean(axis=1), [-60, -63, -66], atol=0.3)
 
 
-def test_repeats_of_a_block_after_a_reset_have_the_same_noise():
+def test_repeats_of_a_block_after_a_reset_do_not_reveal_its_sum():
     model, rows = SiteModel(create_encoder(16)), draw_rows()
     model.add_samples(rows[3:6], 3 * [0], TIMES[3:6])
     model = model.create_successor(model.encoder)
@@ -281,7 +281,8 @@ def test_repeats_of_a_block_after_a_reset_have_the_same_noise():
     model.add_samples(rows[:1], [1], TIMES[:1])
     assert not model.build_upload().classes
     model.add_samples(rows[2::-1], 3 * [0], TIMES[:3] + 1000)
-    assert np.array_equal(model.build_upload().get_prototypes(), expected)
+    (prototype,), mean = model.build_upload().get_prototypes(), rows[:3].mean(axis=0)
+    assert np.linalg.norm(prototype - mean) >= np.linalg.norm(expected - mean)
 
 
 @pytest.mark.parametrize("later_row_count", [0, 600])
@@ -295,28 +296,15 @@ def test_evicted_rows_from_an_earlier_version_are_not_learned_again(monkeypatch,
     assert counts == [0, 120]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="distinct_rows_bias_prototypes: a prototype weighs rare and frequent rows equally",
-)
 def test_prototypes_of_two_integer_features_are_the_class_means():
     model, labels = SiteModel(create_encoder(2)), np.arange(2000) // 25 % 4
     rows = np.random.default_rng(0).normal(-60 - 1.5 * labels[:, None], 1, (2000, 2)).round()
     model.add_samples(rows, labels, np.arange(2000))
     counts = (-60 - model.build_upload().get_prototypes().mean(axis=1)) / 1.5
-    with check_promise():
-        assert np.allclose(counts, range(4), atol=0.2)
+    assert np.allclose(counts, range(4), atol=0.2)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="distinct_rows_bias_prototypes: a block is published in only one class",
-)
 def test_classes_with_the_same_rows_both_have_a_prototype():
     model, rows = SiteModel(create_encoder(3)), np.random.default_rng(0).integers(-52, -50, (60, 3))
     model.add_samples(rows, np.repeat([0, 1], 30), np.arange(60))
-    classes = model.build_upload().classes
-    with check_promise():
-        assert classes == (0, 1)
+    assert model.build_upload().classes == (0, 1)
