@@ -74,9 +74,12 @@ def read_label_file(
             is_explicit=bool(options.time),
             date_name=header.names[indices[0]],
             refuses_ranges=False,
+            shares_date=indices != header.time_indices,
         )
         for indices in time_columns
     ]
+    first_rows = (split_cells(record.text, records.delimiter) for record in records.peek_records())
+    parsers[0].inspect_rows(first_rows, time_columns[0])
     sites = {i: "" for i, x in enumerate(header_cells) if " ".join(split_name(x)) in _SITE_NAMES}
     line_numbers, labels, times, fold_seconds = list[int](), [], [], []
     is_date = list[bool]()

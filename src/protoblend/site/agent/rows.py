@@ -16,6 +16,7 @@ from protoblend.runtime.csv_records import (
     Record,
     RecordReader,
     normalize_name,
+    split_cells,
 )
 from protoblend.site.agent.cells import is_missing, is_number, parse_label, parse_number
 from protoblend.site.agent.columns import (
@@ -269,13 +270,18 @@ class RowReader:
 
     def _create_time_parser(self) -> TimeParser:
         name, options = "".join(self.header.time_names[-1:]), self._options
-        return TimeParser(
+        parser = TimeParser(
             name,
             options.time_format,
             is_file=self.is_file,
             is_explicit=bool(options.time),
             date_name="".join(self.header.time_names[:1]),
         )
+        if self.is_file:
+            records, delimiter = self._records.peek_records(), self._records.delimiter
+            rows = (split_cells(record.text, delimiter) for record in records)
+            parser.inspect_rows(rows, self.header.time_indices)
+        return parser
 
     def _replace_header(self, text: str, *, is_comment: bool) -> bool:
         """Adopt a header in `text` that has every column in use. Returns whether that is all."""

@@ -1,9 +1,10 @@
 """Converts the text of a time column to Unix seconds, and finds times that cannot be right."""
 
 import contextlib
+import itertools
 import math
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, timedelta, tzinfo
 
 import numpy as np
@@ -42,6 +43,8 @@ _NUMBER = re.compile(
 _UTC_SUFFIX = re.compile(r"(\dZ|UTC|GMT)\b")
 _CLOCK_CELL = re.compile(r"\d\d?:\d\d(:\d\d([.,]\d+)?)?( ?[AP]M)?", re.IGNORECASE)
 _ZONE_STEP_SECONDS = 900
+# This many rows of a file show whether its date column has other times than midnight.
+_INSPECTED_ROW_COUNT = 100
 # An outlier is this far from the other times, and at most this share of them are outliers.
 _OUTLIER_GAP_SECONDS = 6 * 3600
 _MAX_OUTLIER_SHARE = 0.01
@@ -76,6 +79,8 @@ class TimeParser:
     A column that starts with a possible day number is ambiguous if `is_file`. Otherwise it is a
     sensor's uptime, unless its first step is too small for that or its decimals are times of day.
     With `is_explicit`, the user named the column, so no date column changes a number in it.
+    Otherwise a complete time in an earlier date column has priority, unless `name` is `time`,
+    or the start or end of a period that `shares_date`.
     Without `refuses_ranges`, the caller checks `ranges` after the last value.
     """
 
@@ -89,6 +94,7 @@ class TimeParser:
         is_explicit: bool = False,
         date_name: str = "",
         refuses_ranges: bool = True,
+        shares_date: bool = False,
     ) -> None:
         # Whether a time without an offset has been parsed.
         self.has_used_time_zone = False
@@ -97,19 +103,18 @@ class TimeParser:
         self.has_only_dates = True
         # Whether the last parsed time was only a date.
         self.is_date = False
+        self.is_midnight = False
         # How much later the clock shows the last parsed time again, or 0.
         self.fold_seconds = 0.0
         self.ranges, self._refuses_ranges = RangeDetector(time_zone), refuses_ranges
         self._time_zone = time_zone
-        self._name = name
+        self._has_seconds_format = time_format == "seconds"
+        self._time_format = None if self._has_seconds_format else time_format
+        self._column_names = name, date_name
+        self._set_column(name, date_name)
         self._is_file, self._is_explicit = is_file, is_explicit
-        self._time_format = None if time_format == "seconds" else time_format
         words = split_name(name)
         unit = "".join(words[-1:])
-        zone_words = words if "local" in words else words + split_name(date_name)
-        self._is_utc = bool({"utc", "gmt"} & set(zone_words))
-        self._is_utc &= not any(map(str.isdecimal, zone_words))
-        self._units_per_second = 1.0 if time_format == "seconds" else _UNITS_PER_SECOND.get(unit)
         self._may_be_days = not self._units_per_second and unit not in _SECOND_UNITS
         # Beside a date, `1430` is a time of day in `time`, but may be an uptime in `timestamp`.
         self._may_be_clock = self._may_be_days and "time" in words
@@ -117,9 +122,28 @@ class TimeParser:
         # Of the distinct numbers since the last compact time, and of the recent compact times.
         self._number_count = self._compact_time_count = 0
         self._last_number: float | None = None
+        # Present if the date column may replace this one.
+        self._date_parser: TimeParser | None = None
+        if date_name not in ("", name) and name != "time" and not (is_explicit or shares_date):
+            self._date_parser = TimeParser(date_name, time_format, time_zone, refuses_ranges=False)
+        self._has_complete_dates = False
+
+    def inspect_rows(self, rows: Iterable[Sequence[str]], indices: Sequence[int]) -> None:
+        """Read ahead in a file, whose date column may have complete times from midnight on."""
+        if self._date_parser:
+            for cells in itertools.islice(rows, _INSPECTED_ROW_COUNT):
+                if len(cells) > indices[0]:
+                    self._has_complete_date(cells, indices)
 
     def parse_cells(self, cells: Sequence[str], indices: Sequence[int]) -> float:
         """Parse the time of a row. Two `indices` are those of a date and a time."""
+        if self._has_complete_date(cells, indices):
+            name, date_name = self._column_names
+            self._set_column(date_name, date_name)
+            try:
+                return self.parse_time(cells[indices[0]].strip())
+            finally:
+                self._set_column(name, date_name)
         seconds = self.parse_time(*(cells[index].strip() for index in reversed(indices)))
         if self.has_only_dates and not self._is_explicit:
             for cell in filter(_CLOCK_CELL.fullmatch, map(str.strip, cells)):
@@ -162,6 +186,34 @@ class TimeParser:
             )
         return seconds
 
+    def _set_column(self, name: str, date_name: str) -> None:
+        """Take the time zone and the unit from the names of the columns."""
+        self._name, words = name, split_name(name)
+        zone_words = words if "local" in words else words + split_name(date_name)
+        self._is_utc = bool({"utc", "gmt"} & set(zone_words))
+        self._is_utc &= not any(map(str.isdecimal, zone_words))
+        unit = "".join(words[-1:])
+        self._units_per_second = 1.0 if self._has_seconds_format else _UNITS_PER_SECOND.get(unit)
+
+    def _has_complete_date(self, cells: Sequence[str], indices: Sequence[int]) -> bool:
+        """Whether the date column has the row's time. Exports also write a date as its midnight."""
+        if not (parser := self._date_parser):
+            return False
+        if indices[0] > indices[-1] and not self._is_uptime(cells[indices[-1]].strip()):
+            return False
+        try:
+            if parser.parse_time(cells[indices[0]].strip()) < _MIN_UNIX_SECONDS or parser.is_date:
+                return False
+        except ValueError:
+            return False
+        self._has_complete_dates |= not parser.is_midnight
+        return self._has_complete_dates
+
+    def _is_uptime(self, text: str) -> bool:
+        if self._time_format or not _NUMBER.fullmatch(text):
+            return False
+        return float(text.replace(",", ".")) / (self._units_per_second or 1) < _MIN_UNIX_SECONDS
+
     def _is_day_number(self, value: float, previous_value: float | None) -> bool:
         self._may_be_days = _SPREADSHEET_DAYS[0] <= value < _SPREADSHEET_DAYS[1]
         step = math.inf if previous_value is None else abs(value - previous_value)
@@ -177,8 +229,7 @@ class TimeParser:
         if not date_text:
             return text
         if number := _NUMBER.fullmatch(text):
-            seconds = float(text.replace(",", ".")) / (self._units_per_second or 1)
-            if self._is_explicit or seconds >= _MIN_UNIX_SECONDS:
+            if self._is_explicit or not self._is_uptime(text):
                 return text
         elif starts_with_date(text):
             return text
@@ -198,7 +249,13 @@ class TimeParser:
             )
         # Exports write a date as its midnight.
         time = parse_datetime(text := f"{day.date()} {text}")
-        return text if time.tzinfo else time.replace(tzinfo=day.tzinfo).isoformat()
+        if time.tzinfo:
+            return text
+        time = time.replace(tzinfo=day.tzinfo)
+        is_utc_time = day.utcoffset() == timedelta() and day.time() != datetime.min.time()
+        if is_utc_time and not self._is_utc and _is_zone_offset((time - day).total_seconds()):
+            raise _UnusableTimeError("are the times of two zones; pass the date as --time-column")
+        return time.isoformat()
 
     def _parse_formatted(self, text: str, date_text: str, time_format: str) -> float:
         if time_format == "excel":
@@ -262,10 +319,12 @@ class TimeParser:
                 raise _UnusableTimeError("is rounded; export it with all of its digits")
         self._number_count += value != self._last_number
         self._last_number, self.has_only_dates = value, False
+        self.is_midnight = value / divisor % 86400 == 0
         return value / divisor
 
     def _convert_time(self, time: datetime, text: str) -> float:
         self.is_date = not _has_time_of_day(text, time)
+        self.is_midnight = time.time() == datetime.min.time()
         self.has_only_dates &= self.is_date
         if time.tzinfo is None:
             self.has_used_time_zone |= not self._is_utc
@@ -288,8 +347,7 @@ def is_shifted_by_zone(seconds: float, name: str, text: str) -> bool | None:
         return None
     if parser.has_used_time_zone or parser.has_only_dates:
         return None
-    offset = round(difference / _ZONE_STEP_SECONDS) * _ZONE_STEP_SECONDS
-    return 0 < abs(offset) < 86400 and abs(difference - offset) <= 60
+    return _is_zone_offset(difference)
 
 
 def parse_uptime(name: str, text: str) -> float:
@@ -348,6 +406,11 @@ def find_isolated_times(times: NDArray[np.float64]) -> NDArray[np.bool_]:
     groups[order] = np.cumsum(np.diff(times[order], prepend=-np.inf) > _OUTLIER_GAP_SECONDS)
     is_isolated = np.bincount(groups)[groups] <= 2
     return np.asarray(is_isolated & (_is_rare(is_isolated) and len(times) >= _MIN_ISOLATED_COUNT))
+
+
+def _is_zone_offset(seconds: float) -> bool:
+    offset = round(seconds / _ZONE_STEP_SECONDS) * _ZONE_STEP_SECONDS
+    return 0 < abs(offset) < 86400 and abs(seconds - offset) <= 60
 
 
 def _is_rare(flags: NDArray[np.bool_]) -> bool:

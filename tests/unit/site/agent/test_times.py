@@ -1,5 +1,6 @@
 """An option beats a guess, no part of a time is dropped, and an ambiguous one is refused."""
 
+import contextlib
 import io
 from datetime import UTC, datetime
 from zoneinfo import ZoneInfo
@@ -14,7 +15,7 @@ from protoblend.site.agent.rows import RowReader
 from protoblend.site.agent.times import AmbiguousTimeError, TimeParser
 from protoblend.site.state.label_import import import_labels
 from protoblend.site.state.store import SiteStore
-from tests.support.agent_rows import draw_features, format_rows, parse_counts
+from tests.support.agent_rows import PipeInput, draw_features, format_rows, parse_counts
 from tests.support.promises import BrokenPromiseError, check_promise
 
 PARIS = ZoneInfo("Europe/Paris")
@@ -330,3 +331,75 @@ async def test_periods_follow_a_time_of_day_rather_than_an_uptime(call_agent):
     output = await call_agent(format_rows(draw_features(labels, 1), **columns), "--every", "60")
     times = [float(line.split(",")[1]) for line in output.splitlines()[1:]]
     assert np.diff(times).tolist() == [60, 60]
+
+
+@pytest.mark.parametrize("start_time", [TIME, TIME // 86400 * 86400, TIME // 86400 * 86400 - 600])
+@pytest.mark.parametrize(
+    ("names", "template"),
+    [
+        ("date,created_at", "{utc:%FT%TZ},{later:%FT%TZ}"),
+        ("date,createdAt", "{seconds},{later:%FT%TZ}"),
+        ("date,local_time", "{utc:%FT%TZ},{local:%H:%M}"),
+        ("date (UTC),local_time", "{utc:%F %T},{local:%H:%M}"),
+        ("date,timestamp", "{utc:%FT%TZ},{utc:%d/%m/%Y %H:%M}"),
+        ("date,millis", "{seconds},1234"),
+        ("millis,date", "1234,{seconds}"),
+        ("date,timestamp", "{utc:%F} 00:00:00,{seconds}"),
+        ("timestamp,created_date", "{seconds},{later:%FT%TZ}"),
+    ],
+)
+def test_first_complete_time_has_priority(names, template, start_time):
+    times, text = list(range(start_time, start_time + 1800, 600)), f"{names},label,a\n"
+    for seconds in times:
+        utc, later = (datetime.fromtimestamp(seconds + delay, UTC) for delay in (0, 420))
+        cells = template.format(seconds=seconds, utc=utc, later=later, local=utc.astimezone(PARIS))
+        text += f"{cells},3,1\n"
+    assert [start for start, _ in read_labels(text).periods] == times
+    assert [row.time for row in RowReader(io.StringIO(text))] == times
+    # On a pipe, a first time at midnight may be only a date.
+    index = int(start_time % 86400 == 0)
+    assert [row.time for row in list(RowReader(PipeInput(text)))[index:]] == times[index:]
+
+
+def test_local_time_of_day_does_not_get_the_offset_of_a_utc_time():
+    text = "date,time,label\n2027-01-08T13:30:00Z,14:30,3\n"
+    with pytest.raises(ValueError, match=r"line 2: .* two zones"):
+        read_labels(text)
+    assert read_labels(text, time="date").periods == [(TIME, TIME + 900)]
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        pytest.param(
+            cells, marks=pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason=reason)
+        )
+        for cells, reason in [
+            (
+                ["2027-01-08 22:00-06:15", "2027-01-09 22:00-06:15"],
+                "overnight_range_read_as_offset: it is also a valid time with an offset",
+            ),
+            (
+                ["46395.25", "46395.5", "46395.75"],
+                "piped_day_numbers_read_as_uptime: they are also an uptime at four rows a second",
+            ),
+        ]
+    ],
+)
+def test_ambiguous_times_on_a_pipe_are_refused(cells):
+    reader = RowReader(PipeInput("time,label,a\n" + "".join(f"{cell},3,1\n" for cell in cells)))
+    with contextlib.suppress(AmbiguousTimeError):
+        list(reader)
+        with check_promise():
+            assert reader.invalid_row_count
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="uptime_read_as_date: its first value is also a valid date",
+)
+def test_uptime_that_starts_like_a_past_date_gives_its_first_row_the_right_time():
+    first, _ = RowReader(PipeInput("timestamp,label,a\n20250108,,1\n20259108,,1\n"))
+    with check_promise():
+        assert first.time == 20250108
