@@ -20,7 +20,9 @@ class LiveRowTracker:
     """Not thread-safe. `seconds` is a row's time, and `now` the device's time at its arrival."""
 
     def __init__(self) -> None:
-        self._last_time = math.nan
+        self._last_time = self._last_arrival_time = math.nan
+        # That of the previous live row, if it preceded `_last_time` by more than jitter.
+        self._earlier_time = math.nan
         self._zone_offset_seconds = 0
         # How far the rows' times have been ahead of the device's, and since which device time.
         self._lead_seconds, self._lead_start_time = math.nan, -math.inf
@@ -42,15 +44,28 @@ class LiveRowTracker:
         return False
 
     def advance_time(self, seconds: float, now: float) -> float | None:
-        """Return the time from which the clock has advanced to a live row, or else None."""
+        """Return the time from which the clock has advanced to a live row, or else None.
+
+        An earlier row starts another pass only if the device's clock went back too, or once the
+        rows ascend from it. A batch may have its newest row first.
+        """
         previous_time, step_seconds = self._last_time, seconds - self._last_time
         is_next = 0 < step_seconds <= _MAX_GAP_SECONDS
-        if not self._is_live(seconds, now) or -MAX_JITTER_SECONDS < step_seconds <= 0:
+        if not self._is_live(seconds, now):
             # The late rows of a backlog belong to the same pass of the clock.
             self._last_time = seconds if is_next else previous_time
             return None
-        self._last_time = seconds
-        return previous_time if is_next else seconds
+        start_time = previous_time if is_next else seconds
+        earlier_time, self._earlier_time = self._earlier_time, math.nan
+        if earlier_time < seconds <= previous_time:
+            start_time = earlier_time
+        elif -MAX_JITTER_SECONDS < step_seconds <= 0:
+            return None
+        elif step_seconds < 0 and now >= self._last_arrival_time:
+            self._earlier_time = seconds
+            return None
+        self._last_time, self._last_arrival_time = seconds, now
+        return start_time
 
     def _is_live(self, seconds: float, now: float) -> bool:
         offsets = 0, self._zone_offset_seconds

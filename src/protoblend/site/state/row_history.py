@@ -84,6 +84,10 @@ class RowHistory:
     def add_rows(self, rows: NDArray[np.float32], times: NDArray[np.float64]) -> None:
         """Keep the first row of each interval. A row whose time is NaN is left out."""
         now = time.time()
+        if np.count_nonzero(np.diff(times) <= -MAX_JITTER_SECONDS) > 1:
+            # A clock is not set back twice within a batch, so the rows are in no order.
+            order = np.argsort(times, kind="stable")
+            rows, times = rows[order], times[order]
         for features, seconds in zip(rows, times.tolist(), strict=True):
             if not math.isfinite(seconds):
                 continue

@@ -82,3 +82,33 @@ def test_latest_rows_of_a_failed_write_are_written_later(tmp_path, row_count, mi
     times = history.read_times().tolist()
     assert times[-min_count:] == list(range(row_count - min_count, row_count))
     assert len(times) <= max_count
+
+
+@pytest.mark.parametrize("feature_count", [4, 48])
+@pytest.mark.parametrize(("is_shuffled", "call_count"), [(False, 1), (False, 20), (True, 1)])
+def test_order_of_a_live_batch_makes_no_row_ambiguous(
+    tmp_path, monkeypatch, feature_count, is_shuffled, call_count
+):
+    history, random = RowHistory(tmp_path, feature_count), np.random.default_rng(0)
+    for start in range(1000, 1080, 20):
+        monkeypatch.setattr(time, "time", lambda now=start + 20: now)
+        offsets = random.permutation(20) if is_shuffled else np.arange(20)[::-1]
+        for times in np.split(start + offsets, call_count):
+            add_rows(history, times, feature_count)
+    times = history.read_times()
+    assert len(times) == 80 // history.interval_seconds
+    assert not history.find_ambiguous_rows(times).any()
+
+
+@pytest.mark.parametrize("period_seconds", [1, 7])
+def test_rows_are_ambiguous_if_only_the_sensor_clock_is_set_back(
+    tmp_path, monkeypatch, period_seconds
+):
+    history = RowHistory(tmp_path, 4)
+    for now in range(1000, 1200, period_seconds):
+        monkeypatch.setattr(time, "time", lambda now=now: now)
+        add_rows(history, [now + 40.5 * (now < 1100)])
+    times = history.read_times()
+    is_ambiguous = history.find_ambiguous_rows(times)
+    assert is_ambiguous[(times >= 1100) & (times < 1140)].all()
+    assert not is_ambiguous[(times < 1090) | (times > 1150)].any()
