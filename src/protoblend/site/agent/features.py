@@ -1,12 +1,15 @@
 """Matches the input's columns to the features and the encoder that the site has saved."""
 
 import logging
+import re
 
 from protoblend.runtime.csv_records import normalize_name
 from protoblend.site.agent.columns import ColumnOptions, format_names
 from protoblend.site.agent.rows import RowReader
 from protoblend.site.encoder import FeatureEncoder, MissingEncoder, create_encoder
 from protoblend.site.state.store import SiteStore
+
+_NUMBER = re.compile(r"\d+")
 
 _logger = logging.getLogger("protoblend.site")
 
@@ -46,6 +49,8 @@ def match_features(
         )
     if store.model:
         _adapt_store(store, names, saved_names, is_rename=options.features is not None)
+    if options.features is not None and _is_renumbered(names, saved_names):
+        store.settings.feature_names = None
     store.set_feature_names(names)
     reader.select_features(names)
     used_names = {*names, *(reader.header.names[index] for index in reader.header.time_indices)}
@@ -75,6 +80,17 @@ def _adapt_store(
         # The recorded rows have other features, so later labels must not match them.
         store.replace_model(store.model.create_successor(create_encoder(len(names))))
         store.settings.feature_names = None
+
+
+def _is_renumbered(names: list[str], saved_names: list[str]) -> bool:
+    """Whether the names differ only in their numbers, and those keep their order."""
+
+    def describe_names(names: list[str]) -> tuple[list[list[str]], list[int]]:
+        numbers = [list(map(float, _NUMBER.findall(name))) for name in names]
+        order = sorted(range(len(names)), key=numbers.__getitem__)
+        return list(map(_NUMBER.split, names)), order
+
+    return describe_names(names) == describe_names(saved_names)
 
 
 def _choose_names(

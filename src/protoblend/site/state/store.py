@@ -99,7 +99,7 @@ class SiteStore(SiteContent):
                 f"the samples in {self.directory} have their features in another order, which "
                 f"starts with {saved_names[:5]}, and has {moved_names[0]!r} at index "
                 f"{indices[moved_names[0]]}; pass the features in that order, with a renamed one "
-                "at its old index"
+                "at its old index. To give a feature another one's name, rename that one first"
             )
         self.settings.feature_names = names
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import re
 
 import numpy as np
 import pytest
@@ -241,3 +242,13 @@ def test_errors_after_the_first_row_of_a_pipe_remove_no_feature(error_count):
     reader.drop_text_columns(may_revise=True)
     assert list(reader)[-1].features.tolist() == [3, 4]
     assert reader.invalid_row_count == error_count
+
+
+async def test_listed_columns_may_be_renumbered(call_agent):
+    await call_agent(TRAINING_TEXT)
+    text = re.sub(r"f(\d+)", lambda match: f"f{int(match[1]) + 1}", format_rows(FEATURES))
+    names = [f"f{index + 1}" for index in range(FEATURE_COUNT)]
+    option = "--feature-columns"
+    await call_agent(text, option, ",".join(names[::-1]), expected_error="in another order")
+    assert parse_counts(await call_agent(text, option, ",".join(names))) == COUNTS
+    assert parse_counts(await call_agent(text)) == COUNTS
