@@ -11,7 +11,7 @@ from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from protoblend.runtime.csv_records import DELIMITERS, RecordReader, normalize_name, split_cells
-from protoblend.site.agent.cells import has_comment_marker, is_number
+from protoblend.site.agent.cells import has_comment_marker, is_missing, is_number
 from protoblend.site.agent.columns import ColumnOptions, Header
 
 # After this many lines of numbers, or lines of any kind on a pipe, the input has no header.
@@ -37,6 +37,7 @@ def find_first_header(records: RecordReader, options: ColumnOptions, *, is_file:
     # NumPy's `savetxt` writes the header as a comment. A comment counts only if rows follow.
     header_cells: list[str] | None = None
     first_text, row_count, other_format_count = None, 0, 0
+    max_other_format_count = _MAX_LINES_BEFORE_HEADER if is_file else _MAX_ROWS_BEFORE_HEADER
     for line_count, record in enumerate(records, 1):
         text, is_comment = record.text.lstrip("# "), has_comment_marker(record.text)
         cells = split_cells(text, max(DELIMITERS, key=text.count))
@@ -53,16 +54,19 @@ def find_first_header(records: RecordReader, options: ColumnOptions, *, is_file:
         elif number_count > len(cells) / 2 and not is_comment:
             _logger.warning("skipped line %d, which precedes the header", record.line_number)
             row_count += 1
-        elif not is_comment and _has_many_numbers(text):
-            _logger.warning("skipped line %d, which is no CSV header", record.line_number)
+        elif not is_comment and _is_other_format_row(text):
+            if other_format_count < _MAX_ROWS_BEFORE_HEADER:
+                _logger.warning("skipped line %d, which is no CSV header", record.line_number)
             other_format_count += 1
         else:
             other_format_count = 0
             first_text = text if len(cells) > 1 and not row_count else first_text
             if line_count == _MAX_ROWS_BEFORE_HEADER and not is_file:
                 _logger.warning("waiting for a header that names the column %r", options.label)
-        if _MAX_ROWS_BEFORE_HEADER in (row_count, other_format_count) or (
-            line_count == _MAX_LINES_BEFORE_HEADER and not is_file
+        if (
+            row_count == _MAX_ROWS_BEFORE_HEADER
+            or other_format_count == max_other_format_count
+            or (line_count == _MAX_LINES_BEFORE_HEADER and not is_file)
         ):
             break
     if header_cells:
@@ -129,6 +133,8 @@ def _find_offset(
     return offsets[0] if len(offsets) == 1 else expected_offset
 
 
-def _has_many_numbers(text: str) -> bool:
+def _is_other_format_row(text: str) -> bool:
+    """Whether `text` is a JSON object with numbers, or has only values, unlike `gain 3: 1.03`."""
     tokens = _TOKEN.findall(text)
-    return 3 * sum(map(is_number, tokens)) >= len(tokens) > 0
+    has_name = any(_NAME.match(token) and not is_missing(token) for token in tokens)
+    return any(map(is_number, tokens)) and (text.startswith("{") or not has_name)

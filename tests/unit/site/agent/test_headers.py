@@ -139,3 +139,15 @@ def test_pause_of_a_nonblocking_input_is_not_its_end(monkeypatch):
         reader = RowReader(stream, reads_ahead=False)
         reader.drop_text_columns(may_revise=True)
         assert [row.label for row in itertools.islice(reader, 2)] == [12, 3]
+
+
+@pytest.mark.parametrize(
+    ("stream_type", "line"),
+    [
+        *itertools.product([io.StringIO, PipeInput], ["subcarrier 3: gain 1.03", "gain[3]=6"]),
+        (io.StringIO, "1.03 0.98"),
+    ],
+)
+def test_settings_may_precede_the_header(stream_type, line):
+    (row,) = RowReader(stream_type(256 * f"{line}\n" + "label,a\n3,1\n"))
+    assert row.label == 3
