@@ -21,3 +21,5 @@ second: 354 MB a day by calculation, against a target of 30.
 
 **Tests.** In `tests/unit/site/test_interruptions.py`, `test_running_site_syncs_its_rows` keeps only
 synced content, and `test_rows_from_before_a_power_loss_take_labels` is expected to fail.
+`test_nothing_confirmed_depends_on_the_periodic_sync` turns that sync off, and keeps only synced files and
+directory entries after a sample, a label, an import and an upload. It found no loss.

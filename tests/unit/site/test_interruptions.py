@@ -1,15 +1,19 @@
 """A site keeps taking part, and keeps its rows, through errors, new encoders and power losses."""
 
 import asyncio
+import os
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 from protoblend import Site, create_encoder
 from protoblend.protocol.errors import ProblemError
+from protoblend.site.labels import create_periods
+from protoblend.site.state.label_import import submit_request
 from tests.support.agent_rows import FEATURE_COUNT, draw_features, format_rows
 from tests.support.cluster import wait_until
 from tests.support.mock_cluster import SITE_ID, TOKEN
@@ -108,6 +112,54 @@ async def test_power_loss_keeps_confirmed_labels_and_the_rows_to_correct_them(
     assert site.add_samples(rows + 1, LABELS) == 0
     assert site.add_labels(*periods, source="door")[2:4] == (9, 0)
     assert site.add_labels(periods[0], [2], periods[2], source="door")[2:4] == (9, 9)
+
+
+@pytest.fixture
+def copy_synced_files(monkeypatch):
+    """Return a function that copies only the directory entries and the content that were synced."""
+    contents, entries, sync_descriptor = {}, {}, os.fsync
+
+    def record_sync(descriptor):
+        if (path := Path(f"/proc/self/fd/{descriptor}")).is_dir():
+            entries[path.stat().st_ino] = {entry.name: entry.inode() for entry in os.scandir(path)}
+        else:
+            contents[path.stat().st_ino] = path.read_bytes()
+        sync_descriptor(descriptor)
+
+    def copy_files(source, destination):
+        destination.mkdir()
+        for name, inode in entries[source.stat().st_ino].items():
+            (destination / name).write_bytes(contents.get(inode, b""))
+
+    monkeypatch.setattr(os, "fsync", record_sync)
+    return copy_files
+
+
+@pytest.mark.parametrize("operation", ["add_samples", "add_labels", "import", "upload"])
+async def test_nothing_confirmed_depends_on_the_periodic_sync(
+    cluster, create_site, tmp_path, monkeypatch, copy_synced_files, operation
+):
+    monkeypatch.setattr("protoblend.site.state.maintenance._write_rows", lambda _: asyncio.sleep(0))
+    rows, periods = create_amplitudes(has_zero=False)[:9], (TIMES[:1], [1], TIMES[9:10])
+    with create_site(encoder=ENCODER, state_directory=tmp_path / "running") as site:
+        site.add_unlabelled_rows(rows, TIMES[:9])
+        if operation == "add_labels":
+            site.add_labels(*periods)
+        elif operation == "import":
+            assert submit_request(site.state_directory, create_periods(*periods, 900))
+        else:
+            site.add_samples(rows, 9 * [1], TIMES[:9], save=operation != "upload")
+        if operation == "upload":
+            assert await count_published_samples(cluster, site) == 9
+        copy_synced_files(site.state_directory, tmp_path / "interrupted")
+    earlier_uploads = dict(cluster.uploads)
+    site = create_site(encoder=ENCODER, state_directory=tmp_path / "interrupted")
+    assert site.add_samples(rows, 9 * [1], TIMES[:9]) == 0
+    if operation in ("add_labels", "import"):
+        assert site.add_labels(periods[0], [2], periods[2]).changed_sample_count == 9
+    site.add_samples(rows + 1, 9 * [3])
+    assert await count_published_samples(cluster, site) == 18
+    assert len(cluster.uploads) == len(earlier_uploads) + 1
 
 
 async def test_running_site_syncs_its_rows(create_site, tmp_path, monkeypatch):

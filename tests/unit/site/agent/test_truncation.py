@@ -6,6 +6,7 @@ from protoblend.site.agent.columns import ColumnOptions
 from protoblend.site.agent.label_file import read_label_file
 from protoblend.site.agent.rows import Row, RowReader
 from tests.support.agent_rows import PipeInput
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 @pytest.mark.parametrize("stream_type", [io.StringIO, PipeInput])
@@ -68,3 +69,15 @@ def test_file_needs_no_last_line_end(line_end, step, last_label):
 def test_short_file_may_end_with_a_shorter_complete_time(cells):
     stream = io.StringIO("label,time\n1,{}\n2,{}".format(*cells))
     assert len(read_label_file(stream, ColumnOptions(), 900).labels.labels) == 2
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="short_file_hides_truncation: a complete file without a line end has the same bytes",
+)
+@pytest.mark.parametrize("text", ["a,label\n0.5,12\n0.5,12", "label,a\n3,22\n3,24"])
+def test_file_that_is_cut_within_its_last_number_is_invalid(text):
+    *_, last_row = RowReader(io.StringIO(text[:-1]))
+    with check_promise():
+        assert not isinstance(last_row, Row)
