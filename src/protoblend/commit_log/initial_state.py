@@ -1,7 +1,6 @@
 """The state that a new or restored cluster starts from."""
 
 from protoblend.commit_log.commands import FEATURE_LEVEL, NEWEST_VERSIONS
-from protoblend.commit_log.latest_rounds import LatestRounds
 from protoblend.commit_log.latest_uploads import LatestUploads
 from protoblend.commit_log.receipts import RoundReceipts
 from protoblend.commit_log.state import MIN_RESTORE_ROUND_GAP, ClusterState
@@ -60,7 +59,7 @@ def create_initial_state(
         first_round = max(int(now * 1000), first_round)
         state = snapshot
         state.membership = membership
-        state.latest_rounds = LatestRounds()
+        state.latest_rounds = state.latest_rounds.create_restored_table(state.sites)
         # The old cluster may have issued tokens that the snapshot does not know.
         state.min_token_generation = first_round
         state.checkpoint_digests, state.checkpoint_bases = {}, {}

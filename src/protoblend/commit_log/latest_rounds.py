@@ -2,6 +2,8 @@
 
 Writing a million entries would delay a close by half a second. So the sites of the newest round
 overlay the table, and are merged into it in small steps. No result depends on that progress.
+
+From feature level 4 on, a negative entry is a round from before a restore.
 """
 
 import itertools
@@ -20,9 +22,19 @@ class LatestRounds:
         return isinstance(other, LatestRounds) and self.merge_all() == other.merge_all()
 
     def get(self, site_id: str, default: int = 0) -> int:
+        """Return `default` also for a round before a restore, because its blends are not served."""
         if site_id in self._newest_site_ids:
             return default if site_id in self._removed_site_ids else self._newest_round
-        return self._rounds.get(site_id, default)
+        number = self._rounds.get(site_id, 0)
+        return number if number > 0 else default
+
+    def get_including_restored(self, site_id: str) -> int:
+        return self.get(site_id) or max(-self._rounds.get(site_id, 0), 0)
+
+    def create_restored_table(self, site_ids: Collection[str]) -> "LatestRounds":
+        """Return the table with which a restored cluster starts. `site_ids` are its sites."""
+        items = self.merge_all().items()
+        return LatestRounds({key: -abs(number) for key, number in items if key in site_ids})
 
     def add_round(self, round_number: int, site_ids: Collection[str]) -> None:
         """`site_ids` must not change afterwards."""

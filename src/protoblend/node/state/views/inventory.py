@@ -22,7 +22,7 @@ def summarize_site(state: ClusterState, site_id: str) -> SiteSummary:
         site_id,
         site.revoked,
         site_id in state.excluded_sites,
-        state.latest_rounds.get(site_id) or None,
+        state.latest_rounds.get_including_restored(site_id) or None,
         cohort.room_type,
         cohort.hardware,
     )
@@ -70,7 +70,8 @@ def _create_predicate(state: ClusterState, expected: SiteFilter) -> Callable[[st
 
 def _is_silent(state: ClusterState, site_id: str) -> bool:
     """Return whether the site is in neither the open round nor the newest closed one."""
-    is_in_closed_round = state.latest_rounds.get(site_id, 0) == state.newest_closed_round
+    latest_round = state.latest_rounds.get_including_restored(site_id)
+    is_in_closed_round = latest_round == state.newest_closed_round
     return not is_in_closed_round and not state.open_round.get_site_receipts(site_id)
 
 

@@ -1,6 +1,6 @@
 """Finds each site's latest round before a restore.
 
-A restored state has no `latest_rounds`, so that it serves no old blend. The receipts remain.
+It reads the receipts, because a state that 0.3.0 or earlier restored has no `latest_rounds`.
 """
 
 import asyncio
