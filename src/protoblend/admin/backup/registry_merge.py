@@ -5,6 +5,7 @@ them has are the changes that the other lacks.
 """
 
 import copy
+import math
 from collections.abc import Collection, Iterable
 from typing import TypeVar
 
@@ -16,6 +17,7 @@ from protoblend.commit_log.registry import KEY_ACTIONS, Registry
 _Item = TypeVar("_Item")
 
 _TOKEN_WITHDRAWALS = {"sites revoke", "sites rotate", "sites delete"}
+_TOKEN_ISSUES = {"sites enroll", "sites rotate"}
 _SITE_ACTIONS = {*_TOKEN_WITHDRAWALS, "sites enroll", "sites exclude", "sites include"}
 _OPERATOR_ACTIONS = {*KEY_ACTIONS, "operators add"}
 
@@ -145,7 +147,8 @@ def _merge_sites(
 ) -> list[str]:
     """`has_other_keys` says whether `registry` has every site key of `other`."""
     keyless_ids = []
-    for site_id in _list_superseded_sites(registry, other, own_changes, other_changes):
+    superseded_ids = _list_superseded_sites(registry, other, own_changes, other_changes)
+    for site_id in superseded_ids:
         if (site := other.sites.get(site_id)) is None:
             registry.sites.pop(site_id, None)
             registry.excluded_sites.discard(site_id)
@@ -166,12 +169,31 @@ def _merge_sites(
             names.update(other.recipient_sets[site.recipient_set_index])
             index = _add_item(registry.recipient_sets, tuple(sorted(names)))
             registry.sites[site_id] = replace(own_site, recipient_set_index=index)
-    exclusions = ["sites exclude"]
-    included_ids = _collect_names(other_changes, ["sites include"])
-    registry.excluded_sites -= included_ids - _collect_names(own_changes, exclusions)
-    excluded_ids = _collect_names(other_changes, exclusions) & other.excluded_sites
-    registry.excluded_sites |= excluded_ids & registry.sites.keys()
+    _merge_exclusions(registry, other, own_changes, other_changes, set(superseded_ids))
     return [" ".join(["sites enroll", *keyless_ids])] if keyless_ids else []
+
+
+def _merge_exclusions(
+    registry: Registry,
+    other: Registry,
+    own_changes: list[AuditRecord],
+    other_changes: list[AuditRecord],
+    superseded_ids: set[str],
+) -> None:
+    """The later change counts. A deletion also ends an exclusion, if the merge has kept it."""
+    actions = ["sites exclude", "sites include"]
+    own_times, other_times = (
+        _collect_times(changes, [*actions, "sites delete"])
+        for changes in (own_changes, other_changes)
+    )
+    changed_ids = _collect_names(other_changes, actions) | superseded_ids
+    for site_id in changed_ids & other_times.keys() & registry.sites.keys():
+        if other_times[site_id] < own_times.get(site_id, -math.inf):
+            continue
+        if site_id in other.excluded_sites:
+            registry.excluded_sites.add(site_id)
+        elif site_id in other.sites:
+            registry.excluded_sites.discard(site_id)
 
 
 def _list_superseded_sites(
@@ -184,13 +206,19 @@ def _list_superseded_sites(
 
     A restored cluster's token generations are above those of its source, whatever the clocks say.
     """
-    own_times, other_times = map(_collect_withdrawal_times, (own_changes, other_changes))
+    histories = own_changes, other_changes
+    own_times, other_times = (_collect_times(item, _TOKEN_WITHDRAWALS) for item in histories)
+    own_issues, other_issues = (_collect_times(item, _TOKEN_ISSUES) for item in histories)
 
     def is_superseded(site_id: str) -> bool:
-        site, next_generation = other.sites.get(site_id), registry.get_next_generation(site_id)
-        has_newer_token = bool(
-            site and not site.revoked and site.token_generation >= next_generation
-        )
+        next_generation = registry.get_next_generation(site_id)
+        has_newer_token = _has_newer_token(other, registry, site_id)
+        # A token that was issued after a withdrawal stays, if its generation proves that it is new.
+        if has_newer_token and other_issues.get(site_id, 0) > own_times.get(site_id, math.inf):
+            return True
+        is_issued_later = own_issues.get(site_id, 0) > other_times.get(site_id, math.inf)
+        if is_issued_later and _has_newer_token(registry, other, site_id):
+            return False
         if site_id not in other_times:
             # A repeated enrollment shows the old token, which `registry` may have withdrawn.
             if registry.has_token(site_id):
@@ -207,10 +235,17 @@ def _list_superseded_sites(
     return sorted(filter(is_superseded, site_ids))
 
 
-def _collect_withdrawal_times(entries: list[AuditRecord]) -> dict[str, float]:
-    return {
-        key: entry.time for entry in entries for key in _collect_names([entry], _TOKEN_WITHDRAWALS)
-    }
+def _has_newer_token(registry: Registry, other: Registry, site_id: str) -> bool:
+    """Return whether the site has a token in `registry` that `other` cannot have had."""
+    next_generation = other.get_next_generation(site_id)
+    return (
+        registry.has_token(site_id) and registry.sites[site_id].token_generation >= next_generation
+    )
+
+
+def _collect_times(entries: list[AuditRecord], actions: Collection[str]) -> dict[str, float]:
+    """Return the time of each site's last entry with one of `actions`."""
+    return {key: entry.time for entry in entries for key in _collect_names([entry], actions)}
 
 
 def _add_item(items: list[_Item], item: _Item) -> int:
