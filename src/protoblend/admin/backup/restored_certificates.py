@@ -69,36 +69,43 @@ def _find_own_pair(
 
     A generated pair at a cluster directory's configured paths supersedes the directories after it.
     A certificate is skipped if `cluster` has a record of its replacement that its directory lacks.
-    A survivor's pair always counts, because the operator may have replaced it on that machine.
+    A survivor's pair always counts, because the operator may have replaced it on that machine. It
+    precedes one that starts no later, unless it has a record of a replacement.
     """
     authority = certificates.load_authority(cluster.directory)
-    expired_pair, is_superseded = None, False
+    valid_pair, expired_pair, is_superseded, start_time = None, None, False, 0.0
     for bundle in copies:
         is_survivor = bundle.directory in survivor_paths
-        if is_superseded and not is_survivor:
+        if (is_superseded or valid_pair) and not is_survivor:
             continue
-        replaced = set() if is_survivor else _list_replaced_fingerprints(cluster, bundle)
+        replaced = _list_replaced_fingerprints(cluster, bundle, is_survivor)
         files = locate_key_files(old_cluster, bundle, is_read_only=True).config.files
         # A backup has the pair under the default names, wherever the node kept it.
         for pair in (_get_pair(bundle, files), _get_pair(bundle, DEFAULT_FILES)):
             if (certificate := _load_intact_certificate(pair)) is None:
                 continue
             if not authority.has_issued(certificate):
-                if compute_fingerprint(certificate) in replaced:
+                is_replaced = compute_fingerprint(certificate) in replaced
+                if is_replaced and (valid_pair or not is_survivor):
                     continue
                 if certificate.not_valid_after_utc.timestamp() > time.time():
-                    return pair
+                    if certificate.not_valid_before_utc.timestamp() >= start_time:
+                        valid_pair, start_time = pair, certificate.not_valid_before_utc.timestamp()
+                    break
                 expired_pair = expired_pair or pair
             elif pair == _get_pair(bundle, bundle.config.files):
                 # A directory without this file predates `certificates install`.
                 trusted_path = bundle.directory.parent / cluster.config.trusted_certificates
                 is_superseded |= not is_survivor and trusted_path.exists()
                 break
-    return expired_pair
+    return valid_pair or expired_pair
 
 
-def _list_replaced_fingerprints(cluster: Cluster, bundle: NodeBundle) -> set[str]:
-    later = read_replacements(cluster.directory) - read_replacements(bundle.directory.parent)
+def _list_replaced_fingerprints(
+    cluster: Cluster, bundle: NodeBundle, is_survivor: bool
+) -> set[str]:
+    known = set() if is_survivor else read_replacements(bundle.directory.parent)
+    later = read_replacements(cluster.directory) - known
     return {item.fingerprint for item in later if item.node_name == bundle.config.node.name}
 
 

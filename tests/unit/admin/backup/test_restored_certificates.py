@@ -215,3 +215,19 @@ def test_a_certificate_that_was_replaced_by_hand_does_not_return(machine, prod, 
     restored = machine.restore_backup(backup, prod)
     with check_promise():
         assert (restored.directory / "node1/server.pem").read_bytes() != certificate
+
+
+@pytest.mark.parametrize("is_renewed_on_machine", [False, True])
+def test_a_recovery_keeps_a_renewed_certificate(prod, tmp_path, is_renewed_on_machine):
+    install_own_certificate(prod, tmp_path / "first")
+    prod.stop()
+    survivor = shutil.copytree(prod.directory / "node1", tmp_path / "survivor")
+    paths = create_own_certificate(tmp_path / "second", "127.0.0.1")
+    if is_renewed_on_machine:
+        shutil.copy(paths[0], survivor / "server.pem")
+        shutil.copy(paths[1], survivor / "server.key")
+    else:
+        install_certificate(load_cluster(prod.directory), [], *paths)
+    old_cluster = load_cluster(prod.directory)
+    result = recover_cluster(old_cluster, [survivor], tmp_path / "new", None, trusts_tokens=True)
+    assert_node_is_kept(result.cluster, paths[0].read_bytes())
