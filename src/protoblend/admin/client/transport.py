@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import time
 from collections.abc import Mapping, Sequence
+from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
@@ -136,22 +137,32 @@ class AdminTransport:
         """Return one node's or balancer's response body. Raises `ProblemError`."""
         url = node if isinstance(node, str) else self._cluster.get_direct_url(node)
         start_time = time.monotonic()
+        name = None if isinstance(node, str) else get_certificate_name(self._cluster, node)
+
+        async def send_request(certificate_name: str | None) -> aiohttp.ClientResponse:
+            try:
+                return await self._session.request(
+                    method,
+                    url + path,
+                    server_hostname=certificate_name,
+                    data=None if message is None else msgspec.json.encode(message),
+                    headers=headers
+                    if message is None
+                    else {**headers, "Content-Type": JSON_MEDIA_TYPE},
+                    timeout=aiohttp.ClientTimeout(
+                        connect=connect_timeout_seconds, sock_read=timeout_seconds
+                    ),
+                    allow_redirects=False,
+                )
+            except aiohttp.ClientConnectorCertificateError:
+                # An operator's own certificate may predate the public URL, and name only the host.
+                if certificate_name not in (None, urlsplit(url).hostname):
+                    with contextlib.suppress(aiohttp.ClientConnectorCertificateError):
+                        return await send_request(None)
+                raise
+
         try:
-            async with self._session.request(
-                method,
-                url + path,
-                server_hostname=get_certificate_name(self._cluster, node)
-                if isinstance(node, NodeAddress)
-                else None,
-                data=None if message is None else msgspec.json.encode(message),
-                headers=headers
-                if message is None
-                else {**headers, "Content-Type": JSON_MEDIA_TYPE},
-                timeout=aiohttp.ClientTimeout(
-                    connect=connect_timeout_seconds, sock_read=timeout_seconds
-                ),
-                allow_redirects=False,
-            ) as response:
+            async with await send_request(name) as response:
                 body = await response.read()
         except aiohttp.ClientConnectorCertificateError as error:
             detail = f"its certificate is not trusted: {error.certificate_error}"

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import socket
+import ssl
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -69,7 +70,10 @@ def list_served_expiries(cluster: Cluster) -> list[CertificateExpiry]:
                 context.wrap_socket(connection, server_hostname=name or parts.hostname) as stream,
             ):
                 certificate = x509.load_der_x509_certificate(stream.getpeercert(True) or b"")
-        except OSError:
+        except OSError as error:
+            # As in `AdminTransport`, the certificate may name only the host.
+            if name and isinstance(error, ssl.SSLCertVerificationError):
+                return fetch_expiry(url, None)
             return CertificateExpiry(url, None)
         return CertificateExpiry(url, _get_expiry(certificate))
 
