@@ -14,4 +14,7 @@ its generation, and refuses. Always listing the keys was rejected for that reaso
 **Cost.** `certificates renew` and `nodes set-public-url` send one request to each node on another
 machine. They still work if none answers, and then cannot see another directory's rotation.
 
+**Open.** A rotation elsewhere changes no byte of this directory, so without an answer the two cases cannot be told apart.
+A refusal would also block the renewal of expired certificates, with which no node can answer. That test is expected to fail.
+
 **Test.** The two `test_a_renewal_` tests in `tests/cluster/test_refused_keys.py`.

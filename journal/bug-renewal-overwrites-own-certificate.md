@@ -8,7 +8,8 @@ printed `server.pem` was copied to its path under `[files]`, the node could not 
 **Fix.** `certificates renew` and `nodes set-public-url` read the certificate that each node presents, and
 omit its server pair if another CA issued that. Omitting every moved pair was rejected, because generated
 ones would expire. For a node that does not answer, the pair is listed, and the output says not to overwrite
-a certificate of the operator's CA.
+a certificate of the operator's CA. The cluster directory is the same in both cases, so no list is right for both,
+and that test is expected to fail.
 
 **Cost.** One concurrent TLS handshake with each node on another machine, with a timeout of 2 s.
 

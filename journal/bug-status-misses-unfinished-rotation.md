@@ -6,7 +6,10 @@
 
 **Fix.** `status` asks an older node for its key state, and reads every answer through a balancer.
 
-**Open.** A balancer may send every request to a node that the rotation has not reached or has finished.
-Closing that would take the field in the nodes' heartbeats. That case is expected to fail.
+**Second fix.** A balancer may send every request to a node that the rotation has not reached or has finished. So
+heartbeats carry the field, and each node reports it for all live nodes. `nodes add` reads the same field.
+
+**Open.** A node of 0.3.0 sends no such heartbeat, and no request through a balancer is sure to reach it. That case is
+expected to fail.
 
 **Test.** `tests/cluster/test_refused_keys.py` and `tests/unit/admin/client/test_status.py`.

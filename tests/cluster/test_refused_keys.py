@@ -202,6 +202,30 @@ def test_status_warns_of_a_certificate_at_a_configured_path(start_cluster, tmp_p
             assert re.findall("Warning: (.*) is valid until", output) == [source]
 
 
+async def interrupt_rotation(cluster):
+    """Return the nodes other than the first, which alone gets new keys."""
+    async with AdminClient(cluster) as admin:
+        set_node_keys, unchanged_nodes = admin.set_node_keys, list(cluster.nodes)
+
+        async def set_keys_and_fail(node, keys):
+            await set_node_keys(node, keys)
+            unchanged_nodes.remove(node)
+            raise InterruptedError
+
+        admin.set_node_keys = set_keys_and_fail
+        with pytest.raises(InterruptedError):
+            await rotate_node_keys(admin, print)
+    return unchanged_nodes
+
+
+async def test_a_node_reports_the_unfinished_rotation_of_another(start_cluster, tmp_path):
+    local = start_cluster(1, 1)
+    unchanged_nodes = await interrupt_rotation(local.cluster)
+    operator = copy_directory(local, tmp_path / "operator")
+    async with AdminClient(update_cluster(operator, nodes=unchanged_nodes)) as admin:
+        await wait_for_status(admin, lambda item: item.has_unfinished_rotation, "it reports it", 60)
+
+
 async def test_status_finds_an_unfinished_rotation_that_the_nodes_do_not_report(start_cluster):
     results = []
     async with AdminClient(start_cluster(1).cluster) as admin:
@@ -221,7 +245,7 @@ async def test_status_finds_an_unfinished_rotation_that_the_nodes_do_not_report(
     assert results == [True, True, False]
 
 
-def test_a_renewal_omits_the_server_pair_of_a_node_with_an_own_certificate(start_cluster, tmp_path):
+def create_cluster_with_remote_certificate(start_cluster, tmp_path):
     machines = start_cluster(1, start=False)
     chain_path, key_path, ca_path = create_own_certificate(tmp_path / "own", "127.0.0.1")
     files = NodeFiles(server_certificate=chain_path.name, server_key=key_path.name)
@@ -232,6 +256,11 @@ def test_a_renewal_omits_the_server_pair_of_a_node_with_an_own_certificate(start
     operator = copy_directory(machines, tmp_path / "operator")
     for path in (chain_path, key_path):
         shutil.copy(path, machines.directory / "node1")
+    return machines, operator
+
+
+def test_a_renewal_omits_the_server_pair_of_a_node_with_an_own_certificate(start_cluster, tmp_path):
+    machines, operator = create_cluster_with_remote_certificate(start_cluster, tmp_path)
     with LocalCluster(machines.directory):
         assert renew_and_distribute(operator, machines) == {"node.pem"}
         command = "nodes", "set-public-url", operator.urls[0], "--cluster", operator.directory
@@ -257,3 +286,61 @@ async def test_an_outdated_directory_that_reaches_no_node_renews_no_replaced_key
             paths = renew_certificates(operator)
     with check_promise():
         assert paths == []
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="renewal_overwrites_own_certificate: only a node can show what its paths hold",
+)
+def test_a_renewal_omits_the_server_pair_of_a_stopped_node_with_an_own_certificate(
+    start_cluster, tmp_path
+):
+    _, operator = create_cluster_with_remote_certificate(start_cluster, tmp_path)
+    output = run_cli("certificates", "renew", "--cluster", operator.directory).stdout
+    with check_promise():
+        assert re.findall(r"Wrote \S+/(\S+)", output) == ["node.pem"]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="status_misses_unfinished_rotation: a node of 0.3.0 reports it only in its key state, "
+    "and a balancer may never choose that node",
+)
+async def test_status_finds_the_rotation_of_a_released_node_through_a_balancer(
+    start_cluster, tmp_path
+):
+    local = start_cluster(1)
+    await interrupt_rotation(local.cluster)
+    nodes = [
+        replace(node, port=allocate_ports(4), public_url=node.url) for node in local.cluster.nodes
+    ]
+    nodes.append(replace(nodes[0], name="node2"))
+    operator = update_cluster(copy_directory(local, tmp_path / "operator"), nodes=nodes)
+    async with AdminClient(operator) as admin:
+        get_status = admin.get_balancer_status
+
+        async def get_released_status(url):
+            status = await get_status(url)
+            return replace(status, has_unfinished_rotation=False, certificate_expiries={})
+
+        await wait_for_status(admin, lambda item: item.has_unfinished_rotation, "it reports it", 60)
+        admin.get_balancer_status = get_released_status
+        status = await collect_rotation_status(admin)
+    with check_promise():
+        assert status.has_unfinished_rotation
+
+
+def test_an_own_certificate_without_the_public_name_blocks_no_rotation(start_cluster, tmp_path):
+    machines = start_cluster(1, 1, start=False)
+    chain_path, key_path, ca_path = create_own_certificate(tmp_path / "own", "127.0.0.1")
+    options = "--certificate", chain_path, "--key", key_path, "--ca", ca_path
+    run_cli("certificates", "install", *options, "--cluster", machines.directory)
+    with LocalCluster(machines.directory):
+        operator = copy_directory(machines, tmp_path / "operator")
+        url = f"https://127.0.0.2:{allocate_ports(1)}"
+        run_cli("nodes", "set-public-url", url, "--cluster", operator.directory)
+        old_key = (machines.directory / "node1/node.key").read_bytes()
+        run_cli("secrets", "rotate", "nodes", "--cluster", operator.directory)
+        assert (machines.directory / "node1/node.key").read_bytes() != old_key

@@ -62,7 +62,7 @@ async def _serve_node(bundle: NodeBundle) -> None:
         tls.reload_changed_files()
 
     async with HttpClient(tls.node_client, lambda: tls.generation) as http_client:
-        node = create_node(bundle, http_client)
+        node = create_node(bundle, http_client, tls)
         maintain_servers = await start_servers(node, tls)
         lifecycle = node.sites.lifecycle
         collector = GarbageCollector(lifecycle.should_defer_maintenance, lifecycle.is_close_near)

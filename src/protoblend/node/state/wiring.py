@@ -10,6 +10,7 @@ from protoblend.commit_log.http_client import HttpClient
 from protoblend.commit_log.interface import CommitLog
 from protoblend.commit_log.sqlite_log import SqliteLog
 from protoblend.config.node import NodeBundle
+from protoblend.config.tls import NodeTls
 from protoblend.membership.heartbeats import FailureDetector, Heartbeat
 from protoblend.membership.roles import AggregatorRole, EmbeddedRole, Role, WorkerRole
 from protoblend.membership.upgrades import Upgrader
@@ -123,10 +124,12 @@ class Node:
     readiness: Readiness
 
 
-def create_node(bundle: NodeBundle, http_client: HttpClient) -> Node:
+def create_node(bundle: NodeBundle, http_client: HttpClient, tls: NodeTls) -> Node:
     # These two callbacks go to components that `readiness` and `rounds` are built from.
     def create_heartbeat() -> Heartbeat:
-        return readiness.create_heartbeat()
+        heartbeat = readiness.create_heartbeat()
+        heartbeat.has_unfinished_rotation = tls.has_unfinished_rotation
+        return heartbeat
 
     def is_first_aggregator() -> bool:
         return rounds.owners.is_first_aggregator(bundle.config.node.name)

@@ -68,7 +68,12 @@ class StatusReader:
             started_at=self._started_at,
             removed_names=list(removed_names),
             unix_time=time.time(),
-            has_unfinished_rotation=self._tls.has_unfinished_rotation,
+            has_unfinished_rotation=self._tls.has_unfinished_rotation
+            or any(
+                item.has_unfinished_rotation
+                for name, item in heartbeats.items()
+                if name not in removed_names
+            ),
             certificate_expiries=self._tls.certificate_expiries,
         )
 
