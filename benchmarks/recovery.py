@@ -24,14 +24,19 @@ from pathlib import Path
 import numpy as np
 import uvloop
 from node_usage import add_cluster_arguments, open_cluster
+from socket_session import get_socket_session
 
 from protoblend.cli.output import print_notice
 from protoblend.cli.simulation_output import print_report
 from protoblend.simulation.history.files import HistoryPart
+from protoblend.simulation.load.http_session import RoundRobinSession
 from protoblend.simulation.load.options import SimulationOptions
 from protoblend.simulation.load.simulation import Simulation
 
 TIMELINE_STEP_SECONDS = 2
+
+# At import time, because each driver process imports this module.
+RoundRobinSession._get_session = get_socket_session
 
 
 def parse_arguments():
