@@ -24,7 +24,7 @@ class CurrentRound(msgspec.Struct, frozen=True):
     seconds_until_close: float
     # Decides which upload fields the round accepts. A node that omits it supports only version 1.
     algorithm_version: int = 1
-    # How long the node took for the blends of the previous close. No timeout depends on it.
+    # How long the node took for the blends of the previous close.
     expected_blend_seconds: float = 0.0
 
 

@@ -77,6 +77,8 @@ class BlendPoll:
         self._latency = latency
         self._round = round_number
         self._close_time = 0.0
+        # Of the latest answer before the close. An operator may have closed the round since.
+        self._answer_time = 0.0
         self._standby_lead_seconds = random.uniform(0.05, 1) * MAX_STANDBY_IDLE_SECONDS
         usual_seconds = latency.get_seconds()
         self._usual_seconds = math.inf if usual_seconds is None else usual_seconds
@@ -84,6 +86,9 @@ class BlendPoll:
     async def wait_for_blend(self, site_id: str) -> Blend:
         self._close_time = await self._schedule.get_close_time(self._round)
         is_before_close = self._get_seconds_until_close() > 0
+        idle_seconds = min(map(self._ranking.get_idle_seconds, self._ranking.rank_nodes()))
+        # A new connection's handshake tests the node.
+        self._answer_time = time.monotonic() - (0 if math.isinf(idle_seconds) else idle_seconds)
         blend = None
         while blend is None:
             await self._dispatcher.close_spare_connections()
@@ -92,6 +97,7 @@ class BlendPoll:
                 build_blend_request(site_id, self._round - 1, wait_seconds),
                 wait_for_hedge=functools.partial(self._wait_for_hedge, wait_seconds),
             )
+            self._answer_time = time.monotonic()
         # A round that an operator closed early has no known latency.
         if is_before_close and self._get_seconds_until_close() < 1:
             self._latency.add_sample(max(0, -self._get_seconds_until_close()))
@@ -104,9 +110,10 @@ class BlendPoll:
     def _choose_wait_seconds(self) -> int:
         remaining_seconds = max(0, math.ceil(self._get_seconds_until_close()))
         wait_seconds = remaining_seconds + POLL_MARGIN_SECONDS
-        if remaining_seconds > MAX_POLL_SECONDS:
+        max_wait_seconds = MAX_POLL_SECONDS - int(time.monotonic() - self._answer_time)
+        if remaining_seconds > max(max_wait_seconds, MIN_POLL_LEAD_SECONDS):
             lead_seconds = int(random.uniform(MIN_POLL_LEAD_SECONDS, MAX_POLL_SECONDS))
-            wait_seconds = min(self._get_max_wait_seconds(), remaining_seconds - lead_seconds)
+            wait_seconds = max(1, min(max_wait_seconds, remaining_seconds - lead_seconds))
         is_on_owner = self._ranking.owner_urls[:1] in ([], self._ranking.rank_nodes()[:1])
         will_connect = not is_on_owner and self._ranking.get_overload_seconds() < remaining_seconds
         if will_connect and remaining_seconds > 2 * MIN_CONNECTION_LEAD_SECONDS:
@@ -114,13 +121,17 @@ class BlendPoll:
             return min(wait_seconds, math.ceil(WINDOW_FRACTION * remaining_seconds) + 1)
         return wait_seconds
 
-    def _get_max_wait_seconds(self) -> int:
-        """Count from the latest answer: since then, the round may have closed and a node paused."""
-        idle_seconds = min(map(self._ranking.get_idle_seconds, self._ranking.rank_nodes()))
-        if math.isinf(idle_seconds):
-            # A new connection's handshake tests the node.
-            return MAX_POLL_SECONDS
-        return max(1, MAX_POLL_SECONDS - int(idle_seconds))
+    def _get_early_close_timeout(self) -> float:
+        """Return the seconds until a hedge is due if the round closed just after the latest answer.
+
+        A large fleet keeps the time that it needs after a scheduled close.
+        """
+        earliest_close_time = max(self._answer_time, self._close_time - MAX_POLL_SECONDS)
+        deadline = max(
+            earliest_close_time + COMPUTE_LIMIT_SECONDS,
+            self._close_time + 2 * self._schedule.expected_blend_seconds,
+        )
+        return max(0, deadline - time.monotonic())
 
     async def _wait_for_hedge(self, wait_seconds: int, polled_urls: Sequence[str]) -> None:
         start_time = time.monotonic()
@@ -174,6 +185,11 @@ class BlendPoll:
         def get_silence_seconds() -> float:
             return time.monotonic() - max(start_time, self._close_time)
 
+        def get_remaining_seconds() -> float:
+            return self._get_early_close_timeout() if may_have_closed_early else math.inf
+
+        # A later poll follows a failure, such as a full restart, after which hedges are expensive.
+        may_have_closed_early = start_time < self._close_time
         late_seconds = 3 * self._usual_seconds * len(polled_urls)
         limit_seconds = _clamp(late_seconds, MIN_SILENCE_LIMIT_SECONDS, MAX_SILENCE_LIMIT_SECONDS)
         wait_seconds = _clamp(3 * late_seconds, MIN_WATCH_SECONDS, MAX_WATCH_SECONDS)
@@ -185,8 +201,10 @@ class BlendPoll:
             watch_seconds = min(
                 round(wait_seconds * random.uniform(MIN_WATCH_FRACTION, 1)),
                 max(0, math.ceil(end_seconds - get_silence_seconds())),
+                # Only a watch that can be held shows that the node computes.
+                max(1, get_remaining_seconds()),
             )
-            watch = Watch(polled_urls[-1], watch_seconds)
+            watch = Watch(polled_urls[-1], math.ceil(watch_seconds))
             if not await self._check_polled_nodes(url, polled_urls, watch):
                 return
             if not self._ranking.is_connected(url):
@@ -195,15 +213,19 @@ class BlendPoll:
             if held_seconds > MIN_HEDGE_DELAY_SECONDS / 2:
                 # The node has computed until now, and may need as long again to send the blends.
                 limit_seconds = _clamp(2 * silence_seconds, limit_seconds, COMPUTE_LIMIT_SECONDS)
-            if silence_seconds >= limit_seconds:
+                may_have_closed_early = False
+            remaining_seconds = min(limit_seconds - silence_seconds, get_remaining_seconds())
+            if remaining_seconds <= 0:
                 return
             interval_seconds = max(MIN_HEDGE_DELAY_SECONDS, silence_seconds / 2) - held_seconds
-            await asyncio.sleep(min(interval_seconds, limit_seconds - silence_seconds + 0.01))
+            await asyncio.sleep(min(interval_seconds, remaining_seconds + 0.01))
         self._dispatcher.enable_keepalive()
         limit_seconds = _clamp(late_seconds, MIN_UNWATCHED_SECONDS, MAX_UNWATCHED_SECONDS)
         delay_seconds = max(0, limit_seconds - get_silence_seconds())
         max_seconds = min(
-            delay_seconds + limit_seconds, COMPUTE_LIMIT_SECONDS - get_silence_seconds()
+            delay_seconds + limit_seconds,
+            COMPUTE_LIMIT_SECONDS - get_silence_seconds(),
+            get_remaining_seconds(),
         )
         await asyncio.sleep(random.uniform(min(delay_seconds, max_seconds), max_seconds))
 
@@ -255,5 +277,6 @@ class BlendPoll:
             return True
         if current.round == self._round:
             # Nothing is late while the round is open, as during a leader election.
-            self._close_time = time.monotonic() + current.seconds_until_close
+            self._answer_time = time.monotonic()
+            self._close_time = self._answer_time + current.seconds_until_close
         return any(url in polled_urls for url in self._ranking.owner_urls)

@@ -87,27 +87,48 @@ async def test_paused_owner_and_standby_are_left_at_the_compute_limit(
     assert (await client.wait_for_blend(timeout_seconds=20)).round == 1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="early_close_in_last_poll: in its last poll, a site counts its limits from the "
-    "scheduled close",
-)
-async def test_two_paused_nodes_are_left_in_time_after_a_slightly_early_close(
-    cluster, client, uploads, monkeypatch
-):
-    """The limits, the 40 s until the scheduled close and the 60 s deadline are divided by 10."""
+@pytest.fixture
+def time_scale(monkeypatch):
+    """Divide the limits of a poll by 4, and make each random delay the longest."""
     monkeypatch.setattr(random, "uniform", max)
     for name, value in list(vars(polling).items()):
         if name.endswith("_SECONDS"):
-            monkeypatch.setattr(polling, name, value / 10)
+            monkeypatch.setattr(polling, name, value / 4)
+    return 1 / 4
+
+
+@pytest.mark.parametrize(
+    ("silent_count", "lead_seconds", "idle_seconds"),
+    [(2, 40, 0), (1, 40, 0), (2, 40, 32), (2, 60, 24)],
+)
+async def test_silent_nodes_are_left_in_time_after_a_slightly_early_close(
+    cluster, client, uploads, time_scale, silent_count, lead_seconds, idle_seconds
+):
     await client.send_upload(uploads[0])
-    cluster.close_time = time.monotonic() + 4
+    cluster.close_time = time.monotonic() + lead_seconds * time_scale
     await client.schedule.probe_current_round(cluster.urls[1])
-    cluster.nodes[0].fault = cluster.nodes[1].fault = never_answer
+    for node in cluster.nodes[:silent_count]:
+        node.fault = never_answer
     cluster.close_round()
-    with check_promise(TimeoutError):
-        await asyncio.wait_for(client.wait_for_blend(), 6)
+    async with asyncio.timeout(60 * time_scale):
+        await asyncio.sleep(idle_seconds * time_scale)
+        assert (await client.wait_for_blend()).round == 1
+
+
+@pytest.mark.parametrize("is_watch_held", [True, False])
+async def test_slow_blend_after_a_long_last_poll_is_not_hedged(
+    cluster, client, uploads, time_scale, monkeypatch, is_watch_held
+):
+    monkeypatch.setattr(polling, "CHECK_TIMEOUT_SECONDS", 30)
+    monkeypatch.setattr(polling, "MAX_SILENCE_LIMIT_SECONDS", 30)
+    cluster.computing_nodes = cluster.nodes if is_watch_held else []
+    cluster.expected_blend_seconds = 0 if is_watch_held else 24 * time_scale
+    await client.send_upload(uploads[0])
+    cluster.schedule_close(40 * time_scale)
+    await client.schedule.probe_current_round(cluster.urls[1])
+    cluster.nodes[0].fault = delay_responses(10 * time_scale, "/blend")
+    assert (await client.wait_for_blend()).round == 1
+    assert cluster.count_requests("GET", "/blend") == 1
 
 
 @pytest.mark.xfail(
