@@ -1,13 +1,11 @@
 """A cluster behind a real HAProxy, with the timeouts of Debian's default configuration."""
 
 import asyncio
-import re
 import resource
 import shutil
 import socket
 import subprocess
 import time
-from pathlib import Path
 
 import msgspec
 import pytest
@@ -20,6 +18,7 @@ from protoblend.admin.provisioning.toml import write_toml
 from protoblend.config.cluster import CLUSTER_CONFIG_FILE
 from protoblend.protocol.messages import OWNERS_HEADER
 from tests.support.api_client import ApiClient
+from tests.support.balancer import read_documented_configuration
 from tests.support.cluster import run_cli, run_cli_json, wait_until
 from tests.support.operations import enroll_sites
 
@@ -147,14 +146,9 @@ async def test_sites_and_operators_work_with_a_dead_node(local, tmp_path):
 async def test_documented_checks_close_no_connection_of_an_overloaded_node(start_cluster, tmp_path):
     local, port = start_cluster(1, node_options={"front_end_count": 1}), allocate_ports(1)
     api, (node,) = ApiClient(local.cluster), local.cluster.nodes
-    page = (Path(__file__).parents[2] / "docs/deployment.md").read_text()
-    configuration = re.search(r"defaults\n.*?(?= +server node1)", page, re.DOTALL)[0]
-    configuration = configuration.replace(":443", f"127.0.0.1:{port}")
-    configuration = configuration.replace("/etc/haproxy/ca.pem", str(local.cluster.ca_path))
+    configuration = read_documented_configuration(local.cluster, port)
     path, log_path = tmp_path / "haproxy.cfg", tmp_path / "haproxy.log"
-    path.write_text(
-        f"global\n maxconn 100\n{configuration} server node1 {node.host}:{node.port} fall 1\n"
-    )
+    path.write_text(f"{configuration} server node1 {node.host}:{node.port} fall 1\n")
     with (
         log_path.open("w") as log,
         subprocess.Popen(["haproxy", "-db", "-f", path], stderr=log) as balancer,

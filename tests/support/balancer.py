@@ -1,7 +1,9 @@
 """A real HAProxy in front of a cluster."""
 
 import contextlib
+import re
 import subprocess
+from pathlib import Path
 
 from protoblend.admin.provisioning.ports import is_listening
 from tests.support.cluster import wait_until
@@ -19,16 +21,24 @@ listen passthrough
     timeout server 50s
     option redispatch 1
     bind 127.0.0.1:{port}
-{servers}
 """
 
 
+def read_documented_configuration(cluster, port):
+    """Return the configuration in docs/deployment.md, without its `server` lines."""
+    page = (Path(__file__).parents[2] / "docs/deployment.md").read_text()
+    configuration = re.search(r"defaults\n.*?(?= +server node1)", page, re.DOTALL)[0]
+    configuration = configuration.replace(":443", f"127.0.0.1:{port}")
+    configuration = configuration.replace("/etc/haproxy/ca.pem", str(cluster.ca_path))
+    return f"global\n maxconn 100\n{configuration}"
+
+
 @contextlib.asynccontextmanager
-async def run_balancer(cluster, port):
-    """Yield the balancer's URL."""
+async def run_balancer(cluster, port, configuration=None):
+    """Yield the balancer's URL. The `server` lines are appended to `configuration`."""
     path = cluster.directory / "haproxy.cfg"
-    servers = [f"    server {node.name} {node.host}:{node.port}" for node in cluster.nodes]
-    path.write_text(_CONFIGURATION.format(port=port, servers="\n".join(servers)))
+    servers = [f"    server {node.name} {node.host}:{node.port}\n" for node in cluster.nodes]
+    path.write_text((configuration or _CONFIGURATION.format(port=port)) + "".join(servers))
     with subprocess.Popen(["haproxy", "-db", "-f", path]) as process:
         try:
             await wait_until(lambda: is_listening("127.0.0.1", port))
