@@ -19,3 +19,16 @@ needed 39 to 45 s, in one run.
 the start of its poll, and took 69 s in this test.
 
 **Test.** `test_a_late_poll_expires_when_an_immediate_one_would` in `tests/unit/site/client/test_polling.py`.
+
+## Sites with 0.3.0 (open)
+
+Only the balancer can end their poll, because the node is paused. A connection can be idle for one timeout and then
+wait for another. The agent and `run_round` poll at once, so only a program that calls `wait_for_blend` late is affected.
+
+| Option | Verdict |
+|---|---|
+| Timeouts of 25 s, and `max_poll_seconds = 20` | 40 sites that polled 20 s after the close were in time (one run), so the page offers it. It is not the default: it doubles the polls of every site, and more often cuts a poll whose blend takes over 5 s |
+| `Connection: close` with each receipt | Not tried. It costs a handshake for each upload, also under overload |
+| `shutdown-sessions` only if a check times out | Not tried. The option applies to every failed check, so it would take a second tier of proxies |
+
+`tests/faults/test_released_site_behind_balancer.py` is expected to fail.

@@ -22,7 +22,7 @@ sends 208 bytes and receives 180 with TLS, so a day adds 0.36 MB sent and 0.31 M
 polls a second from 4,000 sites, and would get 25,000 from a million, which was not run. After an early close,
 sites poll twice if their poll becomes overdue while a large fleet is still computed.
 
-**Not covered.** Within 48 s of the scheduled close, the limits still count from that time. An early close
-there can exceed 60 s if the standby is paused too, or if only the site cannot reach its owner.
+**Not covered.** Within 48 s of the scheduled close, the limits still counted from that time. That is
+[another bug](bug-early-close-in-last-poll.md).
 
 **Test.** `test_paused_nodes_are_left_after_an_early_close` in `tests/unit/site/client/test_late_recovery.py`.

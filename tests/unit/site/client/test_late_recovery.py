@@ -98,21 +98,41 @@ def time_scale(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("silent_count", "lead_seconds", "idle_seconds"),
-    [(2, 40, 0), (1, 40, 0), (2, 40, 32), (2, 60, 24)],
+    ("silent_count", "lead_seconds", "idle_seconds", "blend_seconds"),
+    [
+        (2, 40, 0, 0),
+        (1, 40, 0, 0),
+        (2, 40, 32, 0),
+        (2, 60, 24, 0),
+        pytest.param(
+            2,
+            40,
+            0,
+            20,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=BrokenPromiseError,
+                reason="early_close_in_last_poll: where blends are slow, a site counts its limits "
+                "from the scheduled close",
+            ),
+        ),
+    ],
 )
 async def test_silent_nodes_are_left_in_time_after_a_slightly_early_close(
-    cluster, client, uploads, time_scale, silent_count, lead_seconds, idle_seconds
+    cluster, client, uploads, time_scale, silent_count, lead_seconds, idle_seconds, blend_seconds
 ):
+    cluster.expected_blend_seconds = blend_seconds * time_scale
     await client.send_upload(uploads[0])
     cluster.close_time = time.monotonic() + lead_seconds * time_scale
     await client.schedule.probe_current_round(cluster.urls[1])
     for node in cluster.nodes[:silent_count]:
         node.fault = never_answer
     cluster.close_round()
-    async with asyncio.timeout(60 * time_scale):
-        await asyncio.sleep(idle_seconds * time_scale)
-        assert (await client.wait_for_blend()).round == 1
+    with check_promise(TimeoutError):
+        async with asyncio.timeout(60 * time_scale):
+            await asyncio.sleep(idle_seconds * time_scale)
+            blend = await client.wait_for_blend()
+    assert blend.round == 1
 
 
 @pytest.mark.parametrize("is_watch_held", [True, False])
