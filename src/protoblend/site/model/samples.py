@@ -150,6 +150,10 @@ class SampleWindow:
                 samples[row_index] = self.samples[index]
         return samples
 
+    def find_logged_rows(self, rows: NDArray[np.float32], times: Floats) -> Booleans:
+        """Mark the rows that were added with these times since the last reset, also if evicted."""
+        return self.log.contains_rows(hash_rows(rows, times), LABEL_MASK)
+
     def find_known_rows(
         self, rows: NDArray[np.float32], times: Floats
     ) -> tuple[Booleans, Booleans]:

@@ -138,18 +138,29 @@ def _apply_labels(
     if store.released_label_sources:
         ledger = LabelLedger.from_released(store.released_label_sources, times)
     old_labels, old_sources = ledger.find_labels(times)
-    is_labelled = np.array([*labels.labels, NO_LABEL])[find_periods(labels.periods, times)] >= 0
+    imported_labels = np.array([*labels.labels, NO_LABEL])[find_periods(labels.periods, times)]
+    is_labelled = imported_labels != NO_LABEL
     cleared_periods = labels.list_cleared_periods(_find_week_start(labels, times))
     is_cleared = find_periods(cleared_periods, times) >= 0
     is_cleared &= [source is not None and source == labels.source for source in old_sources]
-    samples = _find_samples(model, history, times, is_labelled | is_cleared)
-    ledger = _add_sample_labels(ledger, times, samples, old_labels, old_sources)
+    is_read = is_labelled | is_cleared
+    if store.released_label_sources:
+        # Later imports replace the spans that show which source gave a sample.
+        is_read |= [source is not None for source in old_sources]
+    samples, is_logged = _find_samples(model, history, times, is_read)
+    ledger = _add_sample_labels(ledger, times, samples, old_labels)
+    samples = {i: sample for i, sample in samples.items() if is_labelled[i] or is_cleared[i]}
     ledger = ledger.add_import(labels, cleared_periods, times)
     new_labels = ledger.find_labels(times)[0]
+    if replaced_count := np.count_nonzero(is_labelled & (new_labels != imported_labels)):
+        _logger.warning(
+            "%d rows keep the newer label of another source; to override it, pass --replace",
+            replaced_count,
+        )
 
     is_matched = is_labelled.copy()
     is_matched[is_labelled] = ~history.find_ambiguous_rows(times[is_labelled])
-    selected = _select_new_samples(model, times, new_labels, is_matched, samples)
+    selected = _select_new_samples(model, times, new_labels, is_matched, is_logged, samples)
     row_labels = {int(index): int(new_labels[index]) for index in selected}
     for index, sample in samples.items():
         if is_matched[index]:
@@ -185,6 +196,7 @@ def _select_new_samples(
     times: NDArray[np.float64],
     labels: NDArray[np.int64],
     is_matched: NDArray[np.bool_],
+    is_logged: NDArray[np.bool_],
     samples: dict[int, _Sample],
 ) -> NDArray[np.intp]:
     """Return the indices of the matched rows that join the samples of earlier imports."""
@@ -192,7 +204,9 @@ def _select_new_samples(
     is_candidate = is_matched.copy()
     is_candidate[list(samples)] = False
     indices = np.flatnonzero(is_candidate | is_sample & (labels != NO_LABEL))
-    is_selected = select_samples(times[indices], labels[indices], ~is_candidate[indices])
+    # An evicted sample still counts toward the limit of its hour.
+    is_preferred = ~is_candidate | is_logged
+    is_selected = select_samples(times[indices], labels[indices], is_preferred[indices])
     return indices[is_selected & is_candidate[indices]]
 
 
@@ -210,11 +224,14 @@ def _find_samples(
     history: RowHistory,
     times: NDArray[np.float64],
     is_selected: NDArray[np.bool_],
-) -> dict[int, _Sample]:
-    """Return the samples among the selected rows, by their index in `times`."""
+) -> tuple[dict[int, _Sample], NDArray[np.bool_]]:
+    """Return the selected rows' samples by their index in `times`, and mark all that were one."""
+    is_logged = np.zeros(len(times), bool)
     samples, rows = {}, _read_rows(history, times, np.flatnonzero(is_selected))
     while batch := dict(itertools.islice(rows, _BATCH_SIZE)):
-        found = model.find_samples(list(batch.values()), times[list(batch)])
+        indices, features = list(batch), np.array(list(batch.values()))
+        is_logged[indices] = model.sample_window.find_logged_rows(features, times[indices])
+        found = model.find_samples(features, times[indices])
         for index, sample in zip(batch, found, strict=True):
             if sample is not None:
                 origin_index = _find_time(times, sample["time"])
@@ -223,7 +240,7 @@ def _find_samples(
                     index if origin_index is None else origin_index,
                     origin_index is None,
                 )
-    return samples
+    return samples, is_logged
 
 
 def _find_time(times: NDArray[np.float64], seconds: float) -> int | None:
@@ -236,18 +253,19 @@ def _add_sample_labels(
     times: NDArray[np.float64],
     samples: dict[int, _Sample],
     labels: NDArray[np.int64],
-    sources: list[str | None],
 ) -> LabelLedger:
     """Enter the labels that only the samples know: those of `add_samples` and of version 0.3.0."""
-    layers: dict[str | None, list[Period]] = {}
+    # By depth below the top layer, and source.
+    layers: dict[tuple[int, str | None], list[Period]] = {}
     permanent_labels = ledger.select_source(None).find_labels(times)[0]
     for index, (label, origin_index, is_direct) in samples.items():
         is_missing = label != labels[index] or (is_direct and permanent_labels[index] == NO_LABEL)
         if origin_index == index and is_missing:
-            periods = layers.setdefault(sources[index] if labels[index] == NO_LABEL else None, [])
-            periods.append(_create_row_period(float(times[index]), label))
-    for source, periods in layers.items():
-        ledger = ledger.add_layer(source, periods, times)
+            seconds = float(times[index])
+            for key in enumerate(ledger.list_released_sources(seconds) or [None]):
+                layers.setdefault(key, []).append(_create_row_period(seconds, label))
+    for depth, source in sorted(layers, key=lambda key: -key[0]):
+        ledger = ledger.add_layer(source, layers[depth, source], times)
     return ledger
 
 

@@ -74,6 +74,23 @@ class LabelLedger(NamedTuple):
                 sources[rows][is_found] = source
         return labels, sources.tolist()
 
+    def list_released_sources(self, seconds: float) -> list[str | None]:
+        """Return the sources that may have labelled `seconds` last with version 0.3.0, top first.
+
+        Their layers are in the order of their latest imports, which holds only for those.
+        """
+        sources = list[str | None]()
+        for source, periods in reversed(self.hours.get(int(seconds // _HOUR_SECONDS), [])):
+            for start, end, label in periods:
+                if start <= seconds < end:
+                    if label != NO_LABEL:
+                        return sources
+                    sources.append(source)
+                    low, high = self.latest_spans.get(source or "", (math.inf, -math.inf))
+                    if low <= seconds < high:
+                        return sources
+        return sources
+
     def select_source(self, source: str | None) -> Self:
         hours = {
             hour: [layer for layer in layers if layer.source == source]

@@ -11,6 +11,7 @@ from protoblend import create_encoder
 from protoblend.site.labels import SAMPLES_PER_LABEL_AND_HOUR, create_periods
 from protoblend.site.model import samples
 from protoblend.site.state.label_import import import_labels
+from protoblend.site.state.label_ledger import ReleasedSource
 from protoblend.site.state.row_history import RowHistory
 from protoblend.site.state.store import SiteStore
 
@@ -284,3 +285,43 @@ def test_overlapping_or_late_batches_are_not_ambiguous(
         history.add_rows(rows[indices], np.float64(START + indices))
     assert len(times := history.read_times()) > 20
     assert not history.find_ambiguous_rows(times).any()
+
+
+@pytest.mark.parametrize("replace", [False, True])
+@pytest.mark.parametrize("is_door_newer", [False, True])
+def test_label_from_0_3_0_stays_while_a_source_may_have_given_it(store, replace, is_door_newer):
+    def get_span(first_hour, last_hour):
+        return START + 3600 * first_hour, START + 3600 * last_hour + 1
+
+    times = [START + 3600 * 50]
+    store.model.add_samples(create_rows(store, times), [3], times)
+    door_span = get_span(49, 51) if is_door_newer else get_span(51, 51)
+    store.released_label_sources = {
+        "staff.csv": ReleasedSource([get_span(50, 50)], get_span(50, 50)),
+        "door.csv": ReleasedSource([get_span(49, 51)], door_span),
+    }
+    add_labels(store, create_hour(60, 1), "door.csv")
+    periods = [create_hour(hour, 1)[0] for hour in (48, 49, 51)]
+    add_labels(store, periods, "door.csv", replace)
+    assert get_labels(store).get(times[0]) == (None if is_door_newer else 3)
+    add_labels(store, create_hour(61, 1), "staff.csv", replace=True)
+    assert times[0] not in get_labels(store)
+
+
+def test_repeated_import_replaces_no_evicted_sample(tmp_path, monkeypatch):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 30)
+    with open_store(tmp_path) as store:
+        record_rows(store, range(START, START + 6 * 3600, 30))
+        for hour in range(6):
+            add_labels(store, periods := [(START, START + 3600 * hour + 1200, 3)], "door.csv")
+        assert add_labels(store, periods, "door.csv").changed_sample_count == 0
+
+
+def test_import_reports_its_labels_that_another_source_has_replaced(store, caplog):
+    for label, source in (7, "own.csv"), (3, "other.csv"):
+        add_labels(store, create_hour(50, label), source)
+    assert not caplog.text
+    add_labels(store, create_hour(50, 7), "own.csv")
+    assert "--replace" in caplog.text
+    add_labels(store, create_hour(50, 7), "own.csv", replace=True)
+    assert get_labels(store) == {START + 50 * 3600: 7}
