@@ -14,6 +14,7 @@ from protoblend.aggregation import PreparedRound
 from protoblend.protocol.blends import Blend
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.rounds import RoundRecord
+from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features
 from tests.support.mock_cluster import SITE_ID, build_problem_response, is_upload
 from tests.support.promises import BrokenPromiseError, check_promise
@@ -357,3 +358,14 @@ def test_withdrawal_voids_a_blend_that_the_site_spoiled_without_being_a_peer():
     )
     model.apply_blend(prepared.compute_blends(["bus"])[0])
     assert not model.can_predict
+
+
+@pytest.mark.usefixtures("labelled_buses")
+@pytest.mark.parametrize("tags", [BUS_TAGS, HOTEL_TAGS])
+async def test_reset_that_keeps_labels_keeps_no_blend_of_other_tags(cluster, create_site, tags):
+    with create_site(tags=BUS_TAGS) as site:
+        await run_round(cluster, site)
+    with SiteStore(site.state_directory) as store:
+        store.reset(keeps_labels=True)
+        store.save()
+    assert create_site(tags=tags).can_predict == (tags == BUS_TAGS)

@@ -275,8 +275,7 @@ class SiteModel:
         tags = dict(tags or {})
         if len(tags) > MAX_SITE_TAG_COUNT:
             raise ValueError(f"tags has {len(tags)} entries; the limit is {MAX_SITE_TAG_COUNT}")
-        tags_digest = hashlib.sha256(repr(sorted(tags.items())).encode()).hexdigest()[:16]
-        state = self._state._replace(tags_digest=tags_digest)
+        state = self._state._replace(tags_digest=compute_tags_digest(tags))
         samples = repeats = state.window.samples[:0]
         mean = None
         if self.mode != "none":
@@ -505,6 +504,10 @@ class SiteModel:
         if isinstance(self.encoder, MissingEncoder):
             return np.ones(len(rows), bool)
         return find_finite_rows(convert_rows(rows, self.encoder))
+
+
+def compute_tags_digest(tags: Mapping[str, str]) -> str:
+    return hashlib.sha256(repr(sorted(tags.items())).encode()).hexdigest()[:16]
 
 
 def _make_finite(rows: Rows) -> Rows:

@@ -26,6 +26,7 @@ from protoblend.site.encoder import (
 )
 from protoblend.site.errors import StateError, validate_process
 from protoblend.site.model import SiteModel
+from protoblend.site.model.estimator import compute_tags_digest
 from protoblend.site.state.content import SiteContent, SiteSettings
 from protoblend.site.state.directory_lock import DirectoryLock
 from protoblend.site.state.label_ledger import LabelLedger
@@ -126,6 +127,9 @@ class SiteStore(SiteContent):
             self.model.forget_blends(keeps_mean=True)
             self.ignore_earlier_blends()
         elif not (self.upload or self.outbox.last_receipt):
+            # After a reset that kept the labels, only the digest of the previous tags is known.
+            if self.model.tags_digest not in ("", compute_tags_digest(tags)):
+                self.model.forget_blends(keeps_mean=True)
             self.ignore_earlier_blends()
 
     def ignore_earlier_blends(self) -> None:
