@@ -85,6 +85,8 @@ class Header:
         reserved.update(self.tag_indices.values())
         others = [index for index in self._indices.values() if index not in reserved]
         time_indices = [index for index in others if is_time_name(cells[index])]
+        # `date` has priority over a column such as `date created`.
+        time_indices.sort(key=lambda index: self.names[index] != "date")
         # Two indices are a date and a time, which may lack the date.
         self.time_indices = select_time_columns(cells, time_indices)
         if options.time:

@@ -45,6 +45,8 @@ _MAX_UNUSABLE_ROW_COUNT = 1000
 _MAX_LOOKAHEAD_LENGTH = 16 << 20
 _MAX_PIPE_LOOKAHEAD_ROW_COUNT = 1000
 _LOOKAHEAD_WARNING_ROW_COUNT = 4
+# Without a bound, a winter at UTC+0 would hide the offset of summer time.
+_MIN_LOCAL_TIME_VOTES = -100
 _NUMBERS_DECODER = msgspec.json.Decoder(list[float])
 
 _logger = logging.getLogger("protoblend.site")
@@ -355,7 +357,8 @@ class RowReader:
         for index in self.header.other_time_indices:
             name = self.header.names[index]
             if (is_shifted := is_shifted_by_zone(seconds, name, cells[index])) is not None:
-                self._local_time_votes[name] += 1 if is_shifted else -1
+                votes = self._local_time_votes[name] + (1 if is_shifted else -1)
+                self._local_time_votes[name] = max(votes, _MIN_LOCAL_TIME_VOTES)
 
     def _find_period_time(self, cells: Sequence[str], day_start: float) -> float | None:
         if not self._time_parser.has_only_dates or self._options.time:

@@ -57,6 +57,9 @@ def format_local_time(seconds):
         ("Date (UTC),Time", "2027-01-08,13:30", {}),
         *(("time", f"2027-01-08{separator}14:30", {}) for separator in "\xa0/:.@"),
         ("time", "2027-01-08 14:30:00+01:00:00", {}),
+        ("Date Created,Date,Time", "2027-01-09,2027-01-08,14:30", {}),
+        ("Date Created,Date,Seen", "2027-01-09,2027-01-08,14:30", {"time": "seen"}),
+        ("Date Created,Date,Start,End", "2027-01-09,2027-01-08,14:30,14:45", {}),
         ("Local time,Local date", "14:30,2027-01-08", {}),
         ("Date,Event time", "2027-01-08 00:00:00,14:30", {}),
         ("date,timestamp", f"2027-01-08,{TIME}", {}),
@@ -403,3 +406,11 @@ def test_uptime_that_starts_like_a_past_date_gives_its_first_row_the_right_time(
     first, _ = RowReader(PipeInput("timestamp,label,a\n20250108,,1\n20259108,,1\n"))
     with check_promise():
         assert first.time == 20250108
+
+
+def test_winter_in_utc_does_not_hide_the_offset_of_summer_time():
+    cells = 300 * ["13:30"] + 150 * ["14:30"]
+    lines = [f"{TIME},2027-01-08,{cell},,1\n" for cell in cells]
+    reader = RowReader(io.StringIO("timestamp,date,time,label,a\n" + "".join(lines)))
+    assert len(list(reader)) == len(cells)
+    assert reader.has_local_times
