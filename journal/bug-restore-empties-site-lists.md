@@ -17,7 +17,8 @@ absent for a day, and the stored count of unreliable sites carries over. The cou
 some of those sites pass the day and others do not.
 
 **Open.** The state names 20 unreliable sites, so in a test with 30 the restarted node counts 30 and
-names 20. Naming all would make the report's state grow with the fleet. A file on each node was not
+names 20. Naming all would make the report's state grow with the fleet: a typical entry takes 91 bytes,
+so about 15,000 sites would exceed the size limit of the log entry that each round writes. A file on each node was not
 built, because another node writes the report during a restart.
 
 **Test.** `test_absent_sites_keep_their_round_cohort_and_list_entries_after_a_restore` in

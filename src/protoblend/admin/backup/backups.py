@@ -138,7 +138,9 @@ def restore_backup(path: Path, directory: Path, options: RestoreOptions) -> Rest
             )
         batches = _read_records(archive, state, options.skips_damage)
         source = RestoreSource(state, header.created_at, batches, later, backup_directory)
-        return create_restored_cluster(source, directory, options.config, scratch_directory)
+        restoration = create_restored_cluster(source, directory, options.config, scratch_directory)
+        restoration.notes.extend(item for history in later.current for item in history.log_failures)
+        return restoration
 
 
 def _read_old_clusters(

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import dataclasses
 import enum
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -58,6 +59,8 @@ class History(NamedTuple):
     # The last Unix time at which the cluster is known to have run.
     active_at: float
     relation: Relation = Relation.UNUSED
+    # As in `Disks`.
+    log_failures: Sequence[str] = ()
 
     @property
     def progress(self) -> int:
@@ -162,7 +165,8 @@ class HistoryReader:
             source = "disks"
         self.highest_round = max([self.highest_round, *map(get_highest_round, registries)])
         active_at = max([backup.created_at if backup else 0.0, *map(get_change_time, registries)])
-        return History(cluster, registry, source, active_at)
+        log_failures = disks.log_failures if disks else ()
+        return History(cluster, registry, source, active_at, log_failures=log_failures)
 
 
 def get_highest_round(registry: Registry) -> int:

@@ -115,3 +115,11 @@ def test_a_disk_that_became_read_only_after_an_error_is_recovered(machine, prod,
     recovered = machine.recover_cluster(prod)
     assert list_uploads(recovered, 1) == set(digests)
     assert recovered.list_tokens() == expected_tokens
+
+
+def test_a_restore_names_a_disk_that_it_cannot_read(machine, prod, monkeypatch):
+    backup = prod.create_backup()
+    prod.stop()
+    fail_disk(monkeypatch, prod.data_directory)
+    machine.restore_backup(backup, prod, trusts=True)
+    assert f"Cannot read {prod.data_directory}: Input/output error." in machine.restoration.notes
