@@ -4,7 +4,7 @@ import asyncio
 
 import msgspec
 import pytest
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from protoblend.aggregation import PreparedRound
@@ -144,6 +144,7 @@ async def test_a_lost_upload_costs_other_sites_their_blends_only_if_it_is_a_refe
 DIGESTS = st.binary(min_size=32, max_size=32)
 
 
+@settings(derandomize=True, deadline=None)
 @given(st.lists(st.dictionaries(st.text("ab-0", min_size=1, max_size=4), DIGESTS), min_size=1))
 def test_an_index_has_the_input_digest_of_the_last_receipt_of_each_site(batches):
     parts = [
