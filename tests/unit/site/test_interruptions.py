@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -135,11 +136,16 @@ def copy_synced_files(monkeypatch):
     return copy_files
 
 
+@pytest.fixture
+def disable_periodic_sync(monkeypatch):
+    monkeypatch.setattr("protoblend.site.state.maintenance._write_rows", AsyncMock())
+
+
+@pytest.mark.usefixtures("disable_periodic_sync")
 @pytest.mark.parametrize("operation", ["add_samples", "add_labels", "import", "upload"])
 async def test_nothing_confirmed_depends_on_the_periodic_sync(
-    cluster, create_site, tmp_path, monkeypatch, copy_synced_files, operation
+    cluster, create_site, tmp_path, copy_synced_files, operation
 ):
-    monkeypatch.setattr("protoblend.site.state.maintenance._write_rows", lambda _: asyncio.sleep(0))
     rows, periods = create_amplitudes(has_zero=False)[:9], (TIMES[:1], [1], TIMES[9:10])
     with create_site(encoder=ENCODER, state_directory=tmp_path / "running") as site:
         site.add_unlabelled_rows(rows, TIMES[:9])
@@ -183,6 +189,7 @@ async def test_running_site_syncs_its_rows(create_site, tmp_path, monkeypatch):
     raises=BrokenPromiseError,
     reason="power_loss_drops_recent_rows: recorded rows are synced at most every 30 s",
 )
+@pytest.mark.usefixtures("disable_periodic_sync")
 async def test_rows_from_before_a_power_loss_take_labels(cluster, create_site, tmp_path):
     with create_site(encoder=ENCODER, state_directory=tmp_path / "closed") as site:
         site.add_unlabelled_rows(create_amplitudes(has_zero=False), TIMES)

@@ -21,7 +21,7 @@ _logger = logging.getLogger("protoblend.site")
 async def run_maintenance(state: SavedModel, store: SiteStore) -> None:
     """Run until cancelled."""
     await asyncio.gather(
-        _write_checkpoints(state), _write_rows(store), _poll_directory(state, store)
+        _write_checkpoints(state), _write_rows(state, store), _poll_directory(state, store)
     )
 
 
@@ -33,12 +33,17 @@ async def _write_checkpoints(state: SavedModel) -> None:
         interval_seconds = min(_CHECKPOINT_INTERVAL_RATIO * interval_seconds, max_interval_seconds)
 
 
-async def _write_rows(store: SiteStore) -> None:
+async def _write_rows(state: SavedModel, store: SiteStore) -> None:
+    def sync_rows() -> None:
+        # Since the last poll, another state's rows may have been copied into the directory.
+        state.detect_replacement()
+        if store.row_history:
+            store.row_history.sync_rows()
+
     while True:
         if store.row_history and store.row_history.has_pending_rows:
             await asyncio.gather(
-                asyncio.to_thread(store.row_history.sync_rows),
-                asyncio.sleep(ROW_WRITE_INTERVAL_SECONDS),
+                asyncio.to_thread(sync_rows), asyncio.sleep(ROW_WRITE_INTERVAL_SECONDS)
             )
         else:
             await asyncio.sleep(min(_POLL_INTERVAL_SECONDS, ROW_WRITE_INTERVAL_SECONDS))

@@ -12,6 +12,7 @@ from protoblend import SiteClient, StateError
 from protoblend.site.state.record_log import FILE_NAMES
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features
+from tests.support.cluster import wait_until
 from tests.support.mock_cluster import SITE_ID, TOKEN
 
 LABELS = np.repeat([0, 1, 2], 9)
@@ -63,6 +64,18 @@ async def test_state_that_appears_late_is_untouched_and_gets_the_new_samples(
             assert site.add_samples(draw_rows(seed), LABELS) == 0
     assert not list(directory.glob("*.unmerged"))
     assert count_samples(directory) == 3 * len(LABELS)
+
+
+async def test_periodic_sync_writes_no_row_into_a_copied_state(create_site, volume, tmp_path):
+    directory, files = tmp_path / "state", read_files(volume)
+    with create_site(state_directory=directory, feature_names=NAMES[::-1]) as site:
+        with site._state._disk_lock:
+            shutil.copytree(volume, directory, dirs_exist_ok=True)
+            site.add_unlabelled_rows(draw_rows(3), 100 + np.arange(len(LABELS)))
+            # The sync becomes due while the lock delays the detection of the replacement.
+            await asyncio.sleep(1.5)
+        await wait_until(lambda: site._store.is_replaced)
+    assert read_files(directory) == files
 
 
 async def test_merged_samples_are_published_only_in_the_blocks_that_they_had(
