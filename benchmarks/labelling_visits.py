@@ -51,7 +51,7 @@ class DayFleet:
         self.sites = [self._create_site(i, rows_per_hour) for i in range(source.site_count)]
         encoder = create_encoder(self.sites[0].train_features.shape[1])
         runner = SiteRunner(encoder, use_tags=True, adapts=True, in_order=True)
-        self.uploads = list(map(runner.build_upload, self.sites))
+        self.uploads = [runner.build_uploads(site).first for site in self.sites]
 
     def create_policies(self) -> dict[str, Visits]:
         rng, table = np.random.default_rng(self._source.seed), create_table(self.uploads)

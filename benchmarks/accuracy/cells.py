@@ -35,7 +35,7 @@ def build_uploads(fleet, runner, scored_sites, indices):
     for index in indices:
         site = fleet.load_site(index)
         if index in scored_sites:
-            uploads.append(runner.build_upload(site))
+            uploads.append(runner.build_uploads(site).first)
             continue
         counts = np.bincount(site.train_labels)
         classes = np.flatnonzero(counts >= MIN_SAMPLE_COUNT)
@@ -60,7 +60,7 @@ def score_sites(fleet, runner, blends, indices):
     for index in indices:
         if (site := fleet.load_site(index)).info.fault is None:
             site_blends = blends[index]
-            counts = runner.predict_site(site, [*site_blends], site_blends, 0).counts
+            counts = runner.predict_site(site, [*site_blends], {0: site_blends}, 0).counts
             errors = [np.abs(counts[name] - site.test_labels).mean() for name in PARAMETERS]
             class_counts = [len(blend.classes) for blend in site_blends.values()]
             cohort = "unique" if site.info.is_unique else (site.info.room_type, site.info.hardware)

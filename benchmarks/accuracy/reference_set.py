@@ -84,7 +84,7 @@ class Study:
 
         def score_site(index):
             site = self.fleet.load_site(index)
-            counts = self.runner.predict_site(site, [*blend_lists], blends[index], 0).counts
+            counts = self.runner.predict_site(site, [*blend_lists], {0: blends[index]}, 0).counts
             return [np.abs(counts[name] - site.test_labels).mean() for name in blend_lists]
 
         errors = np.array(

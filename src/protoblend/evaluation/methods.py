@@ -1,6 +1,7 @@
 """One site's predictions with each method. No function here reads a test label."""
 
 import copy
+import itertools
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -12,7 +13,7 @@ from protoblend.evaluation.baselines import predict_nearest_mean, predict_ridge
 from protoblend.evaluation.results import UNCALIBRATED_SUFFIX
 from protoblend.evaluation.sources import SiteData
 from protoblend.protocol.blends import Blend, request_compact_blend
-from protoblend.protocol.limits import CLASS_COUNT
+from protoblend.protocol.limits import CLASS_COUNT, MIN_UNLABELLED_COUNT
 from protoblend.protocol.uploads import Upload
 from protoblend.site.encoder import FeatureEncoder
 from protoblend.site.model.estimator import SiteModel
@@ -35,6 +36,15 @@ class SitePredictions(NamedTuple):
         )
 
 
+class SiteUploads(NamedTuple):
+    """A site whose `first` upload has no unlabelled mean uploads again once it has one."""
+
+    first: Upload
+    second: Upload | None = None
+    # The number of test rows that precede `second` and its blend.
+    test_row_count: int = 0
+
+
 @dataclass(frozen=True)
 class SiteRunner:
     """Runs one site in order: samples and unlabelled rows, upload, blend, test rows."""
@@ -47,8 +57,21 @@ class SiteRunner:
     # False: the site has seen them, without labels, before it uploads and counts.
     in_order: bool
 
-    def build_upload(self, site: SiteData) -> Upload:
+    def build_uploads(self, site: SiteData) -> SiteUploads:
         model = self.train_model(site)
+        first = self._build_upload(model, site)
+        if first.unlabelled_count or not (self.adapts and self.in_order):
+            return SiteUploads(first)
+        # The rows of a stuck sensor do not count toward the mean.
+        start, stop = 0, MIN_UNLABELLED_COUNT
+        while stop < len(site.test_features):
+            model.add_unlabelled_rows(site.test_features[start:stop])
+            if (second := self._build_upload(model, site)).unlabelled_count:
+                return SiteUploads(first, second, stop)
+            start, stop = stop, 2 * stop
+        return SiteUploads(first)
+
+    def _build_upload(self, model: SiteModel, site: SiteData) -> Upload:
         return request_compact_blend(model.build_upload(site.tags if self.use_tags else None), None)
 
     def train_model(self, site: SiteData) -> SiteModel:
@@ -65,27 +88,43 @@ class SiteRunner:
         return model
 
     def predict_site(
-        self, site: SiteData, methods: Sequence[str], blends: Mapping[str, Blend], constant: int
+        self,
+        site: SiteData,
+        methods: Sequence[str],
+        blends_by_row: Mapping[int, Mapping[str, Blend]],
+        constant: int,
     ) -> SitePredictions:
-        """Predict the site's test rows. `blends` is keyed by method."""
+        """Predict the site's test rows.
+
+        `blends_by_row` has each method's blend by the first row that uses it, ascending from 0.
+        """
         row_count = len(site.test_features)
         result = SitePredictions({m: np.full(row_count, constant, np.int8) for m in methods}, {})
         if not row_count:
             return result
         if "oracle" in methods:
-            blends = {**blends, "oracle": _create_oracle_blend(site, self.encoder)}
+            oracle = _create_oracle_blend(site, self.encoder)
+            blends_by_row = {**blends_by_row, 0: {**blends_by_row[0], "oracle": oracle}}
         local_model = self.train_model(site)
+        row_ranges = [slice(*bounds) for bounds in itertools.pairwise([*blends_by_row, row_count])]
         for method, counts in result.counts.items():
-            blend = blends.get(method) or blends.get(method.removesuffix(UNCALIBRATED_SUFFIX))
+            method_blends = [
+                blends.get(method) or blends.get(method.removesuffix(UNCALIBRATED_SUFFIX))
+                for blends in blends_by_row.values()
+            ]
             if method == "local" or method.endswith(UNCALIBRATED_SUFFIX):
-                counts[:] = predict_nearest_mean(site, self.encoder, blend)
+                for rows, blend in zip(row_ranges, method_blends, strict=True):
+                    counts[rows] = predict_nearest_mean(site, self.encoder, blend)[rows]
             elif method == "ridge" and len(site.train_labels):
                 counts[:] = predict_ridge(site)
             elif method not in ("constant", "ridge"):
                 model = copy.copy(local_model)
-                if blend is not None:
-                    model.apply_blend(blend)
-                counts[:], *bounds = self._count_test_rows(model, site.test_features)
+                parts = []
+                for rows, blend in zip(row_ranges, method_blends, strict=True):
+                    if blend is not None:
+                        model.apply_blend(blend)
+                    parts.append(self._count_test_rows(model, site.test_features[rows]))
+                counts[:], *bounds = np.hstack(parts)
                 result.intervals[method] = np.array(bounds, np.int8).T
         return result
 

@@ -1,4 +1,4 @@
-"""Run one round for a whole fleet without a cluster: upload, blend, predict."""
+"""Run the rounds of a whole fleet without a cluster: upload, blend, predict."""
 
 import functools
 from collections.abc import Callable, Mapping, Sequence
@@ -11,7 +11,7 @@ from threadpoolctl import threadpool_limits
 
 from protoblend.aggregation import PreparedRound, validate_parameters
 from protoblend.evaluation.baselines import fit_constants
-from protoblend.evaluation.methods import EVALUATION_ROUND, SitePredictions, SiteRunner
+from protoblend.evaluation.methods import EVALUATION_ROUND, SitePredictions, SiteRunner, SiteUploads
 from protoblend.evaluation.parallel import map_batches
 from protoblend.evaluation.results import (
     METHODS,
@@ -20,7 +20,7 @@ from protoblend.evaluation.results import (
     Evaluation,
 )
 from protoblend.evaluation.sources import FleetSource, SiteData, SiteInfo
-from protoblend.protocol.blends import COMPACT_TAG, PEERS_ONLY_TAG
+from protoblend.protocol.blends import COMPACT_TAG, PEERS_ONLY_TAG, Blend
 from protoblend.protocol.limits import CLASS_COUNT
 from protoblend.protocol.rounds import RoundRecord, compute_input_digest
 from protoblend.protocol.uploads import Upload, compute_digest, encode_canonical
@@ -43,6 +43,27 @@ class _SiteResult(NamedTuple):
     row_indices: NDArray[np.int64]
     labels: NDArray[np.int8] | None
     predictions: SitePredictions
+
+
+class _Rounds(NamedTuple):
+    """`first` and `second` are keyed by method. `second` is empty if no site uploads again."""
+
+    uploads: Mapping[str, SiteUploads]
+    first: dict[str, PreparedRound]
+    second: dict[str, PreparedRound]
+
+    def compute_blends(self, site_ids: list[str]) -> dict[str, dict[int, dict[str, Blend]]]:
+        """Return the blends by site, by the first test row that uses them, and by method."""
+        result: dict[str, dict[int, dict[str, Blend]]] = {site_id: {0: {}} for site_id in site_ids}
+        for method, prepared in self.first.items():
+            for blend in prepared.compute_blends(site_ids):
+                result[blend.site_id][0][method] = blend
+        if second_ids := [site_id for site_id in site_ids if self.uploads[site_id].second]:
+            for method, prepared in self.second.items():
+                for blend in prepared.compute_blends(second_ids):
+                    row_index = self.uploads[blend.site_id].test_row_count
+                    result[blend.site_id].setdefault(row_index, {})[method] = blend
+        return result
 
 
 class FleetEvaluator:
@@ -77,7 +98,7 @@ class FleetEvaluator:
         self._runner = SiteRunner(encoder, use_tags, adapts, in_order)
 
         self._sites: list[SiteInfo] = []
-        self._uploads: dict[str, Upload] = {}
+        self._uploads: dict[str, SiteUploads] = {}
         self._class_counts = np.zeros((fleet.site_count, CLASS_COUNT), np.int64)
         batches = self._split_batches(range(fleet.site_count))
         with threadpool_limits(1):
@@ -99,8 +120,8 @@ class FleetEvaluator:
         with threadpool_limits(1):
             rounds = self._prepare_rounds(self._uploads, methods, self.process_count)
             indices = {site.site_id: index for index, site in enumerate(self._sites)}
-            # `peer` comes last in `rounds`, and gains the most from its preferred order.
-            site_ids = [*rounds.values()][-1].sort_sites(indices) if rounds else indices
+            # `peer` comes last in `rounds.first`, and gains the most from its preferred order.
+            site_ids = [*rounds.first.values()][-1].sort_sites(indices) if rounds.first else indices
             batches = self._split_batches([indices[site_id] for site_id in site_ids])
             predict = functools.partial(self._predict_sites, methods, rounds, self.fleet.load_site)
             for batch_results in map_batches(predict, batches, self.process_count):
@@ -117,7 +138,7 @@ class FleetEvaluator:
         In this round, `sites` replace the fleet's sites at their indices.
         """
         with threadpool_limits(1):
-            uploads = {s.info.site_id: self._runner.build_upload(s) for s in sites.values()}
+            uploads = {s.info.site_id: self._runner.build_uploads(s) for s in sites.values()}
             rounds = self._prepare_rounds(self._uploads | uploads, methods, 1)
             results = self._predict_sites(methods, rounds, sites.__getitem__, [*sites])
         labels = np.concatenate([result.labels for result in results if result.labels is not None])
@@ -131,18 +152,28 @@ class FleetEvaluator:
 
     def _build_uploads(
         self, site_indices: Sequence[int]
-    ) -> list[tuple[SiteInfo, NDArray[np.int64], Upload]]:
+    ) -> list[tuple[SiteInfo, NDArray[np.int64], SiteUploads]]:
         return [
             (
                 site.info,
                 np.bincount(site.train_labels, minlength=CLASS_COUNT),
-                self._runner.build_upload(site),
+                self._runner.build_uploads(site),
             )
             for site in map(self.fleet.load_site, site_indices)
         ]
 
     def _prepare_rounds(
-        self, uploads: dict[str, Upload], methods: Sequence[str], thread_count: int
+        self, uploads: Mapping[str, SiteUploads], methods: Sequence[str], thread_count: int
+    ) -> _Rounds:
+        prepare = functools.partial(self._prepare_round, methods=methods, thread_count=thread_count)
+        first = prepare(EVALUATION_ROUND, {i: item.first for i, item in uploads.items()})
+        if not any(item.second for item in uploads.values()):
+            return _Rounds(uploads, first, {})
+        later_uploads = {i: item.second or item.first for i, item in uploads.items()}
+        return _Rounds(uploads, first, prepare(EVALUATION_ROUND + 1, later_uploads))
+
+    def _prepare_round(
+        self, number: int, uploads: dict[str, Upload], methods: Sequence[str], thread_count: int
     ) -> dict[str, PreparedRound]:
         input_digest = compute_input_digest(
             (site_id, compute_digest(encode_canonical(item))) for site_id, item in uploads.items()
@@ -151,9 +182,7 @@ class FleetEvaluator:
         for strategy in STRATEGIES:
             if strategy in methods or strategy + UNCALIBRATED_SUFFIX in methods:
                 parameters = self._peer_parameters if strategy == "peer" else {}
-                record = RoundRecord(
-                    round=EVALUATION_ROUND, strategy=strategy, parameters=parameters
-                )
+                record = RoundRecord(round=number, strategy=strategy, parameters=parameters)
                 rounds[strategy] = PreparedRound(record, uploads, input_digest, thread_count)
                 # Compile the kernel once, before the workers are forked.
                 rounds[strategy].compute_blends([max(uploads, key=lambda i: uploads[i].dimension)])
@@ -167,18 +196,19 @@ class FleetEvaluator:
     def _predict_sites(
         self,
         methods: Sequence[str],
-        rounds: Mapping[str, PreparedRound],
+        rounds: _Rounds,
         load_site: Callable[[int], SiteData],
         site_indices: Sequence[int],
     ) -> list[_SiteResult]:
         site_ids = [self._sites[index].site_id for index in site_indices]
-        batch_blends = {strategy: rounds[strategy].compute_blends(site_ids) for strategy in rounds}
+        batch_blends = rounds.compute_blends(site_ids)
         results = []
-        for batch_index, site_index in enumerate(site_indices):
+        for site_index, site_id in zip(site_indices, site_ids, strict=True):
             site = load_site(site_index)
-            blends = {strategy: batch_blends[strategy][batch_index] for strategy in rounds}
+            blends_by_row = batch_blends[site_id]
+            blends = blends_by_row[max(blends_by_row)]
             predictions = self._runner.predict_site(
-                site, methods, blends, self._constants[site_index]
+                site, methods, blends_by_row, self._constants[site_index]
             )
             is_scored = site.test_row_indices >= 0
             results.append(
