@@ -7,7 +7,8 @@
 
 **Fix.** An older row starts a second pass only if the device's clock went back too, or once rows ascend
 from it. Using only the device's clock was rejected, because a sensor may have its own. A batch that steps
-back more than once is sorted.
+back more than once is sorted. After a late batch, the rows that overtook it are not passed again,
+except within 5 s of it.
 
 **Limit.** Shuffled live rows that arrive one by one, and a batch of two ascending runs over the same time,
 have the times of a sensor whose clock was set back. They get no labels.

@@ -215,6 +215,8 @@ def _read_lines(stream: TextIO) -> Iterator[Record]:
     line_number = 0
     while text := stream.readline(MAX_RECORD_LENGTH):
         line_number += 1
-        yield Record(line_number, text.rstrip("\r\n"), text.endswith(("\r", "\n")))
+        # Each of several concatenated files may start with a byte order mark.
+        line = text.removeprefix("\ufeff") if len(text) < MAX_RECORD_LENGTH else text
+        yield Record(line_number, line.rstrip("\r\n"), text.endswith(("\r", "\n")))
         while len(text) == MAX_RECORD_LENGTH and not text.endswith("\n"):
             text = stream.readline(MAX_RECORD_LENGTH)

@@ -10,7 +10,9 @@ _MISSING_VALUES = frozenset(
     ["", "na", "n/a", "<na>", "#n/a", "#div/0!", "nan", "-nan", "null", "none", "-"]
 )
 # A spreadsheet's error value, or its `###` for a narrow column, as the first cell of a row.
-_ERROR_CELL = re.compile(r"#(n/a|n/?[vd]|div/0!|[a-z]+[!?]|##+) *[,;\t|].*\d", re.IGNORECASE)
+_ERROR_CELL = re.compile(
+    r"#(n/a|n/?[vd]|div/0!|[a-z]+[!?]|##+) *(?=[,;\t|]).*[,;\t|][^\w,;\t|]*\d", re.IGNORECASE
+)
 
 
 def has_comment_marker(line: str) -> bool:

@@ -290,6 +290,9 @@ class RowReader:
         used_names = {self._label_name, *self.feature_names}
         if not (line := match_later_header(self._records, text, self.header.names, used_names)):
             return False
+        # A comment such as `columns: a, b` may list them in any order.
+        if is_comment and line.is_torn and ": " in text.partition(line.delimiter)[0]:
+            return False
         names = set(map(normalize_name, line.cells))
         ignored = [name for name in self._options.ignored if normalize_name(name) in names]
         try:

@@ -126,7 +126,7 @@ class TimeParser:
         self._date_parser: TimeParser | None = None
         if date_name not in ("", name) and name != "time" and not (is_explicit or shares_date):
             self._date_parser = TimeParser(date_name, time_format, time_zone, refuses_ranges=False)
-        self._has_complete_dates = False
+        self._has_valid_dates = self._has_complete_dates = False
 
     def inspect_rows(self, rows: Iterable[Sequence[str]], indices: Sequence[int]) -> None:
         """Read ahead in a file, whose date column may have complete times from midnight on."""
@@ -144,6 +144,10 @@ class TimeParser:
                 return self.parse_time(cells[indices[0]].strip())
             finally:
                 self._set_column(name, date_name)
+        if self._date_parser and indices[0] > indices[-1] and not self._has_valid_dates:
+            # A later date column in an unknown format does not invalidate a number.
+            is_uptime = not self._may_be_clock and self._is_uptime(cells[indices[-1]].strip())
+            indices = indices[-1:] if is_uptime else indices
         seconds = self.parse_time(*(cells[index].strip() for index in reversed(indices)))
         if self.has_only_dates and not self._is_explicit:
             for cell in filter(_CLOCK_CELL.fullmatch, map(str.strip, cells)):
@@ -202,9 +206,11 @@ class TimeParser:
         if indices[0] > indices[-1] and not self._is_uptime(cells[indices[-1]].strip()):
             return False
         try:
-            if parser.parse_time(cells[indices[0]].strip()) < _MIN_UNIX_SECONDS or parser.is_date:
-                return False
+            seconds = parser.parse_time(cells[indices[0]].strip())
         except ValueError:
+            return False
+        self._has_valid_dates = True
+        if seconds < _MIN_UNIX_SECONDS or parser.is_date:
             return False
         self._has_complete_dates |= not parser.is_midnight
         return self._has_complete_dates
@@ -426,7 +432,9 @@ def _compute_uptime_probability(value: float) -> float:
 
     That is a whole minute, second or hundredth. The result is infinite if `value` is none of them.
     """
-    decimal_count = min(len(repr(value).partition(".")[2]), 10)
+    # Further decimals may be rounding errors, as in 46801.007000000005.
+    value = round(value, 9)
+    decimal_count = len(repr(value).partition(".")[2])
     resolution_days = 10.0**-decimal_count
     # Any three decimals are a whole minute. A binary clock, or float32, gives round times too.
     if decimal_count <= 3 or abs(math.remainder(value, 1 / 256)) <= resolution_days:

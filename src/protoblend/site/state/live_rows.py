@@ -23,6 +23,8 @@ class LiveRowTracker:
         self._last_time = self._last_arrival_time = math.nan
         # That of the previous live row, if it preceded `_last_time` by more than jitter.
         self._earlier_time = math.nan
+        # The time that late rows have interrupted, and the step to `_last_time`.
+        self._resume_time, self._last_step_seconds = -math.inf, 0.0
         self._zone_offset_seconds = 0
         # How far the rows' times have been ahead of the device's, and since which device time.
         self._lead_seconds, self._lead_start_time = math.nan, -math.inf
@@ -58,13 +60,22 @@ class LiveRowTracker:
         start_time = previous_time if is_next else seconds
         earlier_time, self._earlier_time = self._earlier_time, math.nan
         if earlier_time < seconds <= previous_time:
-            start_time = earlier_time
+            start_time, self._resume_time = earlier_time, max(self._resume_time, previous_time)
         elif -MAX_JITTER_SECONDS < step_seconds <= 0:
             return None
         elif step_seconds < 0 and now >= self._last_arrival_time:
             self._earlier_time = seconds
             return None
+        elif step_seconds < 0:
+            self._resume_time = -math.inf
+        elif (
+            start_time < self._resume_time < seconds
+            and step_seconds > self._last_step_seconds + MAX_JITTER_SECONDS
+        ):
+            # After a late batch, the rows skip those that have overtaken it.
+            start_time = self._resume_time
         self._last_time, self._last_arrival_time = seconds, now
+        self._last_step_seconds = seconds - start_time
         return start_time
 
     def _is_live(self, seconds: float, now: float) -> bool:

@@ -151,3 +151,17 @@ def test_pause_of_a_nonblocking_input_is_not_its_end(monkeypatch):
 def test_settings_may_precede_the_header(stream_type, line):
     (row,) = RowReader(stream_type(256 * f"{line}\n" + "label,a\n3,1\n"))
     assert row.label == 3
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        '\ufeff"time","label","a","b"',
+        "#####, recording 2",
+        "#restart!, run 2",
+        "# columns: a, b, label, time",
+    ],
+)
+def test_repeated_header_or_comment_changes_no_row(line):
+    header, rows = format_run(["time", "label", "a", "b"]).split("\n", 1)
+    assert read_rows(f"{header}\n{rows}{line}\n{rows}") == (6 * [EXPECTED_ROW], 0)

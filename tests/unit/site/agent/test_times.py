@@ -414,3 +414,15 @@ def test_winter_in_utc_does_not_hide_the_offset_of_summer_time():
     reader = RowReader(io.StringIO("timestamp,date,time,label,a\n" + "".join(lines)))
     assert len(list(reader)) == len(cells)
     assert reader.has_local_times
+
+
+@pytest.mark.parametrize("units_per_second", [10, 100, 1000])
+def test_rounding_errors_of_an_uptime_are_no_decimals(units_per_second):
+    steps = np.random.default_rng(0).integers(units_per_second // 2, 2 * units_per_second, 400)
+    values = ((46_800 * units_per_second + steps.cumsum()) * (1 / units_per_second)).tolist()
+    assert list(map(TimeParser("time").parse_time, map(repr, values))) == values
+
+
+def test_later_date_in_an_unknown_format_does_not_invalidate_an_uptime():
+    (row,) = RowReader(PipeInput("timestamp,date,label,a\n5,01/01/1970,,1\n"))
+    assert row.time == 5

@@ -9,6 +9,7 @@ from protoblend.site.state.row_history import (
     RETENTION_SECONDS,
     RowHistory,
 )
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 def add_rows(history, times, feature_count=4):
@@ -85,7 +86,23 @@ def test_latest_rows_of_a_failed_write_are_written_later(tmp_path, row_count, mi
 
 
 @pytest.mark.parametrize("feature_count", [4, 48])
-@pytest.mark.parametrize(("is_shuffled", "call_count"), [(False, 1), (False, 20), (True, 1)])
+@pytest.mark.parametrize(
+    ("is_shuffled", "call_count"),
+    [
+        (False, 1),
+        (False, 20),
+        (True, 1),
+        pytest.param(
+            True,
+            20,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=BrokenPromiseError,
+                reason="newest_first_batches_get_no_labels: single shuffled rows resemble clock steps",
+            ),
+        ),
+    ],
+)
 def test_order_of_a_live_batch_makes_no_row_ambiguous(
     tmp_path, monkeypatch, feature_count, is_shuffled, call_count
 ):
@@ -97,7 +114,8 @@ def test_order_of_a_live_batch_makes_no_row_ambiguous(
             add_rows(history, times, feature_count)
     times = history.read_times()
     assert len(times) == 80 // history.interval_seconds
-    assert not history.find_ambiguous_rows(times).any()
+    with check_promise():
+        assert not history.find_ambiguous_rows(times).any()
 
 
 @pytest.mark.parametrize("period_seconds", [1, 7])
@@ -112,3 +130,13 @@ def test_rows_are_ambiguous_if_only_the_sensor_clock_is_set_back(
     is_ambiguous = history.find_ambiguous_rows(times)
     assert is_ambiguous[(times >= 1100) & (times < 1140)].all()
     assert not is_ambiguous[(times < 1090) | (times > 1150)].any()
+
+
+def test_late_batch_does_not_make_its_successor_ambiguous(tmp_path, monkeypatch):
+    history = RowHistory(tmp_path, 4)
+    for now, start in (1040, 1020), (1041, 1000), (1060, 1040):
+        monkeypatch.setattr(time, "time", lambda now=now: now)
+        add_rows(history, range(start, start + 20))
+    times = np.float64([*range(1000, 1009), *range(1025, 1060)])
+    assert np.isin(times, history.read_times()).all()
+    assert not history.find_ambiguous_rows(times).any()
