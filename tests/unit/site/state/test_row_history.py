@@ -98,7 +98,7 @@ def test_latest_rows_of_a_failed_write_are_written_later(tmp_path, row_count, mi
             marks=pytest.mark.xfail(
                 strict=True,
                 raises=BrokenPromiseError,
-                reason="newest_first_batches_get_no_labels: single shuffled rows resemble clock steps",
+                reason="newest_first_batches_get_no_labels: such rows resemble clock steps",
             ),
         ),
     ],
@@ -113,8 +113,8 @@ def test_order_of_a_live_batch_makes_no_row_ambiguous(
         for times in np.split(start + offsets, call_count):
             add_rows(history, times, feature_count)
     times = history.read_times()
-    assert len(times) == 80 // history.interval_seconds
     with check_promise():
+        assert len(times) == 80 // history.interval_seconds
         assert not history.find_ambiguous_rows(times).any()
 
 
