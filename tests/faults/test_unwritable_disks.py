@@ -8,7 +8,10 @@ import signal
 
 import pytest
 
+from protoblend.commit_log.etcd_log import EtcdLog
+from protoblend.protocol.errors import UnavailableError
 from tests.support.cluster import wait_until
+from tests.support.faults.etcd import open_etcd_client
 from tests.support.operations import call_node, call_until_answered, run_round, send_uploads
 
 
@@ -97,6 +100,33 @@ async def test_etcd_has_reserved_blocks_and_restarts_with_the_reserve_file(creat
     assert reserve.stat().st_size == 4 << 20
     os.kill(cluster.get_etcd_pid("node1"), signal.SIGKILL)
     await wait_until(lambda: reserve.stat().st_size < 4 << 20)
+
+
+async def test_a_member_on_a_full_disk_needs_no_new_file(create_cluster):
+    cluster = await create_cluster()
+    directory = cluster.get_data_directory("node1") / "etcd/member"
+    await cluster.injectors["node1"].inject_faults(free_disk_bytes=0)
+    await wait_until((directory / "wal/0.tmp").exists)
+    # While the file is open, no other can get its inode.
+    with (directory / "wal/0.tmp").open("rb") as next_wal_file:
+        await cluster.stop_nodes("node1")
+        # As after an odd number of WAL files.
+        (directory / "wal/0.tmp").rename(directory / "wal/1.tmp")
+        cluster.start_nodes("node1")
+        async with open_etcd_client(cluster, "node1") as etcd:
+            log = EtcdLog(etcd, cluster.local.cluster.config.cluster_id, "test", lambda: 1)
+
+            async def try_write():
+                with contextlib.suppress(UnavailableError):
+                    await log.write_filler()
+                    return True
+
+            # 10% more than the entries between two snapshots on other disks.
+            for _ in range(110):
+                await asyncio.gather(*(wait_until(try_write) for _ in range(50)))
+        assert (directory / "wal/0.tmp").stat().st_ino == os.fstat(next_wal_file.fileno()).st_ino
+    await wait_until(lambda: list(cluster.get_data_directory("node2").glob("etcd/*/snap/*.snap")))
+    assert not list(directory.glob("snap/*.snap"))
 
 
 async def test_old_disk_that_expired_segments_fill_rejoins(create_cluster):

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import functools
 import logging
 import math
@@ -38,6 +39,9 @@ _POLL_INTERVAL_SECONDS = 0.02
 _CPUS_PER_THREAD = 4
 # The largest that etcd recommends. The log between two checkpoints stays far below it.
 _QUOTA_BYTES = 8 << 30
+# A snapshot needs a new file, and etcd exits if it cannot write one. It keeps the entries since
+# the last in memory. See journal/bug-filling-program-stops-blends.md.
+_ENTRIES_PER_SNAPSHOT, _ENTRIES_PER_SNAPSHOT_ON_FULL_DISK = 5000, 100_000
 # A Go panic prints a stack for each goroutine after its message.
 _MAX_KEPT_LINE_COUNT = 5000
 # Inherited ETCD_* and proxy variables would override or break the flags.
@@ -74,6 +78,19 @@ def _read_version(path: str, ctime_ns: int) -> tuple[int, int]:
     return int(match[1]), int(match[2])
 
 
+def _is_disk_full(bundle: NodeBundle) -> bool:
+    with contextlib.suppress(OSError):
+        return shutil.disk_usage(bundle.data_directory).free < bundle.config.min_free_disk_bytes
+    return False
+
+
+def _reuse_next_wal_file(wal_directory: Path) -> None:
+    """etcd allocates its next file as 0.tmp and 1.tmp in turn, but each start uses 0.tmp."""
+    with contextlib.suppress(OSError):
+        if paths := list(wal_directory.glob("[01].tmp")):
+            max(paths, key=lambda path: path.stat().st_blocks).replace(wal_directory / "0.tmp")
+
+
 class EtcdProcess:
     def __init__(
         self, bundle: NodeBundle, directory: Path, peer_urls: Mapping[str, str], *, is_new: bool
@@ -101,7 +118,7 @@ class EtcdProcess:
             "pre-vote": "true",
             # It would refuse a learner while any voter is down. A rejoin proves the quorum itself.
             "strict-reconfig-check": "false",
-            "snapshot-count": 5000,
+            "snapshot-count": _ENTRIES_PER_SNAPSHOT,
             # The WAL makes a write durable, so the database can follow in larger batches.
             "backend-batch-interval": "500ms",
             "quota-backend-bytes": _QUOTA_BYTES,
@@ -110,6 +127,9 @@ class EtcdProcess:
             # The source address of a connection differs from the host behind NAT.
             f"{experimental}peer-skip-client-san-verification": "true",
         }
+        if _is_disk_full(bundle):
+            options["snapshot-count"] = _ENTRIES_PER_SNAPSHOT_ON_FULL_DISK
+            _reuse_next_wal_file(directory / "member/wal")
         for prefix in ("", "peer-"):
             options |= {
                 f"{prefix}client-cert-auth": "true",
@@ -164,6 +184,9 @@ class EtcdProcess:
 
     async def stop(self) -> None:
         """SIGTERM lets a leader hand over first. A member without a quorum needs SIGKILL."""
+        if _is_disk_full(self._bundle):
+            # After SIGTERM, etcd frees its next WAL file, and another program may take the space.
+            self._process.kill()
         self._process.terminate()
         try:
             for _ in range(round(_STOP_TIMEOUT_SECONDS / _POLL_INTERVAL_SECONDS)):
