@@ -39,9 +39,8 @@ with the entry.
 `wal-head` never runs ahead of the durable log, so a power failure alone causes no rejoin. It holds a file
 offset, because a new leader can lower the last Raft index.
 
-A close, a revocation and other changes wait for the same record before any node applies them, but
-for at most 2 s. Otherwise a failing disk would stop a revocation that etcd has committed. After that
-timeout, only the first fix protects them.
+A close, a revocation and other changes wait for the same record before any node applies them. At first they waited
+[for at most 2 s](bug-revocation-without-witnesses.md).
 
 **Cost.** One status call to etcd, one round trip and two flushes for each group of receipts. A member whose
 node is paused still votes, but no longer helps to acknowledge an upload. These are three alternating runs of

@@ -32,7 +32,8 @@ voter in turn. `recover` then closes the open round, which keeps its receipts an
 survivor logged just before it stopped, without hearing of its commit, leaves the same bytes whether it
 was acknowledged or replaced by a new leader. Keeping it would invent a receipt in the second case.
 In 20 kills of all three nodes during appends, with up to five log files, each of the 60 disks alone gave
-all acknowledged entries except at most two. Only etcd 3.4.23 was tried.
+all acknowledged entries except at most two. [A later fix](bug-recover-lacks-last-commits.md) keeps those that the
+survivor witnessed. Only etcd 3.4.23 was tried.
 
 **Tests.** `test_recovery_keeps_the_open_round_of_the_survivor`, and `tests/faults/test_lost_majority.py`
 for an uncommitted entry, an old database and checkpoint, and a damaged entry.

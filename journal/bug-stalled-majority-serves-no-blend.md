@@ -34,5 +34,13 @@ ends. What happened in the first run is now only on the stalled disks, so C rece
 in both runs. If it serves its last blend in the second, it does so in the first. That lowers a version,
 against P3, and accepts a revoked token.
 
-**Tests.** `tests/faults/test_unwritable_disks.py`, which has the first run with and without the restart, and
-`tests/unit/replication/test_log_quorum.py`.
+So no system serves blends after such a restart if the disks stall for reads too.
+A third node that was never cut off is no better off: the messages of the first run may only have been slow.
+
+**If only writes stall, this proof does not apply.** A restarted node could report the log index in its `wal-head`, since
+every applied close is [witnessed](bug-revocation-without-witnesses.md) by a majority. That was not built. The index
+includes receipts that only the stalled nodes' etcd files hold, so under load the third node could not catch up with it,
+and a node without etcd cannot load a state to serve from.
+
+**Tests.** `tests/faults/test_unwritable_disks.py` has the first run with and without the restart, and the second, which
+is expected to fail. See also `tests/unit/replication/test_log_quorum.py`.

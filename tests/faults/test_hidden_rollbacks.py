@@ -1,6 +1,7 @@
 """One disk loses its newest commits without a trace, while their other holder is down."""
 
 import asyncio
+import contextlib
 import json
 import shutil
 import time
@@ -8,10 +9,14 @@ import zlib
 
 import pytest
 
+from protoblend.commit_log.commands import ConfirmRound, encode_command
+from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.membership.etcd.database import open_database
+from protoblend.protocol.errors import UnavailableError
 from tests.support.api_client import ApiClient
 from tests.support.cluster import wait_until
 from tests.support.deltas import put_whole
+from tests.support.faults.etcd import open_etcd_client
 from tests.support.operations import (
     call_node,
     call_until_answered,
@@ -127,5 +132,38 @@ async def test_no_receipt_rests_on_a_member_whose_node_has_not_witnessed_it(crea
     async with cluster.pause_nodes("node2", etcd=False):
         statuses = [put_whole(api, "bus", (1, 1), upload, url).status for _ in range(2)]
         assert [*statuses, get_lookup_status()] == [503] * 3
+        assert put_whole(api, "bus", (1, 1), cluster.create_upload(), url).status == 503
     await cluster.wait_until_ready("node1", "node2")
     assert get_lookup_status() == 200
+
+
+async def test_a_node_that_applied_an_undone_entry_skips_no_upload(create_cluster):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    await cluster.kill_nodes("node1")
+    copy = await cluster.copy_data_directory("node2")
+    async with open_etcd_client(cluster, "node3") as etcd:
+        log = EtcdLog(etcd, config.config.cluster_id, "test", lambda: 1)
+
+        async def try_append():
+            with contextlib.suppress(UnavailableError):
+                entry = encode_command(ConfirmRound(round=0, confirmed_at=0.0))
+                return await log.append(entry, (await log.get_checkpoint()).log_index)
+
+        for _ in range(2):
+            await wait_until(try_append)
+
+    def call_as_admin(method, path, name):
+        assert call_until_answered(config, config.admin_token, method, path, None, name)[0] == 200
+
+    call_as_admin("GET", "/v1/rounds/current", "node3")
+    async with cluster.pause_nodes("node3"):
+        await cluster.kill_nodes("node2")
+        # Damage to entries that no witness has recorded leaves no more trace than this.
+        await cluster.damage_disk("node2", "device-rollback", copy)
+        cluster.start_nodes("node2", "node1")
+        await cluster.wait_until_ready("node2", "node1")
+        (receipt,) = await asyncio.to_thread(send_uploads, config, tokens)
+    call_as_admin("POST", "/v1/admin/rounds/1/close", "node2")
+    for name in cluster.names:
+        check_receipt(config, tokens["bus"], receipt, name)

@@ -51,6 +51,21 @@ async def test_an_upload_that_only_the_leader_logged_gets_no_receipt(create_clus
     assert not disks.log_failures
 
 
+async def test_each_witness_of_the_last_receipt_keeps_it(create_cluster, tmp_path):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    await cluster.kill_nodes("node3")
+    copies = {name: await cluster.copy_data_directory(name) for name in ("node1", "node2")}
+    await asyncio.to_thread(send_uploads, config, tokens)
+    await cluster.kill_nodes(*copies)
+    for name, copy in copies.items():
+        path = "etcd/member/snap/db"
+        shutil.copyfile(copy / path, cluster.get_data_directory(name) / path)
+        disks = read_survivor(cluster, name, tmp_path)
+        assert list(disks.state.open_round.get_site_receipts("bus")) == [1]
+        assert not disks.log_failures
+
+
 async def test_commits_after_the_checkpoint_and_the_database_are_kept(create_cluster, tmp_path):
     cluster = await create_cluster()
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus", "shop"])

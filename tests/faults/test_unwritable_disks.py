@@ -13,6 +13,7 @@ from protoblend.protocol.errors import UnavailableError
 from tests.support.cluster import wait_until
 from tests.support.faults.etcd import open_etcd_client
 from tests.support.operations import call_node, call_until_answered, run_round, send_uploads
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 @contextlib.asynccontextmanager
@@ -31,6 +32,15 @@ async def stall_disks(cluster, *names):
         await cluster.injectors[name].inject_faults(fsync_stall=True)
     async with cluster.pause_nodes(*names, node=False):
         yield
+
+
+async def wait_until_node3_hears_every_node(cluster):
+    async def hears_every_node():
+        with contextlib.suppress(UnavailableError):
+            nodes = (await cluster.admin.get_status("node3")).nodes
+            return all(node.pid == cluster.local.get_pid(node.name) for node in nodes)
+
+    await wait_until(hears_every_node)
 
 
 @pytest.mark.parametrize("inject_fault", [fail_writes, stall_disks])
@@ -74,12 +84,7 @@ async def test_close_and_revocation_hold_on_a_node_that_missed_them_before_a_sta
             cluster.start_nodes(*stalled_names)
         cluster.network.heal_links()
         if is_restarted:
-
-            async def hears_every_node():
-                nodes = (await cluster.admin.get_status("node3")).nodes
-                return all(node.pid == cluster.local.get_pid(node.name) for node in nodes)
-
-            await wait_until(hears_every_node)
+            await wait_until_node3_hears_every_node(cluster)
             assert [get_blend(site_id, "node3")[0] for site_id in tokens] == [503, 503]
         else:
             for name in reversed(cluster.names):
@@ -87,6 +92,46 @@ async def test_close_and_revocation_hold_on_a_node_that_missed_them_before_a_sta
                 status, blend = call_until_answered(config, tokens["bus"], "GET", path, None, name)
                 assert (status, blend.get("round")) == (200, 2)
                 assert get_blend("revoked", name)[0] == 401
+
+
+async def test_a_revocation_waits_for_its_witnesses_while_blends_are_served(create_cluster):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus", "revoked"])
+    await asyncio.to_thread(run_round, config, tokens)
+
+    def list_blend_statuses(site_id):
+        request = tokens[site_id], "GET", f"/v1/sites/{site_id}/blend", None
+        return [call_until_answered(config, *request, name)[0] for name in cluster.names]
+
+    # etcd can still write.
+    for name in ("node1", "node2"):
+        await cluster.injectors[name].inject_faults(fsync_error="EIO")
+    body = {"action": "revoke", "site_ids": ["revoked"]}
+    revocation = config, config.admin_token, "POST", "/v1/admin/sites", body, "node3"
+    assert call_node(*revocation)[0] == 503
+    assert list_blend_statuses("bus") == list_blend_statuses("revoked") == [200] * 3
+    cluster.injectors["node1"].set_faults()
+    assert call_until_answered(*revocation)[0] == 200
+    assert list_blend_statuses("revoked") == [401] * 3
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="restart_during_stall_stops_blends: a restarted node has forgotten what was published",
+)
+async def test_last_blend_is_served_after_a_restart_of_the_stalled_majority(create_cluster):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    await asyncio.to_thread(run_round, config, tokens)
+    async with stall_disks(cluster, "node1", "node2"):
+        await cluster.kill_nodes("node1", "node2")
+        cluster.start_nodes("node1", "node2")
+        await wait_until_node3_hears_every_node(cluster)
+        status, _ = call_node(config, tokens["bus"], "GET", "/v1/sites/bus/blend", None, "node3")
+    assert status in (200, 503)
+    with check_promise():
+        assert status == 200
 
 
 async def test_etcd_has_reserved_blocks_and_restarts_with_the_reserve_file(create_cluster):

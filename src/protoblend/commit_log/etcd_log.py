@@ -19,6 +19,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from protoblend.commit_log.continuity import Continuity, Header, KeyValue
 from protoblend.commit_log.etcd_client import EtcdClient
 from protoblend.commit_log.interface import (
     Checkpoint,
@@ -50,30 +51,26 @@ class RaftPosition(NamedTuple):
         return self.term >= committed.term and self.raft_index >= committed.raft_index
 
 
-class _KeyValue(msgspec.Struct):
-    key: bytes
-    mod_revision: int
-    value: bytes
+class CommitPosition(NamedTuple):
+    """A Raft log that covers `raft_position` holds the committed entries up to `log_index`."""
 
-
-class _Header(msgspec.Struct):
-    member_id: int
-    revision: int
+    log_index: int
+    raft_position: RaftPosition
 
 
 class _Status(msgspec.Struct, rename="camel"):
-    header: _Header
+    header: Header
     raft_term: int
     raft_index: int
 
 
 class _Range(msgspec.Struct):
-    kvs: list[_KeyValue] = []
+    kvs: list[KeyValue] = []
     count: int = 0
 
 
 class _RangeResponse(_Range, kw_only=True):
-    header: _Header
+    header: Header
 
 
 class _Operation(msgspec.Struct):
@@ -81,11 +78,11 @@ class _Operation(msgspec.Struct):
 
 
 class _Transaction(msgspec.Struct):
-    header: _Header
+    header: Header
     succeeded: bool = False
     responses: list[_Operation] = []
 
-    def get_items(self) -> dict[int, _KeyValue]:
+    def get_items(self) -> dict[int, KeyValue]:
         ranges = (operation.response_range for operation in self.responses)
         return {item.mod_revision: item for result in ranges for item in result.kvs}
 
@@ -98,7 +95,7 @@ def has_valid_checksum(key: bytes, value: bytes) -> bool:
     return _append_checksum(key, value[:-_CHECKSUM_SIZE_BYTES]) == value
 
 
-def _verify_items(items: Iterable[_KeyValue]) -> None:
+def _verify_items(items: Iterable[KeyValue]) -> None:
     """etcd's database has no checksums, so a member can serve a damaged item."""
     for item in items:
         if not has_valid_checksum(item.key, item.value):
@@ -117,7 +114,7 @@ def decode_entry(cluster_id: str, key: bytes, value: bytes) -> bytes | None:
     return data if key.startswith(_get_key_prefix(cluster_id) + b"entries/") else None
 
 
-def _verify_member(header: _Header, checkpoint_range: _Range, after_index: int) -> None:
+def _verify_member(header: Header, checkpoint_range: _Range, after_index: int) -> None:
     """`checkpoint_range` covers the checkpoint. Its count ignores any filter by revision."""
     if not checkpoint_range.count or header.revision < after_index:
         raise UnavailableError("the etcd member is damaged or belongs to another cluster")
@@ -135,6 +132,7 @@ class EtcdLog:
         writer_name: str,
         count_voters: Callable[[], int],
     ) -> None:
+        self.continuity = Continuity(client, _verify_items)
         self._client = client
         prefix = _get_key_prefix(cluster_id)
         self._count_voters = count_voters
@@ -147,7 +145,7 @@ class EtcdLog:
         # The members that have reported a revision that wrote none of these keys.
         self._gap_reporters: dict[int, set[int]] = {}
         # For each call in flight, the items that any call has received since it began.
-        self._items_by_call: dict[object, dict[int, _KeyValue]] = {}
+        self._items_by_call: dict[object, dict[int, KeyValue]] = {}
         self._page_length = _INITIAL_PAGE_LENGTH
 
     async def append(self, entry: bytes, after_index: int) -> LogPage:
@@ -163,7 +161,10 @@ class EtcdLog:
         request = {"success": [_create_put(key, entry), tail, count]}
         with self._collect_items() as items:
             result = await self._client.call("kv/txn", request, _Transaction, validate)
-            self._share_items(result.get_items())
+            received, term = result.get_items(), result.header.raft_term
+            if not await self.continuity.accept_items(term, received.values(), after_index):
+                return await self.read_linearizable(after_index)
+            self._share_items(received)
         return await self._complete_page(after_index, items, result.header.revision)
 
     async def read(self, after_index: int) -> LogPage:
@@ -172,15 +173,19 @@ class EtcdLog:
     async def read_linearizable(self, after_index: int) -> LogPage:
         return await self._read_page(after_index, self._get_quorum_size())
 
-    async def get_raft_position(self, index: int) -> RaftPosition:
+    async def get_commit_position(self, index: int) -> CommitPosition:
         """Return a committed position that is no lower than that of the entry at `index`."""
 
         def validate(status: _Status) -> None:
             if status.header.revision < index:
                 raise UnavailableError(f"an etcd member has not applied revision {index}")
+            self.continuity.require_current_term(status.raft_term)
 
         status = await self._client.call("maintenance/status", {}, _Status, validate)
-        return RaftPosition(status.raft_term, status.raft_index)
+        await self.continuity.verify_term(status.raft_term)
+        return CommitPosition(
+            status.header.revision, RaftPosition(status.raft_term, status.raft_index)
+        )
 
     async def list_writers(self) -> set[str]:
         """Compaction keeps the newest value of each key, so a writer's keys are permanent."""
@@ -241,6 +246,7 @@ class EtcdLog:
 
         def validate(result: _RangeResponse) -> None:
             _verify_member(result.header, result, after_index)
+            self.continuity.require_current_term(result.header.raft_term)
             _verify_items(result.kvs)
 
         request = self._create_range(min_mod_revision=after_index + 1)
@@ -249,11 +255,16 @@ class EtcdLog:
                 member_count, "kv/range", request, _RangeResponse, validate
             )
             newest = max(results, key=lambda result: result.header.revision)
+            await self.continuity.verify_term(max(result.header.raft_term for result in results))
+            if not await self.continuity.accept_items(
+                newest.header.raft_term, newest.kvs, after_index
+            ):
+                return await self._read_page(after_index, member_count)
             self._share_items({item.mod_revision: item for item in newest.kvs})
         return await self._complete_page(after_index, items, newest.header.revision)
 
     @contextlib.contextmanager
-    def _collect_items(self) -> Iterator[dict[int, _KeyValue]]:
+    def _collect_items(self) -> Iterator[dict[int, KeyValue]]:
         """On a slow link, keys are overwritten during every call, but an overlapping call has
         usually read them. That saves the second round trip to etcd's history.
         """
@@ -262,12 +273,12 @@ class EtcdLog:
         finally:
             del self._items_by_call[token]
 
-    def _share_items(self, items: dict[int, _KeyValue]) -> None:
+    def _share_items(self, items: dict[int, KeyValue]) -> None:
         for collected in self._items_by_call.values():
             collected.update(items)
 
     async def _complete_page(
-        self, after_index: int, items: dict[int, _KeyValue], head_index: int
+        self, after_index: int, items: dict[int, KeyValue], head_index: int
     ) -> LogPage:
         """Add the entries that were overwritten before `items` were read."""
         # Revision 1 is the empty store.
@@ -283,7 +294,7 @@ class EtcdLog:
         }
         return LogPage(entries, revisions.stop - 1, head_index)
 
-    async def _read_history(self, revisions: list[int], key_count: int) -> dict[int, _KeyValue]:
+    async def _read_history(self, revisions: list[int], key_count: int) -> dict[int, KeyValue]:
         """Return the items of `revisions`, since which about `key_count` keys have been written.
 
         A range costs etcd a read of every key. So wide windows come first, although they miss the
@@ -310,7 +321,7 @@ class EtcdLog:
             )
         return items
 
-    async def _read_windows(self, revisions: list[int], width: int) -> dict[int, _KeyValue]:
+    async def _read_windows(self, revisions: list[int], width: int) -> dict[int, KeyValue]:
         """Cover `revisions` with windows of `width`, and read each key's last item in each."""
         ranges, stop = [], 0
         for start in revisions:
@@ -321,13 +332,13 @@ class EtcdLog:
         def validate(result: _Transaction) -> None:
             _verify_items(result.get_items().values())
 
-        items: dict[int, _KeyValue] = {}
+        items: dict[int, KeyValue] = {}
         for start in range(0, len(ranges), _MAX_RANGE_COUNT):
             batch = ranges[start : start + _MAX_RANGE_COUNT]
             items |= (await self._client.read_ranges(batch, _Transaction, validate)).get_items()
         return items
 
-    async def _read_revisions(self, revisions: list[int]) -> dict[int, _KeyValue]:
+    async def _read_revisions(self, revisions: list[int]) -> dict[int, KeyValue]:
         """A revision without an item is skipped once two members agree: it is another program's."""
 
         def validate(result: _Transaction) -> None:

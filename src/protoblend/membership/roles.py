@@ -9,7 +9,7 @@ from typing import Any, NoReturn
 import msgspec
 
 from protoblend.commit_log.etcd_client import EtcdClient
-from protoblend.commit_log.etcd_log import EtcdLog, RaftPosition
+from protoblend.commit_log.etcd_log import CommitPosition, EtcdLog
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.commit_log.interface import Checkpoint
 from protoblend.commit_log.snapshots import iterate_state_chunks
@@ -130,7 +130,7 @@ class Role(abc.ABC):
     def is_member_unverified(self) -> bool:
         return False
 
-    async def record_position(self, position: RaftPosition) -> None:
+    async def record_position(self, position: CommitPosition) -> None:
         """Return once it is fsynced that this node's etcd member has logged `position`."""
         raise UnavailableError("this node has no etcd member")
 
@@ -333,7 +333,7 @@ class AggregatorRole(Role):
         nodes = super().list_etcd_nodes()
         return nodes[:1] if self.is_forked() else nodes
 
-    async def record_position(self, position: RaftPosition) -> None:
+    async def record_position(self, position: CommitPosition) -> None:
         await self._supervisor.record_position(position)
 
     def is_forked(self) -> bool:

@@ -6,7 +6,7 @@ import logging
 import time
 from collections.abc import Callable, Mapping
 
-from protoblend.commit_log.etcd_log import EtcdLog, RaftPosition
+from protoblend.commit_log.etcd_log import CommitPosition, EtcdLog
 from protoblend.config.node import ConfigError, NodeBundle
 from protoblend.membership.admission import Admission
 from protoblend.membership.disk.guard import Action, Decision, decide_start, has_lost_majority
@@ -116,7 +116,7 @@ class Supervisor:
             }
             await self._run_member(peer_urls, is_new=action is Action.BOOTSTRAP)
 
-    async def record_position(self, position: RaftPosition) -> None:
+    async def record_position(self, position: CommitPosition) -> None:
         """See `WalWitness`. Raises `UnavailableError`."""
         if not self.is_member_verified:
             raise UnavailableError("this node's etcd member is not running, or not verified")

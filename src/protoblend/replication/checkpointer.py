@@ -125,10 +125,10 @@ class Checkpointer:
 
     async def _store_state(self, base: DeltaBase | None) -> tuple[Checkpoint, DeltaBase | None]:
         state, index = self._follower.state, self._follower.applied_index
-        key = SegmentKey("checkpoint", index)
-        digest, base = await write_compressed_payload(
-            self._replicator, key, iterate_state_chunks(state), state, base
-        )
+        key, chunks = SegmentKey("checkpoint", index), iterate_state_chunks(state)
+        # A checkpoint must hold no entry that damage to one log can undo.
+        await self._follower.witness_entries()
+        digest, base = await write_compressed_payload(self._replicator, key, chunks, state, base)
         return Checkpoint(index, digest), base
 
     async def write_checkpoint(self) -> None:

@@ -18,6 +18,7 @@ from typing import NamedTuple, NoReturn
 
 from protoblend.commit_log.commands import (
     FEATURE_LEVEL_0_3_1,
+    CloseRound,
     Command,
     CommitReceipts,
     CommitUploads,
@@ -62,8 +63,6 @@ _ANNOUNCEMENT_FEATURE_LEVEL = 3
 _APPLY_STEP_SECONDS = 0.02
 # A call of the log has its own timeout, but the load of a checkpoint can wait for a stalled disk.
 _BARRIER_TIMEOUT_SECONDS = 10.0
-# Failing disks delay a close or a revocation that etcd has committed by at most this long.
-_WITNESS_TIMEOUT_SECONDS = 2.0
 _RETRY_DELAY_SECONDS = 0.05
 _TIMER_RESOLUTION_SECONDS = 0.001
 
@@ -114,7 +113,7 @@ class LogFollower:
         self._urgent_count = 0
         # `_barrier_count` at the start of the newest linearizable read or append.
         self._covered_count = 0
-        self._announced_index = self._witness_attempt_index = 0
+        self._announced_index = 0
         # The monotonic start times of the newest batch's append, of the newest read, and of the
         # newest call that reached the head.
         self._append_time = self._read_time = self._head_time = -math.inf
@@ -142,7 +141,7 @@ class LogFollower:
     def is_witnessed(self) -> bool:
         """Whether a receipt in the applied state may be sent without `witness_entries`."""
         quorum = self._get_active_quorum()
-        return quorum is None or quorum.witnessed_index >= self.applied_index
+        return quorum is None or quorum.is_witnessed(self.applied_index)
 
     async def witness_entries(self) -> None:
         """Return once the applied entries are witnessed. Raises `UnavailableError`."""
@@ -288,18 +287,14 @@ class LogFollower:
             return False
         return True
 
-    async def _publish_entry(self, index: int, page: LogPage) -> None:
-        """Call this before applying an entry of `page` on which a blend or a token can depend."""
-        if (quorum := self._get_active_quorum()) is None:
-            return
-        witnessing = None
-        if index > self._witness_attempt_index:
-            witnessing = spawn_task(quorum.witness_index(page.head_index))
-        if index > quorum.published_index:
-            await quorum.publish_index(page.last_index)
-        if witnessing is not None:
-            await asyncio.wait([witnessing], timeout=_WITNESS_TIMEOUT_SECONDS)
-            self._witness_attempt_index = page.head_index
+    def _needs_publishing(self, index: int, command: Command) -> bool:
+        """Return whether a blend or a token can depend on the next entry, and it is unpublished."""
+        if (quorum := self._get_active_quorum()) is None or quorum.is_published(index):
+            return False
+        if isinstance(command, CloseRound):
+            # Every aggregator submits the close, and only the first has an effect.
+            return command.round == self.state.round
+        return not _is_batch(command) and not isinstance(command, _Maintenance)
 
     def _set_failure(self, failure: str) -> None:
         self.failure = failure
@@ -416,6 +411,14 @@ class LogFollower:
         """Pages of concurrent calls overlap, but each starts at or below `applied_index`."""
         if self.quorum is not None:
             self.quorum.recent_entries.add_page(self.applied_index, page)
+        while index := await self._apply_until_unpublished(page):
+            assert self.quorum is not None
+            await self.quorum.publish_index(index, page.last_index)
+        if self.applied_index >= page.head_index:
+            self._head_time = max(self._head_time, start_time)
+
+    async def _apply_until_unpublished(self, page: LogPage) -> int | None:
+        """Return the index of the entry that must be published first, if any."""
         # With the lock, concurrent pages do not add up to one long step.
         async with self._apply_lock:
             step_time = time.monotonic()
@@ -425,15 +428,11 @@ class LogFollower:
                     step_time = time.monotonic()
                 if index <= self.applied_index:
                     continue
-                command = decode_command(entry)
-                if not _is_batch(command) and not isinstance(command, _Maintenance):
-                    await self._publish_entry(index, page)
-                # A checkpoint may have been loaded meanwhile.
-                if index > self.applied_index:
-                    self._apply_entry(index, command)
+                if self._needs_publishing(index, command := decode_command(entry)):
+                    return index
+                self._apply_entry(index, command)
             self.applied_index = max(self.applied_index, page.last_index)
-        if self.applied_index >= page.head_index:
-            self._head_time = max(self._head_time, start_time)
+        return None
 
     def _apply_entry(self, index: int, command: Command) -> None:
         self._require_consistent_state()

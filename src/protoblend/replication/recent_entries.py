@@ -34,3 +34,16 @@ class RecentEntries:
             return None
         entries = {index: entry for index, entry in self._entries if index > after_index}
         return LogPage(entries, self._last_index, self._last_index)
+
+    def get_overlap_index(self) -> int:
+        """Return the index after which a page must start for `is_continued_by`."""
+        return self._entries[-1][0] - 1 if self._entries else self._after_index
+
+    def is_continued_by(self, after_index: int, page: LogPage | None) -> bool:
+        """Return whether another node's `page` starts with all entries above `after_index`."""
+        if (own := self.get_page(after_index)) is None:
+            return after_index >= self._last_index
+        if page is None or page.last_index < own.last_index:
+            return False
+        indexes = range(after_index + 1, own.last_index + 1)
+        return own.entries == {key: entry for key, entry in page.entries.items() if key in indexes}

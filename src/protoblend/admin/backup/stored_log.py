@@ -13,7 +13,12 @@ from protoblend.commit_log.etcd_log import decode_entry
 from protoblend.membership.etcd.comparison import ABSENT_KEY
 from protoblend.membership.etcd.database import open_database
 from protoblend.membership.etcd.protobuf import parse_message
-from protoblend.membership.etcd.wal import read_applied_requests, read_committed_requests
+from protoblend.membership.etcd.wal import (
+    read_applied_requests,
+    read_committed_requests,
+    read_later_requests,
+)
+from protoblend.membership.etcd.witness import read_witnessed_index, read_witnessed_location
 
 # Field numbers in etcd's `InternalRaftRequest`, `TxnRequest`, `RequestOp`, `PutRequest`,
 # `AlarmRequest` and `KeyValue`.
@@ -83,7 +88,23 @@ def _iterate_writes(member_directory: Path, after_index: int) -> Iterator[_Write
             )
         except ValueError as error:
             raise ValueError(f"etcd revision {next_revision} is missing, and {error}") from None
-    for data in read_committed_requests(member_directory / "wal", applied_index):
+    yield from _iterate_logged_writes(member_directory, applied_index, revision, after_index)
+
+
+def _iterate_logged_writes(
+    member_directory: Path, applied_index: int, revision: int, after_index: int
+) -> Iterator[_Write]:
+    """Continue a database that ends at Raft index `applied_index` and at `revision`."""
+
+    def iterate_requests() -> Iterator[bytes]:
+        yield from read_committed_requests(member_directory / "wal", applied_index)
+        if max(revision, after_index) < (log_index := read_witnessed_index(member_directory)):
+            location = read_witnessed_location(member_directory)
+            requests = read_later_requests(member_directory / "wal", applied_index, location)
+            while revision < log_index:
+                yield next(requests)
+
+    for data in iterate_requests():
         if put := _parse_put(data):
             if put.may_lack_revision and revision < after_index:
                 raise ValueError(f"the etcd revisions after {revision} cannot be numbered")

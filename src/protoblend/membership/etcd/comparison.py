@@ -105,7 +105,10 @@ async def _compare_pair(own: EtcdClient, other: EtcdClient, damaged: _Range) -> 
     """Each read is linearizable, so equal members report revisions that never fall."""
     with contextlib.suppress(UnavailableError, CompactedError):
         earlier = await other.call("kv/range", {"key": ABSENT_KEY}, _Range)
-        actual = await own.call("kv/range", _KEYS_ONLY, _Range)
+        try:
+            actual = await own.call("kv/range", _KEYS_ONLY, _Range)
+        except UnavailableError:
+            return Verdict.DIFFERENT if await _has_undone_item(own, other) else Verdict.UNKNOWN
         later = await other.call("kv/range", {"key": ABSENT_KEY}, _Range)
         revision = actual.header.revision
         if not earlier.header.revision <= revision <= later.header.revision:
@@ -117,3 +120,14 @@ async def _compare_pair(own: EtcdClient, other: EtcdClient, damaged: _Range) -> 
         expected = await other.call("kv/range", {**_KEYS_ONLY, "revision": revision}, _Range)
         return Verdict.EQUAL if actual.kvs == expected.kvs else Verdict.DIFFERENT
     return Verdict.UNKNOWN
+
+
+async def _has_undone_item(own: EtcdClient, other: EtcdClient) -> bool:
+    """A member that has committed an entry which the leader lacks never follows that leader."""
+    keys = await own.call("kv/range", {**_KEYS_ONLY, "serializable": True}, _Range)
+    revision = keys.header.revision
+    if (await other.call("kv/range", {"key": ABSENT_KEY}, _Range)).header.revision < revision:
+        return True
+    request = {**_KEY_RANGE, "revision": revision, "min_mod_revision": revision}
+    actual = await own.call("kv/range", {**request, "serializable": True}, _Range)
+    return actual.kvs != (await other.call("kv/range", request, _Range)).kvs

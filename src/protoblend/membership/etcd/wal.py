@@ -220,6 +220,18 @@ def read_committed_requests(directory: Path, after_index: int) -> Iterator[bytes
     return _iterate_requests(entries, range(after_index + 1, commit_index + 1))
 
 
+def read_later_requests(directory: Path, after_index: int, location: int) -> Iterator[bytes]:
+    """Yield the requests after those of `read_committed_requests`. They may be uncommitted.
+
+    Raises `ValueError` at the end, or at once unless the log is intact up to `location`, because
+    a damaged entry may have replaced an earlier one.
+    """
+    if find_intact_end(directory, WalPosition("", 0, 0)).location < location:
+        raise ValueError("etcd's write-ahead log is damaged before its last confirmed entry")
+    entries, commit_index = _read_entries(directory, after_index)
+    return _iterate_requests(entries, itertools.count(max(after_index, commit_index) + 1))
+
+
 def read_applied_requests(directory: Path, applied_index: int) -> Iterator[bytes]:
     """Yield the requests up to Raft index `applied_index`, newest first.
 
@@ -263,7 +275,9 @@ def _read_entries(directory: Path, after_index: int) -> tuple[dict[int, _Chained
     return entries, commit_index
 
 
-def _iterate_requests(entries: dict[int, _ChainedRecord], indexes: range) -> Iterator[bytes]:
+def _iterate_requests(
+    entries: dict[int, _ChainedRecord], indexes: Iterable[int]
+) -> Iterator[bytes]:
     for index in indexes:
         if (record := entries.get(index)) is None:
             raise ValueError(f"etcd's write-ahead log lacks entry {index}")

@@ -8,6 +8,7 @@ import pytest
 from protoblend.commit_log.etcd_log import _append_checksum
 from protoblend.membership.etcd.comparison import MemberComparator, Verdict
 from protoblend.protocol.admin import NodeAddress
+from protoblend.protocol.errors import UnavailableError
 
 KEY = b"protoblend/1/cluster/entries/a/0"
 VALUE = _append_checksum(KEY, bytes(1 << 20))
@@ -16,6 +17,14 @@ NODES = [
     NodeAddress(name=name, host=name, port=1, peer_port=2, etcd_client_port=3, etcd_peer_port=4)
     for name in "abc"
 ]
+
+
+async def compare_members(call_member):
+    def select_members(get_urls):
+        return SimpleNamespace(call=lambda *arguments: call_member(*get_urls(), *arguments))
+
+    client = SimpleNamespace(select_members=select_members, call_member=call_member)
+    return await MemberComparator(client, NODES[0], lambda: NODES).compare_members()
 
 
 @pytest.mark.parametrize(
@@ -42,9 +51,22 @@ async def test_a_value_crosses_the_network_only_if_its_own_copy_is_damaged(
         response = {"header": {"revision": 7}, "kvs": [item] * is_selected}
         return msgspec.convert(response, response_type)
 
-    def select_members(get_urls):
-        return SimpleNamespace(call=lambda *arguments: call_member(*get_urls(), *arguments))
-
-    client = SimpleNamespace(select_members=select_members, call_member=call_member)
-    assert await MemberComparator(client, NODES[0], lambda: NODES).compare_members() is expected
+    assert await compare_members(call_member) is expected
     assert bool(transferred_values) == (own_value == DAMAGED_VALUE)
+
+
+@pytest.mark.parametrize(
+    ("other_revision", "other_value", "expected"),
+    [(9, b"own", Verdict.UNKNOWN), (9, b"new", Verdict.DIFFERENT), (6, b"own", Verdict.DIFFERENT)],
+)
+async def test_a_member_without_a_leader_differs_only_if_its_last_commit_was_undone(
+    other_revision, other_value, expected
+):
+    async def call_member(url, path, request, response_type):
+        if url == "https://a:3" and not request.get("serializable"):
+            raise UnavailableError("timeout")
+        revision, value = (7, b"own") if url == "https://a:3" else (other_revision, other_value)
+        item = {"key": KEY, "mod_revision": 7, "value": value}
+        return msgspec.convert({"header": {"revision": revision}, "kvs": [item]}, response_type)
+
+    assert await compare_members(call_member) is expected

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from protoblend.commit_log.etcd_log import RaftPosition
+from protoblend.commit_log.etcd_log import CommitPosition, RaftPosition
 from protoblend.membership.disk import identity
 from protoblend.membership.disk.identity import MEMBER_DIRECTORY, Disk
 from protoblend.membership.etcd import wal, witness
@@ -50,11 +50,11 @@ class Member:
 
     async def has_recorded(self, term, index):
         try:
-            await self.witness.record_position(RaftPosition(term, index))
+            await self.witness.record_position(CommitPosition(index, RaftPosition(term, index)))
         except UnavailableError:
             # On a busy machine, the write can outlast the timeout.
             await self.witness._update
-        return self.witness._end.position.covers(RaftPosition(term, index))
+        return witness.read_witnessed_index(self.directory) >= index
 
 
 @pytest.fixture
@@ -108,7 +108,7 @@ async def test_nothing_is_recorded_before_the_log_is_fsynced(member, monkeypatch
     member.append_entry(1, 1)
     monkeypatch.setattr(os, "fdatasync", fail_sync)
     with pytest.raises(UnavailableError, match=member.path.name):
-        await member.witness.record_position(RaftPosition(1, 1))
+        await member.witness.record_position(CommitPosition(1, RaftPosition(1, 1)))
     assert witness.read_witnessed_location(member.directory) == 0
 
 

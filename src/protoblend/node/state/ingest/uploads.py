@@ -347,12 +347,19 @@ class Ingest:
     ) -> None:
         digest, highest_sequence = receipts[query.sequence], max(receipts)
         if classify_resend(digest, query.content.digest) is UploadOutcome.CONFLICT:
-            raise ProblemError(
+            conflict = ProblemError(
                 ErrorCode.SEQUENCE_CONFLICT,
                 f"sequence {query.sequence} of round {query.round} is committed with other content "
                 f"(digest {digest.hex()}); use a sequence above {highest_sequence}",
                 highest_sequence=highest_sequence,
             )
+            if self._follower.is_witnessed:
+                raise conflict
+            # This answer is final, like the receipt that it names.
+            self._waits.run_after(
+                self._follower.witness_entries, (), call, lambda _: call.fail(conflict)
+            )
+            return
         (self._created_uploads if is_new else self._duplicate_uploads).inc()
         self._send_receipt(call, messages.ReceiptReply(digest, highest_sequence, is_new))
 

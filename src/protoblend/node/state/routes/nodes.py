@@ -7,7 +7,6 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from protoblend.commit_log.etcd_log import RaftPosition
 from protoblend.config.node import NodeConfig
 from protoblend.membership.heartbeats import FailureDetector
 from protoblend.node.state.delivery.blend_fetcher import BlendKey
@@ -19,6 +18,7 @@ from protoblend.node.state.views.summaries import Summarizer, SummaryRequest
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.blends import Blend
 from protoblend.replication.follower import LogFollower
+from protoblend.replication.log_quorum import WitnessRequest
 from protoblend.replication.node_client import format_node_path
 from protoblend.replication.replica import ReadRequest, Replica, StoreRequest
 from protoblend.replication.segment_copy import RangeRequest, read_segment_range
@@ -62,8 +62,7 @@ def create_node_routes(
     ]
     if quorum := follower.quorum:
         routes += [
-            create_route("witness-log", RaftPosition, quorum.record_position),
-            create_route("publish-log", int, quorum.record_index),
+            create_route("witness-log", WitnessRequest, quorum.answer_request),
             create_route("read-published-log", int, quorum.get_published_log),
         ]
     return routes
