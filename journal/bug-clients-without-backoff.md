@@ -47,6 +47,36 @@ The one late blend led to [a shorter backoff](bug-backoff-outlasts-deadline.md).
 The time is that of the last blend that arrived. In the three runs above 100 s, 4, 110 and 6 sites never got that of
 the restart's round.
 
+## With a driver that does not saturate
+
+The runs above 100 s measured the driver. More processes did not help: with 32 on 8 cores, 12,000 sites on 3 x 2 cores
+kept the driver at 100% and the nodes at about 95% for 140 s, and the run was stopped unchecked.
+
+The first guess, aiohttp's overhead, was wrong: 64% of the driver's time was in libcrypto. Each attempt generated a
+P-384 key, which real sites do on their own processors. The benchmark's plain clients now send an unanswered
+ClientHello again (`benchmarks/socket_session.py`). The node was not changed for these runs.
+
+Fourteen cores were reserved, and 22 driver processes had all that the nodes did not. Every history passed its check,
+which counts the 60 s from the end of the outage.
+
+| Load | Run | Last blend | Sites in the next round | Driver's event loop lag, p99 and maximum |
+|---|---|---|---|---|
+| 12,000 on 3 x 2 cores | 1 | 24.4 s | 12,000 | 0.11, 2.8 s |
+| | 2 | 19.8 s | 12,000 | 0.05, 2.6 s |
+| | 3 | 23.3 s | 12,000 | 0.06, 2.9 s |
+| 8,000 in bursts on 3 x 1 core | 1 | 23.2 s | 7,392 | 0.05, 0.6 s |
+| | 2 | 25.9 s | 7,732 | 0.04, 0.4 s |
+| | 3 | 24.4 s | 7,516 | 0.03, 0.4 s |
+| 12,000 on 3 x 1 core | 1 | 33.4 s | 10,299 | 0.06, 2.3 s |
+| | 2 | 60.7 s | 9,312 | 0.03, 2.1 s |
+| | 3 | 56.9 s | 10,526 | 0.02, 2.0 s |
+
+In bursts, 157 to 362 sites also missed the round before the restart.
+
+While the ports were closed, retries took up to all of the driver's cores. During the recovery, they were at most 71% busy
+with 1-core nodes, and up to 92% with 2-core nodes (means of 5 s). Nodes of 4 cores, which the sizing table gives
+for 12,000 sites, were not run: they would have left the driver two cores.
+
 ## What remains
 
 - **A handshake is a matter of chance.** In the first run of 12,000, an SDK site was shed 15 times in a row. A node
@@ -54,7 +84,7 @@ the restart's round.
   `test_a_flood_of_new_connections_sheds_no_probe` shows that, and is expected to fail.
 - **The driver can saturate.** Where its lag reached the clients' timeout, one of its processes stayed at a full
   core and timed out on every request, while the nodes had spare time. All 20 listed violations of the third run of
-  8,000 were in one process. The nodes were saturated earlier in those runs too, so they count as failures.
+  8,000 were in one process. The nodes were saturated earlier in those runs too.
 - 450 plain clients with 2 s timeouts, against handshakes slowed to 60 ms on busy cores, failed before the fix, and
   passed one of two runs with it. The failed one had the 40 ms limit. That load is not among the tests.
 - One run of 12,000 sites on 3 x 2 cores, half of them plain with 2 s timeouts, reached the driver's stall timeout, and

@@ -18,7 +18,8 @@ to wait late first sends a short poll, unless the close is within 10 s.
 | The same limit for polls after the scheduled close | After a full restart, every site would hedge at once |
 
 **Cost.** If blends take over 5 s, some sites send a second watch. One without a standby connection can hedge 5 s
-after the close, where it waited 20 s in its first round.
+after the close, where it waited 20 s in its first round. A full restart of 12,000 SDK sites on 3 x 1 core took
+35 and 33 s, against 36 s in one run before.
 
 **What remains.** The new limit is never below twice the previous round's `expected_blend_seconds`, so that a large
 fleet does not hedge in every round. Where blends take over 7 s, the 60 s can therefore still be missed.

@@ -35,3 +35,17 @@ simultaneous runs show no difference, so the other load is the likely cause. No 
 A repeat on reserved cores confirmed that. Alternating against the same nodes, the client of 0.3.0 took 15.5,
 15.7 and 15.6 s, and the new one 15.7, 15.6 and 15.6 s, including an outage of 5 s
 (`benchmarks/recovery.py --cores-per-node 1 --uploads typical --outage 5 --faults restart`).
+
+## Without the rule for a full restart (rejected)
+
+A pause soon after a full restart would be noticed in 3 s if only a shed handshake or slow blends delayed the standby
+connection. A site cannot tell that pause from a node that still loads its round, so others would connect too.
+
+| Close to last blend (s), on 3 x 1 reserved core | With the rule | Without |
+|---|---|---|
+| 12,000 SDK sites, alternating | 35.4, 33.2 | 34.5, 38.5 |
+| 8,000 in bursts, half of them without a backoff; not alternating | 23.2, 25.9, 24.4 | 29.5, 23.8, 26.5 |
+
+Both means rose by 2 s, which is within the variation between runs. But 100,000 sites have needed 59 s and could not be
+run again, while the wait of 5 to 40 s misses no deadline. So the rule stays, and
+`test_paused_owner_is_left_within_4_seconds_after_a_full_restart` is expected to fail.
