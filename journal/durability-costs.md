@@ -37,3 +37,18 @@ earlier rate counted copies that nobody had read. 4,000 sites send about 7 uploa
 | New, 50,000 | 7,247, 8,522, 6,701 | 5,209, 6,117, 5,587 | 2,363, 1,815, 2,345 | 1,935, 1,943, 2,527 |
 | Unchanged, 5,000 | 4,994, 5,002, 5,014 | 3,392, 3,794, 3,330 | 72, 84, 110 | 661, 587, 564 |
 | Unchanged, 19,000 | 18,826, 18,942, 18,746 | 3,785, 4,050, 3,890 | 123, 130, 248 | 1,637, 2,026, 2,581 |
+
+## From the close to the blend, and a node's start
+
+43b5fc9 and 33a4520 ran alternately, with the commands of [the performance page](../docs/performance.md).
+Every history passed its check. The virtual CPUs waited for the host's for 11, 47 and 604 s in the runs of
+0.3.0, and for 112, 30 and 711 s in the others, so the second pair is the fairest.
+
+| Figure | 0.3.0 | After |
+|---|---|---|
+| Close to blend p99 in s, SDK | 0.40, 0.40, 0.59 | 0.48, 0.40, 1.05 |
+| The same, plain clients | 0.73, 0.75, 1.26 | 1.14, 0.89, 8.81 |
+| Receipt p99 in ms, SDK | 70, 108, 869 | 172, 123, 1,515 |
+| The same, plain clients | 102, 115, 294 | 282, 152, 5,558 |
+| Start to ready in s, one node | 2.26, 2.34, 2.74 | 2.82, 2.21, 2.95 |
+| The same, all nodes | 2.60, 2.53, 2.88 | 2.97, 2.47, 3.01 |
