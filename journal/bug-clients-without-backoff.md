@@ -79,6 +79,8 @@ for 12,000 sites, were not run: they would have left the driver two cores.
 
 ## What remains
 
+The runs named here are those with the earlier driver.
+
 - **A handshake is a matter of chance.** In the first run of 12,000, an SDK site was shed 15 times in a row. A node
   cannot prefer a site that awaits a blend, because the request follows the handshake.
   `test_a_flood_of_new_connections_sheds_no_probe` shows that, and is expected to fail.
