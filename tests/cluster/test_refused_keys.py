@@ -16,7 +16,7 @@ from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.bundles import update_cluster
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.admin.provisioning.node_rotation import rotate_node_keys
-from protoblend.admin.provisioning.nodes import add_node
+from protoblend.admin.provisioning.nodes import add_node, remove_node
 from protoblend.admin.provisioning.ports import allocate_ports
 from protoblend.admin.provisioning.renewal import renew_certificates, require_current_bundles
 from protoblend.admin.provisioning.toml import write_toml
@@ -344,3 +344,13 @@ def test_an_own_certificate_without_the_public_name_blocks_no_rotation(start_clu
         old_key = (machines.directory / "node1/node.key").read_bytes()
         run_cli("secrets", "rotate", "nodes", "--cluster", operator.directory)
         assert (machines.directory / "node1/node.key").read_bytes() != old_key
+
+
+async def test_status_check_fails_between_a_removal_and_its_rotation(start_cluster):
+    local = start_cluster(1, 1)
+    async with AdminClient(local.cluster) as admin:
+        await remove_node(admin, "worker1")
+    command = "status", "--check", "--cluster", local.directory
+    assert "unfinished" in run_cli(*command, expected_status=1).stdout
+    run_cli("nodes", "remove", "worker1", "--cluster", local.directory)
+    run_cli(*command)

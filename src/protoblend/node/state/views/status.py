@@ -69,6 +69,7 @@ class StatusReader:
             removed_names=list(removed_names),
             unix_time=time.time(),
             has_unfinished_rotation=self._tls.has_unfinished_rotation
+            or (state is not None and _has_removal_without_rotation(state))
             or any(
                 item.has_unfinished_rotation
                 for name, item in heartbeats.items()
@@ -80,6 +81,17 @@ class StatusReader:
     def list_addresses(self) -> list[NodeAddress]:
         """Return every known node, including this one."""
         return [*(other.address for other in self._heartbeats.nodes.values()), self._config.node]
+
+
+def _has_removal_without_rotation(state: ClusterState) -> bool:
+    """A restored cluster keeps the audit log, but has new keys and no removed node."""
+    removed_names = state.membership.removed_names
+    for entry in reversed(state.audit_log) if removed_names else ():
+        if entry.action == "secrets rotate nodes":
+            return False
+        if entry.action == "nodes remove" and entry.detail in removed_names:
+            return True
+    return False
 
 
 def list_round_summaries(state: ClusterState) -> list[RoundSummary]:
