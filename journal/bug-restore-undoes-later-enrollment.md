@@ -11,4 +11,7 @@ and clocks may be wrong. So a token that the old cluster issues never overrides 
 Exclusions have no generation, so the later entry counts, as the manual says. A wrong clock can therefore misorder an
 exclusion in one cluster and an inclusion of the same site in the other.
 
+Operators had the reverse mistake. One that a cluster had removed and added again survived the other cluster's later
+removal. That removal now counts, and `restore` asks for a rotation of the site key, as for any other.
+
 **Test.** `tests/unit/admin/backup/test_concurrent_changes.py` merges every sequence of three changes, from both directories.

@@ -130,6 +130,15 @@ def _merge_operators(
     removals = ["operators remove"]
     for name in _collect_names(other_changes, removals) - _collect_names(own_changes, removals):
         registry.operators.pop(name, None)
+    added_times = _collect_times(own_changes, ["operators add"])
+    for name, removed_at in _collect_times(other_changes, removals).items():
+        # Its own removal of that operator does not cover one that follows a new token.
+        is_removed_later = name not in other.operators and removed_at > added_times.get(
+            name, math.inf
+        )
+        if is_removed_later and name in registry.operators:
+            del registry.operators[name]
+            own_commands = [item for item in own_commands if item != f"operators remove {name}"]
     # A removed admin may have the newest site key.
     return [
         "secrets rotate sites" if command.startswith("operators remove") else command

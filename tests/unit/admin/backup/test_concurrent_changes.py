@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from protoblend.admin.errors import AdminError
 from protoblend.commit_log.commands import IssueTokens
 
 
@@ -74,3 +75,21 @@ def test_a_repeated_enrollment_revives_no_token(machine, prod, is_successor_name
     for site_id in filter(restored.state.has_token, sequences):
         assert withdrawal == "issue"
         assert restored.state.sites[site_id].token_generation > 1
+
+
+@pytest.mark.parametrize("is_removal_last", [False, True])
+def test_the_last_change_of_an_operator_counts(machine, prod, is_removal_last):
+    prod.change_operator("operators add", "ana")
+    backup = prod.create_backup()
+    prod.stop()
+    successor = machine.restore_backup(backup, prod)
+    steps = [(successor, "remove"), (successor, "add")]
+    steps.insert(2 * is_removal_last, (prod, "remove"))
+    for cluster, action in steps:
+        cluster.change_operator(f"operators {action}", "ana")
+    successor.stop()
+    if is_removal_last:
+        with pytest.raises(AdminError, match="secrets rotate sites"):
+            machine.restore_backup(backup, successor)
+    restored = machine.restore_backup(backup, successor, trusts=is_removal_last)
+    assert ("ana" in restored.state.operators) != is_removal_last
