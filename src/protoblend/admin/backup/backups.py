@@ -22,10 +22,10 @@ from protoblend.admin.backup.lineage import has_same_authority
 from protoblend.admin.backup.members import (
     CLUSTER_PREFIX,
     LIST_MEMBER,
-    SNAPSHOT_MEMBERS,
     read_state,
     repair_backup,
     verify_member_list,
+    write_state,
 )
 from protoblend.admin.backup.restoration import (
     RecordBatch,
@@ -40,7 +40,6 @@ from protoblend.admin.client.api import AdminClient
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning.bundles import list_bundles, list_identity_files
 from protoblend.admin.provisioning.key_files import locate_key_files
-from protoblend.commit_log.snapshots import encode_state
 from protoblend.commit_log.state import ClusterState
 from protoblend.config.cluster import (
     CLUSTER_CONFIG_FILE,
@@ -50,6 +49,7 @@ from protoblend.config.cluster import (
     load_cluster,
 )
 from protoblend.config.node import NODE_CONFIG_FILE, ConfigError
+from protoblend.protocol.tokens import ADMIN_NAME, compute_verifier
 from protoblend.protocol.uploads import compute_digest
 from protoblend.runtime.files import SECRET_MODE
 from protoblend.storage.parts import split_payload
@@ -93,9 +93,7 @@ async def create_backup(client: AdminClient, path: Path) -> Backup:
             else:
                 state.oldest_upload_round = max(state.oldest_upload_round, number + 1)
         archive.writestr(LIST_MEMBER, msgspec.json.encode(archive.namelist()))
-        snapshot = encode_state(state)
-        for name in SNAPSHOT_MEMBERS:
-            archive.writestr(name, snapshot)
+        write_state(archive, state, cluster.config.cluster_id)
     return Backup(
         len(state.closed_rounds.keys() - download.lost_rounds),
         [number for number in download.lost_rounds if number in states],
@@ -152,6 +150,12 @@ def _read_old_clusters(
     """Read `cluster_directory` first, or else the directory that the backup was made from."""
 
     def is_related(cluster: Cluster) -> bool:
+        if (
+            not header.cluster_id
+            and reader.backup
+            and _has_admin_token(cluster, reader.backup.state)
+        ):
+            return True
         return cluster.config.cluster_id == header.cluster_id or has_same_authority(
             cluster.directory, backup_directory
         )
@@ -169,6 +173,12 @@ def _read_old_clusters(
     if origin is not None and origin.config.cluster_id == header.cluster_id:
         relation = reader.relations.get(header.cluster_id, Relation.EARLIER)
         reader.read_relatives(origin, max(relation, Relation.EARLIER))
+
+
+def _has_admin_token(cluster: Cluster, state: ClusterState) -> bool:
+    """Identifies a damaged backup that has lost its `cluster_id`, and maybe its CA too."""
+    admin = state.operators.get(ADMIN_NAME)
+    return admin is not None and admin.verifier == compute_verifier(cluster.admin_token.encode())
 
 
 def _load_backup_cluster(directory: Path) -> Cluster:

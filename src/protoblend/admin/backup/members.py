@@ -13,17 +13,29 @@ import msgspec
 
 from protoblend.admin import archives
 from protoblend.admin.backup.survivors import decode_saved_state, get_change_time
+from protoblend.commit_log.snapshots import encode_state
 from protoblend.commit_log.state import ClusterState
-from protoblend.config.cluster import CLUSTER_CONFIG_FILE
 
 CLUSTER_PREFIX = "cluster/"
 # Equal copies. Backups of 0.3.0 and earlier have only the first.
 SNAPSHOT_MEMBERS = "snapshot", "snapshot-copy"
+# Between them, and padded so that no disk block holds a part of both. Older backups lack it.
+_ID_COPY_MEMBER = "cluster-id-copy.toml"
+_BLOCK_SIZE_BYTES = 4096
 # The names of the members before it, as JSON. Backups of 0.3.0 and earlier lack it.
 LIST_MEMBER = "members.json"
 # Of a ZIP member: the signature, the CRC, and the sizes of the content, name and extra field.
 _LOCAL_HEADER = struct.Struct("<4s10xII4xHH")
 _LOCAL_SIGNATURE = b"PK\x03\x04"
+
+
+def write_state(archive: zipfile.ZipFile, state: ClusterState, cluster_id: str) -> None:
+    (name, copy_name), snapshot = SNAPSHOT_MEMBERS, encode_state(state)
+    archive.writestr(name, snapshot)
+    archive.writestr(
+        _ID_COPY_MEMBER, msgspec.toml.encode({"cluster_id": cluster_id}).ljust(_BLOCK_SIZE_BYTES)
+    )
+    archive.writestr(copy_name, snapshot)
 
 
 def read_state(archive: zipfile.ZipFile) -> ClusterState:
@@ -62,16 +74,24 @@ def repair_backup(path: Path, scratch_directory: Path) -> Path:
             _copy_listed_members(path, copy)
             state = read_state(copy)
             if archives.HEADER_MEMBER not in copy.namelist():
-                config = tomllib.loads(copy.read(CLUSTER_PREFIX + CLUSTER_CONFIG_FILE).decode())
                 header = archives.ArchiveHeader(
                     format_version=archives.FORMAT_VERSION,
                     kind="backup",
-                    cluster_id=config["cluster_id"],
+                    cluster_id=_find_cluster_id(copy),
                     created_at=get_change_time(state),
                 )
                 copy.writestr(archives.HEADER_MEMBER, msgspec.json.encode(header))
         return copy_path
     return path
+
+
+def _find_cluster_id(archive: zipfile.ZipFile) -> str:
+    """Return "" if no intact member has it. `cluster.toml` and each `node.toml` do."""
+    for name in archive.namelist():
+        if name.endswith(".toml"):
+            with contextlib.suppress(KeyError, ValueError):
+                return str(tomllib.loads(archive.read(name).decode("utf-8-sig"))["cluster_id"])
+    return ""
 
 
 def _copy_listed_members(path: Path, copy: zipfile.ZipFile) -> None:
@@ -91,5 +111,7 @@ def _iterate_intact_members(file: BinaryIO, file_size_bytes: int) -> Iterator[tu
         if signature != _LOCAL_SIGNATURE or size_bytes > file_size_bytes:
             return
         name = file.read(name_size + extra_size)[:name_size].decode("cp437")
-        if zlib.crc32(content := file.read(size_bytes)) == checksum:
+        content = file.read(size_bytes)
+        # Zeros are the size and the CRC of an empty member without a name.
+        if zlib.crc32(content) == checksum and name and "\0" not in name:
             yield name, content

@@ -113,9 +113,10 @@ def test_skipping_damage_restores_every_round_despite_damage_outside_of_them(
     assert restored.list_tokens() == prod.list_tokens()
 
 
-@pytest.mark.parametrize("share", [0, 0.01, 0.5])
+@pytest.mark.parametrize("share", [0, 0.01, 0.5, 1])
 def test_skipping_damage_refuses_a_file_without_a_state(machine, prod, backup, share):
-    content = backup.read_bytes()
-    backup.write_bytes(content[: int(share * len(content))])
+    with zipfile.ZipFile(backup) as archive:
+        state_offset = archive.getinfo("snapshot").header_offset
+    backup.write_bytes(backup.read_bytes()[: int(share * state_offset)])
     with pytest.raises(AdminError, match=f"{backup.name} is not an intact backup"):
         machine.restore_backup(backup, prod, skips=True)
