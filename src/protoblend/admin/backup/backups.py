@@ -94,11 +94,12 @@ async def create_backup(client: AdminClient, path: Path) -> Backup:
                 state.oldest_upload_round = max(state.oldest_upload_round, number + 1)
         archive.writestr(LIST_MEMBER, msgspec.json.encode(archive.namelist()))
         write_state(archive, state, cluster.config.cluster_id)
+    lost_rounds = [number for number in download.lost_rounds if number in states]
     return Backup(
         len(state.closed_rounds.keys() - download.lost_rounds),
-        [number for number in download.lost_rounds if number in states],
+        lost_rounds,
         lost_uploads,
-        download.has_unreachable_records,
+        download.has_unreachable_records and bool(lost_rounds or lost_uploads),
     )
 
 

@@ -1,12 +1,17 @@
 """Restores of damaged backup files, and what an interrupted restore leaves behind."""
 
 import zipfile
+from unittest.mock import AsyncMock
 
 import pytest
 
+from protoblend.admin.backup.backups import create_backup
 from protoblend.admin.backup.scratch import open_scratch_directory
 from protoblend.admin.errors import AdminError
 from protoblend.commit_log import commands
+from protoblend.commit_log.snapshots import encode_state
+from protoblend.node.state.views.status import list_round_summaries
+from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.uploads import compute_digest
 
 ENTRY_HEADER_SIZE_BYTES = 46
@@ -120,3 +125,18 @@ def test_skipping_damage_refuses_a_file_without_a_state(machine, prod, backup, s
     backup.write_bytes(backup.read_bytes()[: int(share * state_offset)])
     with pytest.raises(AdminError, match=f"{backup.name} is not an intact backup"):
         machine.restore_backup(backup, prod, skips=True)
+
+
+@pytest.mark.usefixtures("backup")
+@pytest.mark.parametrize("has_expired", [False, True])
+async def test_unreachable_records_of_expired_rounds_fail_no_backup(prod, tmp_path, has_expired):
+    async def get_records(key, digests, skips_unreachable=False):
+        if not skips_unreachable:
+            raise UnavailableError("node2 does not answer")
+        return []
+
+    client = AsyncMock(cluster=prod.cluster, get_records=get_records)
+    client.get_snapshot.return_value = encode_state(prod.state)
+    client.list_rounds.return_value = [] if has_expired else list_round_summaries(prod.state)
+    result = await create_backup(client, tmp_path / "second")
+    assert result.has_unreachable_records == (not has_expired)
