@@ -17,5 +17,17 @@ token depends on them.
 
 A close and a receipt each still take one round trip more than in 0.3.0, so the test has less margin.
 
+**Second fix.** Only the first of the aggregators' closes is published, no node holds its lock meanwhile, and
+[each message carries its sender's knowledge](bug-revocation-without-witnesses.md). These are three alternating runs of
+eight seeds at once, with three nodes, on 32 otherwise idle cores:
+
+| Seconds | Before | After | Limit |
+|---|---|---|---|
+| The slowest test of each run | 111, 99, 97 | 84, 88, 82 | |
+| The longest wait for a full round | 32, 26, 29 | 26, 28, 30 | 64 |
+| The longest time from a close to a blend | 22, 20, 23 | 23, 26, 12 | 60 |
+
+The test is shorter, but its worst waits are unchanged, at under half of their limits.
+
 **Test.** `test_maintenance_waits_for_no_round_trip`, and `test_links_are_slow_and_lossy`, which is
 unchanged.

@@ -24,6 +24,10 @@ An etcd member that has committed the lost entry never follows the new leader. T
 last item different, so that it rejoins. If that member restarts first, it answers no request, and its node is not ready
 until the leader sends it a snapshot.
 
+**What remains.** Damage can also erase a vote of the second before a crash. Two leaders can then share a term, and
+nothing is verified. Those files equal the ones of a member that never voted, which must start. A first version of the
+test could erase a vote, and 3 of its 10 runs lacked the receipt on one node.
+
 **Cost.** One or two reads on each node after an election.
 
 **Tests.** `test_a_node_that_applied_an_undone_entry_skips_no_upload`,

@@ -11,6 +11,7 @@ import pytest
 
 from protoblend.commit_log.commands import ConfirmRound, encode_command
 from protoblend.commit_log.etcd_log import EtcdLog
+from protoblend.commit_log.interface import CompactedError
 from protoblend.membership.etcd.database import open_database
 from protoblend.protocol.errors import UnavailableError
 from tests.support.api_client import ApiClient
@@ -137,26 +138,38 @@ async def test_no_receipt_rests_on_a_member_whose_node_has_not_witnessed_it(crea
     assert get_lookup_status() == 200
 
 
+async def append_maintenance_entries(cluster, name, min_index=0):
+    """Append until the log is past `min_index`. Return its last index and its Raft term."""
+    async with open_etcd_client(cluster, name) as etcd:
+        log = EtcdLog(etcd, cluster.local.cluster.config.cluster_id, "test", lambda: 1)
+
+        async def try_append():
+            with contextlib.suppress(UnavailableError, CompactedError):
+                entry = encode_command(ConfirmRound(round=0, confirmed_at=0.0))
+                page = await log.append(entry, (await log.get_checkpoint()).log_index)
+                return page.head_index > min_index and page.head_index
+
+        return await wait_until(try_append, interval_seconds=0.01), log.continuity.term
+
+
 async def test_a_node_that_applied_an_undone_entry_skips_no_upload(create_cluster):
     cluster = await create_cluster()
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
-    await cluster.kill_nodes("node1")
-    copy = await cluster.copy_data_directory("node2")
-    async with open_etcd_client(cluster, "node3") as etcd:
-        log = EtcdLog(etcd, config.config.cluster_id, "test", lambda: 1)
-
-        async def try_append():
-            with contextlib.suppress(UnavailableError):
-                entry = encode_command(ConfirmRound(round=0, confirmed_at=0.0))
-                return await log.append(entry, (await log.get_checkpoint()).log_index)
-
-        for _ in range(2):
-            await wait_until(try_append)
 
     def call_as_admin(method, path, name):
         assert call_until_answered(config, config.admin_token, method, path, None, name)[0] == 200
 
-    call_as_admin("GET", "/v1/rounds/current", "node3")
+    async def try_apply_entries_in_one_term():
+        """The damage must erase entries, but no vote."""
+        first_index, first_term = await append_maintenance_entries(cluster, "node2")
+        copy = await cluster.copy_data_directory("node2")
+        await append_maintenance_entries(cluster, "node3", first_index + 20)
+        call_as_admin("GET", "/v1/rounds/current", "node3")
+        last_index, last_term = await append_maintenance_entries(cluster, "node3")
+        return last_term == first_term and (copy, last_index)
+
+    await cluster.kill_nodes("node1")
+    copy, last_index = await wait_until(try_apply_entries_in_one_term)
     async with cluster.pause_nodes("node3"):
         await cluster.kill_nodes("node2")
         # Damage to entries that no witness has recorded leaves no more trace than this.
@@ -164,6 +177,7 @@ async def test_a_node_that_applied_an_undone_entry_skips_no_upload(create_cluste
         cluster.start_nodes("node2", "node1")
         await cluster.wait_until_ready("node2", "node1")
         (receipt,) = await asyncio.to_thread(send_uploads, config, tokens)
+        await append_maintenance_entries(cluster, "node2", last_index + 20)
     call_as_admin("POST", "/v1/admin/rounds/1/close", "node2")
     for name in cluster.names:
         check_receipt(config, tokens["bus"], receipt, name)

@@ -12,6 +12,7 @@ from protoblend.membership.disk.identity import MEMBER_DIRECTORY, Disk
 from protoblend.membership.etcd import wal, witness
 from protoblend.membership.etcd.protobuf import encode_message
 from protoblend.protocol.errors import UnavailableError
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 class Member:
@@ -144,6 +145,18 @@ def test_the_checksum_covers_a_complete_vote_at_the_end_of_the_log(member):
         assert identity.Disk(member.disk.directory, "cluster").load()[0] == "intact"
     member.write_file(missing_byte_count=9)
     assert member.disk.load()[0] == "lost"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="damage_erases_last_vote: etcd sends a vote before the node has recorded it",
+)
+def test_damage_to_a_vote_of_the_last_second_is_noticed(member):
+    member.append_record(3, {1: 2, 2: 77, 3: 1})
+    member.write_file(missing_byte_count=9)
+    with check_promise():
+        assert member.disk.load()[0] == "lost"
 
 
 def test_the_checksum_does_not_cover_a_write_whose_sectors_were_torn_out_of_order(member):
