@@ -13,10 +13,10 @@ four standard errors, and replaces the exact mean of the distinct rows where tha
 A class without repeats is unchanged. One of `n` readings moves the mean by about `1 / (3 * sqrt(n))` steps,
 so the difference of two uploads does not show it. Rounding needs no secret, and a repeated upload cannot average it out.
 
-- Consecutive equal rows count as one reading, in the standard error and in `sample_counts`.
+- Consecutive equal rows count as one reading, in `sample_counts` and, [with their weight](bug-held-reading-is-isolated.md), in the standard error.
 - The step is a power of two, so it reveals the deviation only within a factor of two.
 - The grid is shifted by a third of a step, so a prototype does not equal an integer row by chance.
-- With an affine encoder, features are rounded. With another, embeddings are.
+- With an affine encoder, features are rounded. With another, embeddings are, [along their principal axes](bug-onnx-rounding-is-undone.md).
 
 Largest prototype error in people, from one run each with six classes. It includes the sampling error.
 

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.site.encoder import Encoder, FeatureEncoder
-from protoblend.site.model.arrays import ClassMeans, Floats
+from protoblend.site.model.arrays import ClassMeans, Floats, Integers
 from protoblend.site.model.samples import BLOCK_SIZE
 
 # The rounding step is the smallest power of two above this many standard errors.
@@ -40,26 +40,37 @@ def replace_biased_prototypes(
         rows = np.asarray(
             features if isinstance(encoder, Encoder) else encoder.encode(features), np.float64
         )
-        if len(np.unique(rows, axis=0)) < BLOCK_SIZE:
+        if min(len(np.unique(values, axis=0)) for values in (features, rows)) < BLOCK_SIZE:
             continue
         # Consecutive equal rows may be one reading that was written several times.
-        readings = rows[np.append(True, np.diff(rows, axis=0).any(axis=1))]
-        mean, steps = rows.mean(axis=0), _compute_steps(readings)
+        starts = np.flatnonzero(np.append(True, np.diff(features, axis=0).any(axis=1)))
+        if isinstance(encoder, Encoder):
+            weights, bias = encoder.weights, encoder.bias
+        else:
+            # Least squares would average out the rounding errors of correlated outputs.
+            weights = np.linalg.svd(rows[starts] - rows[starts].mean(axis=0), full_matrices=False)[
+                2
+            ]
+            bias = rows[0] - rows[0] @ weights.T @ weights
+            rows = rows @ weights.T
+        mean, steps = rows.mean(axis=0), _compute_steps(rows, starts)
         original_rows = rows[indices < len(originals)]
         if len(original_rows) and (np.abs(original_rows.mean(axis=0) - mean) <= steps / 2).all():
             continue
         rounded = (np.rint(mean / steps - _GRID_OFFSET) + _GRID_OFFSET) * steps
         rounded = np.where(np.ptp(rows, axis=0) > 0, rounded, rows[0])
-        if isinstance(encoder, Encoder):
-            rounded = rounded @ encoder.weights + encoder.bias
-        classes[label] = len(readings) // BLOCK_SIZE * BLOCK_SIZE, rounded
+        classes[label] = len(starts) // BLOCK_SIZE * BLOCK_SIZE, rounded @ weights + bias
     labels = np.array(sorted(classes), np.int64)
     counts = np.array([classes[label][0] for label in labels], np.float64)
     means = np.array([classes[label][1] for label in labels]).reshape(-1, encoder.dimension)
     return ClassMeans(labels, counts, means)
 
 
-def _compute_steps(readings: Floats) -> Floats:
-    """Return each column's rounding step. A power of two reveals little about the variance."""
-    standard_errors = readings.std(axis=0, ddof=1) / np.sqrt(len(readings))
+def _compute_steps(rows: Floats, starts: Integers) -> Floats:
+    """Return each column's rounding step. A power of two reveals little about the variance.
+
+    `starts` has the index of each reading's first row. A reading's weight is its share of `rows`.
+    """
+    shares = np.diff(starts, append=len(rows)) / len(rows)
+    standard_errors = rows[starts].std(axis=0, ddof=1) * np.linalg.norm(shares)
     return np.asarray(np.ldexp(1.0, np.frexp(_MIN_STEP_RATIO * standard_errors)[1]))

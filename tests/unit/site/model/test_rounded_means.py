@@ -78,3 +78,27 @@ def test_rows_with_the_values_of_withdrawn_samples_are_published():
         model.set_labels(rows, 300 * [label], start_time + np.arange(300))
     assert model.build_upload().classes == (2,)
     assert np.allclose(model.build_upload().get_prototypes(), rows.mean(axis=0), atol=0.15)
+
+
+class ProjectionEncoder:
+    space, feature_count, dimension = "projection", 5, 256
+
+    def encode(self, features):
+        return features @ np.random.default_rng(0).normal(size=(5, 256))
+
+
+@pytest.mark.parametrize("encoder", [create_encoder(5), ProjectionEncoder()])
+@pytest.mark.parametrize("run_length", [6, 15, 30])
+def test_difference_of_uploads_reveals_no_held_reading(encoder, run_length):
+    random, errors = np.random.default_rng(0), []
+    inverse = np.linalg.pinv(encoder.encode(np.eye(5)))
+    for _ in range(40):
+        rows = random.normal(-50.3 - 6.2 * np.arange(5), 2, (30 + run_length, 5)).round()
+        rows[30:] = rows[29]
+        model, row_sums = SiteModel(encoder), []
+        for times in np.split(np.arange(len(rows)), [30]):
+            model.add_samples(rows[times], len(times) * [2], times)
+            row_sums.append((times[-1] + 1) * model.build_upload().get_prototypes()[0] @ inverse)
+        errors.append((row_sums[1] - row_sums[0]) / run_length - rows[-1])
+    # The error is over half of the rows' standard deviation.
+    assert np.median(np.sqrt(np.square(errors).mean(axis=1))) > 1
