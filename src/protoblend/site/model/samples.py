@@ -65,6 +65,7 @@ _NO_DIGEST = 0
 # A flat row is outside a class beyond this multiple of the median distance from the class's median.
 _DEAD_DISTANCE_RATIO = 4.0
 # Flat samples with label 0 are valid if they outnumber that class's others by more than this ratio.
+# Consecutive ones count as at most `BLOCK_SIZE`, because they may be one failure of the sensor.
 _FLAT_MAJORITY_RATIO = 4
 
 
@@ -193,7 +194,7 @@ class SampleWindow:
         for name in ("index", "label", "status", "time"):
             samples[name] = self.samples[name]
         samples["features"] = self.samples["features"][:, indices]
-        # A row that now equals an earlier one keeps its block, which is no longer published.
+        # A row that now equals an earlier one keeps its block, which leaves the exact mean.
         originals = np.flatnonzero(samples["status"] == _ORIGINAL)
         hashes = hash_rows(samples["features"][originals])
         samples["status"][originals[~mark_first_occurrences(hashes, hashes[:0])]] = _CORRECTION
@@ -258,7 +259,15 @@ class SampleWindow:
     def select_repeats(self, excluded_indices: ArrayLike = ()) -> NDArray[np.void]:
         """Like `select_published`, for the blocks of samples that repeat earlier values."""
         is_valid = ~self._is_unusable & ~np.isin(self.samples["index"], excluded_indices)
-        blocks, labels = _find_blocks(self.samples["status"] - _REPEAT), self.samples["label"]
+        statuses, labels = self.samples["status"], self.samples["label"]
+        is_valid &= statuses != _SUPERSEDED
+        # A row that `select_features` made equal to another stays in its original block.
+        is_repeat = statuses == _CORRECTION
+        is_repeat[is_repeat] = find_coarse_rows(self.samples["features"][is_repeat])
+        blocks = _find_blocks(self._compute_queues(self.digests))
+        blocks = np.vstack(
+            [blocks[is_repeat[blocks].any(axis=1)], _find_blocks(statuses - _REPEAT)]
+        )
         is_agreed = is_valid[blocks] & (labels[blocks] == labels[blocks[:, :1]])
         return np.asarray(self.samples[blocks[is_agreed.all(axis=1)].ravel()])
 
@@ -358,7 +367,9 @@ class SampleWindow:
         counts = np.bincount(labels[~is_flat & (labels != NO_LABEL)], minlength=1)
         # An empty room may give only flat rows.
         is_dead = is_flat & (np.where(labels == 0, counts[0], counts.max()) >= BLOCK_SIZE)
-        if (is_flat & (labels == 0)).sum() > _FLAT_MAJORITY_RATIO * counts[0]:
+        indices = self.samples["index"][is_flat & (labels == 0)]
+        run_lengths = np.unique(indices - np.arange(len(indices)), return_counts=True)[1]
+        if np.minimum(run_lengths, BLOCK_SIZE).sum() > _FLAT_MAJORITY_RATIO * counts[0]:
             is_dead &= labels != 0
         for label in np.flatnonzero(counts >= BLOCK_SIZE):
             rows = features[~is_flat & (labels == label)].astype(np.float64)

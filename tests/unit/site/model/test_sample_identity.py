@@ -308,3 +308,25 @@ def test_classes_with_the_same_rows_both_have_a_prototype():
     model, rows = SiteModel(create_encoder(3)), np.random.default_rng(0).integers(-52, -50, (60, 3))
     model.add_samples(rows, np.repeat([0, 1], 30), np.arange(60))
     assert model.build_upload().classes == (0, 1)
+
+
+@pytest.mark.parametrize("valid_count", [3, 7])
+def test_one_run_of_narrow_zeros_does_not_replace_the_empty_room(valid_count):
+    model, labels = SiteModel(create_encoder(4)), np.array(valid_count * [0] + 20 * [1, 2, 3])
+    means = -50 - 6 * np.arange(4) - 5 * labels[:, None]
+    rows = np.random.default_rng(0).normal(means).round()
+    model.add_samples(rows, labels, TIMES[: len(rows)])
+    expected = model.build_upload().prototypes
+    model.add_samples(np.zeros((120, 4)), 120 * [0], TIMES + 1000)
+    assert model.build_upload().prototypes == expected
+    assert np.abs(model.predict(rows) - labels).mean() < 0.1
+
+
+def test_removing_a_counter_keeps_every_prototype():
+    model, labels = SiteModel(create_encoder(5)), np.repeat([0, 1, 2], 300)
+    means = -50 - 6 * np.arange(4) - 2 * np.arange(3)[:, None]
+    rows = np.random.default_rng(0).normal(means[labels], 0.4).round()
+    model.add_samples(np.column_stack([rows, range(900)]), labels, np.arange(900))
+    upload = model.select_features([0, 1, 2, 3]).build_upload()
+    assert upload.classes == (0, 1, 2)
+    assert np.allclose(upload.get_prototypes(), means, atol=0.15)
