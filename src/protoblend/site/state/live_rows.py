@@ -49,7 +49,8 @@ class LiveRowTracker:
         """Return the time from which the clock has advanced to a live row, or else None.
 
         An earlier row starts another pass only if the device's clock went back too, or once the
-        rows ascend from it. A batch may have its newest row first.
+        rows ascend from it. Rows that arrive within `MAX_JITTER_SECONDS` of the newest one belong
+        to its batch, which may have any order.
         """
         previous_time, step_seconds = self._last_time, seconds - self._last_time
         is_next = 0 < step_seconds <= _MAX_GAP_SECONDS
@@ -60,6 +61,9 @@ class LiveRowTracker:
         start_time = previous_time if is_next else seconds
         earlier_time, self._earlier_time = self._earlier_time, math.nan
         if earlier_time < seconds <= previous_time:
+            if 0 <= now - self._last_arrival_time < MAX_JITTER_SECONDS:
+                self._earlier_time = earlier_time
+                return None
             start_time, self._resume_time = earlier_time, max(self._resume_time, previous_time)
         elif -MAX_JITTER_SECONDS < step_seconds <= 0:
             return None

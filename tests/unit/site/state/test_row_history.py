@@ -92,15 +92,7 @@ def test_latest_rows_of_a_failed_write_are_written_later(tmp_path, row_count, mi
         (False, 1),
         (False, 20),
         (True, 1),
-        pytest.param(
-            True,
-            20,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=BrokenPromiseError,
-                reason="newest_first_batches_get_no_labels: such rows resemble clock steps",
-            ),
-        ),
+        (True, 20),
     ],
 )
 def test_order_of_a_live_batch_makes_no_row_ambiguous(
@@ -140,3 +132,17 @@ def test_late_batch_does_not_make_its_successor_ambiguous(tmp_path, monkeypatch)
     times = np.float64([*range(1000, 1009), *range(1025, 1060)])
     assert np.isin(times, history.read_times()).all()
     assert not history.find_ambiguous_rows(times).any()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="newest_first_batches_get_no_labels: late rows between others resemble a clock step",
+)
+def test_late_rows_between_recorded_ones_are_not_ambiguous(tmp_path, monkeypatch):
+    history = RowHistory(tmp_path, 4)
+    for now, start in (1020, 1000), (1030, 1001):
+        monkeypatch.setattr(time, "time", lambda now=now: now)
+        add_rows(history, range(start, 1020, 2))
+    with check_promise():
+        assert not history.find_ambiguous_rows(history.read_times()).any()
