@@ -160,7 +160,10 @@ def _apply_labels(
 
     is_matched = is_labelled.copy()
     is_matched[is_labelled] = ~history.find_ambiguous_rows(times[is_labelled])
-    selected = _select_new_samples(model, times, new_labels, is_matched, is_logged, samples)
+    # An evicted sample cannot be added again, so it must not use up the limit of another label.
+    is_evicted = is_logged & ~np.isin(times, model.sample_window.samples["time"])
+    is_candidate = is_matched & ~(is_evicted & (new_labels != old_labels))
+    selected = _select_new_samples(model, times, new_labels, is_candidate, is_logged, samples)
     row_labels = {int(index): int(new_labels[index]) for index in selected}
     for index, sample in samples.items():
         if is_matched[index]:
@@ -265,7 +268,9 @@ def _add_sample_labels(
             for key in enumerate(ledger.list_released_sources(seconds) or [None]):
                 layers.setdefault(key, []).append(_create_row_period(seconds, label))
     for depth, source in sorted(layers, key=lambda key: -key[0]):
-        ledger = ledger.add_layer(source, layers[depth, source], times)
+        ledger = ledger.add_layer(
+            source, layers[depth, source], times, is_released=source is not None
+        )
     return ledger
 
 

@@ -1,7 +1,7 @@
 """Which source has given which label for which time. No I/O.
 
-A time has the latest label that its source has not taken back. Repeating a label does not renew it.
-See journal/label-ledger.md.
+A time has the latest label that its source has not taken back. Repeating a label does not renew
+it, except over a label from version 0.3.0. See journal/label-ledger.md.
 """
 
 import bisect
@@ -33,6 +33,9 @@ class Layer(NamedTuple):
 
     source: str | None
     periods: list[Period]
+    # Whether the source labelled these times with version 0.3.0, which did not store its labels.
+    # Any of them may be a repeat, so every later import overrides them.
+    is_released: bool = False
 
 
 class ReleasedSource(msgspec.Struct, frozen=True):
@@ -57,7 +60,7 @@ class LabelLedger(NamedTuple):
         ledger = cls(latest_spans={name: source.latest_span for name, source in sources.items()})
         for name, source in sources.items():
             periods = [Period(start, end, NO_LABEL) for start, end in source.coverage]
-            ledger = ledger.add_layer(name, periods, times)
+            ledger = ledger.add_layer(name, periods, times, is_released=True)
         return ledger
 
     def find_labels(self, times: NDArray[np.float64]) -> tuple[NDArray[np.int64], list[str | None]]:
@@ -65,7 +68,7 @@ class LabelLedger(NamedTuple):
         labels, sources = np.full(len(times), NO_LABEL), np.full(len(times), None)
         for hour, layers in self.hours.items():
             rows = _find_hour(times, hour)
-            for source, periods in layers:
+            for source, periods, _ in layers:
                 indices = find_periods([period[:2] for period in periods], times[rows])
                 is_found = indices >= 0
                 labels[rows][is_found] = np.array([item.label for item in periods])[
@@ -80,7 +83,7 @@ class LabelLedger(NamedTuple):
         Their layers are in the order of their latest imports, which holds only for those.
         """
         sources = list[str | None]()
-        for source, periods in reversed(self.hours.get(int(seconds // _HOUR_SECONDS), [])):
+        for source, periods, _ in reversed(self.hours.get(int(seconds // _HOUR_SECONDS), [])):
             for start, end, label in periods:
                 if start <= seconds < end:
                     if label != NO_LABEL:
@@ -110,26 +113,36 @@ class LabelLedger(NamedTuple):
         spans, source = dict(self.latest_spans), labels.source
         pairs = zip(labels.periods, labels.labels, strict=True)
         periods = [Period(*period, label) for period, label in pairs if label != NO_LABEL]
+        released: Coverage = []
         if source is not None:
             if labels.clears_gaps and not labels.replaces_source:
                 self._validate_start(source, labels.periods)
             if not labels.replaces_source:
                 # A label that the source repeats stays below any later correction.
                 changed = _invert_periods(self._find_repeats(source, periods))
+                released = [item[:2] for item in self._list_periods(source, only_released=True)]
                 periods = list(_clip_periods(periods, changed))
                 gaps = [Period(*period, NO_LABEL) for period in cleared]
                 cleared = [period[:2] for period in _clip_periods(gaps, changed)]
             hours = _remove_periods(hours, source, cleared)
             if labels.periods:
                 spans[source] = labels.periods[0][0], labels.periods[-1][1]
-        ledger = self._replace(hours=hours).add_layer(source, periods, times)
+        ledger = self._replace(hours=hours)
+        for kept, is_released in (released, True), (_invert_periods(released), False):
+            clipped = list(_clip_periods(periods, kept))
+            ledger = ledger.add_layer(source, clipped, times, is_released=is_released)
         sources = {layer.source for layers in ledger.hours.values() for layer in layers}
         return ledger._replace(
             latest_spans={name: spans[name] for name in spans if name in sources}
         )
 
     def add_layer(
-        self, source: str | None, periods: list[Period], times: NDArray[np.float64]
+        self,
+        source: str | None,
+        periods: list[Period],
+        times: NDArray[np.float64],
+        *,
+        is_released: bool = False,
     ) -> Self:
         """Put `periods` over the other labels, as far as they are in hours with recorded rows."""
         hours = dict(self.hours)
@@ -141,17 +154,33 @@ class LabelLedger(NamedTuple):
                 # A source has one label for each time.
                 covered = [period[:2] for period in new]
                 layers = _remove_periods({hour: hours.get(hour, [])}, source, covered).get(hour, [])
-                if layers and layers[-1].source == source:
+                if layers and layers[-1].source == source and layers[-1].is_released == is_released:
                     layers, new = layers[:-1], _merge_periods(sorted(layers[-1].periods + new))
-                hours[hour] = [*layers, Layer(source, new)]
+                hours[hour] = [*layers, Layer(source, new, is_released)]
         return self._replace(hours=hours)
 
-    def _list_periods(self, source: str) -> list[Period]:
+    def _list_periods(self, source: str, *, only_released: bool = False) -> list[Period]:
         layers = (layer for layers in self.hours.values() for layer in layers)
+        layers = (layer for layer in layers if layer.is_released or not only_released)
         return sorted(period for layer in layers if layer[0] == source for period in layer.periods)
 
+    def _find_released_coverage(self) -> Coverage:
+        """Return the times whose top layer has `is_released`."""
+        coverage: Coverage = []
+        for layers in self.hours.values():
+            visible = list[Period]()
+            for _, periods, is_released in layers:
+                if visible:
+                    gaps = _invert_periods([period[:2] for period in periods])
+                    visible = list(_clip_periods(visible, gaps))
+                if is_released:
+                    visible = sorted(visible + periods)
+            coverage += [period[:2] for period in visible]
+        return sorted(coverage)
+
     def _find_repeats(self, source: str, periods: list[Period]) -> Coverage:
-        """Return the parts of `periods` to which `source` has given the same label before."""
+        """Return the parts of `periods` that repeat a label of `source`, and do not renew it."""
+        periods = list(_clip_periods(periods, _invert_periods(self._find_released_coverage())))
         return [
             new[:2]
             for old in self._list_periods(source)
@@ -199,7 +228,9 @@ def _remove_periods(
     kept, result = _invert_periods(removed), {}
     for hour, layers in hours.items():
         clipped = (
-            Layer(source, list(_clip_periods(layer.periods, kept))) if layer[0] == source else layer
+            layer._replace(periods=list(_clip_periods(layer.periods, kept)))
+            if layer[0] == source
+            else layer
             for layer in layers
         )
         if remaining := [layer for layer in clipped if layer.periods]:

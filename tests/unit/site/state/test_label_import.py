@@ -325,3 +325,32 @@ def test_import_reports_its_labels_that_another_source_has_replaced(store, caplo
     assert "--replace" in caplog.text
     add_labels(store, create_hour(50, 7), "own.csv", replace=True)
     assert get_labels(store) == {START + 50 * 3600: 7}
+
+
+def test_correction_of_evicted_samples_is_learned(tmp_path, monkeypatch):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 60)
+    with open_store(tmp_path) as store:
+        record_rows(store, range(START, START + 30 * 3600, 60))
+        add_labels(store, [(START, START + 30 * 3600, 3)], "door.csv")
+        assert min(get_labels(store)) >= START + 3600
+        add_labels(store, periods := [(START, START + 3600, 18)], "staff.csv")
+        assert list(get_labels(store).values()).count(18) == SAMPLES_PER_LABEL_AND_HOUR
+        assert add_labels(store, periods, "staff.csv").changed_sample_count == 0
+
+
+@pytest.mark.parametrize("released_source_count", [1, 2])
+def test_repeated_imports_keep_a_correction_through_an_upgrade(tmp_path, released_source_count):
+    source_labels, span = [("door.csv", 7), ("staff.csv", 3)], (START, START + 3600)
+    times = list(range(*span, STEP_SECONDS))
+    with open_store(tmp_path) as store:
+        record_rows(store, times)
+        for source, label in source_labels[:released_source_count]:
+            store.model.add_samples(create_rows(store, times[::2]), 6 * [label], times[::2])
+            store.released_label_sources[source] = ReleasedSource([span], span)
+        for source, label in source_labels[released_source_count - 1 :]:
+            add_labels(store, [(*span, label)], source)
+    for _ in range(3):
+        with open_store(tmp_path) as store:
+            for source, label in source_labels:
+                add_labels(store, [(*span, label)], source)
+            assert get_labels(store) == dict.fromkeys(times, 3)
