@@ -54,7 +54,7 @@ def find_first_header(records: RecordReader, options: ColumnOptions, *, is_file:
         elif number_count > len(cells) / 2 and not is_comment:
             _logger.warning("skipped line %d, which precedes the header", record.line_number)
             row_count += 1
-        elif not is_comment and _is_other_format_row(text):
+        elif not is_comment and _is_other_format_row(text, options.label):
             if other_format_count < _MAX_ROWS_BEFORE_HEADER:
                 _logger.warning("skipped line %d, which is no CSV header", record.line_number)
             other_format_count += 1
@@ -133,8 +133,13 @@ def _find_offset(
     return offsets[0] if len(offsets) == 1 else expected_offset
 
 
-def _is_other_format_row(text: str) -> bool:
-    """Whether `text` is a JSON object with numbers, or has only values, unlike `gain 3: 1.03`."""
+def _is_other_format_row(text: str, label_name: str) -> bool:
+    """Whether `text` is a JSON object with a label, or has only values, unlike `gain 3: 1.03`."""
     tokens = _TOKEN.findall(text)
+    if text.startswith("{"):
+        return any(
+            name == label_name and (is_number(value) or is_missing(value))
+            for name, value in itertools.pairwise(tokens)
+        )
     has_name = any(_NAME.match(token) and not is_missing(token) for token in tokens)
-    return any(map(is_number, tokens)) and (text.startswith("{") or not has_name)
+    return any(map(is_number, tokens)) and not has_name

@@ -165,3 +165,9 @@ def test_settings_may_precede_the_header(stream_type, line):
 def test_repeated_header_or_comment_changes_no_row(line):
     header, rows = format_run(["time", "label", "a", "b"]).split("\n", 1)
     assert read_rows(f"{header}\n{rows}{line}\n{rows}") == (6 * [EXPECTED_ROW], 0)
+
+
+@pytest.mark.parametrize("line", ['{"level": 30, "pid": 1}', '{"label": "radio", "channel": 3}'])
+def test_json_log_may_precede_the_header(line):
+    (row,) = RowReader(PipeInput(256 * f"{line}\n" + "label,a\n3,1\n"))
+    assert row.label == 3
