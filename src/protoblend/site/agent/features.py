@@ -47,9 +47,19 @@ def match_features(
             f"the header names {len(names)} features; the encoder takes {encoder.feature_count}. "
             "Select them with --feature-columns or --ignore-column"
         )
+    # A column that the header still has was not renamed.
+    deselected_names = set(store.settings.feature_names or ()).intersection(reader.header.names)
+    deselected_names -= {*names, *_collect_excluded_names(options)}
+    if model and deselected_names and len(names) == len(saved_names):
+        raise ValueError(
+            f"--feature-columns replaces the feature {format_names(sorted(deselected_names))} of "
+            "the saved samples, which the header still has. To use other features, run `protoblend "
+            "site reset`; after a rename, also pass the old name as --ignore-column"
+        )
+    is_rename = options.features is not None and not deselected_names
     if store.model:
-        _adapt_store(store, names, saved_names, is_rename=options.features is not None)
-    if options.features is not None and _is_renumbered(names, saved_names):
+        _adapt_store(store, names, saved_names, is_rename=is_rename)
+    if is_rename and _is_renumbered(names, saved_names):
         store.settings.feature_names = None
     store.set_feature_names(names)
     reader.select_features(names)
@@ -93,10 +103,14 @@ def _is_renumbered(names: list[str], saved_names: list[str]) -> bool:
     return describe_names(names) == describe_names(saved_names)
 
 
+def _collect_excluded_names(options: ColumnOptions) -> set[str]:
+    return set(map(normalize_name, [*options.ignored, options.time or "", options.label]))
+
+
 def _choose_names(
     reader: RowReader, options: ColumnOptions, store: SiteStore, *, has_samples: bool
 ) -> list[str]:
-    ignored_names = set(map(normalize_name, [*options.ignored, options.time or "", options.label]))
+    ignored_names = _collect_excluded_names(options)
     saved_names = [name for name in store.settings.feature_names or () if name not in ignored_names]
     if options.features is not None:
         # Other names take the saved features' positions, as after a rename.

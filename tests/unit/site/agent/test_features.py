@@ -252,3 +252,13 @@ async def test_listed_columns_may_be_renumbered(call_agent):
     await call_agent(text, option, ",".join(names[::-1]), expected_error="in another order")
     assert parse_counts(await call_agent(text, option, ",".join(names))) == COUNTS
     assert parse_counts(await call_agent(text)) == COUNTS
+
+
+@pytest.mark.parametrize("names", ["f1,f2,f3", "f0,f1,f3"])
+async def test_another_selection_of_the_same_header_is_no_rename(call_agent, names):
+    await call_agent(TRAINING_TEXT, "--feature-columns", "f0,f1,f2")
+    arguments = format_rows(FEATURES), "--feature-columns", names
+    await call_agent(*arguments, expected_error="which the header still has")
+    (old_name,) = {"f0", "f1", "f2"}.difference(names.split(","))
+    output = await call_agent(*arguments, "--ignore-column", old_name)
+    assert len(parse_counts(output)) == len(COUNTS)
