@@ -4,6 +4,7 @@
 `14-05` as 14:00 with an offset.
 """
 
+import math
 import re
 from datetime import date, datetime, timedelta, tzinfo
 
@@ -29,6 +30,8 @@ _CLOCK = re.compile(
 )
 _MIN_OFFSET, _MAX_RANGE = timedelta(hours=-12), timedelta(hours=16)
 _MAX_OVERNIGHT_RANGE = timedelta(hours=3)
+ZONE_STEP_SECONDS = 900
+_MIN_DAY_SECONDS = 23 * 3600
 
 
 def starts_with_date(text: str) -> bool:
@@ -85,6 +88,24 @@ class RangeDetector:
             return False
         # An evening with an American offset is more common than a range through the night.
         return start < -offset or is_adjacent or length <= _MAX_OVERNIGHT_RANGE
+
+
+class MidnightDetector:
+    """Finds a column whose Unix times may be dates, each as its midnight in another zone."""
+
+    def __init__(self) -> None:
+        self.may_be_midnights = True
+        self._last_seconds = -math.inf
+        self._first_other_seconds = math.nan
+
+    def add_times(self, seconds: float, other_seconds: float) -> bool:
+        """Return whether `seconds` has been one such midnight while `other_seconds` advanced."""
+        if step_seconds := abs(seconds - self._last_seconds):
+            self.may_be_midnights &= step_seconds >= _MIN_DAY_SECONDS
+            self.may_be_midnights &= seconds % ZONE_STEP_SECONDS == 0
+            self._last_seconds, self._first_other_seconds = seconds, other_seconds
+        has_advanced = abs(other_seconds - self._first_other_seconds) > ZONE_STEP_SECONDS
+        return self.may_be_midnights and has_advanced
 
 
 def _has_range_syntax(text: str, is_adjacent: bool) -> bool:

@@ -11,7 +11,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from protoblend.site.agent.columns import split_name
-from protoblend.site.agent.dates import RangeDetector, parse_datetime, starts_with_date
+from protoblend.site.agent.dates import (
+    ZONE_STEP_SECONDS,
+    MidnightDetector,
+    RangeDetector,
+    parse_datetime,
+    starts_with_date,
+)
 from protoblend.site.agent.repeated_hours import compute_fold_seconds
 
 RANGE_REASON = (
@@ -42,7 +48,6 @@ _NUMBER = re.compile(
 )
 _UTC_SUFFIX = re.compile(r"(\dZ|UTC|GMT)\b")
 _CLOCK_CELL = re.compile(r"\d\d?:\d\d(:\d\d([.,]\d+)?)?( ?[AP]M)?", re.IGNORECASE)
-_ZONE_STEP_SECONDS = 900
 # This many rows of a file show whether its date column has other times than midnight.
 _INSPECTED_ROW_COUNT = 100
 # An outlier is this far from the other times, and at most this share of them are outliers.
@@ -127,6 +132,7 @@ class TimeParser:
         if date_name not in ("", name) and name != "time" and not (is_explicit or shares_date):
             self._date_parser = TimeParser(date_name, time_format, time_zone, refuses_ranges=False)
         self._has_valid_dates = self._has_complete_dates = False
+        self._midnights = MidnightDetector()
 
     def inspect_rows(self, rows: Iterable[Sequence[str]], indices: Sequence[int]) -> None:
         """Read ahead in a file, whose date column may have complete times from midnight on."""
@@ -141,9 +147,11 @@ class TimeParser:
             name, date_name = self._column_names
             self._set_column(date_name, date_name)
             try:
-                return self.parse_time(cells[indices[0]].strip())
+                seconds = self.parse_time(cells[indices[0]].strip())
             finally:
                 self._set_column(name, date_name)
+            self._validate_complete_date(seconds, cells[indices[-1]].strip())
+            return seconds
         if self._date_parser and indices[0] > indices[-1] and not self._has_valid_dates:
             # A later date column in an unknown format does not invalidate a number.
             is_uptime = not self._may_be_clock and self._is_uptime(cells[indices[-1]].strip())
@@ -214,6 +222,22 @@ class TimeParser:
             return False
         self._has_complete_dates |= not parser.is_midnight
         return self._has_complete_dates
+
+    def _validate_complete_date(self, seconds: float, text: str) -> None:
+        """Raise `IncompleteTimeError` if `seconds` may be only the date of the time `text`."""
+        if not self._midnights.may_be_midnights:
+            return
+        name, date_name = self._column_names
+        try:
+            other_seconds = TimeParser(name, self._time_format).parse_time(text)
+        except ValueError:
+            return
+        if other_seconds >= _MIN_UNIX_SECONDS and self._midnights.add_times(seconds, other_seconds):
+            raise IncompleteTimeError(
+                f"{date_name[:40]} stays at {format_time(seconds)} while {name[:40]} advances, so "
+                "it may be only a date; pass --time-column",
+                seconds,
+            )
 
     def _is_uptime(self, text: str) -> bool:
         if self._time_format or not _NUMBER.fullmatch(text):
@@ -415,7 +439,7 @@ def find_isolated_times(times: NDArray[np.float64]) -> NDArray[np.bool_]:
 
 
 def _is_zone_offset(seconds: float) -> bool:
-    offset = round(seconds / _ZONE_STEP_SECONDS) * _ZONE_STEP_SECONDS
+    offset = round(seconds / ZONE_STEP_SECONDS) * ZONE_STEP_SECONDS
     return 0 < abs(offset) < 86400 and abs(seconds - offset) <= 60
 
 

@@ -426,3 +426,26 @@ def test_rounding_errors_of_an_uptime_are_no_decimals(units_per_second):
 def test_later_date_in_an_unknown_format_does_not_invalidate_an_uptime():
     (row,) = RowReader(PipeInput("timestamp,date,label,a\n5,01/01/1970,,1\n"))
     assert row.time == 5
+
+
+@pytest.mark.parametrize("date", ["2027-01-07T23:00:00.000Z", 1000 * (TIME - 52200)])
+def test_local_midnight_in_utc_beside_an_advancing_time_is_ambiguous(date):
+    times = [TIME, TIME + 1200]
+    text = "date,timestamp,label,a\n" + "".join(f"{date},{seconds},3,1\n" for seconds in times)
+    with pytest.raises(ValueError, match=r"line 3: .* only a date; pass --time-column"):
+        read_labels(text)
+    assert "pass --time-column" in list(RowReader(PipeInput(text)))[-1].time_warning
+    assert [
+        row.time for row in RowReader(PipeInput(text), ColumnOptions(time="timestamp"))
+    ] == times
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="local_midnight_date_replaces_time: it is also a complete time",
+)
+def test_local_midnight_in_utc_does_not_replace_a_timestamp():
+    (row,) = RowReader(PipeInput(f"date,timestamp,label,a\n2027-01-07T23:00:00Z,{TIME},3,1\n"))
+    with check_promise():
+        assert row.time == TIME
