@@ -39,7 +39,7 @@ def add_node(
     with contextlib.ExitStack() as stack:
         with lock_cluster(cluster):
             loaded_cluster = call_cluster(cluster, nodes.prepare_addition)
-            if node := nodes.find_interrupted_addition(loaded_cluster, role):
+            if node := nodes.resume_addition(loaded_cluster, role, host, public_url):
                 print_notice(f"Finishing the interrupted addition of {node.name}.")
             else:
                 node = nodes.add_node(loaded_cluster, role, host, public_url)
@@ -57,6 +57,9 @@ def add_node(
         )
         if not worker and len(loaded_cluster.nodes) > len(loaded_cluster.aggregators):
             print_line("Copy each worker's updated node.toml to it before its next start.")
+        if names := [n.name for n in loaded_cluster.nodes if n.host == node.host and n != node]:
+            print_line(f"{node.host} also has {', '.join(names)}, so {node.name} is another node.")
+        nodes.finish_addition(loaded_cluster, node.name)
     _print_fault_tolerance(cluster)
 
 

@@ -57,6 +57,11 @@ def parse_hosts(texts: Sequence[str]) -> list[str]:
     return [_parse_endpoint(text)[0] for text in texts]
 
 
+def is_at_endpoint(node: NodeAddress, endpoint: str) -> bool:
+    """An `endpoint` without a port matches every node of its host."""
+    return _parse_endpoint(endpoint) in ((node.host, None), (node.host, node.port))
+
+
 def get_listen_host(host: str) -> str:
     """Return the address that a node at `host` binds. A loopback node stays unreachable."""
     address = _parse_ip_address(host)
@@ -69,12 +74,14 @@ def get_listen_host(host: str) -> str:
 
 def _choose_endpoint(endpoint: str, other_nodes: Sequence[NodeAddress]) -> tuple[str, int]:
     host, requested_port = _parse_endpoint(endpoint)
-    used_ports = [node.port for node in other_nodes if node.host == host]
+    used_ports = {node.port: node.name for node in other_nodes if node.host == host}
     for port in [requested_port] if requested_port else range(DEFAULT_PORT, 65_000, 10):
         if all(abs(port - used_port) >= PORTS_PER_NODE for used_port in used_ports):
             return host, port
+    owners = ", ".join(f"{name} at port {port}" for port, name in used_ports.items())
     raise AdminError(
-        f"host {endpoint!r} overlaps another node's ports; a node uses {PORTS_PER_NODE} in a row"
+        f"host {endpoint!r} overlaps another node's ports; a node uses {PORTS_PER_NODE} in a row, "
+        f"and that host already has {owners}"
     )
 
 

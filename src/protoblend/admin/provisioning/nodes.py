@@ -19,7 +19,7 @@ from protoblend.admin.client.status import (
 )
 from protoblend.admin.errors import AdminError
 from protoblend.admin.locks import lock_cluster, lock_directory
-from protoblend.admin.provisioning.addresses import create_address, set_public_url
+from protoblend.admin.provisioning.addresses import create_address, is_at_endpoint, set_public_url
 from protoblend.admin.provisioning.bundles import (
     AGGREGATOR_COUNTS,
     create_node_config,
@@ -42,7 +42,7 @@ from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 # A change of aggregators first copies every retained upload.
 CHANGE_TIMEOUT_SECONDS = 3600.0
 _REPLACED_PREFIX = "replaced-"
-# In the bundle of a local node, until a command has seen it join.
+# In a new bundle, until a command has seen its local node join, or has printed how to start it.
 _JOINING_FILE = "joining"
 
 
@@ -106,25 +106,43 @@ def add_node(
     write_bundle(
         cluster.directory, cluster.config, create_node_config(cluster.config, node, options)
     )
-    if cluster.config.is_local:
-        (cluster.get_bundle_directory(node.name) / _JOINING_FILE).touch()
+    (cluster.get_bundle_directory(node.name) / _JOINING_FILE).touch()
     cluster = update_cluster(cluster, nodes=[*cluster.nodes, node])
     if role == "aggregator":
         _update_worker_configs(cluster)
     return node
 
 
-def find_interrupted_addition(cluster: Cluster, role: Role) -> NodeAddress | None:
-    """A command that still waits for its node holds the lock of the node's bundle."""
+def resume_addition(
+    cluster: Cluster, role: Role, host: str | None, public_url: str | None
+) -> NodeAddress | None:
+    """Return the node of an interrupted addition with these arguments, with all files written.
+
+    A command that still waits for its node holds the lock of the node's bundle.
+    """
     for node in cluster.nodes:
         directory = cluster.get_bundle_directory(node.name)
-        if node.role == role and (directory / _JOINING_FILE).exists():
-            with (
-                contextlib.suppress(OSError),
-                lock_directory(directory, fcntl.LOCK_EX | fcntl.LOCK_NB),
-            ):
-                return node
+        if (
+            node.role == role
+            and (cluster.config.is_local if host is None else is_at_endpoint(node, host))
+            and (public_url is None or node == set_public_url(node, public_url))
+            and (directory / _JOINING_FILE).exists()
+            and not _is_locked(directory)
+        ):
+            if role == "aggregator":
+                _update_worker_configs(cluster)
+            return node
     return None
+
+
+def finish_addition(cluster: Cluster, name: str) -> None:
+    (cluster.get_bundle_directory(name) / _JOINING_FILE).unlink(missing_ok=True)
+
+
+def _is_locked(directory: Path) -> bool:
+    with contextlib.suppress(OSError), lock_directory(directory, fcntl.LOCK_EX | fcntl.LOCK_NB):
+        return False
+    return True
 
 
 def _discard_unlisted_bundle(cluster: Cluster, node: NodeAddress) -> None:
@@ -167,7 +185,7 @@ async def start_local_node(client: AdminClient, name: str) -> None:
     local.wait_until_ready([name], CHANGE_TIMEOUT_SECONDS)
     goal = f"{name} has joined"
     await wait_for_status(client, lambda s: s.is_ready(name), goal, CHANGE_TIMEOUT_SECONDS)
-    (client.cluster.get_bundle_directory(name) / _JOINING_FILE).unlink(missing_ok=True)
+    finish_addition(client.cluster, name)
 
 
 async def require_quorum_without(client: AdminClient, name: str | None = None) -> ClusterStatus:
