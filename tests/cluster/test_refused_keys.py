@@ -25,7 +25,7 @@ from protoblend.config.tls import NodeTls
 from protoblend.protocol.errors import ProblemError
 from tests.cluster.test_directory_copies import copy_directory
 from tests.cluster.test_front_ends import pause_processes
-from tests.support.cluster import create_own_certificate, run_cli
+from tests.support.cluster import create_own_certificate, run_cli, run_cli_json
 from tests.support.credentials import list_open_ports
 from tests.support.operations import enroll_sites, run_round
 from tests.support.promises import BrokenPromiseError, check_promise
@@ -344,6 +344,11 @@ def test_an_own_certificate_without_the_public_name_blocks_no_rotation(start_clu
         old_key = (machines.directory / "node1/node.key").read_bytes()
         run_cli("secrets", "rotate", "nodes", "--cluster", operator.directory)
         assert (machines.directory / "node1/node.key").read_bytes() != old_key
+        rows = run_cli_json("certificates", "list", "--cluster", operator.directory)
+    expiries = {row["source"]: row["expires_at"] for row in rows}
+    certificate = certificates.load_certificates(machines.directory / "node1/server.pem")[0]
+    expected = certificate.not_valid_after_utc.timestamp()
+    assert expiries[operator.get_direct_url(operator.nodes[0])] == expected
 
 
 async def test_status_check_fails_between_a_removal_and_its_rotation(start_cluster):
@@ -354,3 +359,11 @@ async def test_status_check_fails_between_a_removal_and_its_rotation(start_clust
     assert "unfinished" in run_cli(*command, expected_status=1).stdout
     run_cli("nodes", "remove", "worker1", "--cluster", local.directory)
     run_cli(*command)
+
+
+def test_status_check_fails_after_a_removal_whose_first_keys_were_refused(start_cluster):
+    local = start_cluster(1, 1)
+    fail_key_writes(local.directory / "node1")
+    run_cli("nodes", "remove", "worker1", "--cluster", local.directory, expected_status=1)
+    result = run_cli("status", "--check", "--cluster", local.directory, expected_status=1)
+    assert "unfinished" in result.stdout

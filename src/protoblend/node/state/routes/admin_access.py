@@ -8,13 +8,14 @@ from aiohttp import web
 from cryptography import x509
 
 from protoblend.commit_log.commands import RecordAudit
-from protoblend.config.generations import read_generations
+from protoblend.config.generations import get_generations, read_generations
 from protoblend.config.node import NodeBundle
 from protoblend.config.tls import NodeTls
 from protoblend.node.http.operations import Operation
 from protoblend.node.state.access.issuer import Issuer
 from protoblend.node.state.access.node_keys import validate_keys
 from protoblend.node.state.routes import context
+from protoblend.node.state.views.status import INTERIM_SUFFIX
 from protoblend.protocol.admin import (
     AuditEntry,
     NewOperator,
@@ -195,9 +196,10 @@ class AccessRoutes:
         await asyncio.gather(self._reload_front_ends(), asyncio.sleep(_SUPERVISION_DELAY_SECONDS))
 
     async def _install_keys(self, request: web.Request, keys: NodeKeys) -> None:
-        certificate = x509.load_pem_x509_certificate(keys.node.certificate.encode())
+        chain = x509.load_pem_x509_certificates(keys.node.certificate.encode())
         with contextlib.suppress(ProblemError):
-            detail = f"{self._bundle.config.node.name}, certificate {certificate.serial_number:x}"
+            detail = f"{self._bundle.config.node.name}, certificate {chain[0].serial_number:x}"
+            detail += INTERIM_SUFFIX * get_generations(chain).is_rotating
             audit = context.create_audit_entry(request, "secrets rotate nodes", detail)
             await self._follower.submit(RecordAudit(audit=audit))
         try:

@@ -12,6 +12,10 @@ from protoblend.membership.roles import Role
 from protoblend.protocol.admin import NodeAddress, NodeStatus, NodeSummary, RoundSummary
 from protoblend.replication.follower import LogFollower
 
+# Marks the audit entry of keys that a later pass of their rotation replaces. An entry precedes its
+# installation, which may fail. If the last pass fails, the node's interim certificate shows it.
+INTERIM_SUFFIX = " (interim)"
+
 
 class StatusReader:
     def __init__(
@@ -87,7 +91,7 @@ def _has_removal_without_rotation(state: ClusterState) -> bool:
     """A restored cluster keeps the audit log, but has new keys and no removed node."""
     removed_names = state.membership.removed_names
     for entry in reversed(state.audit_log) if removed_names else ():
-        if entry.action == "secrets rotate nodes":
+        if entry.action == "secrets rotate nodes" and not entry.detail.endswith(INTERIM_SUFFIX):
             return False
         if entry.action == "nodes remove" and entry.detail in removed_names:
             return True
