@@ -120,7 +120,7 @@ def _merge_operators(
 ) -> list[str]:
     """The operators hold the sealed site keys, so only those of one registry can be kept."""
     own_commands, other_commands = (
-        [f"{e.action} {e.detail}".strip() for e in changes if e.action in _OPERATOR_ACTIONS]
+        {f"{e.action} {e.detail}".strip(): e for e in changes if e.action in _OPERATOR_ACTIONS}
         for changes in (own_changes, other_changes)
     )
     if other_commands and not own_commands:
@@ -138,12 +138,23 @@ def _merge_operators(
         )
         if is_removed_later and name in registry.operators:
             del registry.operators[name]
-            own_commands = [item for item in own_commands if item != f"operators remove {name}"]
+            own_commands.pop(f"operators remove {name}", None)
+
+    def is_lost(command: str) -> bool:
+        if command not in own_commands:
+            return True
+        # Equal additions issue different tokens, so only a later one replaces that of `other`.
+        entry = other_commands[command]
+        return (
+            entry.action == "operators add"
+            and entry.detail.partition(" ")[0] in registry.operators.keys() & other.operators
+            and entry.time > own_commands[command].time
+        )
+
     # A removed admin may have the newest site key.
     return [
         "secrets rotate sites" if command.startswith("operators remove") else command
-        for command in other_commands
-        if command not in own_commands
+        for command in filter(is_lost, other_commands)
     ]
 
 
@@ -156,6 +167,13 @@ def _merge_sites(
 ) -> list[str]:
     """`has_other_keys` says whether `registry` has every site key of `other`."""
     keyless_ids = []
+    own_ids, other_ids = (_collect_names(e, ["sites enroll"]) for e in (own_changes, other_changes))
+    # Only an enrollment changes tags. Its audit entry does not say whether it did.
+    cohorts = {
+        site_id: source.get_cohort(site_id)
+        for source, site_ids in ((registry, own_ids - other_ids), (other, other_ids - own_ids))
+        for site_id in site_ids & source.sites.keys()
+    }
     superseded_ids = _list_superseded_sites(registry, other, own_changes, other_changes)
     for site_id in superseded_ids:
         if (site := other.sites.get(site_id)) is None:
@@ -171,7 +189,10 @@ def _merge_sites(
             cohort_index=_add_item(registry.cohorts, other.cohorts[site.cohort_index]),
             recipient_set_index=_add_item(registry.recipient_sets, recipients),
         )
-    for site_id in _collect_names(other_changes, ["sites enroll"]):
+    for site_id in sorted(cohorts.keys() & registry.sites.keys()):
+        index = _add_item(registry.cohorts, cohorts[site_id])
+        registry.sites[site_id] = replace(registry.sites[site_id], cohort_index=index)
+    for site_id in other_ids:
         own_site, site = registry.sites.get(site_id), other.sites.get(site_id)
         if own_site and site and own_site.verifier == site.verifier:
             names = {*registry.recipient_sets[own_site.recipient_set_index]}
@@ -217,7 +238,7 @@ def _list_superseded_sites(
     """
     histories = own_changes, other_changes
     own_times, other_times = (_collect_times(item, _TOKEN_WITHDRAWALS) for item in histories)
-    own_issues, other_issues = (_collect_times(item, _TOKEN_ISSUES) for item in histories)
+    own_issues, other_issues = map(_collect_issue_times, histories)
 
     def is_superseded(site_id: str) -> bool:
         next_generation = registry.get_next_generation(site_id)
@@ -255,6 +276,17 @@ def _has_newer_token(registry: Registry, other: Registry, site_id: str) -> bool:
 def _collect_times(entries: list[AuditRecord], actions: Collection[str]) -> dict[str, float]:
     """Return the time of each site's last entry with one of `actions`."""
     return {key: entry.time for entry in entries for key in _collect_names([entry], actions)}
+
+
+def _collect_issue_times(entries: list[AuditRecord]) -> dict[str, float]:
+    """Return the time of each site's last token. An enrollment after an issue only shows it."""
+    times: dict[str, float] = {}
+    for entry in entries:
+        for site_id in _collect_names([entry], _TOKEN_WITHDRAWALS):
+            times.pop(site_id, None)
+        for site_id in _collect_names([entry], _TOKEN_ISSUES):
+            times.setdefault(site_id, entry.time)
+    return times
 
 
 def _add_item(items: list[_Item], item: _Item) -> int:

@@ -6,6 +6,8 @@ import pytest
 
 from protoblend.admin.errors import AdminError
 from protoblend.commit_log.commands import IssueTokens
+from protoblend.protocol.admin import Cohort
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 def merge_sequences(machine, prod, sequences, is_successor_named):
@@ -93,3 +95,71 @@ def test_the_last_change_of_an_operator_counts(machine, prod, is_removal_last):
             machine.restore_backup(backup, successor)
     restored = machine.restore_backup(backup, successor, trusts=is_removal_last)
     assert ("ana" in restored.state.operators) != is_removal_last
+
+
+@pytest.mark.parametrize("is_successor_named", [False, True])
+def test_a_repeated_enrollment_does_not_change_the_merge(machine, prod, is_successor_named):
+    originals = {
+        site_id: steps
+        for site_id, steps in list_sequences("issue", "revoke", "delete").items()
+        if steps[1][1] == "issue" and steps[1][0] != steps[2][0]
+    }
+    repeats = {f"{key}-shown": (*steps, (steps[1][0], "show")) for key, steps in originals.items()}
+    state = merge_sequences(machine, prod, originals | repeats, is_successor_named)[0].state
+    for site_id, steps in originals.items():
+        assert state.has_token(f"{site_id}-shown") == state.has_token(site_id), steps
+
+
+@pytest.mark.parametrize("is_successor_last", [False, True])
+def test_a_later_operator_token_is_not_dropped_silently(machine, prod, is_successor_last):
+    prod.change_operator("operators add", "ana")
+    backup = prod.create_backup()
+    prod.stop()
+    successor = machine.restore_backup(backup, prod)
+    for cluster in (prod, successor) if is_successor_last else (successor, prod):
+        cluster.change_operator("operators remove", "ana")
+        cluster.change_operator("operators add", "ana")
+    successor.stop()
+    if not is_successor_last:
+        with pytest.raises(AdminError, match="operators add ana"):
+            machine.restore_backup(backup, successor)
+    restored = machine.restore_backup(backup, successor, trusts=not is_successor_last)
+    assert restored.state.operators["ana"] == successor.state.operators["ana"]
+
+
+@pytest.mark.parametrize("is_rotated", [False, True])
+@pytest.mark.parametrize("is_successor_tagged", [False, True])
+def test_tags_that_only_one_cluster_changed_are_kept(
+    machine, prod, is_successor_tagged, is_rotated
+):
+    prod.issue_token("bus")
+    backup = prod.create_backup()
+    prod.stop()
+    successor = machine.restore_backup(backup, prod)
+    tagged, other = (successor, prod) if is_successor_tagged else (prod, successor)
+    expected = Cohort("tram", "ax")
+    fields = {"key_index": tagged.state.site_key_count - 1, "tokens": []}
+    tagged.apply_command(IssueTokens, "sites enroll", "bus", cohorts={"bus": expected}, **fields)
+    other.issue_token("bus" if is_rotated else "hotel")
+    successor.stop()
+    assert machine.restore_backup(backup, successor).state.get_cohort("bus") == expected
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="merge_drops_later_change_of_old_cluster: an enrollment's audit entry has no tags",
+)
+def test_later_tags_are_kept_if_both_clusters_enrolled_the_site(machine, prod):
+    prod.issue_token("bus")
+    backup = prod.create_backup()
+    prod.stop()
+    successor = machine.restore_backup(backup, prod)
+    expected = Cohort("tram", "ax")
+    for cluster, cohorts in (successor, {}), (prod, {"bus": expected}):
+        fields = {"key_index": cluster.state.site_key_count - 1, "tokens": []}
+        cluster.apply_command(IssueTokens, "sites enroll", "bus", cohorts=cohorts, **fields)
+    successor.stop()
+    state = machine.restore_backup(backup, successor).state
+    with check_promise():
+        assert state.get_cohort("bus") == expected
