@@ -44,7 +44,11 @@ def write_restored_bundles(
     `other_directories` are related cluster directories, for what `old_cluster` lacks, and
     `survivor_directories` are bundles from the old nodes' machines.
     """
-    old_nodes = _list_old_bundles(old_cluster, survivor_directories, other_directories)
+    groups = _list_old_bundles(old_cluster, survivor_directories, other_directories)
+    old_nodes = [
+        [item for item in group if _has_same_address(item.config.node, group[0].config.node)]
+        for group in groups
+    ]
     config = replace(
         config,
         trusted_certificates=_choose_trusted_file(old_cluster, other_directories),
@@ -79,7 +83,7 @@ def write_restored_bundles(
         bundles.copy_bundle_secrets(cluster)
     for bundle in old_bundles:
         notes += _describe_dropped_options(bundle, cluster)
-    notes += keep_own_certificates(cluster, old_cluster, old_nodes, survivor_directories)
+    notes += keep_own_certificates(cluster, old_cluster, old_nodes, groups, survivor_directories)
     return cluster, notes + _describe_dropped_urls(old_cluster, cluster)
 
 
@@ -96,11 +100,7 @@ def _list_old_bundles(
         [item for item in copies if item.config.node.name == node.name]
         for node in old_cluster.nodes
     )
-    return [
-        [item for item in group if _has_same_address(item.config.node, group[0].config.node)]
-        for group in groups
-        if group
-    ]
+    return [group for group in groups if group]
 
 
 def _choose_trusted_file(old_cluster: Cluster, other_directories: Sequence[Path]) -> str:

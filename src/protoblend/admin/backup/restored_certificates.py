@@ -1,6 +1,7 @@
 """Gives a restored cluster's nodes the server certificates of the operator's own CA."""
 
 import contextlib
+import itertools
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -28,17 +29,26 @@ def keep_own_certificates(
     cluster: Cluster,
     old_cluster: Cluster,
     old_nodes: Sequence[Sequence[NodeBundle]],
+    all_copies: Sequence[Sequence[NodeBundle]],
     survivor_directories: Sequence[Path],
 ) -> list[str]:
     """Return notes for the operator. `old_nodes` has each node's bundles, the most current first.
 
+    `all_copies` also has the bundles of the same name at other addresses, as after a move.
     A node takes the certificate of an old node at its public host, or else any that is valid there.
     """
     survivor_paths = {path.resolve() for path in survivor_directories}
-    pairs = {
-        copies[0].config.node: _find_own_pair(cluster, old_cluster, copies, survivor_paths)
-        for copies in old_nodes
-    }
+    pairs = {}
+    for copies, group in zip(old_nodes, all_copies, strict=True):
+        pair = _find_own_pair(cluster, old_cluster, copies, survivor_paths)
+        if pair:
+            _trust_issuer(cluster, pair, group)
+        elif (served := _find_replaced_pair(cluster, old_cluster, copies[0])) and (
+            replacement := _find_own_pair(cluster, old_cluster, group, survivor_paths)
+        ):
+            # Only a node at another address has replaced it.
+            pair = replacement if _trust_issuer(cluster, replacement, group) else served
+        pairs[copies[0].config.node] = pair
     own_pairs = {node: pair for node, pair in pairs.items() if pair}
     missing_names = []
     for node in cluster.nodes:
@@ -46,7 +56,9 @@ def keep_own_certificates(
         candidates = [own_pairs[node]] if node in own_pairs else []
         candidates += [pair for old, pair in own_pairs.items() if get_hosts(old)[-1] == host]
         if node not in pairs:
-            candidates += [item for item in own_pairs.values() if _is_valid(item, host, cluster)]
+            candidates += [
+                item for item in own_pairs.values() if _is_valid(item, host, cluster.ca_path)
+            ]
         if not candidates:
             missing_names.append(node.name)
             continue
@@ -101,6 +113,32 @@ def _find_own_pair(
     return valid_pair or expired_pair
 
 
+def _trust_issuer(cluster: Cluster, pair: _Pair, copies: Sequence[NodeBundle]) -> bool:
+    """Return whether `pair` is valid for the node of `copies[0]`, with the CAs of some directory.
+
+    `cluster` gets that directory's CAs only if its own do not suffice.
+    """
+    hosts = get_hosts(copies[0].config.node)
+    if any(_is_valid(pair, host, cluster.ca_path) for host in hosts):
+        return True
+    for path in (item.directory.parent / cluster.config.trusted_certificates for item in copies):
+        if any(_is_valid(pair, host, path) for host in hosts):
+            items = map(certificates.load_certificates, (cluster.ca_path, path))
+            certificates.write_certificates(cluster.ca_path, dict.fromkeys(itertools.chain(*items)))
+            return True
+    return False
+
+
+def _find_replaced_pair(cluster: Cluster, old_cluster: Cluster, bundle: NodeBundle) -> _Pair | None:
+    """Return the pair of `bundle`, if it is of another CA and another directory has replaced it."""
+    files = locate_key_files(old_cluster, bundle, is_read_only=True).config.files
+    certificate = _load_intact_certificate(pair := _get_pair(bundle, files))
+    if not certificate or certificates.load_authority(cluster.directory).has_issued(certificate):
+        return None
+    replaced = _list_replaced_fingerprints(cluster, bundle, is_survivor=False)
+    return pair if compute_fingerprint(certificate) in replaced else None
+
+
 def _list_replaced_fingerprints(
     cluster: Cluster, bundle: NodeBundle, is_survivor: bool
 ) -> set[str]:
@@ -122,9 +160,9 @@ def _get_pair(bundle: NodeBundle, files: NodeFiles) -> _Pair:
     return _Pair(*map(bundle.resolve_path, (files.server_certificate, files.server_key)))
 
 
-def _is_valid(pair: _Pair, host: str, cluster: Cluster) -> bool:
+def _is_valid(pair: _Pair, host: str, ca_path: Path) -> bool:
     try:
-        verify_handshake(host, *pair, cluster.ca_path)
-    except AdminError:
+        verify_handshake(host, *pair, ca_path)
+    except (AdminError, OSError):
         return False
     return True

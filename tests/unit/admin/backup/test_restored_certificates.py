@@ -9,6 +9,7 @@ from protoblend.admin.backup.backups import RestoreOptions, restore_backup
 from protoblend.admin.backup.recovery import recover_cluster
 from protoblend.admin.client.tls import save_cutoff_times
 from protoblend.admin.provisioning import bundles, certificates
+from protoblend.admin.provisioning.handshakes import verify_handshake
 from protoblend.admin.provisioning.nodes import change_public_url
 from protoblend.admin.provisioning.renewal import install_certificate, issue_balancer_certificate
 from protoblend.config.cluster import load_cluster
@@ -170,6 +171,8 @@ def test_a_certificate_that_a_successor_replaced_does_not_return(machine, prod, 
     successor.stop()
     restored = machine.restore_backup(backup, prod)
     assert (restored.directory / "node1/server.pem").read_bytes() == certificate
+    trusted = (restored.directory / "trusted.pem").read_bytes()
+    assert all((tmp_path / name / "ca.pem").read_bytes() in trusted for name in ("first", "second"))
 
 
 @pytest.mark.parametrize("is_installed_again", [False, True])
@@ -231,3 +234,18 @@ def test_a_recovery_keeps_a_renewed_certificate(prod, tmp_path, is_renewed_on_ma
     old_cluster = load_cluster(prod.directory)
     result = recover_cluster(old_cluster, [survivor], tmp_path / "new", None, trusts_tokens=True)
     assert_node_is_kept(result.cluster, paths[0].read_bytes())
+
+
+@pytest.mark.parametrize(("host", "expected"), [("*.blend.example", "second"), ("old", "first")])
+def test_a_moved_cluster_keeps_an_own_certificate(prod, tmp_path, host, expected):
+    install_own_certificate(prod, tmp_path / "first", "*.blend.example")
+    backup = prod.create_backup()
+    prod.stop()
+    config = bundles.plan_cluster(["a.blend.example"])
+    restore_backup(backup, tmp_path / "moved", RestoreOptions(config=config))
+    install_own_certificate(prod, tmp_path / "second", host)
+    options = RestoreOptions(cluster_directory=tmp_path / "moved", trusts_backup_tokens=True)
+    cluster = restore_backup(backup, tmp_path / "new", options).cluster
+    served = (cluster.directory / "node1" / name for name in ("server.pem", "server.key"))
+    verify_handshake("a.blend.example", *served, tmp_path / expected / "ca.pem")
+    assert (tmp_path / expected / "ca.pem").read_bytes() in cluster.ca_path.read_bytes()
