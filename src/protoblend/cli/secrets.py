@@ -1,5 +1,6 @@
 """`protoblend secrets`."""
 
+import contextlib
 import time
 from typing import Annotated
 
@@ -78,3 +79,19 @@ def rotate_node_keys(
         print_line("Your own CA's server certificates are unchanged. Replace any that was stolen.")
     elif loaded_cluster.balancer_urls:
         print_line("If the load balancer terminates TLS, give it a new certificate now.")
+    _print_refused_successors(cluster)
+
+
+def _print_refused_successors(directory: ClusterOption) -> None:
+    """A cluster that was restored from this one has the same CA."""
+    from protoblend.admin.backup.lineage import list_successors, load_linked_cluster
+    from protoblend.admin.errors import AdminError
+    from protoblend.config.cluster import load_cluster
+
+    with contextlib.suppress(AdminError, OSError):
+        for link in list_successors(directory):
+            if not link.is_rehearsal and load_linked_cluster(load_cluster(directory), link):
+                print_line(
+                    f"Sites refuse the generated certificates of {link.directory} too. Before they "
+                    f"move there, run `protoblend secrets rotate nodes --cluster {link.directory}`."
+                )
