@@ -8,14 +8,14 @@ samples.
 
 **Fix.** Only the first sample with a row's values enters a block, so those values are in at most one.
 A repeat is learned, and has a reserved label in its digest. A class's repeats and other samples are
-evicted by age together, and [repeats enter only a rounded mean](bug-repeats-evict-prototype.md). A narrow row's digest
+evicted by age together, and [repeats can replace a block](bug-stale-prototypes-miscount-peers.md). A narrow row's digest
 has 24 bits for its values instead of 20: after a million distinct rows, 6% of new ones look like repeats.
 
 **Failed attempt.** Withholding some blocks with equal rows [still leaked](bug-narrow-pairs-reveal-rows.md),
 and [stopped other sites from sharing](bug-held-readings-share-nothing.md). Noise was rejected: its seed
 would be a few integers, which an observer can enumerate.
 
-**Cost, before rounded means.** As in 0.3.0, a prototype was a mean of distinct rows, so rare rows weighed too much where classes
+**Cost.** As in 0.3.0, a prototype is a mean of distinct rows, so rare rows weigh too much where classes
 overlap. One run each, with 2,000 rounded normal rows of four classes:
 
 | Features, deviation, signal per person | Published samples | In 0.3.0 | Largest prototype error in people, also after 20,000 rows |

@@ -8,10 +8,10 @@ few integers were also off by half a person.
 once, in a fixed block of three. No exact mean can be both private and unbiased: weighting rows by their
 frequency gives sums such as `a + b + c` and `4a + b + c`, whose difference is a row.
 
-**Fix.** Repeats form their own blocks. The mean of all of a class's blocks is rounded to a step of two to
+**Undone attempt.** Repeats form their own blocks. The mean of all of a class's blocks is rounded to a step of two to
 four standard errors, and replaces the exact mean of the distinct rows where that is over half a step off.
 A class without repeats is unchanged. One of `n` readings moves the mean by about `1 / (3 * sqrt(n))` steps,
-so the difference of two uploads does not show it. Rounding needs no secret, and a repeated upload cannot average it out.
+so we wrongly expected that no difference of uploads shows it.
 
 - Consecutive equal rows count as one reading, in `sample_counts` and, [with their weight](bug-held-reading-is-isolated.md), in the standard error.
 - The step is a power of two, so it reveals the deviation only within a factor of two.
@@ -32,7 +32,16 @@ Largest prototype error in people, from one run each with six classes. It includ
 Repeats as substitutes for a logged block caused this bug. Weights for whole blocks that reproduce the
 exact mean reveal as much as that mean.
 
-**Limits.** A class with one or two distinct rows has no prototype, as in 0.3.0, because its mean shows
+**Its limits.** A class with one or two distinct rows has no prototype, as in 0.3.0, because its mean shows
 those rows. If most samples of a class are equal, any unbiased prototype is near their row.
 
-**Tests.** `tests/unit/site/model/test_rounded_means.py`.
+**Why it was undone.** Uploads revealed [a held reading](bug-held-reading-is-isolated.md) and
+[the rows of a custom encoder](bug-onnx-rounding-is-undone.md). Both cases were repaired, but a block of repeats can be three
+copies of one row, and no proof covers a series of uploads. A leak is worse than a bias that 0.3.0 has too.
+
+**Failed attempt.** Never evicting a class's last block of first occurrences gave all of 8 seeds a prototype, instead of 4.
+Its RMS error was 0.19 to 1.15 instead of 0.12, and 1.42 to 3.75 after the level had moved by 3. A wrong prototype harms peers more than none.
+
+**Open**, both the bias and the missing prototype.
+
+**Test.** `test_repeats_of_four_rows_leave_their_prototype` in `tests/unit/site/model/test_sample_identity.py`.

@@ -15,8 +15,7 @@ are still in at most one block. Both errors are now 0.02.
 has no prototype. Only removing the reserve was rejected, as every class of few distinct rows would lose
 its prototype.
 
-**Replaced** by [rounded means](bug-repeats-evict-prototype.md), because rare rows still weighed too much
-where classes overlap. One run each, with six classes:
+**Open.** Rare rows still weigh too much where classes overlap. One run each, with six classes:
 
 | Features, decimals, deviation, signal per person | Rows | Largest prototype error in people |
 |---|---|---|
@@ -27,5 +26,5 @@ where classes overlap. One run each, with six classes:
 | 1, 2, 0.05, 0.1 | 2,000 | 0.59 |
 
 **Tests.** `test_prototypes_follow_levels_that_return_to_earlier_values` and
-`test_repeats_of_a_block_after_a_reset_do_not_reveal_its_sum` in
+`test_repeats_of_a_block_after_a_reset_have_the_same_noise` in
 `tests/unit/site/model/test_sample_identity.py`.

@@ -3,7 +3,7 @@
 import hashlib
 import operator
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import get_args
 
@@ -48,7 +48,6 @@ from protoblend.site.model.coordinates import (
 from protoblend.site.model.fitting import choose_blend, find_class_mean_rows
 from protoblend.site.model.history import BlendHistory, decay_support
 from protoblend.site.model.parameters import Parameters
-from protoblend.site.model.rounded_means import replace_biased_prototypes
 from protoblend.site.model.samples import NO_LABEL, SampleWindow
 from protoblend.site.model.shared_mean import update_shared_mean
 from protoblend.site.model.state import (
@@ -276,14 +275,14 @@ class SiteModel:
         if len(tags) > MAX_SITE_TAG_COUNT:
             raise ValueError(f"tags has {len(tags)} entries; the limit is {MAX_SITE_TAG_COUNT}")
         state = self._state._replace(tags_digest=compute_tags_digest(tags))
-        samples = repeats = state.window.samples[:0]
-        mean = None
+        samples, mean = state.window.samples[:0], None
         if self.mode != "none":
             fit = self._get_near_fit(self._latest_fit)
             tags |= _build_status_tags(state, fit, MAX_TAG_COUNT - 1 - len(tags))
-            if not fit.is_moved:
-                samples = self._select_encodable(state.window.select_published)
-                repeats = self._select_encodable(state.window.select_repeats)
+            samples = samples if fit.is_moved else state.window.select_published()
+            # A sample may be older than the encoder.
+            if len(samples) and not (is_finite := self._find_encodable(samples["features"])).all():
+                samples = state.window.select_published(samples["index"][~is_finite])
             if state.shares_unlabelled_mean:
                 mean = update_shared_mean(
                     state.shared_mean, state.unlabelled, self.encoder, time.time()
@@ -292,7 +291,6 @@ class SiteModel:
                 mean = mean if mean and mean.space == self.encoder.space else None
         published = _compute_prototypes(self.encoder, samples)
         published = mask_blocks(published, state.window.select_later_blocks(samples), self.encoder)
-        published = replace_biased_prototypes(published, samples, repeats, self.encoder)
         upload = create_upload(
             self.encoder.space,
             published.labels.tolist(),
@@ -489,15 +487,6 @@ class SiteModel:
         window, change_count = self._state.window.set_labels(rows, labels, times, min_label)
         self._state = self._state._replace(window=window)
         return change_count
-
-    def _select_encodable(
-        self, select_samples: Callable[[ArrayLike], NDArray[np.void]]
-    ) -> NDArray[np.void]:
-        """Exclude the samples without a finite embedding, which may be older than the encoder."""
-        samples = select_samples(())
-        if len(samples) and not (is_finite := self._find_encodable(samples["features"])).all():
-            return select_samples(samples["index"][~is_finite])
-        return samples
 
     def _find_encodable(self, rows: NDArray[np.float32]) -> Booleans:
         """Mark the rows whose embedding is finite. Without the encoder, later fits check that."""

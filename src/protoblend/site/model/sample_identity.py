@@ -38,6 +38,11 @@ def hash_rows(rows: NDArray[np.float32], times: Floats | None = None) -> Integer
     return hashes
 
 
+def clear_time_bits(digests: Integers, rows: NDArray[np.float32]) -> Integers:
+    """Return the bits that depend only on the values of coarse rows as wide as `rows`."""
+    return np.asarray(digests & ~_get_mask(rows))
+
+
 def encode_rows(rows: NDArray[np.float32]) -> list[bytes]:
     # Adding zero turns -0.0 into 0.0.
     return [row.tobytes() for row in rows + np.float32(0)]

@@ -7,7 +7,7 @@ sample. The state depends only on the sequence of samples, not on how calls spli
 holds when a site restores an older state and reads the same samples again. A reset keeps the
 digests of the blocks: a row that is added again is published only in the block that it had before.
 A correction never moves a sample to another block. A sample that repeats the values of an earlier
-one is learned, but enters a block of repeats, which is published only in a rounded mean.
+one is learned, but is published only as a substitute for that one, in the same block.
 """
 
 import heapq
@@ -32,6 +32,7 @@ from protoblend.site.model.digests import LABEL_BITS, LABEL_MASK, DigestLog
 from protoblend.site.model.sample_identity import (
     EMPTY_REPEAT_LABEL,
     OCCUPIED_REPEAT_LABEL,
+    clear_time_bits,
     encode_rows,
     find_coarse_rows,
     find_logged_rows,
@@ -194,7 +195,7 @@ class SampleWindow:
         for name in ("index", "label", "status", "time"):
             samples[name] = self.samples[name]
         samples["features"] = self.samples["features"][:, indices]
-        # A row that now equals an earlier one keeps its block, which leaves the exact mean.
+        # A row that now equals an earlier one keeps its block, which is no longer published.
         originals = np.flatnonzero(samples["status"] == _ORIGINAL)
         hashes = hash_rows(samples["features"][originals])
         samples["status"][originals[~mark_first_occurrences(hashes, hashes[:0])]] = _CORRECTION
@@ -233,7 +234,8 @@ class SampleWindow:
         A block is left out if the `index` of one of its samples is in `excluded_indices`.
         """
         is_valid = (self.samples["status"] == _ORIGINAL) & ~self._is_unusable
-        is_valid &= ~np.isin(self.samples["index"], excluded_indices)
+        is_excluded = np.isin(self.samples["index"], excluded_indices)
+        is_valid &= ~is_excluded
         labels, retired = self.samples["label"], self.retired_digests.reshape(-1, BLOCK_SIZE)
         is_unchanged = is_valid & (labels == self.digests & LABEL_MASK)
         is_restored = np.isin(retired, self.digests[is_unchanged]).all(axis=1)
@@ -241,6 +243,9 @@ class SampleWindow:
         blocks = _find_blocks(self._compute_queues(self.digests))
         is_agreed = is_valid[blocks] & (labels[blocks] == labels[blocks[:, :1]])
         is_published[blocks[is_agreed.all(axis=1)]] = True
+        values = clear_time_bits(self.digests, self.samples["features"])
+        is_unused = ~np.isin(values, values[is_published | is_excluded])
+        is_published[self._find_repeated_blocks(is_unused & ~self._is_unusable)] = True
         return self.samples[is_published]
 
     def select_later_blocks(self, published: NDArray[np.void]) -> NDArray[np.void]:
@@ -254,22 +259,31 @@ class SampleWindow:
         restored = order[self.digests.searchsorted(retired, sorter=order)]
         blocks = np.concatenate([restored, _find_blocks(self._compute_queues(self.digests))])
         is_published = np.isin(self.samples["index"], published["index"])
+        blocks = np.concatenate([blocks, self._find_repeated_blocks(is_published)])
         return np.asarray(self.samples[blocks[is_published[blocks[:, 0]]]])
 
-    def select_repeats(self, excluded_indices: ArrayLike = ()) -> NDArray[np.void]:
-        """Like `select_published`, for the blocks of samples that repeat earlier values."""
-        is_valid = ~self._is_unusable & ~np.isin(self.samples["index"], excluded_indices)
-        statuses, labels = self.samples["status"], self.samples["label"]
-        is_valid &= statuses != _SUPERSEDED
-        # A row that `select_features` made equal to another stays in its original block.
-        is_repeat = statuses == _CORRECTION
-        is_repeat[is_repeat] = find_coarse_rows(self.samples["features"][is_repeat])
-        blocks = _find_blocks(self._compute_queues(self.digests))
-        blocks = np.vstack(
-            [blocks[is_repeat[blocks].any(axis=1)], _find_blocks(statuses - _REPEAT)]
+    def _find_repeated_blocks(self, is_candidate: Booleans) -> Integers:
+        """Return the `[block, BLOCK_SIZE]` indices of repeats with the values of a logged block.
+
+        They have one label: that under which these values are most frequent.
+        """
+        indices = np.flatnonzero(is_candidate & (self.samples["status"] >= _REPEAT))
+        if not len(indices):
+            return indices.reshape(0, BLOCK_SIZE)
+        digests, features = self.log.to_array(), self.samples["features"]
+        logged_values = clear_time_bits(digests, features)
+        values, groups = np.unique(
+            clear_time_bits(self.digests[indices], features), return_inverse=True
         )
-        is_agreed = is_valid[blocks] & (labels[blocks] == labels[blocks[:, :1]])
-        return np.asarray(self.samples[blocks[is_agreed.all(axis=1)].ravel()])
+        is_repeated = np.isin(logged_values, values)
+        is_repeated[is_repeated] = mark_first_occurrences(logged_values[is_repeated], values[:0])
+        blocks = _find_blocks(self._compute_queues(digests))
+        blocks = values.searchsorted(logged_values[blocks[is_repeated[blocks].all(axis=1)]])
+        counts, last_indices = np.zeros((2, len(values), CLASS_COUNT), np.int64)
+        np.add.at(counts, (groups, self.samples["label"][indices]), 1)
+        np.maximum.at(last_indices, (groups, self.samples["label"][indices]), indices)
+        scores = counts[blocks].prod(axis=1)
+        return np.asarray(last_indices[blocks, scores.argmax(axis=1)[:, None]][scores.any(axis=1)])
 
     def _find_added_rows(
         self, rows: NDArray[np.float32], times: Floats, hashes: Integers

@@ -215,7 +215,7 @@ def test_equal_coarse_rows_at_other_times_are_other_samples():
     assert [model.add_samples(rows, labels, times) for _ in range(2)] == [60, 0]
     assert np.array_equal(model.get_samples()[1], labels)
     # The 8 distinct rows all occur first in class 0, and fill two blocks.
-    assert model.build_upload().sample_counts == (6, 30)
+    assert model.build_upload().sample_counts == (6,)
     model = model.select_features([0, 1])
     assert model.add_samples(rows[:, :2], labels, times) == 0
     assert model.add_samples(rows[:1, :2], [1], times[:1]) == 1
