@@ -16,13 +16,11 @@ revision to a new entry, which node 1 took for one that it had applied.
 | **Do that once in each Raft term** | Chosen. Only a new leader can undo a commit |
 
 **Fix.** Before a node uses any revision or witness of a later term, it reads its newest item again. If that has changed
-or is compacted, it answers 503 until a later checkpoint has replaced its state, which can take a round. Answers of
+or is compacted, it answers 503 until it has [rebuilt its state](bug-undone-entry-stops-every-node.md). Answers of
 members in an earlier term are refused. While etcd cannot be read, the node compares its newest entry with the other
 nodes' instead. A checkpoint is stored only once its entries are witnessed.
 
-An etcd member that has committed the lost entry never follows the new leader. The comparison of members now finds its
-last item different, so that it rejoins. If that member restarts first, it answers no request, and its node is not ready
-until the leader sends it a snapshot.
+Its etcd member may have to [rejoin](bug-diverged-member-never-rejoins.md).
 
 **What remains.** Damage can also erase a vote of the second before a crash. Two leaders can then share a term, and
 nothing is verified. Those files equal the ones of a member that never voted, which must start. A first version of the

@@ -152,7 +152,8 @@ async def append_maintenance_entries(cluster, name, min_index=0):
         return await wait_until(try_append, interval_seconds=0.01), log.continuity.term
 
 
-async def test_a_node_that_applied_an_undone_entry_skips_no_upload(create_cluster):
+@pytest.mark.parametrize("next_event", ["close", "none", "restart"])
+async def test_a_node_that_applied_an_undone_entry_skips_no_upload(create_cluster, next_event):
     cluster = await create_cluster()
     config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
 
@@ -177,7 +178,14 @@ async def test_a_node_that_applied_an_undone_entry_skips_no_upload(create_cluste
         cluster.start_nodes("node2", "node1")
         await cluster.wait_until_ready("node2", "node1")
         (receipt,) = await asyncio.to_thread(send_uploads, config, tokens)
-        await append_maintenance_entries(cluster, "node2", last_index + 20)
-    call_as_admin("POST", "/v1/admin/rounds/1/close", "node2")
+        if next_event == "close":
+            await append_maintenance_entries(cluster, "node2", last_index + 20)
+        elif next_event == "restart":
+            await cluster.kill_nodes("node3")
+    if next_event == "close":
+        call_as_admin("POST", "/v1/admin/rounds/1/close", "node2")
+    elif next_event == "restart":
+        cluster.start_nodes("node3")
+        await cluster.wait_until_ready()
     for name in cluster.names:
         check_receipt(config, tokens["bus"], receipt, name)

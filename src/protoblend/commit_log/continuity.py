@@ -38,7 +38,7 @@ class Continuity:
     def __init__(self, client: EtcdClient, verify_items: Callable[[list[KeyValue]], None]) -> None:
         # The newest verified Raft term.
         self.term = 0
-        # A state at or below this index may hold an undone entry. A checkpoint must replace it.
+        # A state at or below this index may hold an undone entry. A later one must replace it.
         self.suspect_index = -1
         self._client = client
         self._verify_items = verify_items
@@ -60,7 +60,7 @@ class Continuity:
                     self.suspect_index = max(self.suspect_index, item.mod_revision)
                     self._newest_item = None
                     logger.warning(
-                        "etcd no longer has revision %d; loading a later checkpoint",
+                        "etcd no longer has revision %d; reloading the state",
                         item.mod_revision,
                     )
 

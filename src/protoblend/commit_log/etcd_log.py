@@ -11,6 +11,7 @@ highest revision that a majority reads is current. See journal/stale-reads.md.
 """
 
 import contextlib
+import copy
 import itertools
 import struct
 import zlib
@@ -148,6 +149,12 @@ class EtcdLog:
         self._items_by_call: dict[object, dict[int, KeyValue]] = {}
         self._page_length = _INITIAL_PAGE_LENGTH
 
+    def create_reader(self) -> "EtcdLog":
+        """Return the same log, without the record of what this one has read."""
+        reader = copy.copy(self)
+        reader.continuity, reader._items_by_call = Continuity(self._client, _verify_items), {}
+        return reader
+
     async def append(self, entry: bytes, after_index: int) -> LogPage:
         """A transaction with a put goes through Raft, so one member's answer is current."""
         key = self._writer_prefix + b"%d" % (next(self._append_numbers) % _KEYS_PER_WRITER)
@@ -243,23 +250,36 @@ class EtcdLog:
 
     async def _read_page(self, after_index: int, member_count: int) -> LogPage:
         """Not a transaction, which etcd before 3.4.20 and 3.5.7 refuses above its quota."""
+        has_old_member = False
 
         def validate(result: _RangeResponse) -> None:
-            _verify_member(result.header, result, after_index)
-            self.continuity.require_current_term(result.header.raft_term)
+            nonlocal has_old_member
+            term = result.header.raft_term
+            has_old_member |= term < self.continuity.term
+            # A later term may have undone `after_index`, which must be detected first.
+            _verify_member(result.header, result, 0 if term > self.continuity.term else after_index)
+            self.continuity.require_current_term(term)
             _verify_items(result.kvs)
 
         request = self._create_range(min_mod_revision=after_index + 1)
         with self._collect_items() as items:
-            results = await self._client.call_members(
-                member_count, "kv/range", request, _RangeResponse, validate
-            )
+            try:
+                results = await self._client.call_members(
+                    member_count, "kv/range", request, _RangeResponse, validate
+                )
+            except UnavailableError:
+                if has_old_member:
+                    # After a snapshot, a member reports its old term until its next entry.
+                    await self.write_filler()
+                raise
             newest = max(results, key=lambda result: result.header.revision)
             await self.continuity.verify_term(max(result.header.raft_term for result in results))
             if not await self.continuity.accept_items(
                 newest.header.raft_term, newest.kvs, after_index
             ):
                 return await self._read_page(after_index, member_count)
+            for result in results:
+                _verify_member(result.header, result, after_index)
             self._share_items({item.mod_revision: item for item in newest.kvs})
         return await self._complete_page(after_index, items, newest.header.revision)
 

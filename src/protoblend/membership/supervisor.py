@@ -17,7 +17,7 @@ from protoblend.membership.etcd.exits import is_damage_message, is_environment_m
 from protoblend.membership.etcd.members import EtcdMembers, Learner
 from protoblend.membership.etcd.process import EtcdProcess, find_etcd_program
 from protoblend.membership.etcd.versions import find_version_conflict
-from protoblend.membership.etcd.wal import create_empty_wal
+from protoblend.membership.etcd.wal import create_empty_wal, find_outdated_last_index
 from protoblend.membership.etcd.witness import WalWitness
 from protoblend.membership.heartbeats import HEARTBEAT_INTERVAL_SECONDS, FailureDetector
 from protoblend.membership.learner_handshake import LearnerHandshake
@@ -39,6 +39,8 @@ _ADMISSION_INTERVAL_SECONDS = 5.0
 _MAX_FAILED_CHECK_COUNT = 5
 _CHECK_INTERVAL_SECONDS = 1.0
 _COMPARISON_INTERVAL_SECONDS = 60.0
+# The log of a member that cannot be compared is inspected at most this often.
+_LOG_INSPECTION_INTERVAL_SECONDS = 10.0
 # One stale read of a deposed leader must not cost a rejoin.
 _MAX_DIFFERENCE_COUNT = 3
 _LOST_MAJORITY_ADVICE = (
@@ -313,8 +315,12 @@ class Supervisor:
 
     async def _wait_until_member_differs(self) -> None:
         """Keep `is_member_verified` current, and return once the others can replace the member."""
-        difference_count = 0
-        while difference_count < _MAX_DIFFERENCE_COUNT or not self._admission.has_quorum():
+        difference_count = rejection_count = outdated_index = 0
+        inspection_time = time.monotonic()
+        while (
+            max(difference_count, rejection_count) < _MAX_DIFFERENCE_COUNT
+            or not self._admission.has_quorum()
+        ):
             # An unanswered call would be retried only after a longer delay.
             is_started = await self._get_member_id() is not None
             verdict = await self._comparator.compare_members() if is_started else Verdict.UNKNOWN
@@ -322,9 +328,24 @@ class Supervisor:
                 self.is_member_verified, difference_count = True, 0
             elif verdict is Verdict.DIFFERENT:
                 self.is_member_verified, difference_count = False, difference_count + 1
+            if verdict is Verdict.EQUAL or not self._admission.has_quorum():
+                rejection_count, inspection_time = 0, time.monotonic()
+            elif time.monotonic() > inspection_time + _LOG_INSPECTION_INTERVAL_SECONDS:
+                index = await asyncio.to_thread(self._find_outdated_index)
+                # A member that catches up has another index each time.
+                rejection_count = (
+                    rejection_count + 1 if index == outdated_index != 0 else min(index, 1)
+                )
+                outdated_index, inspection_time = index, time.monotonic()
             await asyncio.sleep(
                 _COMPARISON_INTERVAL_SECONDS if self.is_member_verified else _WATCH_INTERVAL_SECONDS
             )
+
+    def _find_outdated_index(self) -> int:
+        """A member that committed an undone entry accepts none from a later leader. Blocking."""
+        directory = self._bundle.data_directory / MEMBER_DIRECTORY
+        is_receiving_snapshot = any(directory.glob("snap/tmp*"))
+        return 0 if is_receiving_snapshot else find_outdated_last_index(directory / "wal")
 
     async def _wait_until_member_hangs(self) -> None:
         # A starting member is silent until it has a quorum, and may replay its WAL for a while.

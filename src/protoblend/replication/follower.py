@@ -31,6 +31,7 @@ from protoblend.commit_log.commands import (
     decode_command,
     encode_command,
 )
+from protoblend.commit_log.etcd_log import EtcdLog
 from protoblend.commit_log.interface import (
     Checkpoint,
     CommitLog,
@@ -464,7 +465,7 @@ class LogFollower:
         if start_index < self.applied_index and checkpoint.log_index <= self.applied_index:
             return
         try:
-            index, state = checkpoint.log_index, await self._read_checkpoint(checkpoint)
+            index, state = await self._read_later_state(checkpoint)
         except UnavailableError:
             # The recorded one may be damaged, or older than a compaction that freed a full log.
             after_index = -1 if self.current_state is None else self.applied_index
@@ -477,9 +478,37 @@ class LogFollower:
             self.current_state, self.applied_index = state, index
             self._notify_round_change()
 
-    async def _read_checkpoint(self, checkpoint: Checkpoint) -> ClusterState:
+    async def _read_later_state(self, checkpoint: Checkpoint) -> tuple[int, ClusterState]:
+        log = self.log
+        if isinstance(log, EtcdLog) and (
+            max(checkpoint.log_index, self.applied_index) <= log.continuity.suspect_index
+        ):
+            return await self._replay_log(log, checkpoint)
         if self.current_state is not None and checkpoint.log_index <= self.applied_index:
             raise UnavailableError(f"etcd was compacted past checkpoint {checkpoint.log_index}")
+        return checkpoint.log_index, await self._read_checkpoint(checkpoint)
+
+    async def _replay_log(self, log: EtcdLog, checkpoint: Checkpoint) -> tuple[int, ClusterState]:
+        """Return the first index above every entry that etcd may have undone, with its state."""
+        index, last_index = checkpoint.log_index, log.continuity.suspect_index + 1
+        try:
+            head_index = (await log.create_reader().read_linearizable(index)).head_index
+            for _ in range(head_index, last_index):
+                await log.write_filler()
+            if quorum := self._get_active_quorum():
+                await quorum.publish_index(last_index, last_index)
+            state, reader = await self._read_checkpoint(checkpoint), log.create_reader()
+            while index < last_index:
+                page = await reader.read_linearizable(index)
+                index = min(page.last_index, last_index)
+                for entry in (entry for key, entry in page.entries.items() if key <= index):
+                    state.apply(decode_command(entry))
+                    await asyncio.sleep(0)
+        except CompactedError:
+            raise UnavailableError(f"etcd was compacted past log index {index}") from None
+        return index, state
+
+    async def _read_checkpoint(self, checkpoint: Checkpoint) -> ClusterState:
         key = SegmentKey("checkpoint", checkpoint.log_index)
         payload = await self._replicator.read_payload(key, checkpoint.digest)
         state = await asyncio.to_thread(decode_state, payload)

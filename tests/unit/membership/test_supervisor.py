@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import itertools
 import shutil
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -280,3 +281,16 @@ async def test_a_member_that_always_exits_for_an_unknown_reason_is_replaced(
     node.exit, node.admission.has_quorum.return_value = (1, message), has_quorum
     await node.make_attempts(40)
     assert bool(node.admission.begin_admission.await_count) == is_replaced
+
+
+@pytest.mark.parametrize("index_step", [0, 1])
+async def test_a_member_behind_its_term_is_replaced_only_if_its_log_does_not_grow(
+    node, start_attempt, monkeypatch, index_step
+):
+    find_index = Mock(side_effect=itertools.count(5, index_step))
+    monkeypatch.setattr(supervisor, "find_outdated_last_index", find_index)
+    monkeypatch.setattr(supervisor, "_LOG_INSPECTION_INTERVAL_SECONDS", 0)
+    node.comparator.compare_members.return_value = Verdict.UNKNOWN
+    attempt = start_attempt()
+    await wait_briefly(lambda: attempt.done() or find_index.call_count > 10)
+    assert attempt.done() == (index_step == 0)

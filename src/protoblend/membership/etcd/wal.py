@@ -32,7 +32,7 @@ _RECORD_TYPE, _RECORD_CRC, _RECORD_DATA = 1, 2, 3
 _METADATA_MEMBER_ID, _METADATA_CLUSTER_ID = 1, 2
 _SNAPSHOT_INDEX, _SNAPSHOT_TERM = 1, 2
 _ENTRY_TYPE, _ENTRY_TERM, _ENTRY_INDEX, _ENTRY_DATA = 1, 2, 3, 4
-_COMMIT_INDEX = 3
+_STATE_TERM, _COMMIT_INDEX = 1, 3
 _POSITION_FIELDS = {
     _ENTRY_RECORD: (_ENTRY_TERM, _ENTRY_INDEX),
     _SNAPSHOT_RECORD: (_SNAPSHOT_TERM, _SNAPSHOT_INDEX),
@@ -122,6 +122,20 @@ def find_written_end(directory: Path, end: WalEnd) -> WalEnd:
                 is_complete = len(frames) < 2 or _is_last_frame_complete(file, frames)
                 end = _advance_end(end, path, file, frames[1 : None if is_complete else -1])
     return end
+
+
+def find_outdated_last_index(directory: Path) -> int:
+    """Return the Raft index of the last entry if the member knows a later term, or else 0."""
+    term = 0
+    with contextlib.suppress(OSError, ValueError), _find_newest_file(directory).open("rb") as file:
+        for frame in reversed(list(_iterate_frames(file, 0))):
+            record_type, message = _parse_content(_read_record(file, *frame))
+            if record_type == _STATE_RECORD:
+                term = max(term, message.integers.get(_STATE_TERM, 0))
+            elif fields := _POSITION_FIELDS.get(record_type):
+                last = RaftPosition(*(message.integers.get(field, 0) for field in fields))
+                return last.raft_index if last.term < term else 0
+    return 0
 
 
 def sync_wal(directory: Path, location: int) -> None:

@@ -188,3 +188,12 @@ def test_a_damaged_snapshot_record_revives_no_replaced_entry(member):
     member.replace_bytes(encode_message({1: 50, 2: 2}), encode_message({1: 0, 2: 2}))
     with pytest.raises(ValueError, match="lacks entry 1"):
         next(wal.read_committed_requests(member.path.parent, 0))
+
+
+def test_the_last_entry_is_outdated_once_the_member_knows_a_later_term(member):
+    member.append_record(5, {1: 0, 2: 0})
+    results = []
+    for record_type, fields in ((3, {1: 1}), (2, {2: 1, 3: 1}), (3, {1: 1}), (3, {1: 2})):
+        member.append_record(record_type, fields)
+        results.append(wal.find_outdated_last_index(member.path.parent))
+    assert results == [0, 0, 0, 1]

@@ -1,0 +1,23 @@
+# A member that had committed a lost entry was never replaced
+
+**Found by** an independent test of the cluster's core.
+
+**Symptom.** After the majority had [lost an unwitnessed entry](bug-unwitnessed-entry-reuses-index.md), the node that
+still had it stayed unready. The loss of another node then stopped uploads.
+
+**Cause.** Raft never replaces a committed entry, so that member cannot follow the new leader. It answers no
+linearizable read and, after a restart, no request at all. The comparison of members therefore had no verdict.
+
+| Option | Verdict |
+|---|---|
+| Rejoin after any long silence | Also discards the log of a member whose port is only blocked |
+| Compare the last item of its database file with the majority's | Passed our test but not the finder's, probably because the others had compacted that revision |
+| **Read the member's write-ahead log** | Chosen |
+
+**Fix.** A member rejoins if three inspections in a row, at least 10 s apart and with a quorum of the others, find that it
+knows a later term than that of its last entry, and receives neither entries nor a snapshot.
+A wrong guess costs a rejoin. A member that still
+answers is also read without a quorum, and rejoins if a majority has another item or none at its last revision.
+
+**Tests.** The case `restart` of `test_a_node_that_applied_an_undone_entry_skips_no_upload`, and
+`test_a_member_without_a_leader_differs_only_if_its_last_commit_was_undone`.
