@@ -60,17 +60,25 @@ export function computeDigest(upload) {
 }
 
 // Returns an error for a node certificate, or one that predates the last known key rotation.
-// `cutoffTimes` maps a CA's name to the highest cutoff, in Unix seconds, that it has announced.
+// `cutoffTimes` maps a CA's name to the highest cutoff, in Unix seconds, that it has announced,
+// and "NAME/START" to the cutoff that a certificate with that revoked start time must announce.
 export function checkCutoff(certificate, cutoffTimes) {
   if (/\.generation\.invalid(?:,|$)/.test(certificate.subjectaltname)) {
     return Error("the certificate is only for traffic between nodes");
   }
   const knownTime = cutoffTimes.get(certificate.issuer.CN) ?? 0;
-  if (Date.parse(certificate.valid_from) < knownTime * 1000) {
+  const startTime = Date.parse(certificate.valid_from) / 1000;
+  const match = /(?:^|, )DNS:(\d{1,12})\.cutoff\.invalid(?:,|$)/.exec(certificate.subjectaltname);
+  const getMinCutoff = (start) => cutoffTimes.get(`${certificate.issuer.CN}/${start}`) ?? 0;
+  if (startTime < knownTime || Number(match?.[1] ?? 0) < getMinCutoff(startTime)) {
     return Error("the certificate predates the last rotation of node keys");
   }
-  const match = /(?:^|, )DNS:(\d{1,12})\.cutoff\.invalid(?:,|$)/.exec(certificate.subjectaltname);
   if (match) cutoffTimes.set(certificate.issuer.CN, Math.max(knownTime, Number(match[1])));
+  const pattern = /(?:^|, )DNS:(\d{1,12})\.(\d{1,12})\.revoked\.invalid(?=,|$)/g;
+  for (const [, start, time] of (certificate.subjectaltname ?? "").matchAll(pattern)) {
+    const key = `${certificate.issuer.CN}/${start}`;
+    cutoffTimes.set(key, Math.max(getMinCutoff(start), Number(time)));
+  }
 }
 
 class SiteClient {

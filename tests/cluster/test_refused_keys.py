@@ -3,6 +3,7 @@
 import contextlib
 import re
 import shutil
+import time
 from datetime import timedelta
 from pathlib import Path
 
@@ -165,6 +166,10 @@ def test_a_removed_bundle_from_a_fast_clock_does_not_block_a_rotation(
     result = run_cli("nodes", "remove", node.name, "--cluster", operator.directory)
     assert "The nodes have new keys" in result.stdout
     assert "a certificate was issued that starts only at" in result.stdout
+    removed = certificates.load_certificates(operator.directory / node.name / "server.pem")[0]
+    revocations = certificates.load_authority(operator.directory).revocations
+    assert removed.not_valid_before_utc.timestamp() in revocations
+    assert min(revocations) > time.time()
 
 
 async def test_status_check_fails_until_a_rotation_has_finished(start_cluster):

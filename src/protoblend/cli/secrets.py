@@ -67,7 +67,8 @@ def rotate_node_keys(
     if start_time > time.time():
         print_line(
             f"Warning: a certificate was issued that starts only at {format_time(start_time)}, and "
-            "sites accept it. Check this machine's clock, and rotate again a day after that time."
+            "sites older than 0.3.1 accept it from then on. Check this machine's clock, and rotate "
+            "again a day after that time."
         )
     if missed_names and not loaded_cluster.config.is_local:
         print_line(

@@ -4,7 +4,7 @@ import contextlib
 import ipaddress
 import secrets
 from collections.abc import Iterable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -22,7 +22,12 @@ from protoblend.config.cutoffs import read_cutoff_times
 from protoblend.config.generations import Generations, format_mailbox, get_cutoff_time
 from protoblend.config.node import ConfigError
 from protoblend.protocol.admin import KeyPair, NodeAddress
-from protoblend.protocol.certificates import format_cutoff_name
+from protoblend.protocol.certificates import (
+    format_cutoff_name,
+    format_revocation_key,
+    format_revocation_name,
+    parse_revocation_key,
+)
 from protoblend.runtime.files import PUBLIC_MODE, write_file
 
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
@@ -44,6 +49,8 @@ class CertificateAuthority:
     cutoff_time: int = 0
     # The cutoff time that a rotation is about to announce. No certificate starts before either.
     next_cutoff_time: int = 0
+    # By a start time that `cutoff_time` does not cover, the cutoff time that has revoked it.
+    revocations: dict[int, int] = field(default_factory=dict)
 
     @property
     def name(self) -> str:
@@ -69,6 +76,20 @@ class CertificateAuthority:
         start_times = *clock_times, *self.list_start_times()
         latest_time = max(time for time in start_times if time < now.timestamp())
         return replace(self, next_cutoff_time=max(latest_time, self.cutoff_time) + 1)
+
+    def list_next_cutoffs(self) -> dict[str, int]:
+        """Return the times that a rotation saves. Call it before the rotation issues anything.
+
+        `next_cutoff_time` cannot follow a start time in the future, so each such time is revoked.
+        """
+        future_times = (time for time in self.list_start_times() if time > self.next_cutoff_time)
+        keys = (format_revocation_key(self.name, time) for time in sorted(future_times))
+        return dict.fromkeys([self.name, *keys], self.next_cutoff_time)
+
+    def list_cutoff_names(self) -> list[x509.DNSName]:
+        names = [format_cutoff_name(self.cutoff_time)] if self.cutoff_time else []
+        names += (format_revocation_name(*item) for item in self.revocations.items())
+        return list(map(x509.DNSName, names))
 
     def list_start_times(self) -> set[int]:
         """Return them in Unix seconds. Releases before 0.3.1 left no record but the bundles."""
@@ -130,9 +151,7 @@ class CertificateAuthority:
         usages: Iterable[x509.ObjectIdentifier],
     ) -> x509.Certificate:
         subject, min_start_time = _create_name(name), max(self.cutoff_time, self.next_cutoff_time)
-        names = list(alternative_names)
-        if self.cutoff_time:
-            names.append(x509.DNSName(format_cutoff_name(self.cutoff_time)))
+        names = [*alternative_names, *self.list_cutoff_names()]
         certificate = (
             _start_certificate(
                 subject, key, self.key, CERTIFICATE_LIFETIME, min_start_time, is_authority=False
@@ -179,8 +198,14 @@ def load_authority(directory: Path) -> CertificateAuthority:
     certificate = load_certificates(directory / DEFAULT_FILES.ca_certificate)[0]
     key = load_generated_key(directory / CA_KEY_FILE)
     authority = CertificateAuthority(certificate, key, directory)
-    saved_time = read_cutoff_times(directory).get(authority.name, 0)
-    return replace(authority, cutoff_time=max(saved_time, get_cutoff_time(certificate)))
+    saved_times = read_cutoff_times(directory)
+    cutoff_time = max(saved_times.get(authority.name, 0), get_cutoff_time(certificate))
+    revocations = {
+        start_time: time
+        for key, time in saved_times.items()
+        if (start_time := parse_revocation_key(authority.name, key)) and start_time >= cutoff_time
+    }
+    return replace(authority, cutoff_time=cutoff_time, revocations=revocations)
 
 
 def publish_cutoff_time(authority: CertificateAuthority, paths: Iterable[Path]) -> None:
@@ -188,6 +213,8 @@ def publish_cutoff_time(authority: CertificateAuthority, paths: Iterable[Path]) 
 
     A site that is set up with such a file refuses replaced keys from its first connection on.
     """
+    if not authority.cutoff_time:
+        return
     old = authority.certificate
     builder = x509.CertificateBuilder(
         issuer_name=old.issuer,
@@ -201,7 +228,7 @@ def publish_cutoff_time(authority: CertificateAuthority, paths: Iterable[Path]) 
     for extension in old.extensions:
         if not isinstance(extension.value, x509.SubjectAlternativeName):
             builder = builder.add_extension(extension.value, extension.critical)
-    names = x509.SubjectAlternativeName([x509.DNSName(format_cutoff_name(authority.cutoff_time))])
+    names = x509.SubjectAlternativeName(authority.list_cutoff_names())
     new = builder.add_extension(names, critical=False).sign(authority.key, hashes.SHA256())
     for path in paths:
         items = load_certificates(path)

@@ -54,6 +54,7 @@ async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -
         item.resolve_path(item.config.files.node_certificate) for item in local_bundles.values()
     )
     authority = authority.prepare_cutoff(paths, status.unix_time or 0)
+    cutoff_times = authority.list_next_cutoffs()
     client.ca_signatures = {
         node.name: create_ca_signature(
             authority.key, cluster.config.cluster_id, node.name, authority.next_cutoff_time
@@ -136,7 +137,7 @@ async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -
     report("Giving the nodes new keys...")
     await replace_keys(authority, keep_requirement)
     bundles.write_generation(cluster.directory, new_generation)
-    save_cutoff_times(cluster.directory, {authority.name: authority.next_cutoff_time})
+    save_cutoff_times(cluster.directory, cutoff_times)
     authority = certificates.load_authority(cluster.directory)
     ca_paths = {cluster.ca_path, cluster.directory / DEFAULT_FILES.ca_certificate}
     certificates.publish_cutoff_time(authority, ca_paths)

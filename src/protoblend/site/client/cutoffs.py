@@ -1,8 +1,8 @@
 """Refuses the server certificates that a rotation of node keys has replaced.
 
 A certificate can announce a cutoff time in an alternative name, which its CA has signed. A client
-that has seen it refuses that CA's certificates that start earlier. See
-journal/certificate-cutoff.md.
+that has seen it refuses that CA's certificates that start earlier. It can also revoke the later
+start times that a fast clock gave to replaced certificates. See journal/certificate-cutoff.md.
 """
 
 import contextlib
@@ -15,7 +15,12 @@ from typing import Any, NamedTuple
 import aiohttp
 from aiohttp.connector import Connection
 
-from protoblend.protocol.certificates import GENERATION_SUFFIX, parse_cutoff_name
+from protoblend.protocol.certificates import (
+    GENERATION_SUFFIX,
+    format_revocation_key,
+    parse_cutoff_name,
+    parse_revocation_names,
+)
 from protoblend.site.client.tls import (
     is_date_check_suspended,
     list_issuers,
@@ -34,6 +39,7 @@ class _ServerCertificate(NamedTuple):
     start_time: int
     end_time: int
     cutoff_time: int
+    revocations: dict[int, int]
     is_node_certificate: bool
 
 
@@ -90,10 +96,10 @@ class CutoffConnector(aiohttp.TCPConnector):
                 f"the certificate of {certificate.subject_name} is only for traffic between nodes"
             )
         cutoff_time = self._cutoff_times.get(certificate.issuer_name, 0)
-        if (
-            certificate.start_time < cutoff_time
-            and certificate.subject_name not in self._exempt_names
-        ):
+        key = format_revocation_key(certificate.issuer_name, certificate.start_time)
+        is_revoked = certificate.cutoff_time < self._cutoff_times.get(key, 0)
+        is_outdated = certificate.start_time < cutoff_time or is_revoked
+        if is_outdated and certificate.subject_name not in self._exempt_names:
             raise OutdatedCertificateError(
                 f"the certificate of {certificate.subject_name} predates the last rotation of "
                 "node keys"
@@ -103,6 +109,9 @@ class CutoffConnector(aiohttp.TCPConnector):
     def _raise_cutoff_time(self, certificate: _ServerCertificate) -> None:
         if certificate.cutoff_time > self._cutoff_times.get(certificate.issuer_name, 0):
             self._cutoff_times[certificate.issuer_name] = certificate.cutoff_time
+        for start_time, cutoff_time in certificate.revocations.items():
+            key = format_revocation_key(certificate.issuer_name, start_time)
+            self._cutoff_times[key] = max(cutoff_time, self._cutoff_times.get(key, 0))
 
 
 def _check_expiry(certificate: _ServerCertificate) -> None:
@@ -120,5 +129,6 @@ def _parse_certificate(fields: dict[str, Any]) -> _ServerCertificate:
         ssl.cert_time_to_seconds(fields["notBefore"]),
         ssl.cert_time_to_seconds(fields["notAfter"]),
         max(map(parse_cutoff_name, names), default=0),
+        parse_revocation_names(names),
         any(name.endswith(GENERATION_SUFFIX) for name in names),
     )

@@ -46,22 +46,6 @@ def test_the_nodes_clocks_cover_a_certificate_without_a_record(tmp_path, monkeyp
 @pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="rotation_keeps_future_certificate: a cutoff time cannot follow a certificate that has "
-    "not started, because the new ones would not be valid",
-)
-def test_cutoff_follows_a_certificate_from_a_clock_that_was_a_month_fast(tmp_path, monkeypatch):
-    authority = certificates.create_authority(tmp_path)
-    with monkeypatch.context() as patch:
-        set_clock_lag(patch, timedelta(days=-30))
-        start_time = issue_certificate(authority)
-    cutoff_time = authority.prepare_cutoff().next_cutoff_time
-    with check_promise():
-        assert cutoff_time > start_time
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
     reason="rotation_keeps_future_certificate: neither a record nor a clock shows its start time",
 )
 def test_cutoff_follows_an_unrecorded_certificate_from_a_fast_clock(tmp_path, monkeypatch):

@@ -5,11 +5,13 @@ import json
 import os
 import socket
 import subprocess
-from dataclasses import replace
+from datetime import timedelta
 from pathlib import Path
 
+import pytest
 from aiohttp import web
 
+from protoblend.admin.client.tls import save_cutoff_times
 from protoblend.admin.provisioning import certificates
 from protoblend.protocol.messages import JSON_MEDIA_TYPE
 from protoblend.protocol.uploads import encode_upload
@@ -77,7 +79,10 @@ async def test_nodejs_example_survives_failures_and_a_lost_outbox(cluster, uploa
     assert result["blend"]["prototypes"] == [[1.0] * 4] * 2
 
 
-def test_nodejs_example_refuses_a_certificate_from_before_a_rotation(tmp_path):
+@pytest.mark.parametrize("start_days", [-7, 23])
+def test_nodejs_example_refuses_a_certificate_from_before_a_rotation(
+    tmp_path, monkeypatch, start_days
+):
     old_authority = certificates.create_authority(tmp_path)
     key = certificates.create_key(tmp_path / "server.key")
 
@@ -85,9 +90,11 @@ def test_nodejs_example_refuses_a_certificate_from_before_a_rotation(tmp_path):
         certificate = authority.issue_certificate(key, "mock", [], certificates.SERVER_USAGES)
         certificates.write_certificates(tmp_path / name, [certificate])
 
-    write_certificate(old_authority, "old.pem")
-    cutoff_time = old_authority.prepare_cutoff().next_cutoff_time
-    write_certificate(replace(old_authority, cutoff_time=cutoff_time), "new.pem")
+    with monkeypatch.context() as patch:
+        patch.setattr(certificates, "CLOCK_SKEW_ALLOWANCE", timedelta(days=-start_days))
+        write_certificate(old_authority, "old.pem")
+    save_cutoff_times(tmp_path, old_authority.prepare_cutoff().list_next_cutoffs())
+    write_certificate(certificates.load_authority(tmp_path), "new.pem")
     script = f"""
         import {{ X509Certificate }} from "node:crypto";
         import {{ readFileSync }} from "node:fs";
