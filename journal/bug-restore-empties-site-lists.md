@@ -16,10 +16,13 @@ A site whose upload has expired keeps its entries in the stored lists until it r
 absent for a day, and the stored count of unreliable sites carries over. The count can be too high while
 some of those sites pass the day and others do not.
 
-**Open.** The state names 20 unreliable sites, so in a test with 30 the restarted node counts 30 and
-names 20. Naming all would make the report's state grow with the fleet: a typical entry takes 91 bytes,
-so about 15,000 sites would exceed the size limit of the log entry that each round writes. A file on each node was not
-built, because another node writes the report during a restart.
+**Second fix.** With at most a day of upload retention, a node saves its summaries of absent sites in `data/absent-sites`.
+After a restart it uses one only if the site has no later upload, so an old file gives no wrong entry.
+
+**Open.** A node summarizes uploads only while it writes the report or serves the dashboard. The state names 20
+unreliable sites, so in a test with 30 any other node counts 30 and names 20. Naming all would make the report's state grow with the fleet: a typical entry takes 91 bytes,
+so about 15,000 sites would exceed the size limit of the log entry that each round writes. Summarizing each round on every node would repeat
+the report's work on each.
 
 **Test.** `test_absent_sites_keep_their_round_cohort_and_list_entries_after_a_restore` in
 `tests/unit/node/state/views/test_table_loader.py`, and the tests of restarts in

@@ -5,7 +5,6 @@ import socket
 import subprocess
 import sys
 
-import pytest
 from playwright.sync_api import expect
 
 from protoblend.admin.client.api import AdminClient
@@ -13,7 +12,7 @@ from protoblend.admin.provisioning.bundles import update_cluster
 from tests.cluster.test_dashboard import browser, open_page, sign_in, wait_until_listening  # noqa: F401
 from tests.support.api_client import ApiClient, create_upload_body
 from tests.support.cluster import run_cli, wait_until
-from tests.support.promises import BrokenPromiseError, check_promise
+from tests.support.promises import check_promise
 
 OVERVIEW_PATH = "/v1/admin/dashboard/overview"
 
@@ -108,12 +107,6 @@ async def test_dashboard_does_not_link_to_a_removed_worker(start_cluster):
         await wait_until(lambda: "worker1" not in list_linked_names(), timeout_seconds=5)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="restart_resets_last_hour: a node counts the uploads of the last hour only in its "
-    "memory",
-)
 def test_uploads_of_the_last_hour_survive_a_restart(start_cluster):
     local = start_cluster(1)
     api = ApiClient(local.cluster)

@@ -85,7 +85,7 @@ class MemoryCluster:
         self.state.apply(await node.recorder.create_command(number, self.time))
         return await node.tables.load_table(number)
 
-    def start_node(self, shards=NO_SHARDS, other_nodes=()):
+    def start_node(self, shards=NO_SHARDS, other_nodes=(), file=None):
         """The node computes `shards`, and counts the uploads that it reads in `read_count`."""
         state = self.state
         node = SimpleNamespace(read_count=0, follower=SimpleNamespace(state=state))
@@ -116,6 +116,7 @@ class MemoryCluster:
         inputs = RoundInputs(node.follower, archive, cache, None, lambda: 600.0)
         node.results = RoundResults(SimpleNamespace(get_live_job=get_live_job), None, inputs)
         node.summarizer = Summarizer(node.results, SimpleNamespace(call_all=call_all))
-        node.tables = TableLoader(node.follower, node.results, node.summarizer)
+        file = file or SimpleNamespace(read_content=lambda: None, start_write=lambda _: None)
+        node.tables = TableLoader(node.follower, node.results, node.summarizer, file)
         node.recorder = OutcomeRecorder(node.follower, node.results, node.tables, lambda: True)
         return node

@@ -5,6 +5,7 @@ import io
 import os
 import tempfile
 import zipfile
+import zlib
 from pathlib import Path
 
 import msgspec
@@ -18,6 +19,9 @@ from protoblend.config.cutoffs import Cutoffs
 from protoblend.config.node import ConfigError, load_toml
 from protoblend.evaluation.fleet_csv import load_fleet_csv
 from protoblend.evaluation.fleet_file import load_fleet_file
+from protoblend.node.state.views.absent_sites import AbsentSites
+from protoblend.node.state.views.cache_file import CacheFile
+from protoblend.node.state.views.dashboard.activity import SavedActivity
 from protoblend.protocol import limits
 from protoblend.protocol.certificates import format_cutoff_name, parse_cutoff_name
 from protoblend.site.agent.columns import ColumnOptions
@@ -256,10 +260,24 @@ def check_replacements_file(content):
     return True
 
 
+def create_cache_target(content):
+    def check_cache_file(file_content):
+        with open_memory_file(zlib.compress(file_content)) as path:
+            decoded = CacheFile(Path(path), type(content)).read_content()
+        assert decoded is None or decoded.format_version == 1
+        return decoded is not None
+
+    return Target([msgspec.msgpack.encode(content)], check_cache_file, 300)
+
+
 REPLACEMENTS = msgspec.toml.encode(
     ReplacementRecord(replacements=[Replacement("node1", "0a" * 32, "1b" * 8)])
 )
 TARGETS = {
+    "activity-file": create_cache_target(SavedActivity(latency_counts_by_round={1: {0.5: 3}})),
+    "absent-sites-file": create_cache_target(
+        AbsentSites(site_ids=[b"bus"], rounds=bytes(8), records=bytes(24))
+    ),
     "replacements-file": Target([REPLACEMENTS], check_replacements_file, 300),
     "issued-file": Target([b"start_times = [1799431653, 1799431654]\n"], check_issued_file, 300),
     "cutoff-file": Target([b'[times]\n"protoblend CA 1" = 1799431653\n'], check_cutoff_file, 300),

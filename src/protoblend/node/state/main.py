@@ -1,6 +1,7 @@
 """The node process: start-up, process settings and shutdown."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import signal
@@ -32,6 +33,7 @@ from protoblend.storage.key_pairs import finish_installation
 logger = logging.getLogger(__name__)
 
 _MAINTENANCE_INTERVAL_SECONDS = 2.0
+_FINAL_SAVE_TIMEOUT_SECONDS = 2.0
 
 
 def run_node(directory: Path) -> NoReturn:
@@ -81,6 +83,9 @@ async def _serve_node(bundle: NodeBundle) -> None:
             await stop_event.wait()
             logger.info("stopping")
             await node.sites.lifecycle.drain_sites()
+            # Save the dashboard's last counts, unless the disk stalls.
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(maintain_servers(), _FINAL_SAVE_TIMEOUT_SECONDS)
             for task in tasks:
                 task.cancel()
         # Requests in flight may fail from now on, which need not be logged.

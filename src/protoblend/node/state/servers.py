@@ -21,7 +21,8 @@ from protoblend.node.state.routes.openapi import encode_openapi_document
 from protoblend.node.state.routes.problems import create_problem_reporter
 from protoblend.node.state.routes.router import Router
 from protoblend.node.state.routes.spaces import SpaceRoutes
-from protoblend.node.state.views.dashboard.activity import Activity
+from protoblend.node.state.views.cache_file import CacheFile
+from protoblend.node.state.views.dashboard.activity import ACTIVITY_FILE, Activity, SavedActivity
 from protoblend.node.state.views.dashboard.fleet import Fleet
 from protoblend.node.state.views.dashboard.idle_runner import IdleRunner
 from protoblend.node.state.views.explanation import SiteExplainer
@@ -57,7 +58,14 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     )
     registry.register(RoundCollector(follower, clock, rounds.scheduler))
     activity = Activity(
-        status, views.live_nodes, follower, clock, rounds.scheduler, replication.store, node.metrics
+        status,
+        views.live_nodes,
+        follower,
+        clock,
+        rounds.scheduler,
+        replication.store,
+        node.metrics,
+        CacheFile(node.bundle.data_directory / ACTIVITY_FILE, SavedActivity),
     )
     runner = IdleRunner(follower, rounds.results, clock, is_kernel_verified)
     fleet = Fleet(follower, rounds.results, views.tables, runner, views.live_nodes)
@@ -106,6 +114,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
 
     async def maintain_servers() -> None:
         activity.sample_counters()
+        await activity.save_counts()
 
     return maintain_servers
 

@@ -34,6 +34,8 @@ from protoblend.node.state.rounds.recomputer import BlendRecomputer
 from protoblend.node.state.rounds.results import RoundResults
 from protoblend.node.state.rounds.scheduler import Scheduler
 from protoblend.node.state.rounds.upload_cache import UploadCache
+from protoblend.node.state.views.absent_sites import ABSENT_SITES_FILE, AbsentSites
+from protoblend.node.state.views.cache_file import CacheFile
 from protoblend.node.state.views.live_nodes import LiveNodes
 from protoblend.node.state.views.summaries import Summarizer
 from protoblend.node.state.views.table_loader import TableLoader
@@ -139,7 +141,7 @@ def create_node(bundle: NodeBundle, http_client: HttpClient, tls: NodeTls) -> No
     access = _create_access(bundle, replication)
     rounds = _create_rounds(bundle, metrics, replication, create_heartbeat)
     sites = _create_site_service(bundle, metrics, replication, rounds, access.authenticator)
-    views = _create_views(replication, rounds.results)
+    views = _create_views(bundle, replication, rounds.results)
     readiness = Readiness(
         bundle.config.node,
         replication.role,
@@ -311,7 +313,9 @@ def _create_site_service(
     return SiteService(delivery, front_ends, lifecycle)
 
 
-def _create_views(replication: Replication, results: RoundResults) -> Views:
+def _create_views(bundle: NodeBundle, replication: Replication, results: RoundResults) -> Views:
     live_nodes = LiveNodes(replication.client, replication.heartbeats.list_live_nodes)
     summarizer = Summarizer(results, live_nodes)
-    return Views(live_nodes, summarizer, TableLoader(replication.follower, results, summarizer))
+    file = CacheFile(bundle.data_directory / ABSENT_SITES_FILE, AbsentSites)
+    tables = TableLoader(replication.follower, results, summarizer, file)
+    return Views(live_nodes, summarizer, tables)

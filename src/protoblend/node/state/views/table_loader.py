@@ -16,6 +16,8 @@ from protoblend.commit_log.outcomes import DAY_SECONDS
 from protoblend.commit_log.state import ClusterState
 from protoblend.node.state.rounds.index import ReceiptIndex, Rows
 from protoblend.node.state.rounds.results import RoundResults
+from protoblend.node.state.views.absent_sites import AbsentSites, collect_absent_sites
+from protoblend.node.state.views.cache_file import CacheFile
 from protoblend.node.state.views.restored_rounds import RestoredRounds
 from protoblend.node.state.views.site_table import (
     Enrollment,
@@ -63,11 +65,17 @@ class _Changes(NamedTuple):
 
 class TableLoader:
     def __init__(
-        self, follower: LogFollower, results: RoundResults, summarizer: Summarizer
+        self,
+        follower: LogFollower,
+        results: RoundResults,
+        summarizer: Summarizer,
+        file: CacheFile[AbsentSites],
     ) -> None:
         self._follower = follower
         self._results = results
         self._summarizer = summarizer
+        self._file = file
+        self._saved_sites = file.read_content() or AbsentSites()
         self._restored_rounds = RestoredRounds(results)
         self._lock = asyncio.Lock()
         self._table: SiteTable | None = None
@@ -109,6 +117,9 @@ class TableLoader:
 
             self._table = await asyncio.to_thread(build_table)
             self._sources, self._registry_version = changes.sources, version
+            round_seconds = state.open_round.record.duration_seconds
+            if state.settings.upload_retention_rounds * round_seconds <= DAY_SECONDS:
+                self._file.start_write(await asyncio.to_thread(collect_absent_sites, self._table))
             return self._table
 
     async def _load_enrollment(self) -> Enrollment:
@@ -155,6 +166,8 @@ class TableLoader:
             upload_rows = match_rows(sites.site_ids, np.array(list(uploads), np.bytes_))
             parts.append(summarize_uploads(upload_rows, uploads.values()))
             is_missing[upload_rows] = False
+        parts.append(saved := self._saved_sites.select_summaries(sites, rows[is_missing[rows]]))
+        is_missing[np.frombuffer(saved.rows, "<i8")] = False
         rows = rows[is_missing[rows]]
         if len(rows := rows[~_select_pooled_rounds(state, sites.latest_rounds[rows])]):
             # The sketch outlives the upload, and has a hash of its tags.

@@ -6,7 +6,9 @@ import pytest
 from protoblend.commit_log import commands
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.node.state.rounds.shards import get_shard_map
-from protoblend.node.state.views.reliability import rank_unreliable_sites
+from protoblend.node.state.views.absent_sites import AbsentSites
+from protoblend.node.state.views.cache_file import CacheFile
+from protoblend.node.state.views.reliability import describe_unreliable_site, rank_unreliable_sites
 from protoblend.node.state.views.report.recorder import summarize_round
 from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.site_tables import MemoryCluster, create_site_upload
@@ -128,13 +130,48 @@ async def test_absent_sites_keep_their_round_cohort_and_list_entries_after_a_res
     assert state.outcomes.get_shortlists() == expected
 
 
+class BlockingFile(CacheFile):
+    def start_write(self, content):
+        super().start_write(content).result()
+
+
+def list_unreliable_sites(table):
+    rows = rank_unreliable_sites(table)
+    return [(table.get_site_id(row), describe_unreliable_site(table, row)) for row in rows]
+
+
+async def test_a_restarted_node_names_every_unreliable_site_whose_upload_has_expired(tmp_path):
+    cluster, reference = start_cluster(upload_retention_rounds=2)
+    buses = {key: create_site_upload("bus", error=3 + i / 10) for i, key in enumerate(BUSES)}
+    for uploads in (buses | HOTELS, {}, {}, {}, {"bus-3": BUSES["bus-3"]}, {}, {}, {}):
+        node = cluster.start_node(file=BlockingFile(tmp_path / "file", AbsentSites))
+        table = await cluster.record_round(node, uploads)
+        expected = list_unreliable_sites(await reference.tables.load_table(table.round))
+        assert list_unreliable_sites(table) == expected
+        assert cluster.state.outcomes.get_shortlists().unreliable_site_count == len(expected) >= 29
+
+
+async def test_a_saved_summary_does_not_describe_a_later_upload(tmp_path):
+    cluster, other_node = start_cluster(upload_retention_rounds=2)
+    node = cluster.start_node(file=BlockingFile(tmp_path / "file", AbsentSites))
+    for uploads in (dict.fromkeys(BUSES, create_site_upload("bus", error=3)), {}):
+        await cluster.record_round(node, uploads)
+    cluster.state.apply(commands.DeleteSites(site_ids=["bus-0", "bus-1"]))
+    cluster.enroll_sites(["bus-0"])
+    for uploads in ({"bus-2": BUSES["bus-2"]}, {}, {}, {}):
+        await cluster.record_round(other_node, uploads)
+    node = cluster.start_node(file=BlockingFile(tmp_path / "file", AbsentSites))
+    site_ids = dict(list_unreliable_sites(await node.tables.load_table(6))).keys()
+    assert site_ids == BUSES.keys() - {"bus-0", "bus-1", "bus-2"}
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="restart_shortens_unreliable_list: the state names only 20 of the sites whose uploads "
-    "have expired",
+    reason="restart_shortens_unreliable_list: a node that has never summarized the expired "
+    "uploads has only the 20 sites of the state",
 )
-async def test_a_restarted_node_names_every_unreliable_site_whose_upload_has_expired():
+async def test_another_node_names_every_unreliable_site_whose_upload_has_expired():
     cluster, node = start_cluster(upload_retention_rounds=2)
     for uploads in (dict.fromkeys(BUSES, create_site_upload("bus", error=3)), {}, {}, {}):
         table = await cluster.record_round(node, uploads)

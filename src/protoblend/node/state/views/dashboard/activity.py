@@ -1,17 +1,21 @@
 """Each node's recent uploads, refusals and latencies, and their sum over the cluster."""
 
+import asyncio
 import bisect
 import collections
 import itertools
 import math
 import time
+from typing import Literal
 
 import msgspec
 import prometheus_client
+from msgspec.structs import replace
 
 from protoblend.node.state.metrics import RECENT_ROUND_COUNT, Metrics
 from protoblend.node.state.rounds.clock import RoundClock
 from protoblend.node.state.rounds.scheduler import Scheduler
+from protoblend.node.state.views.cache_file import CacheFile
 from protoblend.node.state.views.dashboard.messages import NodeLoad, Overview, RoundLatency
 from protoblend.node.state.views.live_nodes import LiveNodes
 from protoblend.node.state.views.status import StatusReader, list_round_summaries
@@ -22,8 +26,10 @@ from protoblend.storage.segments import SegmentStore
 
 _Counts = collections.Counter[str]
 
+ACTIVITY_FILE = "activity"
 _SAMPLE_INTERVAL_SECONDS = 60.0
 _WINDOW_SAMPLE_COUNT = 60
+_WINDOW_SECONDS = _WINDOW_SAMPLE_COUNT * _SAMPLE_INTERVAL_SECONDS
 _NODE_TIMEOUT_SECONDS = 1.0
 
 
@@ -32,6 +38,19 @@ class NodeActivity(msgspec.Struct):
     refusals: dict[str, int]
     latency_counts_by_round: dict[int, dict[float, int]]
     load: NodeLoad
+
+
+class IntervalCounts(msgspec.Struct):
+    # When the interval leaves the last hour. In `SavedActivity`, it is in Unix seconds.
+    expiry_time: float
+    uploads: dict[str, int]
+    refusals: dict[str, int]
+
+
+class SavedActivity(msgspec.Struct, kw_only=True):
+    format_version: Literal[1] = 1
+    intervals: list[IntervalCounts] = []
+    latency_counts_by_round: dict[int, dict[float, int]] = {}
 
 
 class Activity:
@@ -44,6 +63,7 @@ class Activity:
         scheduler: Scheduler,
         store: SegmentStore,
         metrics: Metrics,
+        file: CacheFile[SavedActivity],
     ) -> None:
         self._status = status
         self._live_nodes = live_nodes
@@ -54,6 +74,32 @@ class Activity:
         self._metrics = metrics
         self._samples = collections.deque([self._read_counters()], _WINDOW_SAMPLE_COUNT)
         self._start_time = self._sample_time = time.monotonic()
+        self._file = file
+        saved, unix_time = file.read_content() or SavedActivity(), time.time()
+        # From earlier processes, with expiry times on the monotonic clock.
+        self._earlier_intervals = [
+            replace(item, expiry_time=self._start_time + min(seconds, _WINDOW_SECONDS))
+            for item in saved.intervals
+            if (seconds := item.expiry_time - unix_time) > 0
+        ]
+        for round_number, counts in saved.latency_counts_by_round.items():
+            metrics.latency_counts_by_round[round_number] = collections.Counter(counts)
+        self._saved_totals = self._list_totals()
+
+    async def save_counts(self) -> None:
+        """Write the counts to the file if they have changed."""
+        if (totals := self._list_totals()) == self._saved_totals:
+            return
+        offset_seconds = time.time() - time.monotonic()
+        intervals = [
+            replace(item, expiry_time=item.expiry_time + offset_seconds)
+            for item in self._list_intervals()
+        ]
+        saved = SavedActivity(
+            intervals=intervals, latency_counts_by_round=dict(self._metrics.latency_counts_by_round)
+        )
+        await asyncio.wrap_future(self._file.start_write(saved))
+        self._saved_totals = totals
 
     def sample_counters(self) -> None:
         """Take a sample if one is due."""
@@ -62,10 +108,11 @@ class Activity:
             self._samples.append(self._read_counters())
 
     async def read_activity(self, _: None = None) -> NodeActivity:
-        """Return this node's counts since its oldest sample, which is up to an hour old."""
-        uploads, refusals = self._read_counters()
-        uploads -= self._samples[0][0]
-        refusals -= self._samples[0][1]
+        """Return this node's counts of the last hour."""
+        uploads, refusals = _Counts(), _Counts()
+        for interval in self._list_intervals():
+            uploads.update(interval.uploads)
+            refusals.update(interval.refusals)
         return NodeActivity(
             uploads,
             refusals,
@@ -128,6 +175,20 @@ class Activity:
             refusals=dict(refusals.most_common()),
             loads=loads,
         )
+
+    def _list_intervals(self) -> list[IntervalCounts]:
+        """Return the intervals of the last hour that have any count."""
+        now = time.monotonic()
+        intervals = [item for item in self._earlier_intervals if item.expiry_time > now]
+        pairs = itertools.pairwise([self._read_counters(), *reversed(self._samples)])
+        for index, (end, start) in enumerate(pairs):
+            expiry_time = self._sample_time + _WINDOW_SECONDS - index * _SAMPLE_INTERVAL_SECONDS
+            intervals.append(IntervalCounts(expiry_time, end[0] - start[0], end[1] - start[1]))
+        return [item for item in intervals if item.uploads or item.refusals]
+
+    def _list_totals(self) -> list[object]:
+        latencies = self._metrics.latency_counts_by_round.items()
+        return [*self._read_counters(), *((number, counts.total()) for number, counts in latencies)]
 
     def _read_counters(self) -> tuple[_Counts, _Counts]:
         return _read_counts(self._metrics.uploads), _read_counts(self._metrics.refusals)

@@ -1,13 +1,18 @@
-"""The overview's links to the other nodes."""
+"""The overview's links to the other nodes, and a node's counts after a restart."""
 
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import pytest
+
 from protoblend.node.state.metrics import Metrics
-from protoblend.node.state.views.dashboard.activity import Activity
+from protoblend.node.state.views.cache_file import CacheFile
+from protoblend.node.state.views.dashboard import activity as activity_module
+from protoblend.node.state.views.dashboard.activity import ACTIVITY_FILE, Activity, SavedActivity
 from protoblend.protocol.admin import NodeSummary
 
 
-async def test_the_overview_has_no_url_of_a_removed_worker():
+async def test_the_overview_has_no_url_of_a_removed_worker(tmp_path):
     nodes = [
         NodeSummary(
             name=name,
@@ -23,5 +28,52 @@ async def test_the_overview_has_no_url_of_a_removed_worker():
     status = Mock(nodes=nodes[:2], removed_names=["worker2"], has_quorum=True)
     reader = Mock(read_status=lambda: status, list_addresses=lambda: nodes)
     live_nodes, follower = Mock(call_all=AsyncMock(return_value={})), Mock(current_state=None)
-    activity = Activity(reader, live_nodes, follower, Mock(), Mock(), Mock(), Metrics())
+    activity = Activity(
+        reader,
+        live_nodes,
+        follower,
+        Mock(),
+        Mock(),
+        Mock(),
+        Metrics(),
+        CacheFile(tmp_path / ACTIVITY_FILE, SavedActivity),
+    )
     assert list((await activity.create_overview()).node_urls) == ["node1", "worker1"]
+
+
+def start_activity(directory):
+    metrics = Metrics()
+    return Activity(
+        *[Mock()] * 6, metrics, CacheFile(directory / ACTIVITY_FILE, SavedActivity)
+    ), metrics
+
+
+@pytest.mark.parametrize("restart_interval_minutes", [1, 7, 65, 1000])
+async def test_restarts_do_not_change_the_counts(tmp_path, monkeypatch, restart_interval_minutes):
+    minute = boot_minute = 0
+    clock = SimpleNamespace(time=lambda: 60 * minute, monotonic=lambda: 60 * (minute - boot_minute))
+    monkeypatch.setattr(activity_module, "time", clock)
+    activity, metrics = start_activity(tmp_path)
+    for minute in range(1, 140):
+        if minute % restart_interval_minutes == 0:
+            boot_minute = minute
+            activity, metrics = start_activity(tmp_path)
+        activity.sample_counters()
+        if minute <= 70:
+            metrics.uploads.labels("created").inc(minute)
+            metrics.refusals.labels("unavailable").inc()
+            metrics.observe_close_to_blend(1, 0.5)
+        await activity.save_counts()
+        result = await activity.read_activity()
+        expected = range(max(minute - 59, 1), min(minute, 70) + 1)
+        assert result.load.upload_count == sum(expected)
+        assert sum(result.refusals.values()) == len(expected)
+        assert list(result.latency_counts_by_round[1].values()) == [min(minute, 70)]
+
+
+async def test_a_file_that_cannot_be_read_or_written_is_ignored(tmp_path):
+    (tmp_path / ACTIVITY_FILE).mkdir()
+    activity, metrics = start_activity(tmp_path)
+    metrics.uploads.labels("created").inc()
+    await activity.save_counts()
+    assert (await activity.read_activity()).uploads == {"created": 1}

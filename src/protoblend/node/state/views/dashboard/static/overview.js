@@ -165,7 +165,7 @@ function renderOutcomes({ status, uploads, refusals, loads }) {
     .filter(([, load]) => (load.uptime_seconds ?? Infinity) < WINDOW_SECONDS)
     .map(([name, load]) => `${name} (${Math.ceil(load.uptime_seconds / 60)} min ago)`)
     .sort();
-  const startNote = `Counts leave out what came before the start of ${starts.join(", ")}.`;
+  const startNote = `Counts may lack some of what came before the start of ${starts.join(", ")}.`;
   const notes = [missing.length && note, starts.length && startNote];
   setContent("outcomes-note", notes.filter(Boolean).join(" "));
 }

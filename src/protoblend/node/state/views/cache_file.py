@@ -1,0 +1,39 @@
+"""Keeps a view's data across a restart of this node.
+
+No promise depends on such a file. So it is not synced, and a damaged one counts as missing.
+"""
+
+import contextlib
+import zlib
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import Generic, TypeVar
+
+import msgspec
+
+_Content = TypeVar("_Content")
+
+
+class CacheFile(Generic[_Content]):
+    def __init__(self, path: Path, content_type: type[_Content]) -> None:
+        self._path = path
+        self._content_type = content_type
+        # One thread orders the writes, and a stalled disk then blocks no other work.
+        self._executor = ThreadPoolExecutor(1, path.name)
+        self._newest_content = b""
+
+    def read_content(self) -> _Content | None:
+        try:
+            encoded = zlib.decompress(self._path.read_bytes())
+            return msgspec.msgpack.decode(encoded, type=self._content_type)
+        except (OSError, zlib.error, ValueError):
+            return None
+
+    def start_write(self, content: _Content) -> Future[None]:
+        """Queued writes share the newest content, so a stalled disk retains only one copy."""
+        self._newest_content = msgspec.msgpack.encode(content)
+        return self._executor.submit(self._write_file)
+
+    def _write_file(self) -> None:
+        with contextlib.suppress(OSError):
+            self._path.write_bytes(zlib.compress(self._newest_content, 1))
