@@ -16,7 +16,8 @@ async def test_a_stalled_installation_times_out_and_finishes_later(monkeypatch):
     replacements = {
         "_KEY_TIMEOUT_SECONDS": 0.05,
         "context": Mock(read_message=AsyncMock(return_value=Mock())),
-        "x509": Mock(load_pem_x509_certificate=lambda content: Mock(serial_number=1)),
+        "x509": Mock(load_pem_x509_certificates=lambda content: [Mock(serial_number=1)]),
+        "get_generations": lambda chain: Mock(is_rotating=False),
         "validate_keys": Mock(),
         "compute_key_id": Mock(),
         "install_keys": install_keys,
