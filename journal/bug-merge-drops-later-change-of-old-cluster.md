@@ -14,4 +14,5 @@ withdraw it. Ending it would lock out the site of an operator who replaced a lea
 **Open.** If both clusters enrolled the site, one's tags are lost even if only they were changed. An audit entry has no
 tags, and the state from which the two diverged may be gone.
 
-**Test.** `tests/unit/admin/backup/test_concurrent_changes.py`. The open case is expected to fail.
+**Test.** `tests/unit/admin/backup/test_concurrent_changes.py`. The open case, and that of a site's token, are
+expected to fail.

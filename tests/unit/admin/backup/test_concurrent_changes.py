@@ -163,3 +163,15 @@ def test_later_tags_are_kept_if_both_clusters_enrolled_the_site(machine, prod):
     state = machine.restore_backup(backup, successor).state
     with check_promise():
         assert state.get_cohort("bus") == expected
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="merge_ignores_later_rotation: the old cluster's token never replaces the new one's",
+)
+def test_a_later_rotation_in_the_old_cluster_ends_the_earlier_token(machine, prod):
+    sequences = {"bus": [(True, "issue"), (False, "issue")]}
+    restored, successor = merge_sequences(machine, prod, sequences, is_successor_named=True)
+    with check_promise():
+        assert dict(restored.list_tokens()).get("bus") != dict(successor.list_tokens())["bus"]

@@ -8,6 +8,7 @@ from protoblend.config.node import load_node_bundle
 from protoblend.membership.disk.founding import Founding
 from protoblend.protocol.admin import NodeStatus, NodeSummary
 from protoblend.protocol.errors import UnavailableError
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 @pytest.fixture
@@ -49,7 +50,15 @@ async def test_bundles_of_a_cluster_that_has_run_cannot_found_it_again(cluster, 
     assert founding.has_started() == (round_number is not None)
 
 
-async def test_every_view_behind_a_balancer_reports_its_rotation_and_expiries(tmp_path):
+ONE_NODE_FAILS = pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="status_misses_certificate_expiry: a balancer may send every request to one node",
+)
+
+
+@pytest.mark.parametrize("indices", [(0, 1, 2), pytest.param((0, 0, 0), marks=ONE_NODE_FAILS)])
+async def test_every_view_behind_a_balancer_reports_its_rotation_and_expiries(tmp_path, indices):
     cluster = create_cluster(tmp_path, ["a", "b", "c"], public_urls=["https://lb.example"])
     views = [
         NodeStatus(
@@ -67,7 +76,8 @@ async def test_every_view_behind_a_balancer_reports_its_rotation_and_expiries(tm
     ]
     client = AsyncMock(cluster=cluster)
     client.get_status.side_effect = UnavailableError("no route")
-    client.get_balancer_status.side_effect = views
+    client.get_balancer_status.side_effect = [views[index] for index in indices]
     status = await collect_status(client)
+    with check_promise():
+        assert status.certificate_expiries.keys() == {"node1", "node2", "node3"}
     assert status.has_unfinished_rotation
-    assert status.certificate_expiries.keys() == {"node1", "node2", "node3"}
