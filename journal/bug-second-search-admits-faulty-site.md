@@ -14,11 +14,35 @@ and one selected peer checked nothing, and got a wrong class of 9,999. In the se
 **Effect.** Among 21,299 healthy sites of 500 random fleets, the error of 35 fell by over 5, and none rose by
 that much. Fifty lost classes whose error was below 5.
 
-**Open.** Of 1,008 small cohorts, six in seven with a faulty holder, 19 still give an error of 100 or more;
-version 3 has none. In those, the healthy holders share no class, or the site has only one class, which no
-healthy site holds. Refusing every second blend with a suspect holder, in place of the second fix, left 15.
-It was not kept, since one faulty site could then take the occupied classes from a cohort of any size.
+**Third cause.** The fallback to the holders' median kept a holder with wrong units if the healthy holders
+shared no class, because the screening's limit grows with the distance between them. It now omits holders that
+are over five times as steep as their lower median, and those of one class, which have no slope.
 
-**Tests.** `test_empty_rooms_do_not_confirm_a_holder_with_wrong_units` and
-`test_wrong_class_of_the_nearest_holder_does_not_reach_empty_rooms`.
-`test_holder_with_wrong_units_is_removed_beside_holders_without_a_common_class` is expected to fail.
+**Fourth cause.** A site with one class took its distance limit from a sole neighbour, whose curve it could not
+check. A sole neighbour now needs two classes in common with the site.
+
+The first two columns count 1,008 small cohorts, six in seven with a faulty holder. The others count the healthy
+sites of 1,200 random fleets that were not used to develop these fixes.
+
+| Fix | Error of 100 or more | Several classes, error below 5 | Error fell by over 5 | Rose by over 5 | Lost classes with an error below 5 |
+|---|---|---|---|---|---|
+| First and second only | 19 | 503 | | | |
+| Third | 12 | 481 | 81 | 13 | 129, of which 17 have fewer than in version 3 |
+| Fourth | 7 | 462 | 7 | 1 | 65, of which 2 have fewer than in version 3 |
+| **Third and fourth** | 0 | 440 | | | |
+
+The errors that fell were up to 5,900, and those that rose reached 16. A wrong class is worse than a missing one.
+
+**Tried.** Refusing every second blend with a suspect holder, in place of the second fix, left 15 of the 19.
+It was not kept, since one faulty site could then take the occupied classes from a cohort of any size.
+Omitting steep holders from the second search's cohort sizes too fixed no further cohort, and left 401 with
+several classes. In two of 600 random fleets, 18 more sites got an error of about 1,000. One more check in the
+fallback removed that, but both rules together were not worth the lost classes.
+
+**Open.** With [one or two holders](bug-unlabelled-site-gets-faulty-holder.md), a faulty one can still pass.
+
+**Tests.** `test_empty_rooms_do_not_confirm_a_holder_with_wrong_units`,
+`test_wrong_class_of_the_nearest_holder_does_not_reach_empty_rooms`,
+`test_holder_with_wrong_units_is_removed_beside_holders_without_a_common_class`,
+`test_wrong_holder_of_one_class_does_not_reach_empty_rooms` and
+`test_site_with_one_class_gets_no_wrong_class_of_a_distant_sole_holder`.
