@@ -12,6 +12,6 @@ from 1.02 to 1.01 on `multipath`, and from 1.98 to 2.03 on `motion`.
 
 **Tried.** Damping the anchor unless its hypothesis is class 0 gave 0.69, 1.06 and 1.98.
 
-**Open.** If the extrapolation itself is a count off, the interval misses too, as in 0.3.0.
+The extrapolation itself can be a count off. The interval [includes that error](bug-extrapolated-counts-have-narrow-intervals.md).
 
 **Test.** `test_adapting_does_not_move_class_0_past_the_empty_rows`.

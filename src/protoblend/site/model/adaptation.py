@@ -24,6 +24,7 @@ from protoblend.site.model.curve import (
     build_discriminant,
     compute_class_positions,
     compute_slope,
+    estimate_extrapolation_errors,
     move_means,
 )
 from protoblend.site.model.empty_room import EmptyRoom, estimate_vacancy_log_odds, find_empty_room
@@ -175,7 +176,11 @@ def _compute_count_deviations(
     drift_share: float,
     parameters: Parameters,
 ) -> Floats:
-    """Add to `variances` a shift along the curve, which matters most where its steps are small."""
+    """Add to `variances` the extrapolation's error, and a shift along the curve.
+
+    The shift matters most where the curve's steps are small.
+    """
+    variances = variances + estimate_extrapolation_errors(curve) ** 2
     slope = np.sqrt(np.square(metric.whiten_noise(compute_slope(curve.means))).mean()) + 1e-9
     steps = slope * np.gradient(compute_class_positions(len(curve.prior)))
     return np.asarray(np.sqrt(variances + drift_share * (parameters.drift_deviation / steps) ** 2))

@@ -30,6 +30,8 @@ class LabelledCurve(NamedTuple):
     label_deficit: float
     # Whether the samples and the blend lack class 0, but have two classes to extrapolate it from.
     extrapolates_empty_class: bool
+    # The lowest class of the samples and the blend.
+    min_known_count: int = 0
 
 
 class Discriminant(NamedTuple):
@@ -49,6 +51,13 @@ class Discriminant(NamedTuple):
 def compute_class_positions(class_count: int) -> Floats:
     """Return 0 for the empty room and 1 for 20 people. Each further person adds less."""
     return np.asarray(np.log1p(np.arange(class_count) / 5) / np.log(5))
+
+
+def estimate_extrapolation_errors(curve: LabelledCurve) -> Floats:
+    """Return the counts by which a linear and a saturating curve differ below `min_known_count`."""
+    positions, first = compute_class_positions(len(curve.means)), curve.min_known_count
+    distances = (positions[first] - positions[:first]) / (positions[first + 1] - positions[first])
+    return np.pad(distances - np.arange(first, 0, -1), (0, len(positions) - first))
 
 
 def estimate_class_prior(labels: Integers, class_count: int) -> Floats:

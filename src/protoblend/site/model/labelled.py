@@ -206,6 +206,7 @@ class ScaledSite:
             np.append(prior, rest),
             self._label_deficit,
             len(known_labels) > 1 and 0 not in known_labels,
+            int(known_labels.min(initial=len(means) - 1)),
         )
 
     def stack_centered_means(self) -> Floats:

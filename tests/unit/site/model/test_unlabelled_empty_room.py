@@ -44,19 +44,13 @@ def test_rows_far_from_the_curve_become_class_0_although_class_1_is_nearer(index
     assert model.predict(site.test.features)[site.test.labels == 0].mean() < 0.15
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="extrapolated_counts_have_narrow_intervals: they omit the extrapolation's error",
-)
 def test_interval_of_an_empty_room_includes_zero_with_only_high_labels():
     labels, missed_shares = np.repeat([4, 5, 6], 30), []
     for seed in range(4):
         model = train_model(create_rows(labels, seed, 64), labels)
         estimates = model.count_rows(create_rows(np.zeros(300), seed, 64))
         missed_shares.append(np.mean((estimates.low > 0) & (estimates.status == "ok")))
-    with check_promise():
-        assert max(missed_shares) < 0.3
+    assert max(missed_shares) < 0.3
 
 
 def test_move_is_noticed_without_a_label_of_the_empty_room():
