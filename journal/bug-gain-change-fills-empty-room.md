@@ -24,6 +24,12 @@ changed the count. The last column has the test cases with a constant gain that 
 The limit stays, since a constant gain is the more ordinary use. With the second attempt, any small difference
 would pass once a site has enough labels, so more labels would raise its error.
 
+A fifth attempt lifted the limit when the latest runs had another count without the gain's directions, by four
+standard errors. On 300 random sites, the MAE went from 0.256 to 0.259, at one from 0.14 to 3.02, and the rows
+with the status `ok` outside their interval from 2.2% to 3.6%. In two test cases, nearly all intervals missed.
+Also refitting the unadapted classifier corrected those two, but a case with a constant gain then had an MAE of
+0.22, against its limit of 0.1.
+
 **Tried for the interval.** Three ways of adding the fits' disagreement as a variance each left a site at
 which all intervals missed. The error has one sign, and a symmetric kernel hardly reaches the end of the range.
 

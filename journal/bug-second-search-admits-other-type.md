@@ -20,8 +20,13 @@ that the fleet's limit suffices. Empty rooms of different types are often within
 
 **Cost.** A site without a room type gets no second search, as in version 3.
 
-**Open.** In three of those fleets, sites without a room type or an occupied label still get another
-type's classes where version 3 gave none. They do not come from the second search.
+**Open.** In two of those fleets, sites without a room type or an occupied label still get another
+type's classes where version 3 gave none. They do not come from the second search. The
+[check of a sole neighbour](bug-second-search-admits-faulty-site.md) fixed a third fleet.
+
+**Tried.** Without a room type, a tag matched only the peers that have a row which most of them have. That passed
+the failing test, but only moved the errors. In 830 random fleets with only hardware tags, the error of 15 sites
+fell by over 5, and that of 10 rose as much. The sites that are over 5 worse than in version 3 went from 4 to 10.
 
 **Test.** `test_holder_past_the_cutoff_needs_the_room_type_and_hardware`.
 `test_site_with_only_a_hardware_tag_gets_no_class_of_partly_labelled_other_rooms` is expected to fail.

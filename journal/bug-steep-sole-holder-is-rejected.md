@@ -12,6 +12,7 @@ do not set such a row's masking noise.
 **Open.** Class 0 is still removed, and a site without labels still loses every row. A prototype accepted a
 step that is parallel to the rest of the curve. With a cosine of 0.99, it kept 188 of 200 healthy curves. But
 it also accepted a dead sensor's 0 dB as class 0 in 200 of 200, where people attenuate all features within 10%
-of each other. A wrong class is worse than a missing one.
+of each other. A wrong class is worse than a missing one: without the screening, as in version 3, one faulty
+sole holder gave healthy sites errors in the thousands, where true values were below 10.
 
 **Test.** `test_wrong_class_of_a_sole_holder_leaves_the_classes_before_it`.

@@ -21,7 +21,7 @@ curves vary by 70%, beside ten unrelated hotels, in 60 fleets.
 | 1.5, or any if the curves predict each other better than a constant | 0.28 | 1.84 | 2.23 | Not measured |
 
 The last row shows that the links which helped have unlike curves. The ratio stays: one link on one day is
-too little evidence for admitting those.
+too little evidence for admitting those. The old bug was worse: every unlabelled bus learned from a hotel.
 
 The benchmark now has 0.30 for `vacant`, and 1.76 for occupied rows.
 
