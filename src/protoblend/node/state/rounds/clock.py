@@ -17,6 +17,10 @@ from protoblend.replication.follower import LogFollower
 _MAX_WAIT_SECONDS = 0.5
 # The wall clocks can shorten a round by this much once the node has measured its age.
 _CLOCK_TOLERANCE_SECONDS = 5.0
+# Sites see a round only once the previous close is witnessed, which can take most of a short round.
+# It then stays open for this fraction of the interval, up to `_MAX_OPEN_GUARANTEE_SECONDS`.
+_OPEN_GUARANTEE_FRACTION = 0.9
+_MAX_OPEN_GUARANTEE_SECONDS = 3.0
 
 
 class RoundClock:
@@ -27,12 +31,14 @@ class RoundClock:
         self._heartbeats = heartbeats
         self._timed_deadline = 0, 0.0
         self._monotonic_deadline = 0.0
+        self._earliest_close_time = -math.inf
         # The monotonic time of the close, or None while the round's age is unknown.
         self._measured_deadline: float | None = None
 
     def get_seconds_until_close(self) -> float:
         """The round is due by a majority's wall clocks, or else by this node's monotonic one."""
-        return max(0.0, min(self._get_remaining_seconds()))
+        remaining_seconds = min(self._get_remaining_seconds())
+        return max(0.0, remaining_seconds, self._earliest_close_time - time.monotonic())
 
     def get_overdue_seconds(self) -> float:
         wall_seconds, _ = self._get_remaining_seconds()
@@ -44,6 +50,11 @@ class RoundClock:
         wall_seconds = record.closes_at - self._heartbeats.get_cluster_time()
         # `ConfirmRound` starts a new duration. `ShiftDeadline` keeps it, and so the measurements.
         if (record.round, record.duration_seconds) != self._timed_deadline:
+            if 0 < self._timed_deadline[0] == record.round - 1:
+                interval_seconds = self._follower.state.settings.round_interval_seconds
+                self._earliest_close_time = time.monotonic() + min(
+                    _OPEN_GUARANTEE_FRACTION * interval_seconds, _MAX_OPEN_GUARANTEE_SECONDS
+                )
             self._timed_deadline = record.round, record.duration_seconds
             self._monotonic_deadline = time.monotonic() + record.duration_seconds
             saw_round_open = abs(record.duration_seconds - wall_seconds) <= _CLOCK_TOLERANCE_SECONDS

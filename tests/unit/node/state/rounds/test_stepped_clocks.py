@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from protoblend.commit_log.commands import ShiftDeadline
 from protoblend.membership import heartbeats as heartbeats_module
@@ -134,3 +135,20 @@ def test_a_late_shift_changes_nothing():
             ShiftDeadline(round=number, previous_closes_at=previous_closes_at, closes_at=9000)
         )
     assert state.open_round.record.closes_at == 600
+
+
+@pytest.mark.parametrize(
+    ("interval_seconds", "delay_seconds", "expected_seconds"),
+    [(2, 1.5, 1.8), (2, 0.1, 1.9), (600, 1.5, 598.5)],
+)
+def test_a_slow_close_does_not_use_up_a_short_round(
+    monkeypatch, interval_seconds, delay_seconds, expected_seconds
+):
+    monkeypatch.setattr(clock, "time", Clock())
+    state = create_state()
+    state.settings = replace(state.settings, round_interval_seconds=interval_seconds)
+    heartbeats = SimpleNamespace(find_round_deadline=lambda _: None, get_cluster_time=lambda **_: 0)
+    round_clock = clock.RoundClock(SimpleNamespace(state=state), heartbeats)
+    round_clock.get_seconds_until_close()
+    state.start_round(2, -delay_seconds, interval_seconds - delay_seconds)
+    assert round_clock.get_seconds_until_close() == pytest.approx(expected_seconds)
