@@ -174,6 +174,14 @@ class SiteModel:
         rows = convert_features(features, self.encoder.feature_count)
         return self._set_labels(rows, labels, times, NO_LABEL)
 
+    def restore_samples(
+        self, rows: NDArray[np.float32], label: int, times: Floats, max_class_size: int
+    ) -> int:
+        """For label imports: see `SampleWindow.restore_samples`."""
+        window, added_count = self._state.window.restore_samples(rows, label, times, max_class_size)
+        self._state = self._state._replace(window=window)
+        return added_count
+
     def can_encode(self, row: NDArray[np.float32]) -> bool:
         """Return whether `add_samples` would accept this row."""
         try:

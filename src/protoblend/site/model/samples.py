@@ -10,8 +10,8 @@ A correction never moves a sample to another block. A sample that repeats the va
 one is learned, but is published only as a substitute for that one, in the same block.
 """
 
-import heapq
 import itertools
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -29,6 +29,7 @@ from protoblend.site.model.arrays import (
     sort_columns,
 )
 from protoblend.site.model.digests import LABEL_BITS, LABEL_MASK, DigestLog
+from protoblend.site.model.eviction import Corrections, select_retained
 from protoblend.site.model.sample_identity import (
     EMPTY_REPEAT_LABEL,
     OCCUPIED_REPEAT_LABEL,
@@ -129,19 +130,49 @@ class SampleWindow:
         samples["status"][is_repeat] = _REPEAT + samples["label"][is_repeat]
         repeat_labels = np.where(samples["label"], OCCUPIED_REPEAT_LABEL, EMPTY_REPEAT_LABEL)
         digests = hashes[added] | np.where(is_repeat, repeat_labels, samples["label"]) & LABEL_MASK
-        window = self._append_samples(samples, digests) if len(added) else self
         if len(added) == len(new):
-            return window, added_count
+            return self._append_samples(samples, digests) if len(added) else self, added_count
+        window = self._append_samples(samples, digests, evicts=False) if len(added) else self
+        arrivals = added[~is_stuck]
+        corrections = defaultdict[int, list[tuple[int, int]]](list)
         corrected = window.samples["label"].copy()
         for row_index, indices in window._match_samples(rows, new["time"], hashes).items():
             # Of several equal samples, a label repeats any one, or else corrects the latest label.
             if (label := new["label"][row_index]) not in corrected[indices]:
-                corrected[indices[corrected[indices] == corrected[indices[-1]]]] = label
+                changed = indices[corrected[indices] == corrected[indices[-1]]]
+                corrected[changed] = label
+                arrival_count = len(self.samples) + int(arrivals.searchsorted(row_index, "right"))
+                corrections[arrival_count] += [(int(index), int(label)) for index in changed]
+        is_retained = window._find_retained([window.samples], window.digests, corrections)
         if (is_changed := window.samples["label"] != corrected).any():
             window = replace(window, samples=window.samples.copy())
             window.samples["label"] = corrected
-        is_changed &= window.samples["index"] < self.log.length
+        is_changed &= is_retained & (window.samples["index"] < self.log.length)
+        if not is_retained.all():
+            window = replace(
+                window, samples=window.samples[is_retained], digests=window.digests[is_retained]
+            )
         return window, added_count + int(is_changed.sum())
+
+    def restore_samples(
+        self, rows: NDArray[np.float32], label: int, times: Floats, max_class_size: int
+    ) -> "tuple[SampleWindow, int]":
+        """Add evicted `rows` as repeats until `label` has `max_class_size` samples, and count them.
+
+        A repeat forms no new block, so without the limit repeats could evict all published samples.
+        """
+        hashes = hash_rows(rows, times)
+        is_logged, is_stuck = self.find_logged_rows(rows, times, np.full(len(rows), NO_LABEL))
+        is_evicted = is_logged & ~is_stuck & mark_first_occurrences(hashes, hashes[:0])
+        is_evicted[list(self._match_samples(rows, times, hashes))] = False
+        class_size = np.count_nonzero(self.samples["label"][self._is_current] == label)
+        indices = np.flatnonzero(is_evicted)[: max(max_class_size - int(class_size), 0)]
+        if not len(indices):
+            return self, 0
+        samples = _create_samples(rows[indices], np.full(len(indices), label), times[indices])
+        samples["status"] = _REPEAT + label
+        digests = hashes[indices] | (OCCUPIED_REPEAT_LABEL if label else EMPTY_REPEAT_LABEL)
+        return self._append_samples(samples, digests), len(indices)
 
     def find_samples(self, rows: NDArray[np.float32], times: Floats) -> list[np.void | None]:
         """Return the sample of each row, unless it has none or that is withdrawn."""
@@ -152,9 +183,15 @@ class SampleWindow:
                 samples[row_index] = self.samples[index]
         return samples
 
-    def find_logged_rows(self, rows: NDArray[np.float32], times: Floats) -> Booleans:
-        """Mark the rows that were added with these times since the last reset, also if evicted."""
-        return self.log.contains_rows(hash_rows(rows, times), LABEL_MASK)
+    def find_logged_rows(
+        self, rows: NDArray[np.float32], times: Floats, labels: Integers
+    ) -> tuple[Booleans, Booleans]:
+        """Mark the rows that were added with these times since the last reset, also if evicted.
+
+        The second result marks those that were added with `labels`.
+        """
+        digests = hash_rows(rows, times) | labels & LABEL_MASK
+        return self.log.contains_rows(digests, LABEL_MASK), self.log.contains_rows(digests, 0)
 
     def find_known_rows(
         self, rows: NDArray[np.float32], times: Floats
@@ -347,26 +384,39 @@ class SampleWindow:
         is_retired = np.isin(digests >> LABEL_BITS, self.retired_digests >> LABEL_BITS)
         return np.asarray((digests & LABEL_MASK) + CLASS_COUNT * is_retired)
 
-    def _append_samples(self, new: NDArray[np.void], new_digests: Integers) -> "SampleWindow":
+    def _append_samples(
+        self, new: NDArray[np.void], new_digests: Integers, *, evicts: bool = True
+    ) -> "SampleWindow":
         new["index"] = self.log.length + np.arange(len(new))
         log = self.log.append_digests(new_digests)
         if not (is_labelled := new["label"] != NO_LABEL).all():
             new, new_digests = new[is_labelled], new_digests[is_labelled]
-        indices = np.concatenate([self.samples["index"], new["index"]])
         digests = np.concatenate([self.digests, new_digests])
         row_hashes = digests >> LABEL_BITS
-        is_retained = np.ones(len(indices), bool)
-        if len(indices) > WINDOW_SIZE:
-            expiries = indices + row_hashes % (_MAX_EXTENSION_RATIO * WINDOW_SIZE)
-            statuses = np.concatenate([self.samples["status"], new["status"]])
-            repeat_queues = statuses - _REPEAT + _REPEAT_QUEUE_OFFSET
-            queues = np.where(statuses >= _REPEAT, repeat_queues, self._compute_queues(digests))
-            is_retained = _select_retained(queues, expiries)
+        is_retained = np.ones(len(digests), bool)
+        if evicts:
+            is_retained = self._find_retained([self.samples, new], digests, {})
         samples = concatenate_selected(self.samples, new, is_retained)
         if (new["status"] == _CORRECTION).any():
             is_latest = mark_first_occurrences(row_hashes[::-1], row_hashes[:0])[::-1]
             samples["status"][~is_latest[is_retained]] = _SUPERSEDED
         return SampleWindow(samples, digests[is_retained], log, self.retired_digests)
+
+    def _find_retained(
+        self, tables: list[NDArray[np.void]], digests: Integers, corrections: Corrections
+    ) -> Booleans:
+        """Mark the samples of the concatenated `tables` that stay in the window."""
+        if len(digests) <= WINDOW_SIZE:
+            return np.ones(len(digests), bool)
+        indices, statuses, labels = (
+            np.concatenate([table[name] for table in tables])
+            for name in ("index", "status", "label")
+        )
+        expiries = indices + (digests >> LABEL_BITS) % (_MAX_EXTENSION_RATIO * WINDOW_SIZE)
+        repeat_queues = statuses - _REPEAT + _REPEAT_QUEUE_OFFSET
+        queues = np.where(statuses >= _REPEAT, repeat_queues, self._compute_queues(digests))
+        is_retired = queues % _REPEAT_QUEUE_OFFSET >= CLASS_COUNT
+        return select_retained(queues, labels, is_retired, expiries, corrections, WINDOW_SIZE)
 
     @cached_property
     def _is_unusable(self) -> Booleans:
@@ -425,34 +475,6 @@ def _find_blocks(queues: Integers) -> Integers:
     classes = [np.flatnonzero(queues == label) for label in range(CLASS_COUNT)]
     complete = [indices[: len(indices) // BLOCK_SIZE * BLOCK_SIZE] for indices in classes]
     return np.concatenate(complete).reshape(-1, BLOCK_SIZE)
-
-
-def _select_retained(queues: Integers, expiries: Integers) -> Booleans:
-    """Replay the arrivals. When the window overflows, its largest queue loses a block.
-
-    That is the complete block whose first sample has the lowest of `expiries`. A class's repeats
-    count as part of its queue, but form their own blocks.
-    """
-    is_retained = np.ones(len(queues), bool)
-    heaps: list[list[tuple[int, list[int]]]] = [[] for _ in range(2 * _REPEAT_QUEUE_OFFSET)]
-    pending: list[list[int]] = [[] for _ in heaps]
-    sample_count, block_counts = 0, [0] * _REPEAT_QUEUE_OFFSET
-    for index, queue in enumerate(queues.tolist()):
-        pending[queue].append(index)
-        if len(block := pending[queue]) == BLOCK_SIZE:
-            heapq.heappush(heaps[queue], (int(expiries[block[0]]), block))
-            pending[queue] = []
-            block_counts[queue % _REPEAT_QUEUE_OFFSET] += 1
-        sample_count += 1
-        if sample_count > WINDOW_SIZE:
-            largest_queue = block_counts.index(max(block_counts))
-            heap, repeats = heaps[largest_queue::_REPEAT_QUEUE_OFFSET]
-            if repeats and (not heap or repeats[0] < heap[0]):
-                heap = repeats
-            is_retained[heapq.heappop(heap)[1]] = False
-            block_counts[largest_queue] -= 1
-            sample_count -= BLOCK_SIZE
-    return is_retained
 
 
 def _rename_digests(digests: Integers, new_hashes: dict[int, int]) -> Integers:

@@ -22,10 +22,17 @@ from numpy.typing import ArrayLike, NDArray
 from protoblend.runtime.files import write_file
 from protoblend.site.encoder import convert_features
 from protoblend.site.errors import StateError
-from protoblend.site.labels import NO_LABEL, LabelPeriods, LabelResult, find_periods, select_samples
+from protoblend.site.labels import (
+    NO_LABEL,
+    SAMPLES_PER_LABEL_AND_HOUR,
+    LabelPeriods,
+    LabelResult,
+    find_periods,
+    select_samples,
+)
 from protoblend.site.model import SiteModel
 from protoblend.site.state.directory_lock import DirectoryLockedError
-from protoblend.site.state.label_ledger import LabelLedger, Period
+from protoblend.site.state.label_ledger import LabelLedger, Period, create_row_period
 from protoblend.site.state.row_history import RETENTION_SECONDS, RowHistory
 from protoblend.site.state.store import SiteStore
 
@@ -66,7 +73,7 @@ def add_direct_samples(
         # If the rows cannot be read, no import can change their samples either.
         with contextlib.suppress(OSError):
             periods = {
-                _create_row_period(seconds, int(samples[seconds]["label"]))
+                create_row_period(seconds, int(samples[seconds]["label"]))
                 for seconds, row in history.read_rows(sample_times)
                 if seconds in samples and np.array_equal(row, samples[seconds]["features"])
             }
@@ -147,7 +154,7 @@ def _apply_labels(
     if store.released_label_sources:
         # Later imports replace the spans that show which source gave a sample.
         is_read |= [source is not None for source in old_sources]
-    samples, is_logged = _find_samples(model, history, times, is_read)
+    samples, is_logged, is_repeat = _find_samples(model, history, times, imported_labels, is_read)
     ledger = _add_sample_labels(ledger, times, samples, old_labels)
     samples = {i: sample for i, sample in samples.items() if is_labelled[i] or is_cleared[i]}
     ledger = ledger.add_import(labels, cleared_periods, times)
@@ -160,9 +167,12 @@ def _apply_labels(
 
     is_matched = is_labelled.copy()
     is_matched[is_labelled] = ~history.find_ambiguous_rows(times[is_labelled])
-    # An evicted sample cannot be added again, so it must not use up the limit of another label.
+    # The ledger lacks the labels that version 0.3.0 gave to evicted samples, but the log has them.
+    is_unknown = (old_labels == NO_LABEL) & [source is not None for source in old_sources]
+    is_changed = (new_labels != old_labels) & ~(is_unknown & is_repeat)
+    # `set_labels` ignores an evicted sample, so it must not use up the limit of another label.
     is_evicted = is_logged & ~np.isin(times, model.sample_window.samples["time"])
-    is_candidate = is_matched & ~(is_evicted & (new_labels != old_labels))
+    is_candidate = is_matched & ~(is_evicted & is_changed)
     selected = _select_new_samples(model, times, new_labels, is_candidate, is_logged, samples)
     row_labels = {int(index): int(new_labels[index]) for index in selected}
     for index, sample in samples.items():
@@ -174,17 +184,43 @@ def _apply_labels(
         elif sample.origin_index == index or sample.label == old_labels[index]:
             row_labels[index] = int(new_labels[sample.origin_index])
     history.sync_rows()
+    # Corrections go first, so that no new sample evicts a sample under its old label.
+    corrected = {index for index in row_labels if is_logged[index] or index in samples}
     # Everything is read before the first change, so that a failed import changes nothing.
     changes = [
         (row, row_labels[index], times[index])
-        for index, row in _read_rows(history, times, np.array(sorted(row_labels), np.intp))
+        for indices in (corrected, row_labels.keys() - corrected)
+        for index, row in _read_rows(history, times, np.array(sorted(indices), np.intp))
         if index in row_labels and (index in samples or model.can_encode(row))
     ]
+    evicted = _read_class_rows(model, history, times, new_labels, is_matched & ~is_candidate)
     store.label_ledger, store.released_label_sources = ledger, {}
     batches = (
         changes[start : start + _BATCH_SIZE] for start in range(0, len(changes), _BATCH_SIZE)
     )
-    return is_matched, sum(model.set_labels(*zip(*batch, strict=True)) for batch in batches)
+    changed_count = sum(model.set_labels(*zip(*batch, strict=True)) for batch in batches)
+    for label, rows in evicted.items():
+        changed_count += model.restore_samples(
+            np.array(list(rows.values())), label, times[list(rows)], SAMPLES_PER_LABEL_AND_HOUR
+        )
+    return is_matched, changed_count
+
+
+def _read_class_rows(
+    model: SiteModel,
+    history: RowHistory,
+    times: NDArray[np.float64],
+    labels: NDArray[np.int64],
+    is_selected: NDArray[np.bool_],
+) -> dict[int, dict[int, NDArray[np.float32]]]:
+    """Return each label's last `SAMPLES_PER_LABEL_AND_HOUR` selected rows, by index in `times`."""
+    class_rows: dict[int, dict[int, NDArray[np.float32]]] = {}
+    for label in np.unique(labels[is_selected]).tolist():
+        indices = np.flatnonzero(is_selected & (labels == label))[-SAMPLES_PER_LABEL_AND_HOUR:]
+        for index, row in _read_rows(history, times, indices):
+            if index in indices and model.can_encode(row):
+                class_rows.setdefault(label, {})[index] = row
+    return class_rows
 
 
 def _find_week_start(labels: LabelPeriods, times: NDArray[np.float64]) -> float:
@@ -226,14 +262,20 @@ def _find_samples(
     model: SiteModel,
     history: RowHistory,
     times: NDArray[np.float64],
+    labels: NDArray[np.int64],
     is_selected: NDArray[np.bool_],
-) -> tuple[dict[int, _Sample], NDArray[np.bool_]]:
-    """Return the selected rows' samples by their index in `times`, and mark all that were one."""
-    is_logged = np.zeros(len(times), bool)
+) -> tuple[dict[int, _Sample], NDArray[np.bool_], NDArray[np.bool_]]:
+    """Return the selected rows' samples by their index in `times`.
+
+    Also mark all rows that were ever added, and those that were added with their one of `labels`.
+    """
+    is_logged, is_repeat = np.zeros((2, len(times)), bool)
     samples, rows = {}, _read_rows(history, times, np.flatnonzero(is_selected))
     while batch := dict(itertools.islice(rows, _BATCH_SIZE)):
         indices, features = list(batch), np.array(list(batch.values()))
-        is_logged[indices] = model.sample_window.find_logged_rows(features, times[indices])
+        is_logged[indices], is_repeat[indices] = model.sample_window.find_logged_rows(
+            features, times[indices], labels[indices]
+        )
         found = model.find_samples(features, times[indices])
         for index, sample in zip(batch, found, strict=True):
             if sample is not None:
@@ -243,7 +285,7 @@ def _find_samples(
                     index if origin_index is None else origin_index,
                     origin_index is None,
                 )
-    return samples, is_logged
+    return samples, is_logged, is_repeat
 
 
 def _find_time(times: NDArray[np.float64], seconds: float) -> int | None:
@@ -266,16 +308,12 @@ def _add_sample_labels(
         if origin_index == index and is_missing:
             seconds = float(times[index])
             for key in enumerate(ledger.list_released_sources(seconds) or [None]):
-                layers.setdefault(key, []).append(_create_row_period(seconds, label))
+                layers.setdefault(key, []).append(create_row_period(seconds, label))
     for depth, source in sorted(layers, key=lambda key: -key[0]):
         ledger = ledger.add_layer(
             source, layers[depth, source], times, is_released=source is not None
         )
     return ledger
-
-
-def _create_row_period(seconds: float, label: int) -> Period:
-    return Period(seconds, math.nextafter(seconds, math.inf), label)
 
 
 def submit_request(directory: Path, labels: LabelPeriods) -> LabelResult | None:

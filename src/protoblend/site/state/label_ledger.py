@@ -34,7 +34,7 @@ class Layer(NamedTuple):
     source: str | None
     periods: list[Period]
     # Whether the source labelled these times with version 0.3.0, which did not store its labels.
-    # Any of them may be a repeat, so every later import overrides them.
+    # Any of them may be a repeat, so they lie below other layers, and any import overrides them.
     is_released: bool = False
 
 
@@ -120,7 +120,7 @@ class LabelLedger(NamedTuple):
             if not labels.replaces_source:
                 # A label that the source repeats stays below any later correction.
                 changed = _invert_periods(self._find_repeats(source, periods))
-                released = [item[:2] for item in self._list_periods(source, only_released=True)]
+                released = self._find_possible_repeats(source, periods)
                 periods = list(_clip_periods(periods, changed))
                 gaps = [Period(*period, NO_LABEL) for period in cleared]
                 cleared = [period[:2] for period in _clip_periods(gaps, changed)]
@@ -144,7 +144,10 @@ class LabelLedger(NamedTuple):
         *,
         is_released: bool = False,
     ) -> Self:
-        """Put `periods` over the other labels, as far as they are in hours with recorded rows."""
+        """Put `periods` over the other labels, as far as they are in hours with recorded rows.
+
+        With `is_released`, they stay below the layers without it.
+        """
         hours = dict(self.hours)
         for hour in _list_hours(times):
             bounds = hour * _HOUR_SECONDS, (hour + 1) * _HOUR_SECONDS
@@ -154,15 +157,42 @@ class LabelLedger(NamedTuple):
                 # A source has one label for each time.
                 covered = [period[:2] for period in new]
                 layers = _remove_periods({hour: hours.get(hour, [])}, source, covered).get(hour, [])
+                upper = [layer for layer in layers if is_released and not layer.is_released]
+                layers = [layer for layer in layers if layer.is_released or not is_released]
                 if layers and layers[-1].source == source and layers[-1].is_released == is_released:
                     layers, new = layers[:-1], _merge_periods(sorted(layers[-1].periods + new))
-                hours[hour] = [*layers, Layer(source, new, is_released)]
+                hours[hour] = [*layers, Layer(source, new, is_released), *upper]
         return self._replace(hours=hours)
 
     def _list_periods(self, source: str, *, only_released: bool = False) -> list[Period]:
         layers = (layer for layers in self.hours.values() for layer in layers)
         layers = (layer for layer in layers if layer.is_released or not only_released)
         return sorted(period for layer in layers if layer[0] == source for period in layer.periods)
+
+    def _find_possible_repeats(self, source: str, periods: list[Period]) -> Coverage:
+        """Return the times of the released layers of `source`, except in edited `periods`.
+
+        A period is edited if `source` is known to have given another label to any part of it.
+        """
+        released = self._list_periods(source, only_released=True)
+        known = [period for period in released if self._is_label_known(source, period)]
+        edited = [
+            new[:2]
+            for new in periods
+            if any(old.label != new.label for old in _clip_periods(known, [new[:2]]))
+        ]
+        return [period[:2] for period in _clip_periods(released, _invert_periods(edited))]
+
+    def _is_label_known(self, source: str, period: Period) -> bool:
+        """A label that was inferred from a sample may be that of another source that has it."""
+        if period.label == NO_LABEL:
+            return False
+        return period != create_row_period(period.start, period.label) or not any(
+            start <= period.start < end and label == period.label
+            for layer in self.hours[int(period.start // _HOUR_SECONDS)]
+            if layer.is_released and layer.source != source
+            for start, end, label in layer.periods
+        )
 
     def _find_released_coverage(self) -> Coverage:
         """Return the times whose top layer has `is_released`."""
@@ -203,6 +233,10 @@ class LabelLedger(NamedTuple):
                 "the labels that earlier imports gave between them would be removed. Correct its "
                 "time, import it by itself, or replace all earlier labels (--replace)"
             )
+
+
+def create_row_period(seconds: float, label: int) -> Period:
+    return Period(seconds, math.nextafter(seconds, math.inf), label)
 
 
 def _list_hours(times: NDArray[np.float64]) -> list[int]:

@@ -354,3 +354,97 @@ def test_repeated_imports_keep_a_correction_through_an_upgrade(tmp_path, release
             for source, label in source_labels:
                 add_labels(store, [(*span, label)], source)
             assert get_labels(store) == dict.fromkeys(times, 3)
+
+
+def add_released_labels(store, times, label, sources, span, latest_span=None):
+    """Leave the state of imports by version 0.3.0, of which the last gave `label`."""
+    store.model.add_samples(create_rows(store, times), len(times) * [label], times)
+    for source in sources:
+        store.released_label_sources[source] = ReleasedSource([span], latest_span or span)
+
+
+@pytest.mark.parametrize(
+    ("released_sources", "released_label", "sources"),
+    [
+        (["door"], 7, ["staff", "door", "door"]),
+        (["door", "staff"], 4, ["staff", "door", "door"]),
+        (["door", "staff"], 4, ["door", "staff", "door"]),
+    ],
+)
+def test_unchanged_file_keeps_a_correction_from_after_the_upgrade(
+    tmp_path, released_sources, released_label, sources
+):
+    span = START, START + 3600
+    times = list(range(*span, STEP_SECONDS))
+    with open_store(tmp_path) as store:
+        record_rows(store, times)
+        add_released_labels(store, times[::2], released_label, released_sources, span)
+        for source in sources:
+            add_labels(store, [(*span, {"door": 7, "staff": 3}[source])], source)
+        assert get_labels(store) == dict.fromkeys(times, 3)
+        add_labels(store, [(*span, 8)], "door")
+        assert get_labels(store) == dict.fromkeys(times, 8)
+
+
+def test_sample_of_an_unknown_source_marks_no_period_as_edited(tmp_path):
+    span, latest_span = (START, START + 3600), (START + 3600, START + 7200)
+    times = list(range(*span, STEP_SECONDS))
+    with open_store(tmp_path) as store:
+        record_rows(store, times)
+        add_released_labels(store, times[::2], 3, ["door", "staff"], span, latest_span)
+        add_labels(store, [(*span, 7)], "door")
+        add_labels(store, [(*span, 3)], "staff")
+        assert get_labels(store) == dict.fromkeys(times, 3)
+
+
+@pytest.mark.parametrize(("label", "expected_count"), [(3, 0), (18, SAMPLES_PER_LABEL_AND_HOUR)])
+def test_evicted_samples_from_0_3_0_are_replaced_only_by_a_correction(
+    tmp_path, monkeypatch, label, expected_count
+):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 60)
+    span = START, START + 30 * 3600
+    times = list(range(*span, 60))
+    with open_store(tmp_path) as store:
+        record_rows(store, times)
+        add_released_labels(store, times[::4], 3, ["door"], span)
+        result = add_labels(store, [(START, START + 3600, label)], "door")
+        assert result.changed_sample_count == expected_count
+
+
+def test_correction_restores_evicted_samples_in_their_blocks(tmp_path, monkeypatch):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 60)
+    span = START, START + 40 * 3600
+    times = list(range(*span, STEP_SECONDS))
+    with open_store(tmp_path) as store:
+        record_rows(store, times)
+        add_labels(store, [(*span, 3)], "door")
+        assert min(get_labels(store)) > times[11]
+        add_labels(store, periods := [(times[1], times[11], 18)], "staff")
+    with open_store(tmp_path) as store:
+        labels = get_labels(store)
+        assert [seconds for seconds in labels if labels[seconds] == 18] == times[1:11]
+        published = store.model.sample_window.select_published()
+        assert published["time"][published["label"] == 18].tolist() == times[3:9]
+        assert add_labels(store, periods, "staff").changed_sample_count == 0
+
+
+def test_import_corrects_samples_before_it_evicts_any(tmp_path, monkeypatch):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 60)
+    span = START + 30 * 3600, START + 31 * 3600
+    with open_store(tmp_path) as store:
+        record_rows(store, range(START, span[1], STEP_SECONDS))
+        add_labels(store, [(*span, 3)], "door")
+        add_labels(store, [(START, span[0], 3), (*span, 18)], "door")
+        assert list(get_labels(store).values()).count(18) == 12
+
+
+@pytest.mark.xfail(
+    strict=True, reason="repeat_refills_hour: other sources' evicted rows are not read"
+)
+def test_repeated_import_replaces_no_evicted_sample_of_another_source(tmp_path, monkeypatch):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 60)
+    with open_store(tmp_path) as store:
+        record_rows(store, range(START, START + 30 * 3600, 60))
+        add_labels(store, [(START, START + 1800, 3)], "staff")
+        add_labels(store, periods := [(START + 1800, START + 30 * 3600, 3)], "door")
+        assert add_labels(store, periods, "door").changed_sample_count == 0
