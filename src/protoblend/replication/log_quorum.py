@@ -139,7 +139,9 @@ class LogQuorum:
     async def get_published_log(self, after_index: int) -> PublishedLog:
         progress, page = self._get_progress(), self.recent_entries.get_page(after_index)
         index = max(progress.held_index, self._first_read_index) if self.has_read_log else None
-        return PublishedLog(index, page, progress)
+        # `progress` has the verified term, in which such a page may hold an undone entry.
+        is_suspect = after_index <= self._continuity.suspect_index
+        return PublishedLog(index, None if is_suspect else page, progress)
 
     async def read_published_page(self, after_index: int) -> LogPage | None:
         """Return None if nothing above `after_index` was published before this call.

@@ -84,6 +84,20 @@ async def test_only_a_log_that_a_later_term_has_kept_is_continued(own_entries):
         assert not reader.is_witnessed(2)
 
 
+async def test_a_node_does_not_serve_an_entry_that_etcd_has_undone():
+    network = Network()
+    network.reachable_names = "ab"
+    for node in network.nodes.values():
+        await node._continuity.verify_term(1)
+    network.nodes["a"].recent_entries.add_page(1, LogPage({2: b"undone"}, 2, 2))
+    network.nodes["a"]._continuity.suspect_index = 2
+    await network.nodes["b"].publish_index(2, 2)
+    with pytest.raises(UnavailableError):
+        await network.nodes["c"].read_published_page(1)
+    network.nodes["b"].recent_entries.add_page(1, PAGE)
+    assert await network.nodes["c"].read_published_page(1) == PAGE
+
+
 def test_recent_entries_have_no_gap(monkeypatch):
     monkeypatch.setattr(recent_entries, "_MAX_ENTRY_COUNT", 2)
     entries = recent_entries.RecentEntries()
