@@ -14,9 +14,8 @@ linearizable read and, after a restart, no request at all. The comparison of mem
 | Compare the last item of its database file with the majority's | Passed our test but not the finder's, probably because the others had compacted that revision |
 | **Read the member's write-ahead log** | Chosen |
 
-**Fix.** A member rejoins if three inspections in a row, at least 10 s apart and with a quorum of the others, find that it
-knows a later term than that of its last entry, and receives neither entries nor a snapshot.
-A wrong guess costs a rejoin. A member that still
+**Fix.** A member rejoins if it knows a later term than that of its last entry, receives neither entries nor a snapshot,
+and another member's log [proves the divergence](bug-partial-cut-discards-healthy-member.md). A member that still
 answers is also read without a quorum, and rejoins if a majority has another item or none at its last revision.
 
 **Tests.** The case `restart` of `test_a_node_that_applied_an_undone_entry_skips_no_upload`, and

@@ -28,6 +28,7 @@ from protoblend.membership.disk.identity import Disk, DiskRecord
 from protoblend.membership.disk.probe import PROBE_INTERVAL_SECONDS, DiskProbe
 from protoblend.membership.disk.reserve import DiskReserve
 from protoblend.membership.disk_recorder import DiskStateRecorder
+from protoblend.membership.divergence import has_diverged
 from protoblend.membership.etcd.comparison import MemberComparator
 from protoblend.membership.etcd.members import EtcdMembers
 from protoblend.membership.etcd.monitor import (
@@ -41,6 +42,7 @@ from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.errors import UnavailableError
 from protoblend.replication.checkpointer import Checkpointer
 from protoblend.replication.follower import LogFollower
+from protoblend.replication.node_client import NodeClient
 from protoblend.replication.repair import Repairer
 from protoblend.replication.replicator import Replicator
 from protoblend.runtime.tasks import run_periodically
@@ -250,6 +252,7 @@ class AggregatorRole(Role):
         repairer: Repairer,
         checkpointer: Checkpointer,
         etcd: EtcdClient,
+        client: NodeClient,
     ) -> None:
         super().__init__(bundle, follower, replicator, heartbeats)
         address = bundle.config.node
@@ -270,6 +273,7 @@ class AggregatorRole(Role):
             self._admission,
             self.list_aggregators,
             MemberComparator(etcd, address, self.list_aggregators),
+            lambda: has_diverged(bundle.data_directory, client, self.list_aggregators),
         )
         self._monitor = MemberMonitor(members, log, checkpointer)
         self._probe = DiskProbe(bundle.data_directory, bundle.config.min_free_disk_bytes)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 from protoblend.commit_log.etcd_log import CommitPosition, EtcdLog
 from protoblend.config.node import ConfigError, NodeBundle
@@ -60,6 +60,7 @@ class Supervisor:
         admission: Admission,
         list_aggregators: Callable[[], list[NodeAddress]],
         comparator: MemberComparator,
+        has_diverged: Callable[[], Awaitable[bool]],
     ) -> None:
         # What the node waits for, or None while its member runs on a trusted disk.
         self.waiting_reason: str | None = "reading the disk"
@@ -68,6 +69,8 @@ class Supervisor:
         self._witness: WalWitness | None = None
         self._bundle = bundle
         self._comparator = comparator
+        self._verdict = Verdict.UNKNOWN
+        self._has_diverged = has_diverged
         self._recorder = recorder
         self._heartbeats = heartbeats
         self._log = log
@@ -238,13 +241,16 @@ class Supervisor:
         process = EtcdProcess(self._bundle, recorder.disk.etcd_directory, peer_urls, is_new=is_new)
         watchdog = asyncio.create_task(self._wait_until_member_hangs())
         comparison = asyncio.create_task(self._wait_until_member_differs())
+        divergence = asyncio.create_task(self._wait_until_log_diverges())
         filler = asyncio.create_task(self._write_while_learner(learner_id))
         staleness = asyncio.create_task(self._handshake.wait_until_member_is_stale())
         try:
             while (exit_status := process.get_exit_status()) is None:
                 if recorder.status is None or watchdog.done() or process.is_outdated():
                     break
-                if recorder.find_fork() or comparison.done() or staleness.done():
+                if recorder.find_fork() or staleness.done():
+                    break
+                if comparison.done() or divergence.done():
                     break
                 if learner_id is not None and recorder.disk.has_wal():
                     self._handshake.end_announcement()
@@ -261,8 +267,11 @@ class Supervisor:
             self.waiting_reason = self.waiting_reason or "the etcd member is restarting"
         finally:
             self.is_member_verified, self._witness = False, None
-            is_different = comparison.done() and comparison.exception() is None
+            is_different = any(
+                task.done() and task.exception() is None for task in (comparison, divergence)
+            )
             comparison.cancel()
+            divergence.cancel()
             watchdog.cancel()
             filler.cancel()
             staleness.cancel()
@@ -315,37 +324,37 @@ class Supervisor:
 
     async def _wait_until_member_differs(self) -> None:
         """Keep `is_member_verified` current, and return once the others can replace the member."""
-        difference_count = rejection_count = outdated_index = 0
-        inspection_time = time.monotonic()
-        while (
-            max(difference_count, rejection_count) < _MAX_DIFFERENCE_COUNT
-            or not self._admission.has_quorum()
-        ):
+        difference_count = 0
+        while difference_count < _MAX_DIFFERENCE_COUNT or not self._admission.has_quorum():
             # An unanswered call would be retried only after a longer delay.
             is_started = await self._get_member_id() is not None
             verdict = await self._comparator.compare_members() if is_started else Verdict.UNKNOWN
+            self._verdict = verdict
             if verdict is Verdict.EQUAL:
                 self.is_member_verified, difference_count = True, 0
             elif verdict is Verdict.DIFFERENT:
                 self.is_member_verified, difference_count = False, difference_count + 1
-            if verdict is Verdict.EQUAL or not self._admission.has_quorum():
-                rejection_count, inspection_time = 0, time.monotonic()
-            elif time.monotonic() > inspection_time + _LOG_INSPECTION_INTERVAL_SECONDS:
-                index = await asyncio.to_thread(self._find_outdated_index)
-                # A member that catches up has another index each time.
-                rejection_count = (
-                    rejection_count + 1 if index == outdated_index != 0 else min(index, 1)
-                )
-                outdated_index, inspection_time = index, time.monotonic()
             await asyncio.sleep(
                 _COMPARISON_INTERVAL_SECONDS if self.is_member_verified else _WATCH_INTERVAL_SECONDS
             )
 
-    def _find_outdated_index(self) -> int:
-        """A member that committed an undone entry accepts none from a later leader. Blocking."""
-        directory = self._bundle.data_directory / MEMBER_DIRECTORY
-        is_receiving_snapshot = any(directory.glob("snap/tmp*"))
-        return 0 if is_receiving_snapshot else find_outdated_last_index(directory / "wal")
+    async def _wait_until_log_diverges(self) -> None:
+        """Return once `has_diverged` is True and the others can replace the member."""
+        directory = self._bundle.data_directory / MEMBER_DIRECTORY / "wal"
+        previous_index, inspection_count = 0, 0
+        while True:
+            await asyncio.sleep(_LOG_INSPECTION_INTERVAL_SECONDS)
+            if self._verdict is Verdict.EQUAL or not self._admission.has_quorum():
+                inspection_count = 0
+                continue
+            index = await asyncio.to_thread(find_outdated_last_index, directory)
+            # A member that catches up has another index each time.
+            inspection_count = inspection_count + 1 if index == previous_index != 0 else 0
+            previous_index = index
+            # Each aggregator parses a WAL file for the proof, so the interval doubles.
+            is_due = inspection_count.bit_count() == 1
+            if is_due and await self._has_diverged() and self._admission.has_quorum():
+                return
 
     async def _wait_until_member_hangs(self) -> None:
         # A starting member is silent until it has a quorum, and may replay its WAL for a while.

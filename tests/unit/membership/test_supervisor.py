@@ -56,6 +56,7 @@ class Aggregator:
         self.admission.begin_admission.return_value = 1
         self.log, self.comparator = AsyncMock(), AsyncMock()
         self.comparator.compare_members.return_value = Verdict.EQUAL
+        self.has_diverged = AsyncMock(return_value=False)
         self.supervisor = supervisor.Supervisor(
             bundle,
             self.recorder,
@@ -65,6 +66,7 @@ class Aggregator:
             self.admission,
             lambda: bundle.config.aggregators,
             self.comparator,
+            self.has_diverged,
         )
         monkeypatch.setattr(supervisor, "EtcdProcess", self._start_process)
         monkeypatch.setattr(
@@ -283,14 +285,15 @@ async def test_a_member_that_always_exits_for_an_unknown_reason_is_replaced(
     assert bool(node.admission.begin_admission.await_count) == is_replaced
 
 
-@pytest.mark.parametrize("index_step", [0, 1])
-async def test_a_member_behind_its_term_is_replaced_only_if_its_log_does_not_grow(
-    node, start_attempt, monkeypatch, index_step
+@pytest.mark.parametrize(("index_step", "has_diverged"), [(0, True), (1, True), (0, False)])
+async def test_a_member_behind_its_term_is_replaced_only_if_its_log_has_diverged(
+    node, start_attempt, monkeypatch, index_step, has_diverged
 ):
+    node.has_diverged.return_value = has_diverged
     find_index = Mock(side_effect=itertools.count(5, index_step))
     monkeypatch.setattr(supervisor, "find_outdated_last_index", find_index)
     monkeypatch.setattr(supervisor, "_LOG_INSPECTION_INTERVAL_SECONDS", 0)
     node.comparator.compare_members.return_value = Verdict.UNKNOWN
     attempt = start_attempt()
     await wait_briefly(lambda: attempt.done() or find_index.call_count > 10)
-    assert attempt.done() == (index_step == 0)
+    assert attempt.done() == (index_step == 0 and has_diverged)

@@ -138,6 +138,20 @@ def find_outdated_last_index(directory: Path) -> int:
     return 0
 
 
+def find_committed_position(directory: Path, max_index: int) -> RaftPosition:
+    """Return the last committed entry up to `max_index` in the file of that index, or (0, 0)."""
+    with contextlib.suppress(OSError, ValueError):
+        path = max(
+            item for item in directory.glob("*.wal") if _parse_first_index(item) <= max_index
+        )
+        entries, commit_index = _read_file_entries([path], 0)
+        index = min(commit_index, max_index)
+        if (record := entries.get(index)) and record.is_intact():
+            entry = _parse_content(record.current)[1]
+            return RaftPosition(entry.integers.get(_ENTRY_TERM, 0), index)
+    return RaftPosition(0, 0)
+
+
 def sync_wal(directory: Path, location: int) -> None:
     """etcd has fsynced the files before that of `location`."""
     pattern = f"{location // _LOCATIONS_PER_FILE:016x}-*.wal"
@@ -256,12 +270,18 @@ def read_applied_requests(directory: Path, applied_index: int) -> Iterator[bytes
 
 def _read_entries(directory: Path, after_index: int) -> tuple[dict[int, _ChainedRecord], int]:
     """Return the entries above Raft index `after_index`, and the recorded commit index."""
-    entries: dict[int, _ChainedRecord] = {}
-    terms: dict[int, int | None] = {}
-    commit_index = 0
     paths = sorted(directory.glob("*.wal"))
     while len(paths) > 1 and _parse_first_index(paths[1]) <= after_index:
         del paths[0]
+    return _read_file_entries(paths, after_index)
+
+
+def _read_file_entries(
+    paths: list[Path], after_index: int
+) -> tuple[dict[int, _ChainedRecord], int]:
+    entries: dict[int, _ChainedRecord] = {}
+    terms: dict[int, int | None] = {}
+    commit_index = 0
     for previous, record in itertools.pairwise(_iterate_records(paths)):
         try:
             record_type, message = _parse_content(record)

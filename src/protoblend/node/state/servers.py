@@ -73,7 +73,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     report_problems = create_problem_reporter(node.metrics.refusals)
 
     node_routes = create_node_routes(
-        config, follower, replica, heartbeats, rounds.blends, activity, fleet, views.summarizer
+        node.bundle, follower, replica, heartbeats, rounds.blends, activity, fleet, views.summarizer
     )
     server = await _create_server(node_routes, [create_caller_check(tls), report_problems])
     node_socket = await bind_socket(await choose_listen_host(config), config.node.peer_port)

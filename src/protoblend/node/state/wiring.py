@@ -216,7 +216,7 @@ def _create_replication(
         role = EmbeddedRole(bundle, follower, replicator, heartbeats)
     else:
         role = AggregatorRole(
-            bundle, follower, replicator, heartbeats, repairer, checkpointer, etcd
+            bundle, follower, replicator, heartbeats, repairer, checkpointer, etcd, client
         )
     return Replication(
         client,

@@ -7,7 +7,8 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from protoblend.config.node import NodeConfig
+from protoblend.config.node import NodeBundle
+from protoblend.membership.divergence import read_committed_position
 from protoblend.membership.heartbeats import FailureDetector
 from protoblend.node.state.delivery.blend_fetcher import BlendKey
 from protoblend.node.state.delivery.blend_source import BlendSource
@@ -25,7 +26,7 @@ from protoblend.replication.segment_copy import RangeRequest, read_segment_range
 
 
 def create_node_routes(
-    config: NodeConfig,
+    bundle: NodeBundle,
     follower: LogFollower,
     replica: Replica,
     heartbeats: FailureDetector,
@@ -34,6 +35,7 @@ def create_node_routes(
     fleet: Fleet,
     summarizer: Summarizer,
 ) -> list[web.RouteDef]:
+    config = bundle.config
     is_worker = config.node.role == "worker"
     store_records = replica.buffer_records if is_worker else replica.store_records
 
@@ -61,7 +63,9 @@ def create_node_routes(
         create_route("summarize-uploads", SummaryRequest, summarizer.summarize_own_uploads),
     ]
     if quorum := follower.quorum:
+        read_position = functools.partial(read_committed_position, bundle.data_directory)
         routes += [
+            create_route("read-committed-position", int, read_position),
             create_route("witness-log", WitnessRequest, quorum.answer_request),
             create_route("read-published-log", int, quorum.get_published_log),
         ]
