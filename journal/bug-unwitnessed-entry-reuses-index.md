@@ -20,6 +20,9 @@ or is compacted, it answers 503 until it has [rebuilt its state](bug-undone-entr
 members in an earlier term are refused. While etcd cannot be read, the node compares its newest entry with the other
 nodes' instead. A checkpoint is stored only once its entries are witnessed.
 
+A later review noticed that all filler revisions were equal, so a new one could pass for an undone one. Their values
+are now random (`test_no_filler_equals_the_undone_filler_that_it_replaces`).
+
 Its etcd member may have to [rejoin](bug-diverged-member-never-rejoins.md).
 
 **What remains.** Damage can also erase a vote of the second before a crash. Two leaders can then share a term, and

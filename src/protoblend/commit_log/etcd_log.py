@@ -13,6 +13,7 @@ highest revision that a majority reads is current. See journal/stale-reads.md.
 import contextlib
 import copy
 import itertools
+import os
 import struct
 import zlib
 from collections.abc import Callable, Iterable, Iterator
@@ -41,6 +42,7 @@ _MIN_PAGE_LENGTH, _INITIAL_PAGE_LENGTH, _MAX_PAGE_LENGTH = 4, 128, 1024
 # Big-endian, so that etcd's byte comparison orders checkpoints by index.
 _CHECKPOINT_INDEX = struct.Struct(">Q")
 _CHECKSUM_SIZE_BYTES = 4
+_FILLER_SIZE_BYTES = 8
 
 
 class RaftPosition(NamedTuple):
@@ -229,7 +231,7 @@ class EtcdLog:
         put = _create_put(key, index + checkpoint.digest)
         # Each member compares on its own database. Both branches write, so that a damaged member
         # keeps the same revisions as the others.
-        filler = _create_put(self._filler_key, b"")
+        filler = self._create_filler()
         # A comparison of values fails if the key does not exist.
         is_older = {"key": key, "target": "VALUE", "result": "LESS", "value": index}
         is_absent = {"key": key, "target": "VERSION", "result": "EQUAL", "version": 0}
@@ -246,7 +248,7 @@ class EtcdLog:
 
     async def write_filler(self) -> None:
         """Commit a revision that is not an entry."""
-        await self._client.call("kv/txn", {"success": [_create_put(self._filler_key, b"")]}, dict)
+        await self._client.call("kv/txn", {"success": [self._create_filler()]}, dict)
 
     async def _read_page(self, after_index: int, member_count: int) -> LogPage:
         """Not a transaction, which etcd before 3.4.20 and 3.5.7 refuses above its quota."""
@@ -372,6 +374,10 @@ class EtcdLog:
         ranges = [self._create_range(revision=at, min_mod_revision=at) for at in revisions]
         result = await self._client.read_ranges(ranges, _Transaction, validate)
         return result.get_items()
+
+    def _create_filler(self) -> dict[str, object]:
+        """The value is random, so that `Continuity` can tell it from an undone filler."""
+        return _create_put(self._filler_key, os.urandom(_FILLER_SIZE_BYTES))
 
     def _get_quorum_size(self) -> int:
         return get_majority_size(self._count_voters())

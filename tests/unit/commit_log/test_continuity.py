@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from protoblend.commit_log.etcd_log import EtcdLog
+from protoblend.commit_log.interface import Checkpoint
 from protoblend.protocol.errors import UnavailableError
 
 
@@ -21,3 +22,15 @@ async def test_a_member_that_kept_its_old_term_after_a_snapshot_gets_an_entry():
     with pytest.raises(UnavailableError, match="Raft term 2"):
         await log.read_linearizable(1)
     assert (await log.read_linearizable(1)).head_index == 1
+
+
+async def test_no_filler_equals_the_undone_filler_that_it_replaces():
+    client = Mock(call=AsyncMock())
+    log = EtcdLog(client, "cluster", "node1", lambda: 3)
+    values = set()
+    for _ in range(2):
+        await log.write_filler()
+        values.add(client.call.call_args.args[1]["success"][0]["request_put"]["value"])
+        await log.set_checkpoint(Checkpoint(1, b"digest"))
+        values.add(client.call.call_args.args[1]["failure"][0]["request_put"]["value"])
+    assert len(values) == 4
