@@ -21,5 +21,5 @@ Terms never fall within one log, so a later term proves two conflicting commits.
 **Cost.** Each aggregator parses one log file for a check, so the interval doubles from 10 s. There is no proof, and no
 rejoin, if all the others have purged that file or received the index in a snapshot.
 
-**Tests.** `tests/unit/membership/etcd/test_divergence.py` and
+**Tests.** `tests/unit/membership/test_divergence.py` and
 `test_a_member_behind_its_term_is_replaced_only_if_its_log_has_diverged`.

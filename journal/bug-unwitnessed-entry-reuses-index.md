@@ -25,7 +25,8 @@ are now random (`test_no_filler_equals_the_undone_filler_that_it_replaces`).
 
 Its etcd member may have to [rejoin](bug-diverged-member-never-rejoins.md).
 
-**What remains.** Damage can also erase a vote of the second before a crash. Two leaders can then share a term, and
+**What remains.** Damage can also [erase a vote](bug-damage-erases-last-vote.md) of the second before a crash.
+Two leaders can then share a term, and
 nothing is verified. Those files equal the ones of a member that never voted, which must start. A first version of the
 test could erase a vote, and 3 of its 10 runs lacked the receipt on one node.
 
