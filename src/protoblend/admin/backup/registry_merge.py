@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from protoblend.commit_log.commands import AuditRecord
 from protoblend.commit_log.registry import KEY_ACTIONS, Registry
+from protoblend.protocol.admin import Cohort
 
 _Item = TypeVar("_Item")
 
@@ -168,12 +169,21 @@ def _merge_sites(
     """`has_other_keys` says whether `registry` has every site key of `other`."""
     keyless_ids = []
     own_ids, other_ids = (_collect_names(e, ["sites enroll"]) for e in (own_changes, other_changes))
-    # Only an enrollment changes tags. Its audit entry does not say whether it did.
+    # An audit entry does not say whether it changed tags, so an enrollment is assumed to have.
     cohorts = {
         site_id: source.get_cohort(site_id)
         for source, site_ids in ((registry, own_ids - other_ids), (other, other_ids - own_ids))
         for site_id in site_ids & source.sites.keys()
     }
+    # A rotation can also set tags, and only a deletion clears them.
+    deleted_ids = _collect_names([*own_changes, *other_changes], ["sites delete"])
+    for source, changes in (registry, own_changes), (other, other_changes):
+        rotated_ids = _collect_names(changes, ["sites rotate"]) - deleted_ids
+        for site_id in rotated_ids & cohorts.keys() & source.sites.keys():
+            enrolled, rotated = cohorts[site_id], source.get_cohort(site_id)
+            cohorts[site_id] = Cohort(
+                enrolled.room_type or rotated.room_type, enrolled.hardware or rotated.hardware
+            )
     superseded_ids = _list_superseded_sites(registry, other, own_changes, other_changes)
     for site_id in superseded_ids:
         if (site := other.sites.get(site_id)) is None:

@@ -175,3 +175,39 @@ def test_a_later_rotation_in_the_old_cluster_ends_the_earlier_token(machine, pro
     restored, successor = merge_sequences(machine, prod, sequences, is_successor_named=True)
     with check_promise():
         assert dict(restored.list_tokens()).get("bus") != dict(successor.list_tokens())["bus"]
+
+
+def merge_tagged_rotation(machine, prod, initial_cohort, rotation_cohort):
+    """Return the site's tags after `prod` repeats its enrollment and the successor rotates it."""
+
+    def set_tags(cluster, action, cohorts):
+        fields = {"key_index": cluster.state.site_key_count - 1, "tokens": []}
+        cluster.apply_command(IssueTokens, action, "bus", cohorts=cohorts, **fields)
+
+    prod.issue_token("bus")
+    set_tags(prod, "sites enroll", {"bus": initial_cohort})
+    backup = prod.create_backup()
+    prod.stop()
+    successor = machine.restore_backup(backup, prod)
+    set_tags(prod, "sites enroll", {})
+    set_tags(successor, "sites rotate", {"bus": rotation_cohort})
+    backup = successor.create_backup()
+    successor.stop()
+    return machine.restore_backup(backup, successor).state.get_cohort("bus")
+
+
+def test_a_repeated_enrollment_does_not_clear_the_tags_of_a_rotation(machine, prod):
+    expected = Cohort("tram", "ax")
+    assert merge_tagged_rotation(machine, prod, Cohort(), expected) == expected
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="merge_reverts_tags_of_rotation: neither audit entry says whether it changed the tags",
+)
+def test_a_repeated_enrollment_does_not_revert_tags_that_a_rotation_replaced(machine, prod):
+    expected = Cohort("tram", "ax")
+    actual = merge_tagged_rotation(machine, prod, Cohort("bus", "ac"), expected)
+    with check_promise():
+        assert actual == expected
