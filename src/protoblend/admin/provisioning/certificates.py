@@ -72,6 +72,12 @@ class CertificateAuthority:
                     "or run `protoblend certificates renew` if it is right"
                 )
         allowance_seconds = CLOCK_SKEW_ALLOWANCE.total_seconds()
+        if cluster_time and (skew_seconds := now.timestamp() - cluster_time) >= allowance_seconds:
+            raise AdminError(
+                f"no key was changed, because this machine's clock is {skew_seconds / 86400:.0f} "
+                "days ahead of the cluster's, so new certificates would not be valid yet; correct "
+                "the wrong clock, and run `protoblend secrets rotate nodes`"
+            )
         clock_times = (int(time - allowance_seconds) for time in (now.timestamp(), cluster_time))
         start_times = *clock_times, *self.list_start_times()
         latest_time = max(time for time in start_times if time < now.timestamp())

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.issued import ISSUED_FILE
 from tests.support.promises import BrokenPromiseError, check_promise
@@ -57,3 +58,11 @@ def test_cutoff_follows_an_unrecorded_certificate_from_a_fast_clock(tmp_path, mo
     cutoff_time = authority.prepare_cutoff([], time.time()).next_cutoff_time
     with check_promise():
         assert cutoff_time > start_time
+
+
+def test_a_cutoff_that_a_fast_clock_puts_after_the_cluster_time_is_refused(tmp_path):
+    authority = certificates.create_authority(tmp_path)
+    cluster_time = time.time() - timedelta(days=6).total_seconds()
+    assert authority.prepare_cutoff([], cluster_time).next_cutoff_time < cluster_time
+    with pytest.raises(AdminError, match="clock is 8 days ahead of the cluster's"):
+        authority.prepare_cutoff([], time.time() - timedelta(days=8).total_seconds())
