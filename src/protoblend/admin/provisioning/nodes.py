@@ -239,12 +239,20 @@ async def _remove_voter(client: AdminClient, name: str) -> None:
         # The cluster does not know a node that has never started.
         if error.code != ErrorCode.CHANGE_REFUSED or _is_voter(status, name):
             raise
-    await wait_for_status(
-        client,
-        lambda status: status.has_quorum and not _is_voter(status, name),
-        f"{name} is removed",
-        CHANGE_TIMEOUT_SECONDS,
-    )
+
+    def check_removal(current: ClusterStatus) -> bool:
+        if not _is_voter(current, name):
+            return current.has_quorum
+        other_names = sorted({*current.removed_names} - {*status.removed_names, name})
+        voter_count = sum(node.is_voter for node in current.nodes)
+        if current.has_quorum and other_names and voter_count <= MIN_VOTER_COUNT:
+            raise AdminError(
+                f"removing {', '.join(other_names)} cancelled the removal of {name}, because at "
+                f"least {MIN_VOTER_COUNT} aggregators must remain"
+            )
+        return False
+
+    await wait_for_status(client, check_removal, f"{name} is removed", CHANGE_TIMEOUT_SECONDS)
 
 
 def _update_worker_configs(cluster: Cluster) -> list[Path]:

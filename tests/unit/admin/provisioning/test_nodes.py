@@ -85,3 +85,28 @@ async def test_an_add_is_refused_during_a_key_rotation(cluster, monkeypatch, nam
     unfinished.clear()
     await nodes.prepare_addition(client)
     assert (cluster.directory / "certificates.generation").read_text() == "new"
+
+
+def create_voter_status(voter_names, removed_names):
+    voters = {name: SimpleNamespace(name=name, is_voter=True) for name in voter_names}
+    return Mock(nodes=[*voters.values()], get_node=voters.get, removed_names=[*removed_names])
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+async def test_a_removal_fails_only_if_another_removal_cancels_it(monkeypatch, is_cancelled):
+    kept_names = "a" if is_cancelled else "ad"
+    initial_status = create_voter_status(f"{kept_names}bc", "")
+    statuses = [
+        initial_status,
+        create_voter_status(f"{kept_names}c", "b"),
+        create_voter_status(kept_names, "bc"),
+    ]
+    monkeypatch.setattr(nodes, "require_quorum_without", AsyncMock(return_value=initial_status))
+    poll_status = AsyncMock(side_effect=statuses)
+    monkeypatch.setattr("protoblend.admin.client.status.collect_status", poll_status)
+    if is_cancelled:
+        with pytest.raises(AdminError, match="cancelled the removal of c"):
+            await nodes._remove_voter(AsyncMock(), "c")
+    else:
+        await nodes._remove_voter(AsyncMock(), "c")
+    assert poll_status.await_count == (2 if is_cancelled else 3)
