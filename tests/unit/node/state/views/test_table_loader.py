@@ -1,5 +1,6 @@
 """A node's site table reads few uploads, and is the same after a restart."""
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -179,3 +180,23 @@ async def test_another_node_names_every_unreliable_site_whose_upload_has_expired
     table = await cluster.start_node().tables.load_table(4)
     with check_promise():
         assert len(rank_unreliable_sites(table)) == len(BUSES)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="absent_sites_file_keeps_deleted_sites: with over a day of retention, it is not written",
+)
+async def test_a_deleted_site_leaves_the_file_after_retention_is_raised(tmp_path):
+    cluster, _ = start_cluster(upload_retention_rounds=2)
+    file = BlockingFile(tmp_path / "file", AbsentSites)
+    node = cluster.start_node(file=file)
+    for uploads in (BUSES, {}):
+        await cluster.record_round(node, uploads)
+    assert b"bus-0" in file.read_content().site_ids
+    state = cluster.state
+    state.settings = msgspec.structs.replace(state.settings, upload_retention_rounds=576)
+    state.apply(commands.DeleteSites(site_ids=["bus-0"]))
+    await cluster.record_round(node, {})
+    with check_promise():
+        assert b"bus-0" not in (file.read_content() or AbsentSites()).site_ids
