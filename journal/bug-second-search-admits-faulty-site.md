@@ -15,11 +15,11 @@ and one selected peer checked nothing, and got a wrong class of 9,999. In the se
 that much. Fifty lost classes whose error was below 5.
 
 **Third cause.** The fallback to the holders' median kept a holder with wrong units if the healthy holders
-shared no class, because the screening's limit grows with the distance between them. It now omits holders that
+shared no class, because the screening's limit grows with the distance between them. The third fix omitted holders that
 are over five times as steep as their lower median, and those of one class, which have no slope.
 
 **Fourth cause.** A site with one class took its distance limit from a sole neighbour, whose curve it could not
-check. A sole neighbour now needs two classes in common with the site.
+check. The fourth fix required two classes in common with such a neighbour.
 
 The first two columns count 1,008 small cohorts, six in seven with a faulty holder. The others count the healthy
 sites of 1,200 random fleets that were not used to develop these fixes.
@@ -31,7 +31,12 @@ sites of 1,200 random fleets that were not used to develop these fixes.
 | Fourth | 7 | 462 | 7 | 1 | 65, of which 2 have fewer than in version 3 |
 | **Third and fourth** | 0 | 440 | | | |
 
-The errors that fell were up to 5,900, and those that rose reached 16. A wrong class is worse than a missing one.
+The errors that fell were up to 5,900, and those that rose reached 16.
+
+**Undone.** An independent test showed that both fixes harm fleets without any faulty site. With a strongly
+saturating signal, blends shrank from 21 classes to 2. An untyped hotel room got the buses' blend, with an error
+of 17.7 instead of 1.2. Two flat faulty holders also removed the healthy ones. The old bug needs a faulty site
+in a very small cohort, so the third and fourth causes are open again.
 
 **Tried.** Refusing every second blend with a suspect holder, in place of the second fix, left 15 of the 19.
 It was not kept, since one faulty site could then take the occupied classes from a cohort of any size.
@@ -45,4 +50,4 @@ fallback removed that, but both rules together were not worth the lost classes.
 `test_wrong_class_of_the_nearest_holder_does_not_reach_empty_rooms`,
 `test_holder_with_wrong_units_is_removed_beside_holders_without_a_common_class`,
 `test_wrong_holder_of_one_class_does_not_reach_empty_rooms` and
-`test_site_with_one_class_gets_no_wrong_class_of_a_distant_sole_holder`.
+`test_site_with_one_class_gets_no_wrong_class_of_a_distant_sole_holder`. The last three are expected to fail.

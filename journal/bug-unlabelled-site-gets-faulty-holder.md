@@ -8,7 +8,7 @@ to 1,004 above that of version 3.
 Version 3 often [gave only class 0](bug-empty-room-labels-hide-labelled-peers.md) there. Version 4 finds the
 holders, but two have no robust median, and an offset does not change a slope.
 
-**Open.** The [checks of slopes and sole neighbours](bug-second-search-admits-faulty-site.md) leave these fleets.
+**Open.** The undone [checks of slopes and neighbours](bug-second-search-admits-faulty-site.md) left these fleets.
 The search stays, because the old bug needed no faulty site: healthy cohorts got no occupied class, so their
 sites could not count people.
 

@@ -173,26 +173,40 @@ def test_wrong_class_of_the_nearest_holder_does_not_reach_empty_rooms(has_mean, 
     assert compute_max_error("bus", blends, CLASSES) < 5
 
 
+ADMITS_FAULTY_SITE = pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="second_search_admits_faulty_site: no class of the cohort has three occupied holders",
+)
+
+
+@ADMITS_FAULTY_SITE
 @pytest.mark.parametrize("scale", [10, 100])
 def test_holder_with_wrong_units_is_removed_beside_holders_without_a_common_class(scale):
     assert compute_error_beside_holders([[3, 4], [5, 6]], 1, has_mean=False) < 5
     max_error = compute_error_beside_holders([[3, 4], [5, 6]], scale, has_mean=False)
-    assert max_error < 5
+    with check_promise():
+        assert max_error < 5
 
 
+@ADMITS_FAULTY_SITE
 def test_site_with_one_class_gets_no_wrong_class_of_a_distant_sole_holder():
     create_sites = partial(create_cohort, "bus", tags=BUS_TAGS, has_mean=False)
     uploads = create_sites(range(10, 30), [0], offset=2) | create_sites([0], [4], offset=2)
     uploads |= create_sites([1], CLASSES, faults=[(7, 9999)])
-    assert 7 not in compute_blends(uploads)["bus-0"].classes
+    classes = compute_blends(uploads)["bus-0"].classes
+    with check_promise():
+        assert 7 not in classes
 
 
+@ADMITS_FAULTY_SITE
 def test_wrong_holder_of_one_class_does_not_reach_empty_rooms():
     create_sites = partial(create_cohort, "bus", tags=BUS_TAGS, has_mean=False)
     empty_rooms = create_sites(range(10, 30), [0])
     uploads = empty_rooms | create_sites([0], [2], offset=1000) | create_sites([1], [5])
     blends = prepare_round(uploads).compute_blends(list(empty_rooms))
-    assert compute_max_error("bus", blends, CLASSES) < 5
+    with check_promise():
+        assert compute_max_error("bus", blends, CLASSES) < 5
 
 
 @pytest.mark.xfail(

@@ -11,7 +11,7 @@ from protoblend.aggregation.native.jit import compile_kernel
 from protoblend.aggregation.panels import build_panels
 from protoblend.aggregation.peer import rule
 from protoblend.aggregation.peer.blending.calibration import OwnRows
-from protoblend.aggregation.peer.blending.curves import is_faulty_pair, remove_steep_holders
+from protoblend.aggregation.peer.blending.curves import is_faulty_pair
 from protoblend.aggregation.peer.blending.screening import MIN_MEDIAN_COUNT
 from protoblend.aggregation.peer.blending.tiles import Fleet, Reach, Tile, blend_tile
 from protoblend.aggregation.peer.search.distances import NO_PEER_KEY, SITE_MASK, decode_distances
@@ -177,8 +177,7 @@ class TagBlender:
             # The minority with occupied classes may be rooms of another type.
             return match
         is_occupied = self._table.class_masks[peers] & rule.OCCUPIED_MASK != 0
-        holders = remove_steep_holders(self._fleet.curves, peers[is_occupied])
-        return self._blend_median(holders, uses_own_scale=True) or match
+        return self._blend_median(peers[is_occupied], uses_own_scale=True) or match
 
     @functools.cached_property
     def _peers_by_tag(self) -> dict[Tag, Integers]:

@@ -44,6 +44,19 @@ def test_rows_far_from_the_curve_become_class_0_although_class_1_is_nearer(index
     assert model.predict(site.test.features)[site.test.labels == 0].mean() < 0.15
 
 
+@pytest.mark.xfail(
+    reason="high_labels_interval_excludes_zero: the probability below 0 is dropped",
+    raises=BrokenPromiseError,
+    strict=True,
+)
+def test_interval_of_an_empty_room_includes_zero_with_labels_from_15_people():
+    labels = np.repeat([15, 17, 20], 30)
+    model = train_model(create_rows(labels, 0, 64), labels)
+    estimates = model.count_rows(create_rows(np.zeros(300), 0, 64))
+    with check_promise():
+        assert np.mean((estimates.low > 0) & (estimates.status == "ok")) < 0.3
+
+
 def test_interval_of_an_empty_room_includes_zero_with_only_high_labels():
     labels, missed_shares = np.repeat([4, 5, 6], 30), []
     for seed in range(4):

@@ -5,12 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from protoblend.aggregation.arithmetic import (
-    Floats,
-    Integers,
-    compute_lower_median,
-    compute_row_distance,
-)
+from protoblend.aggregation.arithmetic import Floats, Integers, compute_row_distance
 from protoblend.aggregation.native.jit import compile_kernel, compile_subroutine, map_ranges
 from protoblend.aggregation.sites import SiteTable
 from protoblend.protocol.limits import CLASS_COUNT
@@ -76,17 +71,6 @@ def is_faulty_pair(curves: Curves, peers: Integers) -> bool:
         return False
     smaller, larger = sorted(curves.class_slopes[peers])
     return bool(larger > _MAX_PAIR_SLOPE_RATIO * smaller > 0)
-
-
-def remove_steep_holders(curves: Curves, holders: Integers) -> Integers:
-    """Return `holders` without those far steeper than their lower median.
-
-    Unlike the screening's limit, this one does not grow with the distance to a faulty holder.
-    A holder of one class has no slope to check, so it is removed too.
-    """
-    slopes = curves.class_slopes[holders]
-    typical_slope = compute_lower_median(slopes[slopes > 0], default=0.0)
-    return holders[(slopes > 0) & (slopes <= _MAX_SLOPE_COUNT * _MAX_SLOPE_COUNT * typical_slope)]
 
 
 @compile_kernel

@@ -138,11 +138,8 @@ class LocalScales:
         is_neighbor &= ~is_untyped | (2 * unlike_counts <= is_neighbor.sum(axis=1))[:, None]
         bandwidths = self._measure_bandwidths(sites[is_neighbor], cell, panels)
         is_neighbor[np.nonzero(is_neighbor)] = bandwidths > 0
-        is_comparable = _mark_comparable(queries.class_masks[far], self._sites.class_masks[sites])
         sites, neighbor_counts = sites[is_neighbor], is_neighbor.sum(axis=1)
         scales = _compute_medians(bandwidths[bandwidths > 0], is_neighbor, 0.0)
-        # A sole neighbor would set its own limit, so its curve must be checked.
-        scales[(neighbor_counts < 2) & ~(is_neighbor & is_comparable).any(axis=1)] = 0.0
         slopes = _compute_medians(self._sites.slopes[sites], is_neighbor, 0.0)
         # The slope of a sole neighbor may be faulty.
         slopes[(neighbor_counts < 2) | (types == NO_TYPE)] = 0.0

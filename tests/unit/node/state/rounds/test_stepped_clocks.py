@@ -3,7 +3,7 @@
 import asyncio
 import math
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from protoblend.commit_log.commands import ShiftDeadline
 from protoblend.membership import heartbeats as heartbeats_module
 from protoblend.node.state.rounds import clock
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.scripted import Clock
 from tests.unit.commit_log.test_state import create_address, create_state
 
@@ -152,3 +153,21 @@ def test_a_slow_close_does_not_use_up_a_short_round(
     round_clock.get_seconds_until_close()
     state.start_round(2, -delay_seconds, interval_seconds - delay_seconds)
     assert round_clock.get_seconds_until_close() == pytest.approx(expected_seconds)
+
+
+@pytest.mark.xfail(
+    reason="corrected_step_delays_close: a deadline is shifted only forward",
+    raises=BrokenPromiseError,
+    strict=True,
+)
+async def test_a_corrected_step_restores_the_deadline(monkeypatch):
+    monkeypatch.setattr(clock, "time", Clock())
+    state = create_state()
+    follower = AsyncMock(state=state, submit=AsyncMock(side_effect=state.apply))
+    heartbeats = SimpleNamespace(find_round_deadline=lambda _: None)
+    round_clock = clock.RoundClock(follower, heartbeats)
+    for cluster_time in (0, 86_400, 0):
+        heartbeats.get_cluster_time = Mock(return_value=cluster_time)
+        await round_clock.close_round_when_due()
+    with check_promise():
+        assert state.open_round.record.closes_at == pytest.approx(600, abs=10)
