@@ -81,10 +81,15 @@ class _BlockIndex:
             block = withdrawn[0]
         else:
             ranks = {index: (-count, index) for index, count in self._block_counts.items()}
-            _, block = min(
-                (max(map(ranks.__getitem__, classes)), blocks[0])
+            groups = [
+                (max(classes, key=ranks.__getitem__), blocks)
                 for classes, blocks in self._groups.items()
-            )
+            ]
+            # A class's size omits the blocks that it cannot lose, or it would lose all its others.
+            sizes = Counter[int]()
+            for index, blocks in groups:
+                sizes[index] += len(blocks)
+            _, _, block = min((-sizes[index], index, blocks[0]) for index, blocks in groups)
         self._remove_block(block)
         return block[1]
 

@@ -29,3 +29,10 @@ def test_block_is_evicted_as_its_rarest_current_label(monkeypatch, first_label):
 def test_withdrawn_blocks_are_evicted_first(monkeypatch):
     window = fill_corrected_window(monkeypatch, 18, 30 * [samples.NO_LABEL])
     assert len(window.select_current()) == 60
+
+
+def test_mixed_blocks_do_not_evict_every_new_block_of_their_common_class(monkeypatch):
+    labels = [label for rare_label in 4 * [4, 5, 6, 7, 8] for label in (3, 3, rare_label)]
+    window = fill_corrected_window(monkeypatch, 18, labels)
+    assert np.count_nonzero(window.select_published()["label"] == 3) >= 9
+    assert set(window.samples["label"]) == {3, 4, 5, 6, 7, 8}
