@@ -16,3 +16,5 @@ tags, and the state from which the two diverged may be gone.
 
 **Test.** `tests/unit/admin/backup/test_concurrent_changes.py`. The open case, and that of a site's token, are
 expected to fail.
+
+A weaker promise is no fix, so the manual's exception for rotations was removed again. The bug is a known issue.
