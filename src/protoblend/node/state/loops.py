@@ -34,6 +34,7 @@ async def start_node(node: Node) -> list[Loop]:
         run_periodically(
             functools.partial(_delete_expired_segments, node), 5.0, lambda: _may_delete(node)
         ),
+        run_periodically(node.views.tables.prune_file, 2.0, functools.partial(_may_maintain, node)),
     ]
     steps: list[tuple[Callable[[], Awaitable[object]], float]] = [
         (rounds.blends.cache_absent_site_blends, 0.5),
@@ -55,9 +56,7 @@ async def start_node(node: Node) -> list[Loop]:
 def _create_maintenance_loops(node: Node) -> list[Loop]:
     """Return an aggregator's loops whose work grows with the fleet."""
 
-    def may_maintain() -> bool:
-        # During a delivery, this work would compete with the blends for the GIL.
-        return _is_following(node) and not node.sites.lifecycle.should_defer_maintenance()
+    may_maintain = functools.partial(_may_maintain, node)
 
     def may_repair() -> bool:
         # The node is not ready until this repair has ended, so it is not deferred.
@@ -81,6 +80,11 @@ def _create_maintenance_loops(node: Node) -> list[Loop]:
 def _is_following(node: Node) -> bool:
     replication = node.replication
     return replication.follower.failure is None and replication.role.get_waiting_reason() is None
+
+
+def _may_maintain(node: Node) -> bool:
+    """During a delivery, maintenance would compete with the blends for the GIL."""
+    return _is_following(node) and not node.sites.lifecycle.should_defer_maintenance()
 
 
 def _may_delete(node: Node) -> bool:

@@ -65,14 +65,14 @@ async def _serve_node(bundle: NodeBundle) -> None:
 
     async with HttpClient(tls.node_client, lambda: tls.generation) as http_client:
         node = create_node(bundle, http_client, tls)
-        maintain_servers = await start_servers(node, tls)
+        activity = await start_servers(node, tls)
         lifecycle = node.sites.lifecycle
         collector = GarbageCollector(lifecycle.should_defer_maintenance, lifecycle.is_close_near)
         loops = [
             *await start_node(node),
             run_periodically(collector.collect_young_objects, YOUNG_INTERVAL_SECONDS),
             run_periodically(collector.collect_old_objects, OLD_INTERVAL_SECONDS),
-            run_periodically(maintain_servers, _MAINTENANCE_INTERVAL_SECONDS),
+            activity.maintain_counts(_MAINTENANCE_INTERVAL_SECONDS),
             run_periodically(pid_file.acquire, _MAINTENANCE_INTERVAL_SECONDS),
             run_periodically(reload_certificates, _MAINTENANCE_INTERVAL_SECONDS),
         ]
@@ -85,7 +85,7 @@ async def _serve_node(bundle: NodeBundle) -> None:
             await node.sites.lifecycle.drain_sites()
             # Save the dashboard's last counts, unless the disk stalls.
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(maintain_servers(), _FINAL_SAVE_TIMEOUT_SECONDS)
+                await asyncio.wait_for(activity.save_counts(), _FINAL_SAVE_TIMEOUT_SECONDS)
             for task in tasks:
                 task.cancel()
         # Requests in flight may fail from now on, which need not be logged.

@@ -1,7 +1,7 @@
 """Builds the state process's two servers: one for other nodes, and one behind the front ends."""
 
 import socket
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Iterable
 
 from aiohttp import web
 from aiohttp.typedefs import Middleware
@@ -37,8 +37,8 @@ _API_BACKLOG = 1024
 _IDLE_TIMEOUT_SECONDS = 2 * MAX_WAIT_SECONDS
 
 
-async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None]]:
-    """Start both servers, and return the function that does the servers' periodic work."""
+async def start_servers(node: Node, tls: NodeTls) -> Activity:
+    """Start both servers, and return the counts that the caller must maintain."""
     config, replication, rounds, views = (
         node.bundle.config,
         node.replication,
@@ -111,12 +111,7 @@ async def start_servers(node: Node, tls: NodeTls) -> Callable[[], Awaitable[None
     api_socket.listen(_API_BACKLOG)
     # aiofastnet's own server spins and logs megabytes a second while `accept` fails with EMFILE.
     serve_protocol(api_socket, api_server)
-
-    async def maintain_servers() -> None:
-        activity.sample_counters()
-        await activity.save_counts()
-
-    return maintain_servers
+    return activity
 
 
 async def _create_server(

@@ -4,9 +4,10 @@ from typing import Literal
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from protoblend.node.state.rounds.index import Rows
-from protoblend.node.state.views.site_table import Enrollment, SiteTable, match_rows
+from protoblend.node.state.views.site_table import Enrollment, Mask, SiteTable, match_rows
 from protoblend.node.state.views.summaries import SUMMARY, Profile, Summaries
 
 ABSENT_SITES_FILE = "absent-sites"
@@ -28,12 +29,34 @@ class AbsentSites(msgspec.Struct, kw_only=True):
         records = np.frombuffer(self.records, SUMMARY)[indexes[is_latest]]
         return Summaries(rows[is_latest].astype("<i8").tobytes(), records.tobytes(), self.profiles)
 
+    def remove_sites(self, is_deleted: Mask, first_round: int) -> "AbsentSites | None":
+        """Also remove uploads before `first_round`. Return None if no site is removed."""
+        rounds = np.frombuffer(self.rounds, "<i8")
+        if (is_kept := ~is_deleted & (rounds >= first_round)).all():
+            return None
+        site_ids, records = np.array(self.site_ids, np.bytes_), np.frombuffer(self.records, SUMMARY)
+        return _select_sites(is_kept, site_ids, rounds, records, self.profiles)
+
 
 def collect_absent_sites(table: SiteTable) -> AbsentSites:
     is_selected = table.is_recent & ~table.is_participating & ~table.select_expired_sites()
+    site_ids, rounds = table.sites.site_ids, table.sites.latest_rounds
+    return _select_sites(is_selected, site_ids, rounds, table.summaries, table.profiles)
+
+
+def _select_sites(
+    is_selected: Mask,
+    site_ids: NDArray[np.bytes_],
+    rounds: NDArray[np.int64],
+    records: NDArray[np.void],
+    profiles: list[Profile],
+) -> AbsentSites:
+    """Keep only the profiles of the selected sites, because a profile holds a site's tags."""
+    records = records[is_selected]
+    codes, records["profile"] = np.unique(records["profile"], return_inverse=True)
     return AbsentSites(
-        site_ids=table.sites.site_ids[is_selected].tolist(),
-        rounds=table.sites.latest_rounds[is_selected].astype("<i8").tobytes(),
-        records=table.summaries[is_selected].tobytes(),
-        profiles=table.profiles,
+        site_ids=site_ids[is_selected].tolist(),
+        rounds=rounds[is_selected].astype("<i8").tobytes(),
+        records=records.tobytes(),
+        profiles=[profiles[code] for code in codes.tolist()],
     )

@@ -1,15 +1,17 @@
 """Keeps a view's data across a restart of this node.
 
-No promise depends on such a file. So it is not synced, and a damaged one counts as missing.
+No promise depends on such a file. So a failed write raises nothing, and a damaged file counts as
+missing.
 """
 
-import contextlib
 import zlib
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Generic, TypeVar
 
 import msgspec
+
+from protoblend.runtime.files import write_file
 
 _Content = TypeVar("_Content")
 
@@ -21,6 +23,8 @@ class CacheFile(Generic[_Content]):
         # One thread orders the writes, and a stalled disk then blocks no other work.
         self._executor = ThreadPoolExecutor(1, path.name)
         self._newest_content = b""
+        # Whether the last finished write has failed, and so has kept the earlier content.
+        self.has_failed_write = False
 
     def read_content(self) -> _Content | None:
         try:
@@ -35,5 +39,9 @@ class CacheFile(Generic[_Content]):
         return self._executor.submit(self._write_file)
 
     def _write_file(self) -> None:
-        with contextlib.suppress(OSError):
-            self._path.write_bytes(zlib.compress(self._newest_content, 1))
+        try:
+            write_file(self._path, zlib.compress(self._newest_content, 1))
+        except OSError:
+            self.has_failed_write = True
+        else:
+            self.has_failed_write = False

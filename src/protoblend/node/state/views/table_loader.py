@@ -76,6 +76,9 @@ class TableLoader:
         self._summarizer = summarizer
         self._file = file
         self._saved_sites = file.read_content() or AbsentSites()
+        # The newest content of `file`, and the state that `prune_file` has compared it with.
+        self._file_content = self._saved_sites
+        self._pruned_version: object = None
         self._restored_rounds = RestoredRounds(results)
         self._lock = asyncio.Lock()
         self._table: SiteTable | None = None
@@ -119,8 +122,34 @@ class TableLoader:
             self._sources, self._registry_version = changes.sources, version
             round_seconds = state.open_round.record.duration_seconds
             if state.settings.upload_retention_rounds * round_seconds <= DAY_SECONDS:
-                self._file.start_write(await asyncio.to_thread(collect_absent_sites, self._table))
+                self._file_content = await asyncio.to_thread(collect_absent_sites, self._table)
+                self._file.start_write(self._file_content)
+                # A site may have been deleted since the table's enrollment was read.
+                self._pruned_version = None
             return self._table
+
+    async def prune_file(self) -> None:
+        """Remove deleted sites, and uploads from before the last day, from the file.
+
+        `load_table` does not suffice, because a node may never write the file again.
+        """
+        async with self._lock:
+            state, content = self._follower.state, None
+            version = state.registry_version, state.round
+            if self._file_content.site_ids and version != self._pruned_version:
+                is_deleted: list[bool] = []
+                async for batch in iterate_batches(self._file_content.site_ids, _SITES_PER_BATCH):
+                    is_deleted += (site_id.decode() not in state.sites for site_id in batch)
+                first_round = find_first_recent_round(state, state.newest_closed_round or 0)
+                content = await asyncio.to_thread(
+                    self._file_content.remove_sites, np.array(is_deleted), first_round
+                )
+                self._pruned_version = version
+            if content is None and not self._file.has_failed_write:
+                return
+            self._file_content = content or self._file_content
+            write = self._file.start_write(self._file_content)
+        await asyncio.wrap_future(write)
 
     async def _load_enrollment(self) -> Enrollment:
         state = self._follower.state

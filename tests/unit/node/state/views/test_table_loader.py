@@ -1,5 +1,8 @@
 """A node's site table reads few uploads, and is the same after a restart."""
 
+import errno
+from unittest.mock import Mock
+
 import msgspec
 import numpy as np
 import pytest
@@ -7,6 +10,7 @@ import pytest
 from protoblend.commit_log import commands
 from protoblend.commit_log.initial_state import create_initial_state
 from protoblend.node.state.rounds.shards import get_shard_map
+from protoblend.node.state.views import cache_file
 from protoblend.node.state.views.absent_sites import AbsentSites
 from protoblend.node.state.views.cache_file import CacheFile
 from protoblend.node.state.views.reliability import describe_unreliable_site, rank_unreliable_sites
@@ -133,7 +137,8 @@ async def test_absent_sites_keep_their_round_cohort_and_list_entries_after_a_res
 
 class BlockingFile(CacheFile):
     def start_write(self, content):
-        super().start_write(content).result()
+        (write := super().start_write(content)).result()
+        return write
 
 
 def list_unreliable_sites(table):
@@ -182,21 +187,50 @@ async def test_another_node_names_every_unreliable_site_whose_upload_has_expired
         assert len(rank_unreliable_sites(table)) == len(BUSES)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="absent_sites_file_keeps_deleted_sites: with over a day of retention, it is not written",
-)
-async def test_a_deleted_site_leaves_the_file_after_retention_is_raised(tmp_path):
+async def save_absent_sites(directory):
+    """Return a cluster, a node and its file, which has every bus and `hotel-0`."""
     cluster, _ = start_cluster(upload_retention_rounds=2)
-    file = BlockingFile(tmp_path / "file", AbsentSites)
+    file = BlockingFile(directory / "file", AbsentSites)
     node = cluster.start_node(file=file)
-    for uploads in (BUSES, {}):
-        await cluster.record_round(node, uploads)
-    assert b"bus-0" in file.read_content().site_ids
+    uploads = dict.fromkeys(BUSES, create_site_upload("bus", error=3))
+    for round_uploads in (HOTELS | uploads, {"new": create_site_upload("shop")}):
+        await cluster.record_round(node, round_uploads)
+    await node.tables.prune_file()
+    assert len(file.read_content().site_ids) == len(BUSES | HOTELS)
+    return cluster, node, file
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_a_deleted_site_leaves_the_file_although_no_table_is_loaded(tmp_path, is_restarted):
+    cluster, node, file = await save_absent_sites(tmp_path)
+    cluster.state.apply(commands.DeleteSites(site_ids=["bus-0", "hotel-0", "new"]))
+    await (cluster.start_node(file=file) if is_restarted else node).tables.prune_file()
+    content, expected_ids = file.read_content(), BUSES.keys() - {"bus-0"}
+    assert set(map(bytes.decode, content.site_ids)) == expected_ids
+    assert [profile.room_type for profile in content.profiles] == ["bus"]
+    for _ in range(2):
+        cluster.run_round({})
+    table = await cluster.start_node(file=file).tables.load_table(4)
+    assert dict(list_unreliable_sites(table)).keys() == expected_ids
+
+
+async def test_the_file_is_emptied_a_day_after_retention_is_raised(tmp_path):
+    cluster, node, file = await save_absent_sites(tmp_path)
     state = cluster.state
     state.settings = msgspec.structs.replace(state.settings, upload_retention_rounds=576)
-    state.apply(commands.DeleteSites(site_ids=["bus-0"]))
-    await cluster.record_round(node, {})
-    with check_promise():
-        assert b"bus-0" not in (file.read_content() or AbsentSites()).site_ids
+    for expected_count in (len(BUSES | HOTELS), 0):
+        await cluster.record_round(node, {}, duration_seconds=13 * 3600)
+        await node.tables.prune_file()
+        assert len(file.read_content().site_ids) == expected_count
+    assert file.read_content() == AbsentSites()
+
+
+async def test_a_deleted_site_leaves_the_file_once_a_full_disk_has_space(tmp_path, monkeypatch):
+    cluster, node, file = await save_absent_sites(tmp_path)
+    cluster.state.apply(commands.DeleteSites(site_ids=["bus-0"]))
+    with monkeypatch.context() as patch:
+        patch.setattr(cache_file, "write_file", Mock(side_effect=OSError(errno.ENOSPC, "full")))
+        await node.tables.prune_file()
+    assert b"bus-0" in file.read_content().site_ids
+    await node.tables.prune_file()
+    assert b"bus-0" not in file.read_content().site_ids

@@ -22,6 +22,7 @@ from protoblend.node.state.views.status import StatusReader, list_round_summarie
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.health import describe_health
 from protoblend.replication.follower import LogFollower
+from protoblend.runtime.tasks import run_periodically
 from protoblend.storage.segments import SegmentStore
 
 _Counts = collections.Counter[str]
@@ -86,9 +87,16 @@ class Activity:
             metrics.latency_counts_by_round[round_number] = collections.Counter(counts)
         self._saved_totals = self._list_totals()
 
+    async def maintain_counts(self, interval_seconds: float) -> None:
+        """Sample and save forever, in separate loops, because a save waits for a stalled disk."""
+        async with asyncio.TaskGroup() as group:
+            for step in (self.sample_counters, self.save_counts):
+                group.create_task(run_periodically(step, interval_seconds))
+
     async def save_counts(self) -> None:
-        """Write the counts to the file if they have changed."""
-        if (totals := self._list_totals()) == self._saved_totals:
+        """Write the counts to the file if they have changed, or if the last write has failed."""
+        totals = self._list_totals()
+        if totals == self._saved_totals and not self._file.has_failed_write:
             return
         offset_seconds = time.time() - time.monotonic()
         intervals = [
@@ -101,7 +109,7 @@ class Activity:
         await asyncio.wrap_future(self._file.start_write(saved))
         self._saved_totals = totals
 
-    def sample_counters(self) -> None:
+    async def sample_counters(self) -> None:
         """Take a sample if one is due."""
         if time.monotonic() - self._sample_time >= _SAMPLE_INTERVAL_SECONDS:
             self._sample_time += _SAMPLE_INTERVAL_SECONDS

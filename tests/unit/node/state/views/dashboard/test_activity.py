@@ -1,5 +1,7 @@
 """The overview's links to the other nodes, and a node's counts after a restart."""
 
+import asyncio
+from concurrent.futures import Future
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -10,6 +12,7 @@ from protoblend.node.state.views.cache_file import CacheFile
 from protoblend.node.state.views.dashboard import activity as activity_module
 from protoblend.node.state.views.dashboard.activity import ACTIVITY_FILE, Activity, SavedActivity
 from protoblend.protocol.admin import NodeSummary
+from tests.support.cluster import wait_until
 
 
 async def test_the_overview_has_no_url_of_a_removed_worker(tmp_path):
@@ -58,7 +61,7 @@ async def test_restarts_do_not_change_the_counts(tmp_path, monkeypatch, restart_
         if minute % restart_interval_minutes == 0:
             boot_minute = minute
             activity, metrics = start_activity(tmp_path)
-        activity.sample_counters()
+        await activity.sample_counters()
         if minute <= 70:
             metrics.uploads.labels("created").inc(minute)
             metrics.refusals.labels("unavailable").inc()
@@ -71,9 +74,34 @@ async def test_restarts_do_not_change_the_counts(tmp_path, monkeypatch, restart_
         assert list(result.latency_counts_by_round[1].values()) == [min(minute, 70)]
 
 
-async def test_a_file_that_cannot_be_read_or_written_is_ignored(tmp_path):
+async def test_a_file_that_cannot_be_read_or_written_is_retried(tmp_path):
     (tmp_path / ACTIVITY_FILE).mkdir()
     activity, metrics = start_activity(tmp_path)
     metrics.uploads.labels("created").inc()
     await activity.save_counts()
     assert (await activity.read_activity()).uploads == {"created": 1}
+    (tmp_path / ACTIVITY_FILE).rmdir()
+    await activity.save_counts()
+    restarted, _ = start_activity(tmp_path)
+    assert (await restarted.read_activity()).uploads == {"created": 1}
+
+
+async def test_counts_expire_while_a_save_stalls(monkeypatch):
+    seconds = 0
+    clock = SimpleNamespace(time=lambda: seconds, monotonic=lambda: seconds)
+    monkeypatch.setattr(activity_module, "time", clock)
+    file = Mock(read_content=lambda: None, start_write=Mock(return_value=Future()))
+    activity = Activity(*[Mock()] * 6, metrics := Metrics(), file)
+    metrics.uploads.labels("created").inc()
+
+    async def has_no_uploads():
+        return not (await activity.read_activity()).uploads
+
+    task = asyncio.create_task(activity.maintain_counts(0))
+    try:
+        await wait_until(lambda: file.start_write.called)
+        assert not await has_no_uploads()
+        seconds = 7200
+        await wait_until(has_no_uploads)
+    finally:
+        task.cancel()
