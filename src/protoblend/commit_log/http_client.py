@@ -176,8 +176,9 @@ class HttpClient:
                 async with asyncio.timeout_at(deadline):
                     _, connection = await loop.create_connection(
                         _Connection,
-                        address,
-                        endpoint.port,
+                        # On a timeout, aiofastnet closes a socket that it has created, while the
+                        # transport still uses it. See journal/bug-node-ends-without-message.md.
+                        sock=await _connect_socket(address, endpoint.port),
                         ssl=self._context,
                         server_hostname=endpoint.server_name.rstrip("."),
                         # This timer keeps an abandoned handshake in memory, by default for 60 s.
@@ -210,6 +211,19 @@ class HttpClient:
                 return lookup
         self._lookups[host] = now + _ADDRESS_CACHE_SECONDS, spawn_task(_resolve_host(host))
         return self._lookups[host][1]
+
+
+async def _connect_socket(address: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in address else socket.AF_INET
+    # A transport sets TCP_NODELAY only if the socket names its protocol.
+    tcp_socket = socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP)
+    try:
+        tcp_socket.setblocking(False)
+        await asyncio.get_running_loop().sock_connect(tcp_socket, (address, port))
+    except BaseException:
+        tcp_socket.close()
+        raise
+    return tcp_socket
 
 
 async def _resolve_host(host: str) -> list[str]:

@@ -10,6 +10,7 @@ import weakref
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import aiofastnet
 import pytest
 
 from protoblend.commit_log import http_client
@@ -153,3 +154,37 @@ async def test_a_handshake_with_a_paused_server_frees_the_body_without_a_collect
         await wait_until(lambda: reference() is None, 5)
     finally:
         gc.enable()
+
+
+async def test_a_timeout_at_the_end_of_a_handshake_closes_no_socket_in_use(script, monkeypatch):
+    loop, descriptors, reader_states = aiofastnet.patch_loop(), [], []
+
+    class CancelledConnection(http_client._Connection):
+        def __init__(self):
+            super().__init__()
+            self._connecting_task = asyncio.current_task()
+
+        def connection_made(self, transport):
+            super().connection_made(transport)
+            descriptors.append(transport.get_extra_info("socket").fileno())
+            self._connecting_task.cancel()
+
+    def close_socket(self, close=socket.socket.close):
+        if self.fileno() in descriptors:
+            descriptors.clear()
+            reader_states.append(loop.remove_reader(self.fileno()))
+        close(self)
+
+    monkeypatch.setattr(http_client, "_Connection", CancelledConnection)
+    monkeypatch.setattr(socket.socket, "close", close_socket)
+    with pytest.raises(asyncio.CancelledError):
+        await script.client.send_request(script.url, None, 20)
+    assert await wait_until(lambda: reader_states) == [False]
+
+
+async def test_a_connection_does_not_delay_small_writes(script):
+    aiofastnet.patch_loop()
+    await script.complete_call()
+    ((connection,),) = script.client._idle_connections.values()
+    tcp_socket = connection._transport.get_extra_info("socket")
+    assert tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY)

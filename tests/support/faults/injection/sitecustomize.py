@@ -94,13 +94,14 @@ if source_host := os.environ.get("FAULT_SOURCE_HOST"):
     from aiohttp import TCPConnector
 
     def _patch_loop(loop, patch_loop=aiofastnet.patch_loop):
-        create_connection = patch_loop(loop).create_connection
+        connect_socket = patch_loop(loop).sock_connect
 
-        def connect_from_source_host(*arguments, **options):
-            source = {} if options.get("sock") else {"local_addr": (source_host, 0)}
-            return create_connection(*arguments, **options, **source)
+        def connect_from_source_host(client_socket, address):
+            if client_socket.getsockname() == ("0.0.0.0", 0):
+                client_socket.bind((source_host, 0))
+            return connect_socket(client_socket, address)
 
-        loop.create_connection = connect_from_source_host
+        loop.sock_connect = connect_from_source_host
         return loop
 
     aiofastnet.patch_loop = _patch_loop
