@@ -1,6 +1,7 @@
 """`cluster up`, `cluster down`, `node run` and `status`, as an operator types them."""
 
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -82,3 +83,13 @@ def test_foreground_cluster_needs_no_etcd_for_one_node_and_stops_on_sigterm(dire
             process.terminate()
         assert process.wait(60) == 0
     assert LocalCluster(directory).get_pid("node1") is None
+
+
+async def test_a_node_that_aborts_logs_its_stack(start_cluster):
+    local = start_cluster(1)
+    assert local.get_exit_status("node1") is None
+    pid = local.get_pid("node1")
+    resource.prlimit(pid, resource.RLIMIT_CORE, (0, 0))
+    os.kill(pid, signal.SIGABRT)
+    assert await wait_until(lambda: local.get_exit_status("node1")) == -signal.SIGABRT
+    assert "Fatal Python error: Aborted" in local.get_log_path("node1").read_text()

@@ -24,6 +24,13 @@ def delete_wal_files(directory):
         shutil.rmtree(wal_directory)
 
 
+def print_exit_statuses(local):
+    """A negative status is the number of a signal."""
+    for name in local.node_names:
+        if (status := local.get_exit_status(name)) is not None:
+            print(f"{name} has ended with exit status {status}")
+
+
 @pytest.fixture
 def seed(request):
     base_seed = os.environ.get("FAULT_SEED", "0")
@@ -55,6 +62,7 @@ async def create_cluster(tmp_path, seed):
             network = stack.enter_context(Network(local.cluster, seed)) if has_proxies else None
             stack.callback(print_node_logs, local)
             stack.callback(lambda: [local.kill_node(name) for name in local.node_names])
+            stack.callback(print_exit_statuses, local)
             admin = await stack.enter_async_context(AdminClient(local.cluster, retry_seconds=60))
             cluster = FaultCluster(local, admin, network, seed)
             if start:

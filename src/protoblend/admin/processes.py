@@ -14,7 +14,7 @@ from protoblend.config.node import PID_FILE, ConfigError, NodeFiles, load_node_b
 def find_node_pid(bundle_directory: Path) -> int | None:
     """Return the pid of the process that runs from the bundle, also if it is paused.
 
-    Only the lock proves that the pid is still the node's, and not a later process's.
+    The lock proves that a node runs, and the open file that the pid is not a later process's.
     """
     try:
         data_directory = load_node_bundle(bundle_directory).data_directory
@@ -29,7 +29,9 @@ def find_node_pid(bundle_directory: Path) -> int | None:
             try:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
             except BlockingIOError:
-                return pid
+                if _may_have_open_file(pid, os.fstat(file.fileno())):
+                    return pid
+                return _find_lock_holder(data_directory / PID_FILE)
     except (FileNotFoundError, ProcessLookupError, PermissionError, ValueError):
         return None
     except OSError as error:
@@ -37,6 +39,20 @@ def find_node_pid(bundle_directory: Path) -> int | None:
             raise
         return _find_lock_holder(data_directory / PID_FILE)
     return None
+
+
+def _may_have_open_file(pid: int, file_status: os.stat_result) -> bool:
+    """Return True also if /proc does not list the descriptors of `pid`."""
+    links = glob.glob(f"/proc/{pid}/fd/*")
+    for link in links:
+        try:
+            if os.path.samestat(os.stat(link), file_status):
+                return True
+        except PermissionError:
+            return True
+        except OSError:
+            continue
+    return not links
 
 
 def _find_lock_holder(path: Path) -> int | None:

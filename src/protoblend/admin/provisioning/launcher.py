@@ -95,6 +95,11 @@ class LocalCluster:
             return child.pid
         return find_node_pid(self.cluster.get_bundle_directory(name))
 
+    def get_exit_status(self, name: str) -> int | None:
+        """Return the status of a node that this object started, if it has ended by itself."""
+        child = self._children.get(name)
+        return None if child is None else child.poll()
+
     def start(self) -> list[str]:
         """Start the nodes that are not running, and return their names."""
         return [name for name in self.node_names if self.start_node(name)]

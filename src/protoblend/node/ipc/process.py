@@ -1,6 +1,7 @@
 """Settings of the node's process. journal/recovery.md has the reasons and measurements."""
 
 import ctypes
+import faulthandler
 import gc
 import os
 import resource
@@ -24,6 +25,8 @@ def end_with_parent(parent_pid: int) -> None:
 
 
 def configure_process() -> None:
+    # Otherwise SIGABRT and SIGSEGV leave nothing in the log.
+    faulthandler.enable(all_threads=False)
     os.umask(0o077)
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
