@@ -5,9 +5,9 @@ the old cluster repeated an enrollment, and the new one rotated the token with `
 
 **Cause.** The merge assumed that only an enrollment changes tags. In the HTTP API, a rotation can too.
 
-**Partial fix.** Only a deletion clears a tag, so without one, an empty tag no longer replaces that of the rotating cluster.
-
-**Open.** A tag that had a value before the rotation still reverts to it. Neither audit entry says whether it changed tags.
+**Failed attempts.** Letting no empty tag replace that of the rotating cluster still reverted a tag that had a value.
 Preferring the rotation would lose an enrollment's tags to every `sites rotate`, which sends none.
 
-**Test.** `tests/unit/admin/backup/test_concurrent_changes.py`. The open case is expected to fail.
+**Fix.** An audit entry [records which tags it has set](bug-merge-ignores-later-rotation.md).
+
+**Test.** `tests/unit/admin/backup/test_concurrent_changes.py`.

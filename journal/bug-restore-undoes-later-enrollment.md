@@ -7,7 +7,8 @@ clusters. The new cluster later enrolled and included them. A restore of it undi
 
 **Fix.** A token stays if its enrollment is later than the other cluster's withdrawal, and its generation is above any
 that the other cluster has had for the site. The time alone would not do: a repeated `sites enroll` shows the old token,
-and clocks may be wrong. So a token that the old cluster issues never overrides a withdrawal in its successor.
+and clocks may be wrong.
+So a token that the old cluster issued never overrode a withdrawal in its successor, until [a later fix](bug-merge-ignores-later-rotation.md).
 Exclusions have no generation, so the later entry counts, as the manual says. A wrong clock can therefore misorder an
 exclusion in one cluster and an inclusion of the same site in the other.
 

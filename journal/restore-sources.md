@@ -30,7 +30,7 @@ lacks. If only one has changed sites or operators, it is taken whole. Otherwise:
 | Changed | Result |
 |---|---|
 | A site, in one registry | That registry's record |
-| A site, with a withdrawal in both | [The later one's record](bug-merge-drops-later-revocation.md) |
+| A site, in both | [The later change](bug-merge-ignores-later-rotation.md) of its token, of each tag and of its exclusion |
 | Operators or site keys, in one registry | That registry's operators |
 | Operators or site keys, in both | A refusal. The keys are sealed to each admin, so they cannot be combined without every token. With the trust option, each removal is kept, and a token from a lost key is revoked |
 

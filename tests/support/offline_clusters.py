@@ -13,6 +13,7 @@ from protoblend.admin.backup.recovery import recover_cluster
 from protoblend.admin.provisioning import bundles
 from protoblend.commit_log import commands
 from protoblend.commit_log.initial_state import create_initial_state
+from protoblend.commit_log.site_changes import add_site_changes
 from protoblend.commit_log.snapshots import encode_state
 from protoblend.commit_log.voters import Membership, Voter
 from protoblend.config.cluster import load_cluster
@@ -47,6 +48,8 @@ class OfflineCluster:
 
     def apply_command(self, command_type, audit_action, detail="", **fields):
         audit = commands.AuditRecord(self.machine.read_time(), "admin", audit_action, detail)
+        if command_type is commands.IssueTokens:
+            audit = add_site_changes(audit, fields["tokens"], fields["cohorts"])
         assert self.state.apply(command_type(audit=audit, **fields)) is None
         self.state.checkpoint_digests = {self.log_index: bytes(32)}
         self.log_index += 1

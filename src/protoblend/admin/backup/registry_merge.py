@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from protoblend.commit_log.commands import AuditRecord
 from protoblend.commit_log.registry import KEY_ACTIONS, Registry
+from protoblend.commit_log.site_changes import TAG_FLAGS, TOKEN_FLAG, decode_site_changes
 from protoblend.protocol.admin import Cohort
 
 _Item = TypeVar("_Item")
@@ -168,23 +169,14 @@ def _merge_sites(
 ) -> list[str]:
     """`has_other_keys` says whether `registry` has every site key of `other`."""
     keyless_ids = []
-    own_ids, other_ids = (_collect_names(e, ["sites enroll"]) for e in (own_changes, other_changes))
-    # An audit entry does not say whether it changed tags, so an enrollment is assumed to have.
-    cohorts = {
-        site_id: source.get_cohort(site_id)
-        for source, site_ids in ((registry, own_ids - other_ids), (other, other_ids - own_ids))
-        for site_id in site_ids & source.sites.keys()
-    }
-    # A rotation can also set tags, and only a deletion clears them.
-    deleted_ids = _collect_names([*own_changes, *other_changes], ["sites delete"])
-    for source, changes in (registry, own_changes), (other, other_changes):
-        rotated_ids = _collect_names(changes, ["sites rotate"]) - deleted_ids
-        for site_id in rotated_ids & cohorts.keys() & source.sites.keys():
-            enrolled, rotated = cohorts[site_id], source.get_cohort(site_id)
-            cohorts[site_id] = Cohort(
-                enrolled.room_type or rotated.room_type, enrolled.hardware or rotated.hardware
-            )
-    superseded_ids = _list_superseded_sites(registry, other, own_changes, other_changes)
+    cohorts = _merge_tags(registry, other, own_changes, other_changes)
+    exclusions = _merge_exclusions(registry, other, own_changes, other_changes)
+    superseded_ids, doubtful_ids = _compare_tokens(registry, other, own_changes, other_changes)
+    # The next merge must not take a token whose record is dropped here for a newer one.
+    generations = (
+        site.token_generation + 1 for r in (registry, other) for site in r.sites.values()
+    )
+    registry.min_token_generation = max(registry.min_token_generation, max(generations, default=0))
     for site_id in superseded_ids:
         if (site := other.sites.get(site_id)) is None:
             registry.sites.pop(site_id, None)
@@ -202,15 +194,67 @@ def _merge_sites(
     for site_id in sorted(cohorts.keys() & registry.sites.keys()):
         index = _add_item(registry.cohorts, cohorts[site_id])
         registry.sites[site_id] = replace(registry.sites[site_id], cohort_index=index)
-    for site_id in other_ids:
+    for site_id in doubtful_ids:
+        registry.sites[site_id] = replace(registry.sites[site_id], revoked=True, verifier=b"")
+    for site_id in _collect_names(other_changes, ["sites enroll"]):
         own_site, site = registry.sites.get(site_id), other.sites.get(site_id)
         if own_site and site and own_site.verifier == site.verifier:
             names = {*registry.recipient_sets[own_site.recipient_set_index]}
             names.update(other.recipient_sets[site.recipient_set_index])
             index = _add_item(registry.recipient_sets, tuple(sorted(names)))
             registry.sites[site_id] = replace(own_site, recipient_set_index=index)
-    _merge_exclusions(registry, other, own_changes, other_changes, set(superseded_ids))
+    for site_id in exclusions.keys() & registry.sites.keys():
+        if exclusions[site_id]:
+            registry.excluded_sites.add(site_id)
+        else:
+            registry.excluded_sites.discard(site_id)
     return [" ".join(["sites enroll", *keyless_ids])] if keyless_ids else []
+
+
+def _merge_tags(
+    registry: Registry,
+    other: Registry,
+    own_changes: list[AuditRecord],
+    other_changes: list[AuditRecord],
+) -> dict[str, Cohort]:
+    """Return the merged tags of each site that both have, and that `other_changes` concern."""
+    site_ids = _collect_names(other_changes, _SITE_ACTIONS)
+    site_ids.update(*(decode_site_changes(entry) or () for entry in other_changes))
+    tags: dict[str, dict[str, str]] = {
+        site_id: {} for site_id in site_ids & registry.sites.keys() & other.sites.keys()
+    }
+    for name in TAG_FLAGS:
+        own_ranks = _rank_tag_changes(registry, own_changes, name)
+        other_ranks = _rank_tag_changes(other, other_changes, name)
+        for site_id, values in tags.items():
+            is_later = other_ranks.get(site_id, ()) > own_ranks.get(site_id, ())
+            values[name] = getattr((other if is_later else registry).get_cohort(site_id), name)
+    return {site_id: Cohort(**values) for site_id, values in tags.items()}
+
+
+def _rank_tag_changes(
+    registry: Registry, entries: list[AuditRecord], name: str
+) -> dict[str, tuple[int, float]]:
+    """Return the certainty and the time of each site's last change of the tag `name`.
+
+    An entry from below feature level 4 does not say whether it has set the tag. It ranks below one
+    that does, and a rotation ranks lowest, because only the HTTP API sends tags with it.
+    """
+    ranks: dict[str, tuple[int, float]] = {}
+    for entry in entries:
+        if (changes := decode_site_changes(entry)) is not None:
+            certainty, site_ids = 2, {key for key in changes if changes[key] & TAG_FLAGS[name]}
+        elif entry.action == "sites delete":
+            certainty, site_ids = 2, _collect_names([entry], [entry.action])
+        else:
+            # Neither action clears a tag.
+            named_ids = _collect_names([entry], _TOKEN_ISSUES)
+            certainty = int(entry.action == "sites enroll")
+            site_ids = {key for key in named_ids if getattr(registry.get_cohort(key), name)}
+        for site_id in site_ids:
+            old_certainty, old_time = ranks.get(site_id, (certainty, entry.time))
+            ranks[site_id] = max(certainty, old_certainty), max(entry.time, old_time)
+    return ranks
 
 
 def _merge_exclusions(
@@ -218,61 +262,111 @@ def _merge_exclusions(
     other: Registry,
     own_changes: list[AuditRecord],
     other_changes: list[AuditRecord],
-    superseded_ids: set[str],
-) -> None:
-    """The later change counts. A deletion also ends an exclusion, if the merge has kept it."""
-    actions = ["sites exclude", "sites include"]
-    own_times, other_times = (
-        _collect_times(changes, [*actions, "sites delete"])
-        for changes in (own_changes, other_changes)
-    )
-    changed_ids = _collect_names(other_changes, actions) | superseded_ids
-    for site_id in changed_ids & other_times.keys() & registry.sites.keys():
-        if other_times[site_id] < own_times.get(site_id, -math.inf):
-            continue
-        if site_id in other.excluded_sites:
-            registry.excluded_sites.add(site_id)
-        elif site_id in other.sites:
-            registry.excluded_sites.discard(site_id)
+) -> dict[str, bool]:
+    """Return whether `other` excludes a site, for those whose last change is in `other`."""
+    actions = ["sites exclude", "sites include", "sites delete"]
+    own_times, other_times = (_collect_times(e, actions) for e in (own_changes, other_changes))
+    site_ids = (other.sites.keys() - registry.sites.keys()) | {
+        site_id
+        for site_id in other_times.keys() & other.sites.keys()
+        if other_times[site_id] >= own_times.get(site_id, -math.inf)
+    }
+    return {site_id: site_id in other.excluded_sites for site_id in site_ids}
 
 
-def _list_superseded_sites(
+def _compare_tokens(
     registry: Registry,
     other: Registry,
     own_changes: list[AuditRecord],
     other_changes: list[AuditRecord],
-) -> list[str]:
-    """Return the sites whose records in `other` replace those in `registry`.
+) -> tuple[list[str], list[str]]:
+    """Return the sites whose last change of the token is in `other`, and those to revoke.
 
-    A restored cluster's token generations are above those of its source, whatever the clocks say.
+    The entries' times choose the record. Its token stays valid only if an entry that the other
+    registry lacks has issued it, so that the other cannot have withdrawn it.
     """
-    histories = own_changes, other_changes
-    own_times, other_times = (_collect_times(item, _TOKEN_WITHDRAWALS) for item in histories)
-    own_issues, other_issues = map(_collect_issue_times, histories)
+    # After an earlier merge, a token can be from a shared entry that is later than the others.
+    changed_ids = _collect_names([*own_changes, *other_changes], _SITE_ACTIONS)
+    shared_times = {
+        site_id: entry.time
+        for entry in _sort_by_time(set(registry.audit_log).intersection(other.audit_log))
+        for site_id in _collect_token_sites(entry) & changed_ids
+    }
+    own_times = _collect_token_times(registry, other, own_changes, other_changes, shared_times)
+    other_times = _collect_token_times(other, registry, other_changes, own_changes, shared_times)
+    superseded_ids = {
+        site_id for site_id, time in other_times.items() if time > own_times.get(site_id, -math.inf)
+    }
+    doubtful_ids = []
+    for site_id in own_times.keys() & other_times.keys() & shared_times.keys():
+        later, earlier = (other, registry) if site_id in superseded_ids else (registry, other)
+        if (
+            shared_times[site_id] >= max(own_times[site_id], other_times[site_id])
+            and later.has_token(site_id)
+            and not (earlier.has_token(site_id) and _has_same_token(later, earlier, site_id))
+            and not _has_newer_token(later, earlier, site_id)
+        ):
+            doubtful_ids.append(site_id)
+    return sorted(superseded_ids), doubtful_ids
 
-    def is_superseded(site_id: str) -> bool:
-        next_generation = registry.get_next_generation(site_id)
-        has_newer_token = _has_newer_token(other, registry, site_id)
-        # A token that was issued after a withdrawal stays, if its generation proves that it is new.
-        if has_newer_token and other_issues.get(site_id, 0) > own_times.get(site_id, math.inf):
+
+def _collect_token_times(
+    registry: Registry,
+    other: Registry,
+    own_changes: list[AuditRecord],
+    other_changes: list[AuditRecord],
+    shared_times: dict[str, float],
+) -> dict[str, float]:
+    """Return when `own_changes` last issued or withdrew each site's token.
+
+    An entry from below feature level 4 does not say whether its enrollment has issued a token or
+    only shown it. Such an entry counts only where that can be deduced.
+    """
+    times: dict[str, float] = {}
+    enrollment_times: dict[str, float] = {}
+    revoked_ids: set[str] = set()
+    for entry in own_changes:
+        site_ids = _collect_token_sites(entry)
+        if entry.action == "sites enroll" and not entry.site_changes:
+            for site_id in site_ids:
+                enrollment_times[site_id] = min(entry.time, enrollment_times.get(site_id, math.inf))
+            site_ids = {
+                k for k in site_ids & revoked_ids if times[k] > shared_times.get(k, -math.inf)
+            }
+        # An earlier merge has appended the entries that later ones overrode.
+        latest_ids = {key for key in site_ids if entry.time >= times.get(key, -math.inf)}
+        times |= dict.fromkeys(latest_ids, entry.time)
+        if entry.action in _TOKEN_ISSUES:
+            revoked_ids -= site_ids
+        else:
+            revoked_ids |= latest_ids
+    withdrawn_ids = _collect_names(other_changes, _TOKEN_WITHDRAWALS)
+    # Otherwise `other` may lack the entry of a withdrawal: it was at level 1, or has dropped it.
+    is_audited = registry.audit_log[:1] == other.audit_log[:1]
+
+    def is_issued(site_id: str) -> bool:
+        """Return whether the site's enrollments cannot all have shown a token that both had."""
+        if _has_newer_token(registry, other, site_id):
             return True
-        is_issued_later = own_issues.get(site_id, 0) > other_times.get(site_id, math.inf)
-        if is_issued_later and _has_newer_token(registry, other, site_id):
+        if site_id in withdrawn_ids or _has_same_token(registry, other, site_id):
             return False
-        if site_id not in other_times:
-            # A repeated enrollment shows the old token, which `registry` may have withdrawn.
-            if registry.has_token(site_id):
-                return has_newer_token
-            return other.has_token(site_id) and site_id not in own_times
-        if site_id not in own_times:
-            return True
-        is_later = other_times[site_id] > own_times[site_id]
-        if other.has_token(site_id):
-            return has_newer_token and is_later
-        return is_later or other.min_token_generation > next_generation
+        is_new_site = is_audited and site_id not in shared_times
+        return registry.has_token(site_id) and (is_new_site or not other.has_token(site_id))
 
-    site_ids = other_times.keys() | _collect_names(other_changes, ["sites enroll"])
-    return sorted(filter(is_superseded, site_ids))
+    return {key: time for key, time in enrollment_times.items() if is_issued(key)} | times
+
+
+def _collect_token_sites(entry: AuditRecord) -> set[str]:
+    """Return the sites whose tokens `entry` may have issued or withdrawn."""
+    if (changes := decode_site_changes(entry)) is not None:
+        return {site_id for site_id, flags in changes.items() if flags & TOKEN_FLAG}
+    return _collect_names([entry], _TOKEN_ISSUES | _TOKEN_WITHDRAWALS)
+
+
+def _has_same_token(registry: Registry, other: Registry, site_id: str) -> bool:
+    """Return whether both have the same token of the site, even if one has revoked it."""
+    site, other_site = registry.sites.get(site_id), other.sites.get(site_id)
+    return bool(site and other_site and site.token_generation == other_site.token_generation)
 
 
 def _has_newer_token(registry: Registry, other: Registry, site_id: str) -> bool:
@@ -284,19 +378,13 @@ def _has_newer_token(registry: Registry, other: Registry, site_id: str) -> bool:
 
 
 def _collect_times(entries: list[AuditRecord], actions: Collection[str]) -> dict[str, float]:
-    """Return the time of each site's last entry with one of `actions`."""
-    return {key: entry.time for entry in entries for key in _collect_names([entry], actions)}
+    """Return the latest time of each site's entries with one of `actions`."""
+    return {key: e.time for e in _sort_by_time(entries) for key in _collect_names([e], actions)}
 
 
-def _collect_issue_times(entries: list[AuditRecord]) -> dict[str, float]:
-    """Return the time of each site's last token. An enrollment after an issue only shows it."""
-    times: dict[str, float] = {}
-    for entry in entries:
-        for site_id in _collect_names([entry], _TOKEN_WITHDRAWALS):
-            times.pop(site_id, None)
-        for site_id in _collect_names([entry], _TOKEN_ISSUES):
-            times.setdefault(site_id, entry.time)
-    return times
+def _sort_by_time(entries: Iterable[AuditRecord]) -> list[AuditRecord]:
+    """A merged audit log has one cluster's entries after all of the other's."""
+    return sorted(entries, key=lambda entry: entry.time)
 
 
 def _add_item(items: list[_Item], item: _Item) -> int:

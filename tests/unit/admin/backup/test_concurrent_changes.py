@@ -7,6 +7,7 @@ import pytest
 from protoblend.admin.errors import AdminError
 from protoblend.commit_log.commands import IssueTokens
 from protoblend.protocol.admin import Cohort
+from tests.support import offline_clusters
 from tests.support.promises import BrokenPromiseError, check_promise
 
 
@@ -145,11 +146,6 @@ def test_tags_that_only_one_cluster_changed_are_kept(
     assert machine.restore_backup(backup, successor).state.get_cohort("bus") == expected
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="merge_drops_later_change_of_old_cluster: an enrollment's audit entry has no tags",
-)
 def test_later_tags_are_kept_if_both_clusters_enrolled_the_site(machine, prod):
     prod.issue_token("bus")
     backup = prod.create_backup()
@@ -161,20 +157,13 @@ def test_later_tags_are_kept_if_both_clusters_enrolled_the_site(machine, prod):
         cluster.apply_command(IssueTokens, "sites enroll", "bus", cohorts=cohorts, **fields)
     successor.stop()
     state = machine.restore_backup(backup, successor).state
-    with check_promise():
-        assert state.get_cohort("bus") == expected
+    assert state.get_cohort("bus") == expected
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=BrokenPromiseError,
-    reason="merge_ignores_later_rotation: the old cluster's token never replaces the new one's",
-)
 def test_a_later_rotation_in_the_old_cluster_ends_the_earlier_token(machine, prod):
     sequences = {"bus": [(True, "issue"), (False, "issue")]}
     restored, successor = merge_sequences(machine, prod, sequences, is_successor_named=True)
-    with check_promise():
-        assert dict(restored.list_tokens()).get("bus") != dict(successor.list_tokens())["bus"]
+    assert restored.list_tokens() == prod.list_tokens() != successor.list_tokens()
 
 
 def merge_tagged_rotation(machine, prod, initial_cohort, rotation_cohort):
@@ -201,13 +190,58 @@ def test_a_repeated_enrollment_does_not_clear_the_tags_of_a_rotation(machine, pr
     assert merge_tagged_rotation(machine, prod, Cohort(), expected) == expected
 
 
-@pytest.mark.xfail(
+def test_a_repeated_enrollment_does_not_revert_tags_that_a_rotation_replaced(machine, prod):
+    expected = Cohort("tram", "ax")
+    actual = merge_tagged_rotation(machine, prod, Cohort("bus", "ac"), expected)
+    assert actual == expected
+
+
+@pytest.fixture
+def released_entries(monkeypatch):
+    """Every cluster writes the audit entries of release 0.3.0."""
+    monkeypatch.setattr(offline_clusters, "add_site_changes", lambda entry, *_: entry)
+
+
+@pytest.mark.usefixtures("released_entries")
+@pytest.mark.parametrize("is_successor_named", [False, True])
+def test_a_later_rotation_of_0_3_0_ends_the_earlier_token(machine, prod, is_successor_named):
+    sequences = {"bus": [(True, "issue"), (False, "issue")]}
+    restored, successor = merge_sequences(machine, prod, sequences, is_successor_named)
+    assert restored.list_tokens() == prod.list_tokens() != successor.list_tokens()
+
+
+@pytest.mark.usefixtures("released_entries")
+def test_an_enrollment_of_0_3_0_does_not_clear_the_tags_of_a_rotation(machine, prod):
+    expected = Cohort("tram", "ax")
+    assert merge_tagged_rotation(machine, prod, Cohort(), expected) == expected
+
+
+MISORDERED_ENROLLMENT = pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="merge_reverts_tags_of_rotation: neither audit entry says whether it changed the tags",
+    reason="merge_misorders_enrollment_of_0_3_0: its audit entry does not say what it changed",
 )
-def test_a_repeated_enrollment_does_not_revert_tags_that_a_rotation_replaced(machine, prod):
+
+
+@MISORDERED_ENROLLMENT
+@pytest.mark.usefixtures("released_entries")
+def test_an_enrollment_of_0_3_0_does_not_revert_the_tags_of_a_rotation(machine, prod):
     expected = Cohort("tram", "ax")
     actual = merge_tagged_rotation(machine, prod, Cohort("bus", "ac"), expected)
     with check_promise():
         assert actual == expected
+
+
+@MISORDERED_ENROLLMENT
+@pytest.mark.usefixtures("released_entries")
+def test_a_later_enrollment_of_0_3_0_overrides_a_revocation(machine, prod):
+    backup = prod.create_backup()
+    prod.stop()
+    successor = machine.restore_backup(backup, prod)
+    successor.issue_token("bus")
+    successor.change_site("revoke", "bus")
+    expected = prod.issue_token("bus")
+    successor.stop()
+    tokens = machine.restore_backup(backup, successor).list_tokens()
+    with check_promise():
+        assert expected in tokens

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from protoblend.commit_log import commands
 from protoblend.commit_log.commands import AuditRecord, Operator, TokenRecord
+from protoblend.commit_log.site_changes import add_site_changes
 from protoblend.commit_log.state import ClusterState
 from protoblend.node.state.access import sealing
 from protoblend.node.state.access.authentication import Authenticator, OperatorCredential
@@ -76,21 +77,23 @@ class Issuer:
                     key, generation = keys[site.key_index], site.token_generation
                 site_tokens[site_id] = create_token(key, site_id, generation).decode()
             has_level = state.feature_level >= commands.FinishRotation.feature_level
+            cohorts = {
+                site_id: cohort
+                for site_id, cohort in change.cohorts.items()
+                if site_id in site_tokens or site_id in state.sites
+            }
             command = commands.IssueTokens(
                 key_index=len(keys) - 1,
                 tokens=records,
-                cohorts={
-                    site_id: cohort
-                    for site_id, cohort in change.cohorts.items()
-                    if site_id in site_tokens or site_id in state.sites
-                },
+                cohorts=cohorts,
                 shown_site_ids=site_ids if state.feature_level >= 3 else [],
                 rotated_for=rotated_for if has_level else None,
-                audit=audit,
+                audit=add_site_changes(audit, records, cohorts) if has_level else audit,
             )
             if request.is_applied(state):
-                cohorts = command.cohorts.items()
-                missing = {key: tags for key, tags in cohorts if state.get_cohort(key) != tags}
+                missing = {
+                    key: tags for key, tags in cohorts.items() if state.get_cohort(key) != tags
+                }
                 return command, _Issue(site_tokens, missing)
             if _is_too_large(command):
                 return replace(command, cohorts={}), _Issue(site_tokens, command.cohorts)

@@ -1,0 +1,33 @@
+"""A restore after two running clusters changed the same sites."""
+
+from protoblend.admin.provisioning.launcher import LocalCluster
+from protoblend.admin.provisioning.ports import allocate_ports
+from protoblend.config.cluster import load_cluster
+from tests.support.api_client import ApiClient
+from tests.support.cluster import run_cli
+from tests.support.operations import call_until_answered
+
+
+def change_site(cluster, action, **tags):
+    """Return the site's token."""
+    body = {"site_ids": ["bus"], "action": action, "cohorts": {"bus": tags}}
+    return ApiClient(cluster).call_admin("POST", "/v1/admin/sites", body)["bus"]
+
+
+def test_the_later_rotation_and_tags_count(start_cluster, new_directory, tmp_path):
+    old, backup, directory = start_cluster(1), tmp_path / "old.zip", tmp_path / "moved"
+    tokens = [change_site(old.cluster, "enroll", room_type="bus", hardware="ac")]
+    run_cli("backup", backup, "--cluster", old.directory)
+    run_cli("restore", backup, directory, "--host", f"127.0.0.1:{allocate_ports(4)}")
+    with LocalCluster(directory) as new:
+        tokens.append(change_site(new.cluster, "rotate", room_type="tram", hardware="ax"))
+        tokens.append(change_site(old.cluster, "rotate"))
+        change_site(old.cluster, "enroll", hardware="be")
+        change_site(new.cluster, "enroll")
+        run_cli("restore", backup, new_directory, "--cluster", directory, "--nodes", 1)
+    restored = load_cluster(new_directory)
+    responses = [call_until_answered(restored, t, "GET", "/v1/rounds/current") for t in tokens]
+    assert [status for status, _ in responses] == [401, 401, 200]
+    assert change_site(restored, "enroll") == tokens[-1]
+    [site] = ApiClient(restored).call_admin("GET", "/v1/admin/sites")
+    assert (site["room_type"], site["hardware"]) == ("tram", "be")
