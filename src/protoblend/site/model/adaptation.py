@@ -52,6 +52,8 @@ class Adaptation(NamedTuple):
     count_deviations: Floats
     # The probability that a row has another count than the row before it.
     change_rate: float
+    # See `LabelledCurve`.
+    min_known_count: int = 0
     empty_room: EmptyRoom | None = None
     # Fitted without the blend, and the `[class]` weights of its logits.
     local: tuple[Discriminant, Floats] | None = None
@@ -66,7 +68,8 @@ def fit_without_rows(site: ScaledSite, parameters: Parameters) -> Adaptation:
     # The drift and the change rate are unknown, so both get a moderate value.
     deviations = _compute_count_deviations(curve, metric, 0, 0.5 + curve.label_deficit, parameters)
     discriminant = build_discriminant(curve.means, metric, factor)
-    return Adaptation(discriminant, curve.prior, deviations, 0.7 * parameters.max_change_rate)
+    change_rate = 0.7 * parameters.max_change_rate
+    return Adaptation(discriminant, curve.prior, deviations, change_rate, curve.min_known_count)
 
 
 def adapt_to_rows(site: ScaledSite, rows: Floats, parameters: Parameters) -> Adaptation:
@@ -126,7 +129,10 @@ def _fit_curve(
         curve, metric, alignment.variances, error.drift_share, parameters
     )
     discriminant = build_discriminant(means, metric, parameters.inverse_temperature)
-    return Adaptation(discriminant, curve.prior, deviations, change_rate), posteriors
+    adaptation = Adaptation(
+        discriminant, curve.prior, deviations, change_rate, curve.min_known_count
+    )
+    return adaptation, posteriors
 
 
 def _compute_interval_margins(posteriors: Floats, other_posteriors: Floats) -> tuple[int, int]:

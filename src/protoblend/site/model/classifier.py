@@ -122,7 +122,9 @@ class CountClassifier:
     def _error_kernels(self) -> Floats:
         # An uncalibrated site that has not found its empty room may be counting it.
         may_be_empty = not self.is_calibrated and self.adaptation.empty_room is None
-        return build_error_kernels(self.adaptation.count_deviations, may_be_empty)
+        # So may any site, in a class that is extrapolated below its labels and blend.
+        is_extrapolated = np.arange(len(self.adaptation.prior)) < self.adaptation.min_known_count
+        return build_error_kernels(self.adaptation.count_deviations, is_extrapolated | may_be_empty)
 
     @cached_property
     def _extent(self) -> float:

@@ -6,7 +6,7 @@ used only while it explains the rows better than the prior does, so shuffled row
 
 import numpy as np
 
-from protoblend.site.model.arrays import Floats, Integers, compute_softmax, normalize_rows
+from protoblend.site.model.arrays import Booleans, Floats, Integers, compute_softmax, normalize_rows
 from protoblend.site.model.parameters import Parameters
 from protoblend.site.model.unlabelled import split_runs
 
@@ -75,10 +75,10 @@ def filter_likelihoods(
     return normalize_rows(posteriors), np.concatenate([belief, [odds]])
 
 
-def build_error_kernels(count_deviations: Floats, may_be_empty: bool) -> Floats:
+def build_error_kernels(count_deviations: Floats, may_be_empty: Booleans) -> Floats:
     """Return the `[bound, class, count]` cumulative distributions of the true count.
 
-    With `may_be_empty`, the lower bound takes every error that ends below 0 for the count 0.
+    For the classes of `may_be_empty`, the lower bound assigns the probability below 0 to count 0.
     """
     size = len(count_deviations)
     errors = (np.arange(-size, size) - np.arange(size)[:, None]) / (
@@ -86,8 +86,8 @@ def build_error_kernels(count_deviations: Floats, may_be_empty: bool) -> Floats:
     )
     logits = -np.square(errors) / 2
     upper = compute_softmax(logits[:, size:]).cumsum(axis=1)
-    lower = compute_softmax(logits).cumsum(axis=1)[:, size:] if may_be_empty else upper
-    return np.array([lower, upper])
+    lower = compute_softmax(logits).cumsum(axis=1)[:, size:]
+    return np.array([np.where(may_be_empty[:, None], lower, upper), upper])
 
 
 def summarize_posteriors(posteriors: Floats, error_kernels: Floats) -> Integers:

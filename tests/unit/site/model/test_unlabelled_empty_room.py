@@ -44,13 +44,23 @@ def test_rows_far_from_the_curve_become_class_0_although_class_1_is_nearer(index
     assert model.predict(site.test.features)[site.test.labels == 0].mean() < 0.15
 
 
-@pytest.mark.xfail(
-    reason="high_labels_interval_excludes_zero: the probability below 0 is dropped",
-    raises=BrokenPromiseError,
-    strict=True,
+@pytest.mark.parametrize(
+    "classes",
+    [
+        (15, 17, 20),
+        (14, 17, 20),
+        pytest.param(
+            (18, 19, 20),
+            marks=pytest.mark.xfail(
+                reason="adjacent_high_labels_overcount: the interval omits the slope's error",
+                raises=BrokenPromiseError,
+                strict=True,
+            ),
+        ),
+    ],
 )
-def test_interval_of_an_empty_room_includes_zero_with_labels_from_15_people():
-    labels = np.repeat([15, 17, 20], 30)
+def test_interval_of_an_empty_room_includes_zero_with_labels_of_a_full_room(classes):
+    labels = np.repeat(classes, 30)
     model = train_model(create_rows(labels, 0, 64), labels)
     estimates = model.count_rows(create_rows(np.zeros(300), 0, 64))
     with check_promise():
