@@ -8,8 +8,8 @@ column order, in the `rows.bin` of the copied state.
 the replacement. The site reads them once a second and before each save, but did not before the periodic
 sync. A sync within a second of the copy therefore wrote to the other state's file.
 
-**Fix.** The periodic sync first checks for a replacement. Rows above 1 MB that are added within that
-second are still written without the check.
+**Fix.** The periodic sync first checks for a replacement. Rows above 1 MB have
+[their own check](bug-full-buffer-changes-copied-rows.md).
 
 **Test.** `test_periodic_sync_writes_no_row_into_a_copied_state` in
 `tests/unit/site/state/test_ownership.py`.

@@ -15,7 +15,7 @@ import os
 import struct
 import time
 import zlib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import IO, Literal, NamedTuple
 
@@ -42,6 +42,8 @@ _VOLUME_ERRORS = {errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EROFS, *_PROCES
 _REPAIR_INTERVAL_SECONDS = 3600.0
 
 _logger = logging.getLogger("protoblend.site")
+
+_Owner = Literal["self", "other"] | None
 
 
 class _Transaction(msgspec.Struct, array_like=True):
@@ -99,7 +101,11 @@ class RecordLog:
         """Return whether the files now hold only another log, as after a late mount."""
         for copy in self._copies:
             copy.identify_file()
-        return {copy.owner for copy in self._copies} - {None} == {"other"}
+        return _has_only_other_owners(copy.owner for copy in self._copies)
+
+    def peek_replacement(self) -> bool:
+        """Like `detect_replacement`, but changes no attribute, so any thread may call it."""
+        return _has_only_other_owners(copy.peek_owner() for copy in self._copies)
 
     def save(self, records: Mapping[str, bytes]) -> None:
         """Make `records` the stored set. Only the values of new keys are read and written."""
@@ -140,7 +146,7 @@ class _Copy:
         # Until this monotonic time, saves skip the copy unless the other one fails.
         self.repair_time = 0.0
         # Which log's transactions the file holds. None if it holds none.
-        self.owner: Literal["self", "other"] | None = None
+        self.owner: _Owner = None
         # Of the last transaction that was loaded or written.
         self.serial = 0
         # None if the file must be rewritten.
@@ -167,16 +173,26 @@ class _Copy:
             if _get_signature(self.path.stat()) == self._signature:
                 return
         content = self._read_file()
-        is_known = any(
-            headers.startswith(content.headers)
-            for headers in (self._headers, self._attempted_headers)
-        )
-        self.owner = None if not content.serial else "self" if is_known else "other"
+        self.owner = _find_owner(content, self._headers, self._attempted_headers)
+        is_known = self.owner != "other"
         if not is_known:
             _logger.warning("%s was replaced while the site was open", self.path)
             self.archive_suffix = self.archive_suffix or "replaced"
         if content.is_damaged or not (is_known and content.headers.startswith(self._headers)):
             self._keys = None
+
+    def peek_owner(self) -> _Owner:
+        """Return the file's present `owner`, or None if it cannot be read. Thread-safe."""
+        # A concurrent save may change the file, so its headers before and after the read are known.
+        headers = self._attempted_headers, self._headers
+        try:
+            with self.path.open("rb") as file:
+                if _get_signature(os.fstat(file.fileno())) == self._signature:
+                    return self.owner
+                content = read_log(file, str(self.path))
+        except (OSError, StateError):
+            return None
+        return _find_owner(content, *headers, self._attempted_headers, self._headers)
 
     def require_rewrite(self) -> None:
         self._keys = None
@@ -302,6 +318,17 @@ def archive_file(path: Path, suffix: str) -> Path | None:
     target = path.rename(next(target for target in targets if target.name not in names))
     _logger.info("kept %s as %s", path, target.name)
     return target
+
+
+def _find_owner(content: LogContent, *known_headers: bytes) -> _Owner:
+    if not content.serial:
+        return None
+    is_known = any(headers.startswith(content.headers) for headers in known_headers)
+    return "self" if is_known else "other"
+
+
+def _has_only_other_owners(owners: Iterable[_Owner]) -> bool:
+    return set(owners) - {None} == {"other"}
 
 
 def _get_signature(status: os.stat_result) -> _Signature:

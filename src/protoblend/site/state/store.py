@@ -309,8 +309,12 @@ class SiteStore(SiteContent):
 
     def _open_row_history(self, model: SiteModel) -> RowHistory:
         feature_count, layout = model.encoder.feature_count, self.settings.row_layout
-        self.row_history = RowHistory(self.directory, feature_count, layout, self._lock.is_held)
+        self.row_history = RowHistory(self.directory, feature_count, layout, self._is_writable)
         return self.row_history
+
+    def _is_writable(self) -> bool:
+        """Thread-safe. A copy into the directory keeps the lock file, but replaces the log."""
+        return self._lock.is_held() and not self._log.peek_replacement()
 
     def _switch_model(self, model: SiteModel) -> None:
         self._log.require_rewrite()

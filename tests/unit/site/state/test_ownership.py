@@ -8,7 +8,7 @@ import threading
 import numpy as np
 import pytest
 
-from protoblend import SiteClient, StateError
+from protoblend import SiteClient, StateError, create_encoder
 from protoblend.site.state.record_log import FILE_NAMES
 from protoblend.site.state.store import SiteStore
 from tests.support.agent_rows import draw_features
@@ -75,6 +75,20 @@ async def test_periodic_sync_writes_no_row_into_a_copied_state(create_site, volu
             # The sync becomes due while the lock delays the detection of the replacement.
             await asyncio.sleep(1.5)
         await wait_until(lambda: site._store.is_replaced)
+    assert read_files(directory) == files
+
+
+@pytest.mark.parametrize("feature_count", [8, 9])
+async def test_full_row_buffer_is_not_written_into_a_copied_state(
+    create_site, volume, tmp_path, feature_count
+):
+    directory, files = tmp_path / "state", read_files(volume)
+    rows = np.random.default_rng(0).normal(size=(5000, feature_count))
+    options = {"encoder": create_encoder(feature_count)}
+    with create_site(state_directory=directory, **options) as site, site._state._disk_lock:
+        # `_disk_lock` delays the detection of the replacement.
+        shutil.copytree(volume, directory, dirs_exist_ok=True)
+        site.add_unlabelled_rows(rows, 100 + np.arange(len(rows)))
     assert read_files(directory) == files
 
 
