@@ -9,5 +9,7 @@ samples had a wrong label.
 sample that several sources may have given is no evidence.
 
 **Limit.** At a source's first import after the upgrade, an edited line without such a sample cannot be told from a repeat.
+0.3.0 stored no source's labels, so both cases have the same state and input, and no fix exists.
+`test_first_edit_of_a_line_from_0_3_0_overrides_another_source` is expected to fail without `--replace`.
 
 **Test.** `test_unchanged_file_keeps_a_correction_from_after_the_upgrade` in `tests/unit/site/state/test_label_import.py`.

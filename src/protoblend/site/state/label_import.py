@@ -173,7 +173,8 @@ def _apply_labels(
     # `set_labels` ignores an evicted sample, so it must not use up the limit of another label.
     is_evicted = is_logged & ~np.isin(times, model.sample_window.samples["time"])
     is_candidate = is_matched & ~(is_evicted & is_changed)
-    selected = _select_new_samples(model, times, new_labels, is_candidate, is_logged, samples)
+    is_sample = _find_sampled_rows(model, history, times, new_labels, is_matched, is_changed)
+    selected = _select_new_samples(times, new_labels, is_candidate, is_logged, is_sample, samples)
     row_labels = {int(index): int(new_labels[index]) for index in selected}
     for index, sample in samples.items():
         if is_matched[index]:
@@ -230,16 +231,31 @@ def _find_week_start(labels: LabelPeriods, times: NDArray[np.float64]) -> float:
     return float(times[times < max_time].max(initial=-math.inf)) - RETENTION_SECONDS
 
 
-def _select_new_samples(
+def _find_sampled_rows(
     model: SiteModel,
+    history: RowHistory,
+    times: NDArray[np.float64],
+    labels: NDArray[np.int64],
+    is_matched: NDArray[np.bool_],
+    is_changed: NDArray[np.bool_],
+) -> NDArray[np.bool_]:
+    """Mark the retained samples, and the unchanged evicted ones in the hours of `is_matched`."""
+    hours = times // 3600
+    is_read = ~(is_matched | is_changed) & (labels != NO_LABEL) & np.isin(hours, hours[is_matched])
+    samples, is_evicted, _ = _find_samples(model, history, times, labels, is_read)
+    is_evicted[list(samples)] = False
+    return np.isin(times, model.get_current_samples()["time"]) | is_evicted
+
+
+def _select_new_samples(
     times: NDArray[np.float64],
     labels: NDArray[np.int64],
     is_matched: NDArray[np.bool_],
     is_logged: NDArray[np.bool_],
+    is_sample: NDArray[np.bool_],
     samples: dict[int, _Sample],
 ) -> NDArray[np.intp]:
     """Return the indices of the matched rows that join the samples of earlier imports."""
-    is_sample = np.isin(times, model.get_current_samples()["time"])
     is_candidate = is_matched.copy()
     is_candidate[list(samples)] = False
     indices = np.flatnonzero(is_candidate | is_sample & (labels != NO_LABEL))

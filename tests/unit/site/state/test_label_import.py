@@ -14,6 +14,7 @@ from protoblend.site.state.label_import import import_labels
 from protoblend.site.state.label_ledger import ReleasedSource
 from protoblend.site.state.row_history import RowHistory
 from protoblend.site.state.store import SiteStore
+from tests.support.promises import BrokenPromiseError, check_promise
 
 START = 1_800_000_000
 # So few rows in an hour that each labelled one becomes a sample.
@@ -397,6 +398,34 @@ def test_sample_of_an_unknown_source_marks_no_period_as_edited(tmp_path):
         assert get_labels(store) == dict.fromkeys(times, 3)
 
 
+@pytest.mark.parametrize(
+    "replace",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=BrokenPromiseError,
+                reason="first_edit_counts_as_repeat: 0.3.0 did not store each source's labels",
+            ),
+        ),
+    ],
+)
+def test_first_edit_of_a_line_from_0_3_0_overrides_another_source(tmp_path, replace):
+    span = START, START + 3600
+    times = list(range(*span, STEP_SECONDS))
+    with open_store(tmp_path) as store:
+        record_rows(store, times)
+        # In 0.3.0, "door" gave the label 7, and "staff" corrected it to 4.
+        add_released_labels(store, times[::2], 4, ["door", "staff"], span)
+        add_labels(store, [(*span, 3)], "staff")
+        assert get_labels(store) == dict.fromkeys(times, 3)
+        add_labels(store, [(*span, 8)], "door", replace)
+        with check_promise():
+            assert get_labels(store) == dict.fromkeys(times, 8)
+
+
 @pytest.mark.parametrize(("label", "expected_count"), [(3, 0), (18, SAMPLES_PER_LABEL_AND_HOUR)])
 def test_evicted_samples_from_0_3_0_are_replaced_only_by_a_correction(
     tmp_path, monkeypatch, label, expected_count
@@ -438,9 +467,6 @@ def test_import_corrects_samples_before_it_evicts_any(tmp_path, monkeypatch):
         assert list(get_labels(store).values()).count(18) == 12
 
 
-@pytest.mark.xfail(
-    strict=True, reason="repeat_refills_hour: other sources' evicted rows are not read"
-)
 def test_repeated_import_replaces_no_evicted_sample_of_another_source(tmp_path, monkeypatch):
     monkeypatch.setattr(samples, "WINDOW_SIZE", 60)
     with open_store(tmp_path) as store:
@@ -448,3 +474,29 @@ def test_repeated_import_replaces_no_evicted_sample_of_another_source(tmp_path, 
         add_labels(store, [(START, START + 1800, 3)], "staff")
         add_labels(store, periods := [(START + 1800, START + 30 * 3600, 3)], "door")
         assert add_labels(store, periods, "door").changed_sample_count == 0
+
+
+def test_evicted_samples_of_another_source_limit_only_their_own_label(tmp_path, monkeypatch):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 60)
+    with open_store(tmp_path) as store:
+        record_rows(store, range(START, START + 30 * 3600, 60))
+        add_labels(store, [(START, START + 1800, 3)], "staff")
+        add_labels(store, [(START + 3600, START + 30 * 3600, 3)], "door")
+        assert min(get_labels(store)) >= START + 3600
+        for label, expected_count in (3, 0), (18, SAMPLES_PER_LABEL_AND_HOUR):
+            result = add_labels(store, [(START + 1800, START + 3600, label)], "camera")
+            assert result.changed_sample_count == expected_count
+
+
+@pytest.mark.parametrize("seed", [1, 4, 43, 53])
+def test_repeated_import_changes_nothing_after_corrections_and_evictions(
+    tmp_path, monkeypatch, seed
+):
+    monkeypatch.setattr(samples, "WINDOW_SIZE", 60)
+    generator, end_time = random.Random(seed), START + 12 * 3600
+    with open_store(tmp_path) as store:
+        record_rows(store, range(START, end_time, 60))
+        for _ in range(6):
+            periods, source = draw_periods(generator, end_time), generator.choice("abc")
+            add_labels(store, periods, source, replace=generator.random() < 0.15)
+            assert add_labels(store, periods, source).changed_sample_count == 0
