@@ -10,4 +10,7 @@ SIGHUP had no handler.
 interrupt that, so a stalled disk now needs SIGKILL. An ignored SIGHUP stays ignored. At the end of its
 input the agent still waits for its reader without a limit, as `| less` requires.
 
-**Test.** `tests/unit/site/agent/test_signals.py`.
+**Open.** A timeout for the save would lose the state on a disk that is only slow, so there is none.
+
+**Test.** `tests/unit/site/agent/test_signals.py`, in which `test_sigterm_ends_the_agent_on_a_stalled_disk` is
+expected to fail.

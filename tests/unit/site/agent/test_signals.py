@@ -9,6 +9,7 @@ import time
 import pytest
 
 from protoblend.site.agent import runner
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 def test_a_signal_that_misses_the_wait_for_input_is_handled():
@@ -66,3 +67,31 @@ while True:
 """
     result = subprocess.run([sys.executable, "-c", script], capture_output=True, check=False)
     assert (result.returncode, result.stdout) == (-number, b"saved\n")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="stalled_save_blocks_sigterm: the save has no timeout, since an exit would lose state",
+)
+def test_sigterm_ends_the_agent_on_a_stalled_disk():
+    script = """
+import signal, threading, time
+from protoblend.site.agent.runner import handle_sigterm
+class Site:
+    def save_checkpoint(self):
+        print("saving", flush=True)
+        threading.Event().wait()
+handle_sigterm(Site())
+signal.raise_signal(signal.SIGTERM)
+while True:
+    time.sleep(0.1)
+"""
+    with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout.readline() == b"saving\n"
+            with check_promise(subprocess.TimeoutExpired):
+                # The default timeout of `docker stop`.
+                assert process.wait(10) == -signal.SIGTERM
+        finally:
+            process.kill()
