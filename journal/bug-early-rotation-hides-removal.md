@@ -6,6 +6,11 @@ while etcd accepted node3's key.
 
 **Cause.** The status orders rotations against the audit entry of the removal's request. Its completion has no entry.
 
-**Open.** No fix was tried: the state would have to record the completion. Another rotation withdraws the key.
+**Fix.** A rotation sends the names of the removed nodes that it skips, and the audit entries of its last pass list them.
+The status reports any removed node that the newest entry lacks. Recording the completion was rejected: a rotation that
+starts before it and ends after it also gives the node keys.
 
-**Test.** `tests/unit/node/state/views/test_removal_status.py`, expected to fail.
+**Limit.** An entry that a node or a command of 0.3.0 caused has no list, and still covers every earlier request.
+
+**Tests.** `tests/unit/node/state/views/test_removal_status.py`, and on real nodes
+`test_a_rotation_that_gave_keys_to_a_removed_node_does_not_finish_its_removal` in `tests/cluster/test_refused_keys.py`.

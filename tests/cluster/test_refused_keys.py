@@ -366,6 +366,25 @@ async def test_status_check_fails_between_a_removal_and_its_rotation(start_clust
     run_cli(*command)
 
 
+async def test_a_rotation_that_gave_keys_to_a_removed_node_does_not_finish_its_removal(
+    start_cluster,
+):
+    local = start_cluster(1, 1)
+    local.kill_node("worker1")
+    async with AdminClient(local.cluster) as admin:
+        set_node_keys = admin.set_node_keys
+
+        async def remove_node_and_set_keys(node, keys):
+            await admin.remove_node("worker1")
+            await set_node_keys(node, keys)
+
+        admin.set_node_keys = remove_node_and_set_keys
+        await rotate_node_keys(admin, print)
+        assert (await admin.get_status("node1")).has_unfinished_rotation
+    run_cli("nodes", "remove", "worker1", "--cluster", local.directory)
+    run_cli("status", "--check", "--cluster", local.directory)
+
+
 def test_status_check_fails_after_a_removal_whose_first_keys_were_refused(start_cluster):
     local = start_cluster(1, 1)
     fail_key_writes(local.directory / "node1")

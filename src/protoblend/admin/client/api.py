@@ -86,6 +86,8 @@ class AdminClient:
         # A rotation of node keys fills both, by node name.
         self.ca_signatures: dict[str, str] = {}
         self.expected_key_ids: dict[str, str] = {}
+        # The removed nodes that get no keys in that rotation.
+        self.removed_names: list[str] = []
         self.cluster = cluster
         self._retry_seconds = retry_seconds
 
@@ -261,7 +263,11 @@ class AdminClient:
 
     async def set_node_keys(self, node: NodeAddress, keys: NodeKeys) -> None:
         """Refused if the node's key is not the one in `expected_key_ids`."""
-        path = _add_query("/v1/admin/secrets/node", key_id=self.expected_key_ids.get(node.name))
+        path = _add_query(
+            "/v1/admin/secrets/node",
+            key_id=self.expected_key_ids.get(node.name),
+            removed_names=" ".join(self.removed_names),
+        )
         headers = self._create_key_headers(node)
         await self._transport.request("PUT", path, keys, nodes=[node], headers=headers)
 

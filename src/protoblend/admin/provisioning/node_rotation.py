@@ -61,6 +61,7 @@ async def rotate_node_keys(client: AdminClient, report: Callable[[str], None]) -
         )
         for node in map(cluster.get_node, client.outdated_names)
     }
+    client.removed_names = sorted({*status.removed_names, *cluster.config.removed_node_names})
     client.expected_key_ids = {}
     states = await _collect_key_states(client, nodes)
     _require_answers(client, nodes, states)

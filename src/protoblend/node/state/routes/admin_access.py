@@ -15,7 +15,7 @@ from protoblend.node.http.operations import Operation
 from protoblend.node.state.access.issuer import Issuer
 from protoblend.node.state.access.node_keys import validate_keys
 from protoblend.node.state.routes import context
-from protoblend.node.state.views.status import INTERIM_SUFFIX
+from protoblend.node.state.views.status import INTERIM_SUFFIX, format_exclusions
 from protoblend.protocol.admin import (
     AuditEntry,
     NewOperator,
@@ -160,7 +160,7 @@ class AccessRoutes:
         "Replace this node's keys by newer ones from the cluster's CA",
         {204: None},
         request=NodeKeys,
-        query=("key_id",),
+        query=("key_id", "removed_names"),
         errors=(ErrorCode.CHANGE_REFUSED,),
         needs_quorum=False,
         accepts_ca_signature=True,
@@ -197,9 +197,15 @@ class AccessRoutes:
 
     async def _install_keys(self, request: web.Request, keys: NodeKeys) -> None:
         chain = x509.load_pem_x509_certificates(keys.node.certificate.encode())
+        removed_names = request.query.get("removed_names", "").split()
+        for name in removed_names:
+            validate_identifier("removed_names", name)
+        detail = f"{self._bundle.config.node.name}, certificate {chain[0].serial_number:x}"
+        if get_generations(chain).is_rotating:
+            detail += INTERIM_SUFFIX
+        elif "removed_names" in request.query:
+            detail += format_exclusions(removed_names)
         with contextlib.suppress(ProblemError):
-            detail = f"{self._bundle.config.node.name}, certificate {chain[0].serial_number:x}"
-            detail += INTERIM_SUFFIX * get_generations(chain).is_rotating
             audit = context.create_audit_entry(request, "secrets rotate nodes", detail)
             await self._follower.submit(RecordAudit(audit=audit))
         try:

@@ -75,6 +75,7 @@ PARAMETERS: dict[str, tuple[object, str]] = {
     ),
     "format_version": (Literal["2"], "The archive format. Required from feature level 3 on."),
     "key_id": (str, "Refuse the change unless the node has this key, or already the new one."),
+    "removed_names": (str, "The removed nodes that this rotation skips, separated by spaces."),
     "skip_unreachable": (Literal["1"], "Also leave out records that no reachable node holds."),
     "category": (SiteCategory, "Why the sites need attention."),
     "offset": (_Integer, "Rows to skip. Default: 0."),
