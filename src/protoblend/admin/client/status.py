@@ -20,6 +20,8 @@ from protoblend.protocol.errors import ErrorCode, ProblemError, UnavailableError
 from protoblend.runtime.files import PUBLIC_MODE, write_file
 
 _TOKEN_ERROR_CODES = (ErrorCode.UNAUTHORIZED, ErrorCode.FORBIDDEN)
+# To check a token, a node waits up to 3 s for an etcd that has no leader. An attempt lasts 1.5 s.
+_STATUS_ATTEMPT_COUNT = 3
 
 
 class ClusterStatus(msgspec.Struct, kw_only=True):
@@ -116,8 +118,13 @@ async def collect_status(client: AdminClient) -> ClusterStatus:
 
 
 async def collect_rotation_status(client: AdminClient) -> ClusterStatus:
-    """Like `collect_status`, but `has_unfinished_rotation` also covers nodes of release 0.3.0."""
-    status = await collect_status(client)
+    """Like `collect_status`, but `has_unfinished_rotation` also covers nodes of release 0.3.0.
+
+    It also asks again if no node answers, because they may all be waiting for etcd.
+    """
+    for _ in range(_STATUS_ATTEMPT_COUNT):
+        if (status := await collect_status(client)).cluster_id is not None:
+            break
 
     async def check_node(node: NodeAddress) -> None:
         with contextlib.suppress(ProblemError, TimeoutError):

@@ -1,8 +1,8 @@
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from protoblend.admin.client.status import collect_status
+from protoblend.admin.client.status import collect_rotation_status, collect_status
 from protoblend.admin.provisioning.bundles import create_cluster
 from protoblend.config.node import load_node_bundle
 from protoblend.membership.disk.founding import Founding
@@ -48,6 +48,27 @@ async def test_bundles_of_a_cluster_that_has_run_cannot_found_it_again(cluster, 
     await collect_status(AsyncMock(cluster=cluster, get_status=AsyncMock(wraps=views.get)))
     founding = Founding(load_node_bundle(cluster.directory / "node1"))
     assert founding.has_started() == (round_number is not None)
+
+
+@pytest.mark.parametrize(
+    ("timeout_count", "expected_attempt_count", "is_silent"),
+    [(0, 1, False), (2, 3, False), (3, 3, True)],
+)
+async def test_a_survivor_that_waits_for_etcd_is_asked_again(
+    cluster, timeout_count, expected_attempt_count, is_silent
+):
+    view = create_view(cluster, "node3", ["node1", "node2", "node3"], has_quorum=False)
+    view.certificate_expiries = {"server": 1.0}
+    survivor = Mock(side_effect=[*[UnavailableError("timeout")] * timeout_count, view])
+
+    async def get_status(name):
+        if name != "node3":
+            raise UnavailableError("cannot connect")
+        return survivor()
+
+    status = await collect_rotation_status(AsyncMock(cluster=cluster, get_status=get_status))
+    assert status.silent_aggregators == ["node1", "node2", *["node3"] * is_silent]
+    assert survivor.call_count == expected_attempt_count
 
 
 ONE_NODE_FAILS = pytest.mark.xfail(
