@@ -18,4 +18,17 @@ merges the records of the related directories, and skips a certificate if anothe
 that its own directory lacks. A plain list of fingerprints would not do: after a return to an earlier certificate, it
 would list both. A replacement by hand or by 0.3.0 leaves no record, so only the first fix applies to it.
 
+**Open.** Three orders ran on four replacements by hand: by a newer or an older certificate, in the named directory or in its
+successor. Each order returned the replaced certificate in two of them.
+
+| Order | Fails if the replacement is |
+|---|---|
+| The named directory first, as now | In the successor |
+| The successor first | In the named directory |
+| The latest start time first | An older certificate |
+
+No order can work. With A in the named directory and B in its successor, either B replaced A after the restore, or the restore
+copied B and A replaced it. A record of what each restore copied would tell these apart, and was not built. It would miss the
+restores of 0.3.0, and a replacement on the node's machine, which changes no file that `restore` reads.
+
 **Test.** `tests/unit/admin/backup/test_restored_certificates.py`.
