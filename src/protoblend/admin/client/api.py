@@ -109,7 +109,10 @@ class AdminClient:
             body = await self._transport.request_once(
                 node, "GET", "/v1/admin/status", None, timeout_seconds, timeout_seconds
             )
-        return msgspec.json.decode(body, type=NodeStatus)
+        status = msgspec.json.decode(body, type=NodeStatus)
+        # The status of release 0.3.0 has no `unix_time`.
+        status.unix_time = status.unix_time or self._transport.response_times.get(status.name)
+        return status
 
     async def get_balancer_status(self, url: str, timeout_seconds: float = 1.5) -> NodeStatus:
         """Return the view of the node that the balancer at `url` chooses, in one attempt."""
