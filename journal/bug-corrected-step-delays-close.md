@@ -6,7 +6,16 @@ late.
 
 **Cause.** `ShiftDeadline` moves a deadline only forward, and a restarted node times a whole duration.
 
-**Fix.** None yet. The shift stays, because without it such a round closes at once and most sites miss
-it. A shift backward must not trigger on the 5 s by which nodes' measurements differ.
+**Fix.** The state keeps the deadline from before the first shift. If `closes_at` is over 5 s later than the deadline
+that a node has measured, by a majority's clocks, the node shifts it back, but never below that first deadline.
 
-**Test.** `test_a_corrected_step_restores_the_deadline` is expected to fail.
+**Rejected.** Shifting back whenever more than a whole duration remains. It misses steps below the round's age. It also
+follows clocks that are wrongly slow, whose correction during a full restart would then close the round at once.
+
+**Cost.** The state has the new field `unshifted_closes_at`, at feature level 4.
+
+**Open.** A round that opens while the clocks are fast has no earlier deadline, so its `closes_at` stays late. The nodes
+cannot tell this case from slow clocks. It closes in time unless every node restarts.
+
+**Tests.** `tests/unit/node/state/rounds/test_stepped_clocks.py`, where the open case is expected to fail, and on real
+nodes `test_the_deadline_follows_a_step_and_its_correction` in `tests/faults/test_clocks.py`.
