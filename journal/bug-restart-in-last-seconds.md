@@ -5,8 +5,10 @@ for a close.
 
 **Cause.** A failed health check lengthened that wait, and the time until the close was not read again.
 
-**Fix.** The command reads it after every wait. A round under 13 s cannot keep the margin, so there it
-restarts in the first 3 s.
+**Fix.** The command reads it after every wait. In a round under 13 s, it restarts in the first 3 s.
+
+**Open.** A round of 10 s or less has no other time, but one of 12 s could keep the margin, and has only 9 s.
+A shorter window than 3 s was not tried. `test_a_restart_avoids_the_last_10_seconds_of_a_12_second_round` is expected to fail.
 
 **Test.** `test_a_restart_reads_the_close_again_after_a_longer_wait` in
 `tests/unit/admin/provisioning/test_nodes.py`.

@@ -71,6 +71,8 @@ An independent review of the changes above, and of later ones.
 
 ## Promises that are weaker than in 0.3.0
 
+This is the state at the second review. [The document audit](document-audit.md#promises-that-changed-after-030) supersedes it.
+
 | The documents now say | Verdict |
 |---|---|
 | A majority whose disks stall or fail fsync serves no blend | A known issue, with an expected failure |

@@ -11,6 +11,7 @@ from protoblend.admin.provisioning.bundles import create_cluster
 from protoblend.config.cluster import load_cluster
 from protoblend.config.node import load_node_bundle
 from protoblend.protocol.admin import NodeKeyState
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 @pytest.fixture
@@ -60,6 +61,25 @@ async def test_a_restart_reads_the_close_again_after_a_longer_wait(cluster, monk
     with pytest.raises(AdminError, match="restarted"):
         await restart.restart_nodes(client, "restart {name}", print)
     assert remaining_seconds == []
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="short_round_shrinks_restart_margin: a restart may use a round's first 3 s",
+)
+async def test_a_restart_avoids_the_last_10_seconds_of_a_12_second_round(cluster, monkeypatch):
+    remaining_seconds = [11, 9.5]
+    client = AsyncMock(cluster=cluster)
+    client.get_settings.return_value.round_interval_seconds = 12
+    client.get_current_round.side_effect = lambda: Mock(seconds_until_close=remaining_seconds.pop())
+    monkeypatch.setattr(restart, "collect_status", AsyncMock(return_value=Mock(nodes=[])))
+    monkeypatch.setattr(restart, "_wait_until_healthy", AsyncMock())
+    monkeypatch.setattr(restart, "_run_command", AsyncMock(side_effect=AdminError("restarted")))
+    with pytest.raises(AdminError, match="restarted"):
+        await restart.restart_nodes(client, "restart {name}", print)
+    with check_promise():
+        assert remaining_seconds == []
 
 
 async def test_a_removal_keeps_a_node_that_was_added_meanwhile(cluster, monkeypatch):
