@@ -19,6 +19,7 @@ from tests.support.cluster import wait_until
 from tests.support.deltas import put_whole
 from tests.support.faults.etcd import open_etcd_client
 from tests.support.operations import (
+    assert_receipts_exist,
     call_node,
     call_until_answered,
     send_uploads,
@@ -152,25 +153,32 @@ async def append_maintenance_entries(cluster, name, min_index=0):
         return await wait_until(try_append, interval_seconds=0.01), log.continuity.term
 
 
-@pytest.mark.parametrize("next_event", ["close", "none", "restart"])
-async def test_a_node_that_applied_an_undone_entry_skips_no_upload(create_cluster, next_event):
-    cluster = await create_cluster()
-    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+def call_as_admin(cluster, method, path, name):
+    config = cluster.local.cluster
+    assert call_until_answered(config, config.admin_token, method, path, None, name)[0] == 200
 
-    def call_as_admin(method, path, name):
-        assert call_until_answered(config, config.admin_token, method, path, None, name)[0] == 200
+
+async def apply_entries_without_node1(cluster):
+    """Return a copy of node2's disk from before the entries, and their last log index."""
 
     async def try_apply_entries_in_one_term():
         """The damage must erase entries, but no vote."""
         first_index, first_term = await append_maintenance_entries(cluster, "node2")
         copy = await cluster.copy_data_directory("node2")
         await append_maintenance_entries(cluster, "node3", first_index + 20)
-        call_as_admin("GET", "/v1/rounds/current", "node3")
+        call_as_admin(cluster, "GET", "/v1/rounds/current", "node3")
         last_index, last_term = await append_maintenance_entries(cluster, "node3")
         return last_term == first_term and (copy, last_index)
 
     await cluster.kill_nodes("node1")
-    copy, last_index = await wait_until(try_apply_entries_in_one_term)
+    return await wait_until(try_apply_entries_in_one_term)
+
+
+@pytest.mark.parametrize("next_event", ["close", "none", "restart"])
+async def test_a_node_that_applied_an_undone_entry_skips_no_upload(create_cluster, next_event):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    copy, last_index = await apply_entries_without_node1(cluster)
     async with cluster.pause_nodes("node3"):
         await cluster.kill_nodes("node2")
         # Damage to entries that no witness has recorded leaves no more trace than this.
@@ -183,9 +191,54 @@ async def test_a_node_that_applied_an_undone_entry_skips_no_upload(create_cluste
         elif next_event == "restart":
             await cluster.kill_nodes("node3")
     if next_event == "close":
-        call_as_admin("POST", "/v1/admin/rounds/1/close", "node2")
+        call_as_admin(cluster, "POST", "/v1/admin/rounds/1/close", "node2")
     elif next_event == "restart":
         cluster.start_nodes("node3")
         await cluster.wait_until_ready()
     for name in cluster.names:
         check_receipt(config, tokens["bus"], receipt, name)
+
+
+async def append_raft_entries(cluster, entry_count, size_bytes):
+    """The deletion of an absent key makes no revision, so the commit log stays the same."""
+    node = cluster.local.cluster.get_node("node1")
+    url, request = node.format_url(node.etcd_client_port), {"key": b"x" * size_bytes}
+    async with open_etcd_client(cluster, "node1") as etcd:
+
+        async def try_append():
+            with contextlib.suppress(UnavailableError):
+                return await etcd.call_member(url, "kv/deleterange", request, dict, 20)
+
+        for _ in range(entry_count // 10):
+            await asyncio.gather(*(wait_until(try_append) for _ in range(10)))
+
+
+@pytest.mark.fault_matrix
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="diverged_member_waits_for_snapshot: a purged log file cannot prove the divergence",
+)
+async def test_a_diverged_member_rejoins_after_the_others_have_purged_their_logs(create_cluster):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    copy, _ = await apply_entries_without_node1(cluster)
+    await cluster.kill_nodes("node2", "node3")
+    await cluster.damage_disk("node2", "device-rollback", copy)
+    cluster.start_nodes("node1", "node2")
+    await cluster.wait_until_ready("node1", "node2")
+    receipts = await asyncio.to_thread(send_uploads, config, tokens)
+    # etcd keeps five files of 64 MB, and every file since its last snapshot.
+    await append_raft_entries(cluster, 480, 1_000_000)
+    await append_raft_entries(cluster, 5000, 10)
+    pattern = f"node[12]/data/etcd/member/wal/{0:016x}-*.wal"
+    await wait_until(lambda: not any(cluster.local.directory.glob(pattern)))
+    cluster.start_nodes("node3")
+    await asyncio.sleep(60)
+    was_ready = cluster.local.is_ready("node3")
+    # After its next snapshot, the leader lacks the entries too, and sends that snapshot.
+    await append_raft_entries(cluster, 5000, 10)
+    await cluster.wait_until_ready()
+    assert_receipts_exist(config, tokens, receipts, "node3")
+    with check_promise():
+        assert was_ready
