@@ -14,11 +14,27 @@ rounds of lookups, 3 s apart.
 |---|---|
 | A witness records its vote in `wal-head` | It already does: a vote precedes the term's entries in the log. The erased term has no witness |
 | Verify an unwitnessed newest item on every page | Not built. It would replace the 404 by a 503, but etcd's members would still take each other's entries for their own |
-| Before a start, append a `HardState` with the next term and a vote for the member itself | Prototype: in 3 of 3 runs the second election had a later term, and all 45 lookups answered 200 |
+| Before a start, append a `HardState` with the next term and a vote for the member itself | Built and rejected; see below |
+| Skip many terms, or a random number of them | Not built. The erased term can itself follow such a skip |
+| Have a majority record each skip in `progress` before the member starts | Not built. It would order the skips, but needs a new call between nodes, and either deposes the leader at every restart or must prove that it need not |
 
-**Why it is open.** The prototype wrote the record from the test, into an intact log, on etcd 3.4.23. A node would have
-to write into etcd's log at every start without a quorum of the others; with a quorum, the record would depose a healthy
-leader. It would first have to cut off a torn end as etcd does, and to skip as many terms as damage can erase. A mistake
-would damage every member's log after one power failure, which is worse than this bug. None of that is built or tested.
+**The attempt.** A node appended that record before each start without a quorum of the others, unless its log had a torn
+end. These are runs of real nodes with etcd 3.4.23, all from term 2. Each looked up the receipt on every node five times,
+3 s apart.
+
+| Before the erased election | With the record | Erased term, next term | Runs | Last lookups |
+|---|---|---|---|---|
+| The leader is killed | No | 3, 3 | 3 | 503 on every node |
+| The same | Yes | 3, 4 | 3 | 200, except on the resumed node in one run |
+| Node 3 restarts | Yes | 4, 4 | 2 | 503 on every node |
+| Node 3 restarts twice | No | 3, 3 | 2 | 503 on every node |
+| The same | Yes | 5, 4 in two runs; 4, 4 in one | 3 | 503 on every node |
+
+**Why it failed.** A start that skips a term also raises the term that damage can erase. The record therefore helps only
+if no member restarted before the erased election. After two restarts it is worse than a shared term: Raft then ranks
+the log without the acknowledged upload above the majority's.
+
+No rule that reads only etcd's files can do better. Nodes 1 and 2, or nodes 2 and 3, can elect a leader from the same
+files, in either order, and the second election would always need the later term.
 
 **Test.** `test_damage_to_a_vote_of_the_last_second_is_noticed`, expected to fail.
