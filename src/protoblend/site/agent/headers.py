@@ -1,18 +1,19 @@
 """Finds the headers in a sensor's output.
 
 A sensor that is killed within a line continues that line with its header when it restarts. So a
-header is aligned with the end of its line, and the rows under it give its number of columns.
+header is aligned with the end of its line, and the rows under it give its number of columns and
+confirm its delimiter.
 """
 
 import itertools
 import logging
 import re
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from protoblend.runtime.csv_records import DELIMITERS, RecordReader, normalize_name, split_cells
 from protoblend.site.agent.cells import has_comment_marker, is_missing, is_number
-from protoblend.site.agent.columns import ColumnOptions, Header
+from protoblend.site.agent.columns import ColumnOptions, Header, is_time_name
 
 # After this many lines of numbers, or lines of any kind on a pipe, the input has no header.
 _MAX_ROWS_BEFORE_HEADER, _MAX_LINES_BEFORE_HEADER = 20, 1000
@@ -32,10 +33,16 @@ class HeaderLine(NamedTuple):
     is_torn: bool
 
 
-def find_first_header(records: RecordReader, options: ColumnOptions, *, is_file: bool) -> Header:
-    """Skip to the first header, and set it in `records`. Raises `ValueError` if there is none."""
+def find_first_header(
+    records: RecordReader, options: ColumnOptions, *, is_file: bool
+) -> tuple[Header, bool]:
+    """Skip to the first header, and set it in `records`. Raises `ValueError` if there is none.
+
+    Returns the header, and whether it is a comment.
+    """
     # NumPy's `savetxt` writes the header as a comment. A comment counts only if rows follow.
     header_cells: list[str] | None = None
+    is_comment_header = False
     first_text, row_count, other_format_count = None, 0, 0
     max_other_format_count = _MAX_LINES_BEFORE_HEADER if is_file else _MAX_ROWS_BEFORE_HEADER
     for line_count, record in enumerate(records, 1):
@@ -45,7 +52,7 @@ def find_first_header(records: RecordReader, options: ColumnOptions, *, is_file:
         if len(cells) > 1 and (
             names := records.match_header(text, [normalize_name(options.label)])
         ):
-            header_cells = names
+            header_cells, is_comment_header = names, is_comment
             if not is_comment:
                 break
         elif header_cells and number_count and not is_comment:
@@ -72,11 +79,11 @@ def find_first_header(records: RecordReader, options: ColumnOptions, *, is_file:
     if header_cells:
         if _VALUE_PREFIX.fullmatch(header_cells[0]) and header_cells[0].strip() not in ("0", "1"):
             offset = _find_offset(records, header_cells, records.delimiter, 0)
-            if offset > 0:
+            if offset and offset > 0:
                 first_cell, *other_cells = header_cells[offset:]
                 header_cells = [first_cell.lstrip("-+.:0123456789# "), *other_cells]
         records.set_header(header_cells)
-        return Header(header_cells, options)
+        return Header(header_cells, options), is_comment_header
     found = f"; the last line of names was {first_text.strip()[:80]!r}" if first_text else ""
     raise records.create_header_error(
         f"the input has no header that names the column {options.label!r} and the features, "
@@ -86,51 +93,155 @@ def find_first_header(records: RecordReader, options: ColumnOptions, *, is_file:
 
 
 def match_later_header(
-    records: RecordReader, text: str, names: Sequence[str], used_names: Collection[str]
+    records: RecordReader, text: str, header: Header, *, is_comment: bool
 ) -> HeaderLine | None:
-    """Return the header that the record `text` ends with, if it has one of `used_names`.
+    """Return the header that the record `text` ends with, if it resembles the current `header`.
 
-    `names` are those of the current header. If they differ, this waits for the next row.
+    If their names differ, this waits for the next row.
     """
-    for delimiter in sorted(DELIMITERS, key=text.count, reverse=True):
-        cells = split_cells(text, delimiter)
-        if not set(map(normalize_name, cells)).isdisjoint(used_names):
-            break
-    else:
+    names = header.names
+    if not (delimiter := _find_header_delimiter(text, header)):
         return None
+    cells = split_cells(text, delimiter)
     line_names = list(map(normalize_name, cells))
-    if line_names == names:
+    if line_names == names and delimiter == records.delimiter:
         return HeaderLine(cells, delimiter, is_torn=False)
     has_values = any(map(_VALUE_PREFIX.match, set(line_names).difference(names)))
     expected_offset = max(len(cells) - len(names), 0) if has_values else 0
-    if (offset := _find_offset(records, cells, delimiter, expected_offset)) < 0:
+    offset = _find_offset(records, cells, delimiter, expected_offset, header, is_comment=is_comment)
+    if offset is None or offset < 0:
         return None
-    cells, first_name = cells[offset:], line_names[offset].rstrip('"')
+    line = HeaderLine(cells[offset:], delimiter, is_torn=offset > 0)
+    first_name = line_names[offset].rstrip('"')
     missing_names = set(names).difference(line_names[offset:], [""])
     name = max(filter(first_name.endswith, missing_names), key=len, default=None)
-    # `uptime` is another column than `time`, unlike `18time`.
-    if name and (offset or not _NAME.fullmatch(first_name.removesuffix(name))):
-        return HeaderLine([name, *cells[1:]], delimiter, is_torn=True)
-    return HeaderLine(cells, delimiter, is_torn=offset > 0)
+    # `10` is no torn `0` if it is the line's only column of that name.
+    if name and (first_name not in names or first_name in line_names[offset + 1 :]):
+        prefix = first_name.removesuffix(name)
+        # A comment such as `columns: a, b` or `The columns are a, b` may list them in any order.
+        if is_comment and (": " in prefix or prefix.endswith(" ")) and not is_time_name(first_name):
+            return None
+        # `uptime` is another column than `time`, unlike `18time`.
+        if offset or not _NAME.fullmatch(prefix):
+            line = HeaderLine([name, *line.cells[1:]], delimiter, is_torn=True)
+            missing_names.remove(name)
+    # In `time, label, a, in this order`, the surplus cells are at the end.
+    has_suffix = line_names[: len(names) - 1] == names[:-1] and names[0] in missing_names
+    return None if offset and (has_suffix or (is_comment and missing_names)) else line
+
+
+def has_other_features(
+    line: HeaderLine, header: Header, feature_indices: Sequence[int], *, is_comment: bool
+) -> bool:
+    """Whether `line` is a header whose rows cannot be read by the indices of `header`.
+
+    False for a note or an invalid row in which some cells equal column names.
+    """
+    names = list(map(normalize_name, line.cells))
+    new_names = set(names).difference(header.names)
+    label_name, text_names = header.names[header.label_index], _find_text_names(names, header)
+    if is_comment and any(" " in name for name in new_names):
+        return False
+    if any(map(_is_value, new_names)):
+        # Features may have numbers as names, but a row may also have the remark `label`.
+        if label_name not in text_names:
+            return False
+        numeric_indices = [index for index in feature_indices if is_number(header.names[index])]
+        has_time = any(_is_value(names[i]) for i in header.time_indices if i < len(names))
+        is_remark = names.index(label_name) not in (header.label_index, *numeric_indices)
+        if len(text_names) == 1 and (has_time or is_remark):
+            return False
+    elif label_name not in text_names and not _has_most_names(names, header):
+        return False
+    if len(names) != len(header.names):
+        return True
+    # A spreadsheet pads a note. Under a padded header, rows lack these features and are invalid.
+    # Only column 0 has values without a name: the index that pandas writes.
+    if any(index and not names[index] for index in feature_indices):
+        return False
+    return any(
+        names[index] != header.names[index] and "\N{REPLACEMENT CHARACTER}" not in names[index]
+        for index in feature_indices
+    )
+
+
+def _find_header_delimiter(text: str, header: Header) -> str | None:
+    """Return the delimiter with which `text` names the label or most columns of `header`."""
+    label_name, name_counts = header.names[header.label_index], {}
+    for delimiter in sorted(filter(text.count, DELIMITERS), key=text.count, reverse=True):
+        names = list(map(normalize_name, split_cells(text, delimiter)))
+        has_label = any(name.rstrip('"').endswith(label_name) for name in names)
+        if len(names) > 1 and (has_label or _has_most_names(names, header)):
+            name_counts[delimiter] = len(_find_text_names(names, header))
+    return max(name_counts, key=name_counts.__getitem__, default=None)
+
+
+def _is_value(text: str) -> bool:
+    return is_number(text) or _VALUE_PREFIX.fullmatch(text) is not None
+
+
+def _find_text_names(names: Sequence[str], header: Header) -> set[str]:
+    """Return the `names` that `header` has, except numbers, which any row may contain."""
+    return {name for name in set(names).intersection(header.names) if name and not is_number(name)}
+
+
+def _has_most_names(names: Sequence[str], header: Header) -> bool:
+    """Whether `names` include more than half of those of `header`, and not only numbers."""
+    header_names = set(header.names) - {""}
+    has_majority = 2 * len(header_names.intersection(names)) > len(header_names)
+    return has_majority and bool(_find_text_names(names, header))
 
 
 def _find_offset(
-    records: RecordReader, cells: Sequence[str], delimiter: str, expected_offset: int
-) -> int:
+    records: RecordReader,
+    cells: Sequence[str],
+    delimiter: str,
+    expected_offset: int,
+    header: Header | None = None,
+    *,
+    is_comment: bool = False,
+) -> int | None:
     """Return how many more `cells` there are than the next rows have.
 
     One row confirms `expected_offset`. Another offset takes two, because one may be garbled.
+    Returns None if the rows keep the delimiter of the current `header` instead of `delimiter`, or
+    if no row confirms the other delimiter or column count of a comment.
     """
     named_count = max(index for index, cell in enumerate(cells) if cell.strip()) + 1
+    column_counts = (len(header.names), header.named_column_count) if header else ()
     offsets = list[int]()
     for record in itertools.islice(records.peek_records(), _MAX_LOOKAHEAD_RECORD_COUNT):
-        row = split_cells(record.text, delimiter)
-        if not has_comment_marker(record.text) and any(map(is_number, row)):
+        if has_comment_marker(record.text):
+            continue
+        row_delimiter = _select_delimiter(record.text, [delimiter, records.delimiter])
+        row = split_cells(record.text, row_delimiter)
+        # With numbers as names, a list of the columns also has numbers.
+        is_name_list = header and header.names[header.label_index] in map(normalize_name, row)
+        if not any(map(is_number, row)) or (is_name_list and row_delimiter != delimiter):
+            continue
+        fits_header = row_delimiter == records.delimiter and len(row) in column_counts
+        if row_delimiter == delimiter:
             offset = 0 if len(row) == named_count else len(cells) - len(row)
-            if offset == expected_offset or offset in offsets:
+            if offset == expected_offset or offset in offsets or (is_comment and fits_header):
                 return offset
             offsets.append(offset)
+        elif fits_header:
+            return None
+    if is_comment and not offsets:
+        return 0 if delimiter == records.delimiter and len(cells) in column_counts else None
     return offsets[0] if len(offsets) == 1 else expected_offset
+
+
+def _select_delimiter(text: str, delimiters: Sequence[str]) -> str:
+    """Return the one of `delimiters` that splits the row `text` into the most values."""
+
+    def count_values(delimiter: str) -> tuple[int, bool]:
+        cells = split_cells(text, delimiter)
+        value_count = sum(is_number(cell) or is_missing(cell) for cell in cells)
+        # A comma may be a decimal comma, so it loses a tie.
+        return value_count if len(cells) > 1 else 0, delimiter != ","
+
+    return max(delimiters, key=count_values)
 
 
 def _is_other_format_row(text: str, label_name: str) -> bool:

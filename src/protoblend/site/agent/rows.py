@@ -26,7 +26,7 @@ from protoblend.site.agent.columns import (
     Header,
     format_names,
 )
-from protoblend.site.agent.headers import HeaderLine, find_first_header, match_later_header
+from protoblend.site.agent.headers import find_first_header, has_other_features, match_later_header
 from protoblend.site.agent.times import (
     AmbiguousTimeError,
     IncompleteTimeError,
@@ -102,7 +102,6 @@ class RowReader:
         self, stream: TextIO, options: ColumnOptions | None = None, *, reads_ahead: bool = True
     ) -> None:
         self._options = options = options or ColumnOptions()
-        self._label_name = normalize_name(options.label)
         self.is_file = stream.seekable()
         self._records = RecordReader(stream, isolates_rows=True)
         # By other time column: the rows in which it shows a zone's offset, minus its other rows.
@@ -115,7 +114,9 @@ class RowReader:
         self._warm_up_counts = collections.Counter[str | None]()
         # None once a row under the latest header has been valid.
         self._unusable_row_count: int | None = 0
-        self.header = find_first_header(self._records, options, is_file=self.is_file)
+        self.header, self._has_comment_headers = find_first_header(
+            self._records, options, is_file=self.is_file
+        )
         self._has_valid_header = True
         names = options.features or [self.header.names[i] for i in self.header.candidate_indices]
         self.select_features([normalize_name(name) for name in names])
@@ -287,12 +288,10 @@ class RowReader:
 
     def _replace_header(self, text: str, *, is_comment: bool) -> bool:
         """Adopt a header in `text` that has every column in use. Returns whether that is all."""
-        used_names = {self._label_name, *self.feature_names}
-        if not (line := match_later_header(self._records, text, self.header.names, used_names)):
+        line = match_later_header(self._records, text, self.header, is_comment=is_comment)
+        if not line:
             return False
-        # A comment such as `columns: a, b` may list them in any order.
-        if is_comment and line.is_torn and ": " in text.partition(line.delimiter)[0]:
-            return False
+        is_plain_comment = is_comment and not self._has_comment_headers
         names = set(map(normalize_name, line.cells))
         ignored = [name for name in self._options.ignored if normalize_name(name) in names]
         try:
@@ -300,11 +299,23 @@ class RowReader:
                 line.cells, self._options._replace(features=self.feature_names, ignored=ignored)
             )
         except ValueError:
-            if not is_comment and self._has_other_features(line):
+            if not is_plain_comment and has_other_features(
+                line, self.header, self._feature_indices, is_comment=is_comment
+            ):
                 # With another number of columns, rows of the two headers cannot be confused.
                 column_counts = len(self.header.names), self.header.named_column_count
                 self._has_valid_header &= len(line.cells) not in column_counts
                 self._unusable_row_count = self._unusable_row_count or 0
+            return False
+        # A comment such as `seconds, label, a` only describes the columns `time,label,a`.
+        if (
+            is_plain_comment
+            and not header.time_indices
+            and (line.delimiter, len(line.cells))
+            == (self._records.delimiter, len(self.header.names))
+            and header.label_index == self.header.label_index
+            and header.get_indices(self.feature_names) == self._feature_indices
+        ):
             return False
         previous_header, self.header, self._has_valid_header = self.header, header, True
         if header.time_names != previous_header.time_names:
@@ -315,16 +326,6 @@ class RowReader:
         self._unusable_row_count = self._unusable_row_count or 0
         self.select_features(self.feature_names)
         return not line.is_torn
-
-    def _has_other_features(self, line: HeaderLine) -> bool:
-        """Whether `line` holds only names, and the rows under it cannot be read by position."""
-        names = list(map(normalize_name, line.cells))
-        if any(map(is_number, set(names).difference(self.header.names))):
-            return False
-        return len(names) != len(self.header.names) or any(
-            names[index] != name and "\N{REPLACEMENT CHARACTER}" not in names[index]
-            for index, name in zip(self._feature_indices, self.feature_names, strict=True)
-        )
 
     def _parse_row(self, row_number: int, text: str) -> Row:
         if not self._has_valid_header:

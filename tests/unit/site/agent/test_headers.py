@@ -171,3 +171,25 @@ def test_repeated_header_or_comment_changes_no_row(line):
 def test_json_log_may_precede_the_header(line):
     (row,) = RowReader(PipeInput(256 * f"{line}\n" + "label,a\n3,1\n"))
     assert row.label == 3
+
+
+@pytest.mark.parametrize("line", ["# time;label;a;b", "# label,a,b", "time;label;a;b", "a,moved,,"])
+def test_comment_or_note_delays_no_row_of_a_pipe(line):
+    header, row, *_ = format_run(["time", "label", "a", "b"]).splitlines(keepends=True)
+    stream = PipeInput(f"{header}{line}\n{row}{row}")
+    next(item for item in RowReader(stream, reads_ahead=False) if isinstance(item, Row))
+    assert stream.read() == row
+
+
+@pytest.mark.parametrize("line", ["# time;label;a;b", "# label,a,b"])
+def test_list_of_columns_may_start_a_long_comment(line):
+    header, rows = format_run(["time", "label", "a", "b"]).split("\n", 1)
+    text = f"{header}\n{line}\n" + 40 * "# setting\n" + rows
+    assert read_rows(text) == (3 * [EXPECTED_ROW], 0)
+
+
+@pytest.mark.parametrize("line", ["12label,x,y", "label,,x", ",label,x", "label,0,1"])
+def test_rows_under_a_torn_or_padded_header_with_other_features_are_invalid(line):
+    rows = 3 * ("1,,3\n" if ",," in line else "1,2,3\n")
+    text = f"label,a,b\n4,5,6\n{line}\n{rows}"
+    assert read_rows(text, features=["a", "b"]) == ([({"a": 5, "b": 6}, 4, None)], 4)
