@@ -10,6 +10,7 @@ import pytest
 from protoblend import create_encoder
 from protoblend.cli.main import create_app
 from protoblend.errors import ExpectedError
+from protoblend.protocol.blends import Blend
 from protoblend.protocol.uploads import MODE_TAG
 from protoblend.site.agent import runner
 from protoblend.site.agent.rows import RowReader
@@ -21,6 +22,7 @@ from tests.support.agent_rows import (
     format_rows,
     parse_counts,
 )
+from tests.support.mock_cluster import SITE_ID
 
 LABELS = np.repeat(np.arange(5), 9).tolist()
 TRAINING_FEATURES = draw_features(LABELS, seed=0)
@@ -262,3 +264,45 @@ async def test_another_selection_of_the_same_header_is_no_rename(call_agent, nam
     (old_name,) = {"f0", "f1", "f2"}.difference(names.split(","))
     output = await call_agent(*arguments, "--ignore-column", old_name)
     assert len(parse_counts(output)) == len(COUNTS)
+
+
+async def start_with_blend(cluster, call_agent, monkeypatch, header):
+    """Create a site that has a blend from its peers, and has read no row."""
+    labels, support = tuple(range(5)), (30.0,) * 5
+    prototypes = draw_features(labels, seed=5, feature_count=FEATURE_COUNT + 1).tobytes()
+
+    def build_blend(round_number):
+        space = get_latest_upload(cluster).space
+        return Blend(SITE_ID, round_number, space, "0", labels, prototypes, support)
+
+    monkeypatch.setattr(cluster, "build_blend", build_blend)
+    await call_agent(header)
+    cluster.close_round()
+    await call_agent(header)
+
+
+@pytest.mark.parametrize(
+    "values", [45 * [None], 45 * ["dry"], range(45)], ids=["empty", "text", "counter"]
+)
+async def test_restart_with_a_blend_and_no_row_still_drops_a_column(
+    cluster, call_agent, monkeypatch, tmp_path, values
+):
+    text = format_rows(TRAINING_FEATURES, LABELS, extra=values)
+    await start_with_blend(cluster, call_agent, monkeypatch, text.splitlines(keepends=True)[0])
+    with SiteStore(tmp_path / "state") as store:
+        assert store.model.can_predict
+    await call_agent(text)
+    assert get_latest_upload(cluster).dimension == FEATURE_COUNT
+    assert parse_counts(await call_agent(format_rows(FEATURES))) == COUNTS
+
+
+async def test_site_that_has_counted_unrecorded_rows_keeps_its_features(
+    cluster, call_agent, monkeypatch, tmp_path
+):
+    text = format_rows(FEATURES, extra=COUNTS)
+    await start_with_blend(cluster, call_agent, monkeypatch, text.splitlines(keepends=True)[0])
+    await call_agent(text)
+    assert len(read_recorded_rows(tmp_path / "state")) == 0
+    await call_agent(format_rows(FEATURES, extra=6 * ["starting"]), expected_error="6 invalid rows")
+    with SiteStore(tmp_path / "state") as store:
+        assert "extra" in store.settings.feature_names
