@@ -1,6 +1,5 @@
 """Structured logs: one JSON object a line, on standard error."""
 
-import asyncio
 import contextlib
 import datetime
 import fcntl
@@ -10,7 +9,6 @@ import queue
 import select
 import sys
 import threading
-from typing import Any
 
 import msgspec
 
@@ -106,9 +104,3 @@ def configure_logging(node_name: str, level: str) -> None:
     logging.getLogger("protoblend").setLevel(level.upper())
     # aiohttp logs the raw bytes of a malformed request, which can include a token.
     logging.getLogger("aiohttp.server").disabled = True
-
-
-def log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """aiofastnet reports a client that hangs up during a TLS handshake as an error."""
-    if context["message"] != "SSL handshake failed":
-        loop.default_exception_handler(context)

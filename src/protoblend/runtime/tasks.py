@@ -134,3 +134,9 @@ async def release_gradually(items: list[_Item]) -> None:
     while items:
         del items[-_RELEASE_BATCH_SIZE:]
         await asyncio.sleep(_BATCH_PAUSE_SECONDS)
+
+
+def log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """aiofastnet reports a peer that disconnects during a TLS handshake as an error."""
+    if context["message"] != "SSL handshake failed":
+        loop.default_exception_handler(context)

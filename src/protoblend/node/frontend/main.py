@@ -31,7 +31,8 @@ from protoblend.node.frontend.tls_transport import TlsTransport, allow_half_clos
 from protoblend.node.http.listener import Listener, get_max_connection_count
 from protoblend.node.ipc import messages
 from protoblend.node.ipc.process import configure_process, end_with_parent
-from protoblend.node.logs import configure_logging, log_loop_error
+from protoblend.node.logs import configure_logging
+from protoblend.runtime.tasks import log_loop_error
 
 # A lower priority than the compute threads, because one that is preempted while it holds the GIL
 # stalls the state process.

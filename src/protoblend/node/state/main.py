@@ -21,13 +21,13 @@ from protoblend.node.ipc.garbage import (
     GarbageCollector,
 )
 from protoblend.node.ipc.process import configure_process
-from protoblend.node.logs import configure_logging, log_loop_error
+from protoblend.node.logs import configure_logging
 from protoblend.node.state.loops import start_node
 from protoblend.node.state.pid_file import PidFile
 from protoblend.node.state.servers import start_servers
 from protoblend.node.state.wiring import create_node
 from protoblend.runtime.files import create_directory
-from protoblend.runtime.tasks import run_periodically
+from protoblend.runtime.tasks import log_loop_error, run_periodically
 from protoblend.storage.key_pairs import finish_installation
 
 logger = logging.getLogger(__name__)

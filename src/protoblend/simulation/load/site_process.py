@@ -23,6 +23,7 @@ from threadpoolctl import threadpool_limits
 from protoblend.config.cluster import Cluster
 from protoblend.protocol.errors import ErrorCode
 from protoblend.protocol.messages import JSON_MEDIA_TYPE, MSGPACK_MEDIA_TYPE
+from protoblend.runtime.tasks import log_loop_error
 from protoblend.simulation.history.files import HistoryPart
 from protoblend.simulation.history.recorder import Recorder
 from protoblend.simulation.history.records import ProcessSummary
@@ -95,6 +96,7 @@ class _SiteProcess:
     async def run(self) -> ProcessSummary:
         # uvloop's TLS transport is slower, and logs tracebacks for some aborted connections.
         aiofastnet.patch_loop()
+        asyncio.get_running_loop().set_exception_handler(log_loop_error)
         await self._prepare_round(is_scheduled=not self._context.options.early_close_round_count)
         await _run_concurrently(
             self._sites, lambda site: site.client.connect(), _CONCURRENT_CONNECT_COUNT

@@ -1,7 +1,9 @@
 """The driver and the checker together, against a reference server with and without defects."""
 
 import asyncio
+import dataclasses
 
+import msgspec
 import pytest
 
 from protoblend.admin.errors import AdminError
@@ -83,6 +85,28 @@ async def test_sites_carry_on_through_an_outage(cluster):
     assert 2 <= len(report.rounds) < 10
     assert report.violations == []
     assert report.refusal_counts["unavailable"] > 0
+
+
+async def test_handshake_that_a_node_ends_prints_no_traceback(cluster, capfd):
+    """A node that is killed closes its connections, also those that are in a TLS handshake."""
+    handshakes = []
+
+    async def close_in_handshake(reader, writer):
+        handshakes.append(await reader.read(65536))
+        writer.close()
+
+    simulation = create_simulation(cluster, round_count=1)
+    failed_node = cluster.nodes[-1]
+    other_nodes = msgspec.structs.replace(cluster.config, nodes=cluster.nodes[:-1])
+    async with (
+        ReferenceCluster(dataclasses.replace(cluster, config=other_nodes)),
+        await asyncio.start_server(close_in_handshake, failed_node.host, failed_node.port),
+    ):
+        report = await simulation.run()
+
+    assert handshakes
+    assert report.violations == []
+    assert "Traceback" not in capfd.readouterr().err
 
 
 async def test_manifests_after_the_last_round_are_saved(cluster):
