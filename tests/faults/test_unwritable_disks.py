@@ -134,6 +134,29 @@ async def test_last_blend_is_served_after_a_restart_of_the_stalled_majority(crea
         assert status == 200
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="stopped_member_refuses_sites: beside a healthy majority, a node needs its own member",
+)
+async def test_a_node_whose_member_cannot_write_still_serves_blends(create_cluster):
+    cluster = await create_cluster()
+    config, tokens = cluster.local.cluster, await cluster.admin.change_sites(["bus"])
+    await asyncio.to_thread(run_round, config, tokens)
+    request = config, tokens["bus"], "GET", "/v1/sites/bus/blend", None
+    etcd_pid = cluster.get_etcd_pid("node3")
+    async with fail_writes(cluster, "node3"):
+        close = "POST", "/v1/admin/rounds/2/close", None, "node1"
+        assert call_until_answered(config, config.admin_token, *close)[0] == 200
+        await wait_until(lambda: not os.path.exists(f"/proc/{etcd_pid}"))
+        await wait_until(lambda: not cluster.local.is_ready("node3"))
+        assert call_until_answered(*request, "node1")[0] == 200
+        statuses = [call_node(*request, "node3")[0] for _ in range(3)]
+    assert set(statuses) <= {200, 503}
+    with check_promise():
+        assert statuses == [200] * 3
+
+
 async def test_etcd_has_reserved_blocks_and_restarts_with_the_reserve_file(create_cluster):
     cluster = await create_cluster()
     directory = cluster.get_data_directory("node1")
