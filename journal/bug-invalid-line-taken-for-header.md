@@ -35,8 +35,9 @@ They are now skipped.
 delimiter that names the label column and each feature's column is a header, and so is a comment that
 only lists all columns in another order. A header that renames the label column is not noticed if it
 keeps at most half of the names, or only numeric ones. Unlike in 0.3.0, a line that keeps more is a
-header, and a first column `10` in place of `0` is read as a torn `1` and `0`.
+header, and a first column `10` in place of `0` is read as a torn `1` and `0`. A header with other
+features that continues a torn comment is not noticed, in any version.
 
 **Cost.** None for valid rows. Fewer lines wait for the next row of a pipe.
 
-**Tests.** `tests/unit/site/agent/test_random_lines.py`, and the last three of `test_headers.py`.
+**Tests.** `tests/unit/site/agent/test_random_lines.py`, and the last five of `test_headers.py`.

@@ -126,7 +126,11 @@ def match_later_header(
             line = HeaderLine([name, *line.cells[1:]], delimiter, is_torn=True)
             missing_names.remove(name)
     # In `time, label, a, in this order`, the surplus cells are at the end.
-    has_suffix = line_names[: len(names) - 1] == names[:-1] and names[0] in missing_names
+    has_suffix = (
+        offset < len(names) - 1
+        and line_names[: len(names) - 1] == names[:-1]
+        and names[0] in missing_names
+    )
     return None if offset and (has_suffix or (is_comment and missing_names)) else line
 
 
@@ -138,8 +142,11 @@ def has_other_features(
     False for a note or an invalid row in which some cells equal column names.
     """
     names = list(map(normalize_name, line.cells))
-    new_names = set(names).difference(header.names)
-    label_name, text_names = header.names[header.label_index], _find_text_names(names, header)
+    label_name = header.names[header.label_index]
+    # A torn word may precede the label's name.
+    if label_name not in names and names[0].endswith(label_name) and " " not in names[0]:
+        names[0] = label_name
+    new_names, text_names = set(names).difference(header.names), _find_text_names(names, header)
     if is_comment and any(" " in name for name in new_names):
         return False
     if any(map(_is_value, new_names)):
@@ -172,7 +179,7 @@ def _find_header_delimiter(text: str, header: Header) -> str | None:
         names = list(map(normalize_name, split_cells(text, delimiter)))
         has_label = any(name.rstrip('"').endswith(label_name) for name in names)
         if len(names) > 1 and (has_label or _has_most_names(names, header)):
-            name_counts[delimiter] = len(_find_text_names(names, header))
+            name_counts[delimiter] = len(set(names).intersection(header.names))
     return max(name_counts, key=name_counts.__getitem__, default=None)
 
 

@@ -193,3 +193,14 @@ def test_rows_under_a_torn_or_padded_header_with_other_features_are_invalid(line
     rows = 3 * ("1,,3\n" if ",," in line else "1,2,3\n")
     text = f"label,a,b\n4,5,6\n{line}\n{rows}"
     assert read_rows(text, features=["a", "b"]) == ([({"a": 5, "b": 6}, 4, None)], 4)
+
+
+@pytest.mark.parametrize("line", ["lalabel,x,y", "label,a,label,x,y", "label,a,x,y,label"])
+def test_rows_under_a_header_with_other_features_that_continues_a_header_are_invalid(line):
+    text = "label,a,b\n" + 3 * "4,5,6\n" + f"{line}\n" + 3 * "1,2,3\n"
+    assert read_rows(text) == (3 * [({"a": 5, "b": 6}, 4, None)], 4)
+
+
+def test_header_with_numeric_names_may_continue_a_header_with_another_delimiter():
+    text = "label,0,1,2\n" + 3 * "4,5,6,7\n" + "label,0,label;2;1;0\n" + 3 * "4;7;6;5\n"
+    assert read_rows(text) == (6 * [({"0": 5, "1": 6, "2": 7}, 4, None)], 1)
