@@ -40,5 +40,10 @@ def decode_site_changes(entry: AuditRecord) -> dict[str, int] | None:
     return dict(zip([*_list_site_ids(entry), *unlisted_ids], flags, strict=True))
 
 
+def strip_site_changes(entry: AuditRecord) -> AuditRecord:
+    """Return what identifies `entry`. A registry that release 0.3.0 has saved lacks the flags."""
+    return msgspec.structs.replace(entry, site_changes=b"")
+
+
 def _list_site_ids(entry: AuditRecord) -> list[str]:
     return list(dict.fromkeys(entry.decode_entry().detail.split(", ")))

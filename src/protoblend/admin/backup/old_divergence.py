@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from protoblend.admin.backup import lineage
 from protoblend.admin.backup.histories import History
 from protoblend.commit_log.registry import Registry
+from protoblend.commit_log.site_changes import strip_site_changes
 
 _MAX_LISTED_NAME_COUNT = 20
 
@@ -13,7 +14,8 @@ def can_compare_audit_logs(first: Registry, second: Registry) -> bool:
     """Return whether every entry that either audit log has dropped is from their shared past."""
     longer, shorter = sorted([first, second], key=_count_dropped_entries)
     return not _count_dropped_entries(shorter) or any(
-        entry in longer.audit_log for entry in shorter.audit_log[:1]
+        strip_site_changes(entry) in map(strip_site_changes, longer.audit_log)
+        for entry in shorter.audit_log[:1]
     )
 
 

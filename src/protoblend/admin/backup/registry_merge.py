@@ -13,7 +13,12 @@ from msgspec.structs import replace
 
 from protoblend.commit_log.commands import AuditRecord
 from protoblend.commit_log.registry import KEY_ACTIONS, Registry
-from protoblend.commit_log.site_changes import TAG_FLAGS, TOKEN_FLAG, decode_site_changes
+from protoblend.commit_log.site_changes import (
+    TAG_FLAGS,
+    TOKEN_FLAG,
+    decode_site_changes,
+    strip_site_changes,
+)
 from protoblend.protocol.admin import Cohort
 
 _Item = TypeVar("_Item")
@@ -86,6 +91,7 @@ def merge_registry(registry: Registry, other: Registry) -> list[str]:
         if entry.action not in _OPERATOR_ACTIONS - {"operators remove"}
         or registry.operators == other.operators
     ]
+    _keep_entries_stripped(registry, other)
     registry.audit_log += entries
     registry.revision += len(entries)
     return lost_commands
@@ -104,8 +110,28 @@ def _list_missing_entries(registry: Registry, other: Registry) -> list[AuditReco
     """The entries that the audit log of `registry` has dropped count as shared."""
     dropped_count = registry.revision - len(registry.audit_log)
     start = max(dropped_count - (other.revision - len(other.audit_log)), 0)
-    known_entries = set(registry.audit_log)
-    return [entry for entry in other.audit_log[start:] if entry not in known_entries]
+    known_entries = set(map(strip_site_changes, registry.audit_log))
+    return [e for e in other.audit_log[start:] if strip_site_changes(e) not in known_entries]
+
+
+def _list_shared_entries(registry: Registry, other: Registry) -> list[AuditRecord]:
+    """Each has its `site_changes` if either copy has them."""
+    copies = {strip_site_changes(entry): entry for entry in other.audit_log}
+    pairs = ((entry, copies.get(strip_site_changes(entry))) for entry in registry.audit_log)
+    return [entry if entry.site_changes else item for entry, item in pairs if item is not None]
+
+
+def _keep_entries_stripped(registry: Registry, other: Registry) -> None:
+    """Remove the `site_changes` that `other` lacks.
+
+    An earlier merge may have chosen its token without them. They would then attribute that token
+    to an entry that has not issued it.
+    """
+    other_entries = set(other.audit_log)
+    registry.audit_log = [
+        stripped if (stripped := strip_site_changes(entry)) in other_entries else entry
+        for entry in registry.audit_log
+    ]
 
 
 def _collect_names(entries: Iterable[AuditRecord], actions: Collection[str]) -> set[str]:
@@ -289,7 +315,7 @@ def _compare_tokens(
     changed_ids = _collect_names([*own_changes, *other_changes], _SITE_ACTIONS)
     shared_times = {
         site_id: entry.time
-        for entry in _sort_by_time(set(registry.audit_log).intersection(other.audit_log))
+        for entry in _sort_by_time(_list_shared_entries(registry, other))
         for site_id in _collect_token_sites(entry) & changed_ids
     }
     own_times = _collect_token_times(registry, other, own_changes, other_changes, shared_times)
@@ -297,11 +323,16 @@ def _compare_tokens(
     superseded_ids = {
         site_id for site_id, time in other_times.items() if time > own_times.get(site_id, -math.inf)
     }
+    # A token that has outlasted such an entry is from an enrollment that is not counted here.
+    removal_times = _collect_times(
+        [*own_changes, *other_changes], _TOKEN_WITHDRAWALS - _TOKEN_ISSUES
+    )
     doubtful_ids = []
     for site_id in own_times.keys() & other_times.keys() & shared_times.keys():
         later, earlier = (other, registry) if site_id in superseded_ids else (registry, other)
+        last_time = max(own_times[site_id], other_times[site_id])
         if (
-            shared_times[site_id] >= max(own_times[site_id], other_times[site_id])
+            (shared_times[site_id] >= last_time or removal_times.get(site_id) == last_time)
             and later.has_token(site_id)
             and not (earlier.has_token(site_id) and _has_same_token(later, earlier, site_id))
             and not _has_newer_token(later, earlier, site_id)
@@ -342,7 +373,10 @@ def _collect_token_times(
             revoked_ids |= latest_ids
     withdrawn_ids = _collect_names(other_changes, _TOKEN_WITHDRAWALS)
     # Otherwise `other` may lack the entry of a withdrawal: it was at level 1, or has dropped it.
-    is_audited = registry.audit_log[:1] == other.audit_log[:1]
+    own_start, other_start = (
+        [*map(strip_site_changes, r.audit_log[:1])] for r in (registry, other)
+    )
+    is_audited = own_start == other_start
 
     def is_issued(site_id: str) -> bool:
         """Return whether the site's enrollments cannot all have shown a token that both had."""

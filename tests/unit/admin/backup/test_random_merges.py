@@ -4,8 +4,14 @@ import random
 from typing import NamedTuple
 
 import pytest
+from msgspec.structs import replace
 
-from protoblend.admin.backup.registry_merge import copy_registry, merge_registry
+from protoblend.admin.backup.old_divergence import can_compare_audit_logs
+from protoblend.admin.backup.registry_merge import (
+    copy_registry,
+    list_missing_changes,
+    merge_registry,
+)
 from protoblend.commit_log import commands
 from protoblend.commit_log.registry import Registry
 from protoblend.commit_log.site_changes import add_site_changes
@@ -112,6 +118,14 @@ def merge_registries(first, *others):
     return registry
 
 
+def strip_registry(registry, entry_count=None):
+    """Return a copy whose first `entry_count` audit entries were saved by a command of 0.3.0."""
+    stripped = copy_registry(registry)
+    entries = registry.audit_log[:entry_count]
+    stripped.audit_log[:entry_count] = [replace(entry, site_changes=b"") for entry in entries]
+    return stripped
+
+
 def list_token_actions(cluster, start_index):
     actions = {site_id: set() for site_id in SITE_IDS}
     for entry in cluster.registry.audit_log[start_index:]:
@@ -144,6 +158,41 @@ def test_the_later_change_of_each_attribute_counts(seed):
     assert_last_changes_count(simulation, old.registry, new.registry, names)
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_a_stripped_copy_of_the_shared_entries_does_not_affect_the_merge(seed):
+    simulation = Simulation(seed)
+    old, new = simulation.create_move((True, True))
+    shared_count = len(old.registry.audit_log)
+    simulation.change_sites([old, new], 20 + 10 * seed)
+    for first, second in (old.registry, new.registry), (new.registry, old.registry):
+        stripped = strip_registry(first, shared_count)
+        expected = strip_registry(merge_registries(first, second), shared_count)
+        assert merge_registries(stripped, second) == expected
+        assert merge_registries(first, strip_registry(second, shared_count)) == expected
+        assert stripped == strip_registry(first, shared_count)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_stripped_registry_keeps_its_changes_after_a_backup(seed):
+    simulation = Simulation(seed)
+    cluster, backup = simulation.create_move((True, True))
+    simulation.change_sites([cluster], 20)
+    saved = strip_registry(cluster.registry)
+    assert list_missing_changes(saved, backup.registry) == []
+    for merged in (
+        merge_registries(saved, backup.registry),
+        merge_registries(backup.registry, saved),
+    ):
+        assert (merged.sites, merged.cohorts) == (saved.sites, saved.cohorts)
+        assert merged.audit_log == saved.audit_log
+
+
+def test_a_truncated_audit_log_can_be_compared_with_its_stripped_copy():
+    registry = Simulation(0).create_move((True, True))[0].registry
+    registry.audit_log = [entry for entry in registry.audit_log if entry.site_changes]
+    assert can_compare_audit_logs(registry, strip_registry(registry))
+
+
 @pytest.mark.parametrize("record_flags", [(False, False), (False, True)])
 @pytest.mark.parametrize("seed", range(20))
 def test_the_later_rotation_or_withdrawal_counts_in_logs_of_0_3_0(seed, record_flags):
@@ -164,9 +213,12 @@ def test_the_later_rotation_or_withdrawal_counts_in_logs_of_0_3_0(seed, record_f
     assert_last_changes_count(simulation, old.registry, new.registry, ["token"], site_ids)
 
 
+@pytest.mark.parametrize("has_stripped_copies", [False, True])
 @pytest.mark.parametrize("max_clock_error_seconds", [0, 30, 300])
-@pytest.mark.parametrize("seed", [*range(12), 13, 16, 64, 707, 846, 1498])
-def test_repeated_merges_revive_no_withdrawn_token(seed, max_clock_error_seconds):
+@pytest.mark.parametrize("seed", [*range(12), 13, 16, 64, 188, 248, 289, 300, 707, 846, 1498])
+def test_repeated_merges_revive_no_withdrawn_token(
+    seed, max_clock_error_seconds, has_stripped_copies
+):
     simulation = Simulation(seed)
     generator = simulation.generator
     record_flags = generator.choices([False, True], k=2)
@@ -182,6 +234,8 @@ def test_repeated_merges_revive_no_withdrawn_token(seed, max_clock_error_seconds
             range(len(clusters)), generator.randint(2, min(3, len(clusters)))
         )
         sources = [clusters[index].registry for index in indexes]
+        if has_stripped_copies:
+            sources = [generator.choice([item, strip_registry(item)]) for item in sources]
         merged = merge_registries(*sources)
         withdrawals.append(set().union(*(withdrawals[index] for index in indexes)))
         assert list_tokens(merged).isdisjoint(withdrawals[-1])

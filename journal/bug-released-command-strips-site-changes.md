@@ -1,0 +1,20 @@
+# One command of 0.3.0 made a restore lose an enrollment and revert tags
+
+**Found by** an independent test of [the merge's flags](bug-merge-ignores-later-rotation.md), which had caused it.
+
+**Cause.** A command of 0.3.0 saves `registry.snapshot` without `AuditRecord.site_changes`. That field was part of an entry's
+equality, so a merge took each shared enrollment and rotation for two changes. The copy with flags outranked later entries.
+
+**Fix.** Entries are compared without the field. The merge reads the flags of a shared entry from either copy.
+
+| Draft | Seeded histories that revived a token |
+|---|---|
+| The merged log keeps the flags of either copy | 4 of 2,100 |
+| It keeps only flags that both copies have, and a token whose cluster's last counted entry is a withdrawal is in doubt | 0 of 3,600 |
+
+In three of the four, an earlier merge had chosen a token without the flags, which then attributed it to a later entry. In the
+fourth, an enrollment without flags had outlasted a deletion in an earlier merge, so the deletion's time counted for its token.
+
+**Cost.** Changes that only such a snapshot has are ordered like those of 0.3.0, which is `merge_misorders_enrollment_of_0_3_0`.
+
+**Test.** The cases with stripped copies in `tests/unit/admin/backup/test_random_merges.py`.
