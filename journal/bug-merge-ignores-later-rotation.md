@@ -38,4 +38,5 @@ The final merge passed 3,001 seeds each with right clocks and with errors of 300
 **Open: `merge_misorders_enrollment_of_0_3_0`.** Entries from below level 4 have no flags, and two different histories can leave
 the same entries. Rotations, revocations, deletions and exclusions are still ordered. An enrollment counts as an issue only
 where that can be deduced, so the old cluster's can lose to an earlier change. For tags, a recorded change ranks above such an
-enrollment, and that above such a rotation. Two cases of `test_concurrent_changes.py` are expected to fail.
+enrollment, and that above such a rotation. Of two such enrollments, the later one counts, even if it set no tag. Three cases of
+`test_concurrent_changes.py` are expected to fail.

@@ -175,8 +175,15 @@ def _format_items(items: Sequence[object]) -> str:
 def _describe_credentials(later: "LaterRegistry") -> list[str]:
     from protoblend.admin.backup.survivors import get_change_time
 
+    warnings = [f"Warning: {item}." for item in later.omissions]
+    if later.doubtful_site_ids:
+        warnings.append(
+            "Warning: the order of two clusters' changes is uncertain, as after a wrong clock, so "
+            f"the tokens of these sites are revoked: {', '.join(later.doubtful_site_ids)}. Run "
+            "`protoblend sites enroll` for each that should have a token."
+        )
     if not later.is_complete or later.omissions:
-        return [*(f"Warning: {item}." for item in later.omissions), _UNKNOWN_CHANGES_NOTE]
+        return [*warnings, _UNKNOWN_CHANGES_NOTE]
     sources = [
         f"the running cluster in {history.cluster.directory}"
         if history.source == "running"
@@ -185,7 +192,7 @@ def _describe_credentials(later: "LaterRegistry") -> list[str]:
         for history in later.merged
         if history.source is not None
     ]
-    return [f"Sites, operators and tokens are current, from {' and '.join(sources)}."]
+    return [f"Sites, operators and tokens are current, from {' and '.join(sources)}.", *warnings]
 
 
 def _finish_restore(restoration: "Restoration") -> None:

@@ -30,6 +30,8 @@ class LaterRegistry(NamedTuple):
     omissions: list[str]
     # Of every cluster that was read, and of the backup.
     highest_round: int
+    # The sites whose tokens a merge has revoked, because it could not order their changes.
+    doubtful_site_ids: list[str]
 
     def require_every_change(self, incomplete_reason: str, trust_option: str) -> None:
         """Raises `AdminError` if a withdrawn token could work again."""
@@ -49,6 +51,7 @@ def find_later_registry(reader: HistoryReader) -> LaterRegistry:
         "if sites used it, pass its present directory as --cluster"
         for directory in reader.unknown_directories
     ]
+    doubtful_ids: set[str] = set()
 
     def merge_changes(name: object, other: Registry, is_included: bool) -> None:
         """`is_included` says that `registry` is known to have every change of `other`."""
@@ -62,7 +65,9 @@ def find_later_registry(reader: HistoryReader) -> LaterRegistry:
                     "cluster last, pass its directory as --cluster"
                 )
             revoke_withdrawn_tokens(registry, other)
-        if commands := [f"`{item}`" for item in dict.fromkeys(merge_registry(registry, other))]:
+        result = merge_registry(registry, other)
+        doubtful_ids.update(result.doubtful_site_ids)
+        if commands := [f"`{item}`" for item in dict.fromkeys(result.lost_commands)]:
             omissions.append(
                 f"operators were changed both in {named.cluster.directory} and in {name}, so "
                 f"these commands must be run again: {', '.join(commands)}"
@@ -93,4 +98,5 @@ def find_later_registry(reader: HistoryReader) -> LaterRegistry:
         named.source is not None,
         omissions,
         max(reader.highest_round, get_highest_round(backup.state) if backup else 0),
+        sorted(key for key in doubtful_ids & registry.sites.keys() if not registry.has_token(key)),
     )

@@ -6,8 +6,8 @@ them has are the changes that the other lacks.
 
 import copy
 import math
-from collections.abc import Collection, Iterable
-from typing import TypeVar
+from collections.abc import Callable, Collection, Iterable
+from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
@@ -27,6 +27,13 @@ _TOKEN_WITHDRAWALS = {"sites revoke", "sites rotate", "sites delete"}
 _TOKEN_ISSUES = {"sites enroll", "sites rotate"}
 _SITE_ACTIONS = {*_TOKEN_WITHDRAWALS, "sites enroll", "sites exclude", "sites include"}
 _OPERATOR_ACTIONS = {*KEY_ACTIONS, "operators add"}
+
+
+class MergeResult(NamedTuple):
+    # The commands that could not be added.
+    lost_commands: list[str]
+    # The sites whose tokens were revoked, because either registry may have withdrawn them.
+    doubtful_site_ids: list[str]
 
 
 def copy_registry(registry: Registry) -> Registry:
@@ -59,14 +66,14 @@ def may_lack_withdrawals(registry: Registry, later: Registry) -> bool:
     )
 
 
-def merge_registry(registry: Registry, other: Registry) -> list[str]:
-    """Add the changes of `other` to `registry`. Return the commands that could not be added.
+def merge_registry(registry: Registry, other: Registry) -> MergeResult:
+    """Add the changes of `other` to `registry`.
 
     No token that either has withdrawn stays valid, except the admin token, which must exist.
     """
     own_changes = list_missing_changes(other, registry)
     other_changes = list_missing_changes(registry, other)
-    lost_commands: list[str] = []
+    result = MergeResult([], [])
     # Feature level 1 has no audit log.
     if (other_changes and not own_changes) or not (registry.sites or registry.revision):
         older = copy_registry(registry)
@@ -77,7 +84,8 @@ def merge_registry(registry: Registry, other: Registry) -> list[str]:
         has_other_keys = registry.operators is other.operators or not any(
             entry.action in KEY_ACTIONS for entry in other_changes
         )
-        lost_commands += _merge_sites(registry, other, own_changes, other_changes, has_other_keys)
+        result = _merge_sites(registry, other, own_changes, other_changes, has_other_keys)
+        result = result._replace(lost_commands=lost_commands + result.lost_commands)
         registry.operators = dict(registry.operators)
     _revoke_replaced_tokens(registry, other)
     registry.min_token_generation = max(registry.min_token_generation, other.min_token_generation)
@@ -94,7 +102,7 @@ def merge_registry(registry: Registry, other: Registry) -> list[str]:
     _keep_entries_stripped(registry, other)
     registry.audit_log += entries
     registry.revision += len(entries)
-    return lost_commands
+    return result
 
 
 def revoke_withdrawn_tokens(registry: Registry, other: Registry) -> None:
@@ -192,9 +200,11 @@ def _merge_sites(
     own_changes: list[AuditRecord],
     other_changes: list[AuditRecord],
     has_other_keys: bool,
-) -> list[str]:
+) -> MergeResult:
     """`has_other_keys` says whether `registry` has every site key of `other`."""
     keyless_ids = []
+    add_cohort = _create_item_adder(registry.cohorts)
+    add_recipient_set = _create_item_adder(registry.recipient_sets)
     cohorts = _merge_tags(registry, other, own_changes, other_changes)
     exclusions = _merge_exclusions(registry, other, own_changes, other_changes)
     superseded_ids, doubtful_ids = _compare_tokens(registry, other, own_changes, other_changes)
@@ -214,11 +224,11 @@ def _merge_sites(
         recipients = other.recipient_sets[site.recipient_set_index]
         registry.sites[site_id] = replace(
             site,
-            cohort_index=_add_item(registry.cohorts, other.cohorts[site.cohort_index]),
-            recipient_set_index=_add_item(registry.recipient_sets, recipients),
+            cohort_index=add_cohort(other.cohorts[site.cohort_index]),
+            recipient_set_index=add_recipient_set(recipients),
         )
     for site_id in sorted(cohorts.keys() & registry.sites.keys()):
-        index = _add_item(registry.cohorts, cohorts[site_id])
+        index = add_cohort(cohorts[site_id])
         registry.sites[site_id] = replace(registry.sites[site_id], cohort_index=index)
     for site_id in doubtful_ids:
         registry.sites[site_id] = replace(registry.sites[site_id], revoked=True, verifier=b"")
@@ -227,14 +237,15 @@ def _merge_sites(
         if own_site and site and own_site.verifier == site.verifier:
             names = {*registry.recipient_sets[own_site.recipient_set_index]}
             names.update(other.recipient_sets[site.recipient_set_index])
-            index = _add_item(registry.recipient_sets, tuple(sorted(names)))
+            index = add_recipient_set(tuple(sorted(names)))
             registry.sites[site_id] = replace(own_site, recipient_set_index=index)
     for site_id in exclusions.keys() & registry.sites.keys():
         if exclusions[site_id]:
             registry.excluded_sites.add(site_id)
         else:
             registry.excluded_sites.discard(site_id)
-    return [" ".join(["sites enroll", *keyless_ids])] if keyless_ids else []
+    lost_commands = [" ".join(["sites enroll", *keyless_ids])] if keyless_ids else []
+    return MergeResult(lost_commands, doubtful_ids)
 
 
 def _merge_tags(
@@ -421,11 +432,17 @@ def _sort_by_time(entries: Iterable[AuditRecord]) -> list[AuditRecord]:
     return sorted(entries, key=lambda entry: entry.time)
 
 
-def _add_item(items: list[_Item], item: _Item) -> int:
-    """Return the index of `item`, which is appended if it is new."""
-    if item not in items:
-        items.append(item)
-    return items.index(item)
+def _create_item_adder(items: list[_Item]) -> Callable[[_Item], int]:
+    """The result returns an item's index in `items`, to which it appends a new item."""
+    indexes = {item: index for index, item in enumerate(items)}
+
+    def add_item(item: _Item) -> int:
+        if item not in indexes:
+            indexes[item] = len(items)
+            items.append(item)
+        return indexes[item]
+
+    return add_item
 
 
 def _revoke_replaced_tokens(registry: Registry, other: Registry) -> None:

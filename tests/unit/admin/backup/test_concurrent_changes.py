@@ -5,7 +5,9 @@ import itertools
 import pytest
 
 from protoblend.admin.errors import AdminError
-from protoblend.commit_log.commands import IssueTokens
+from protoblend.cli.backup import _describe_credentials
+from protoblend.commit_log.commands import AuditRecord, IssueTokens, TokenRecord
+from protoblend.commit_log.site_changes import add_site_changes
 from protoblend.protocol.admin import Cohort
 from tests.support import offline_clusters
 from tests.support.promises import BrokenPromiseError, check_promise
@@ -166,6 +168,51 @@ def test_a_later_rotation_in_the_old_cluster_ends_the_earlier_token(machine, pro
     assert restored.list_tokens() == prod.list_tokens() != successor.list_tokens()
 
 
+@pytest.mark.parametrize(("clock_error_seconds", "expected_ids"), [(0, []), (3600, ["bus"])])
+def test_restore_names_each_token_that_it_revokes_out_of_doubt(
+    machine, prod, clock_error_seconds, expected_ids
+):
+    machine.now += clock_error_seconds
+    prod.issue_token("bus")
+    machine.now -= clock_error_seconds
+    backup = prod.create_backup()
+    successor = machine.restore_backup(backup, prod, "host")
+    for cluster in successor, prod:
+        cluster.issue_token("bus")
+        cluster.issue_token("a")
+    state = machine.restore_backup(backup, successor, "host").state
+    assert [site_id for site_id in state.sites if not state.has_token(site_id)] == expected_ids
+    assert machine.restoration.later.doubtful_site_ids == expected_ids
+    output = "\n".join(_describe_credentials(machine.restoration.later))
+    assert ("are revoked: bus. Run `protoblend sites enroll`" in output) == bool(expected_ids)
+
+
+@pytest.mark.parametrize("is_successor_named", [False, True])
+def test_a_token_from_an_admin_that_only_the_successor_removed_is_due_for_rotation(
+    machine, prod, is_successor_named
+):
+    prod.change_operator("operators add", "ana")
+    backup = prod.create_backup()
+    prod.stop()
+    successor = machine.restore_backup(backup, prod)
+    successor.change_operator("operators remove", "ana")
+    token = TokenRecord("a", prod.state.get_next_generation("a"), bytes(16))
+    entry = AuditRecord(machine.read_time(), "ana", "sites rotate", "a")
+    command = IssueTokens(
+        key_index=prod.state.site_key_count - 1,
+        tokens=[token],
+        cohorts={},
+        shown_site_ids=["a"],
+        audit=add_site_changes(entry, [token], {}),
+    )
+    assert prod.state.apply(command) is None
+    prod.close_round()
+    successor.stop()
+    state = machine.restore_backup(backup, successor if is_successor_named else prod).state
+    assert "ana" not in state.operators
+    assert [site_id for site_id in state.sites if state.needs_rotation(site_id, "ana")] == ["a"]
+
+
 def merge_tagged_rotation(machine, prod, initial_cohort, rotation_cohort):
     """Return the site's tags after `prod` repeats its enrollment and the successor rotates it."""
 
@@ -230,6 +277,25 @@ def test_an_enrollment_of_0_3_0_does_not_revert_the_tags_of_a_rotation(machine, 
     actual = merge_tagged_rotation(machine, prod, Cohort("bus", "ac"), expected)
     with check_promise():
         assert actual == expected
+
+
+@MISORDERED_ENROLLMENT
+@pytest.mark.usefixtures("released_entries")
+def test_an_enrollment_of_0_3_0_without_tags_does_not_revert_those_of_another(machine, prod):
+    def enroll_site(cluster, cohorts):
+        fields = {"key_index": cluster.state.site_key_count - 1, "tokens": []}
+        cluster.apply_command(IssueTokens, "sites enroll", "a", cohorts=cohorts, **fields)
+
+    enroll_site(prod, {"a": Cohort("bus", "ac")})
+    backup = prod.create_backup()
+    prod.stop()
+    successor = machine.restore_backup(backup, prod)
+    enroll_site(successor, {"a": Cohort("tram", "ax")})
+    enroll_site(prod, {})
+    successor.stop()
+    actual = machine.restore_backup(backup, successor).state.get_cohort("a")
+    with check_promise():
+        assert actual == Cohort("tram", "ax")
 
 
 @MISORDERED_ENROLLMENT

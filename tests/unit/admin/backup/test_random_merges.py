@@ -114,7 +114,7 @@ def get_attribute(registry, site_id, name):
 def merge_registries(first, *others):
     registry = copy_registry(first)
     for other in others:
-        assert merge_registry(registry, other) == []
+        assert merge_registry(registry, other).lost_commands == []
     return registry
 
 
@@ -211,6 +211,18 @@ def test_the_later_rotation_or_withdrawal_counts_in_logs_of_0_3_0(seed, record_f
         or (new_actions[site_id] == {"sites enroll"} and not shared_actions[site_id])
     ]
     assert_last_changes_count(simulation, old.registry, new.registry, ["token"], site_ids)
+
+
+def test_a_merge_does_not_search_the_cohorts_for_each_site():
+    class UnsearchableList(list):
+        __contains__ = index = None
+
+    simulation = Simulation(0)
+    old, new = simulation.create_move((True, True))
+    simulation.change_sites([old, new], 100)
+    expected = merge_registries(old.registry, new.registry)
+    old.registry.cohorts = UnsearchableList(old.registry.cohorts)
+    assert merge_registries(old.registry, new.registry) == expected
 
 
 @pytest.mark.parametrize("has_stripped_copies", [False, True])
