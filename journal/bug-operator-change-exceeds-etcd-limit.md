@@ -8,7 +8,7 @@ with the product, past etcd's 1.5 MiB.
 
 **Fix.** From feature level 4 on, above 4,096 copies, the list is encrypted once with a new key, and each
 admin gets only that key. Dropping unused keys was rejected, because sites and disclosures refer to keys
-by index. The entry now has room for 1,000 admins and about 30,000 keys.
+by index. The entry now has room for 1,000 admins and [about 15,000 keys](bug-released-command-strips-site-keys.md).
 
 **Test.** `test_many_admins_and_site_keys_fit_into_etcd_s_requests` in
 `tests/unit/node/state/routes/test_concurrent_changes.py`.

@@ -85,7 +85,7 @@ class Operator(msgspec.Struct, frozen=True):
     issued_by: str | None = None
     # Level 3: that operator, and all who may have had its token then, without `admin`.
     known_to: tuple[str, ...] = ()
-    # Level 4, only for `admin`. If set, each `sealed_site_keys` has just the key to this list.
+    # Level 4, only for `admin`. If set, the other admins have just the key to this list.
     encrypted_site_keys: bytes = b""
 
 

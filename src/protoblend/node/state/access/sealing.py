@@ -49,15 +49,16 @@ def seal_for_admins(
     }
     if is_shared and ADMIN_NAME in sealed:
         data = ChaCha20Poly1305(list_key).encrypt(_NONCE, msgspec.msgpack.encode(site_keys), None)
-        sealed[ADMIN_NAME] = msgspec.structs.replace(sealed[ADMIN_NAME], encrypted_site_keys=data)
+        # It keeps its own copy, because release 0.3.0 saves a registry without that field.
+        admin = seal_site_keys(operators[ADMIN_NAME], site_keys)
+        sealed[ADMIN_NAME] = msgspec.structs.replace(admin, encrypted_site_keys=data)
     return sealed
 
 
 def unseal_site_keys(operator: Operator, token: bytes, encrypted_keys: bytes = b"") -> list[bytes]:
     """`encrypted_keys` is the `encrypted_site_keys` of the operator `admin`."""
     plaintext = _SUITE.decrypt(operator.sealed_site_keys, _derive_private_key(token), _CONTEXT)
-    if encrypted_keys:
-        list_key = msgspec.msgpack.decode(plaintext, type=bytes)
+    if isinstance(list_key := msgspec.msgpack.decode(plaintext), bytes):
         plaintext = ChaCha20Poly1305(list_key).decrypt(_NONCE, encrypted_keys, None)
     return msgspec.msgpack.decode(plaintext, type=list[bytes])
 

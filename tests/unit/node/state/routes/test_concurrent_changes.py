@@ -288,6 +288,11 @@ async def test_many_admins_and_site_keys_fit_into_etcd_s_requests(reset_nodes):
     assert max(map(len, reset_nodes.log.entries)) < ETCD_LIMIT_BYTES // 4
     for token in (ANA_TOKEN, "c" * 32):
         assert await api.send_request(*REQUESTS["enroll"], token=token) == site_tokens
+    # A restore from the `registry.snapshot` of a command of 0.3.0 lacks this field.
+    operators = api.follower.state.operators
+    assert operators["admin"].encrypted_site_keys
+    operators["admin"] = msgspec.structs.replace(operators["admin"], encrypted_site_keys=b"")
+    assert await api.send_request(*REQUESTS["enroll"], token="c" * 32) == site_tokens
 
 
 @pytest.mark.parametrize(
