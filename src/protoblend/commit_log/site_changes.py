@@ -4,6 +4,7 @@ A restore needs it to order two clusters' changes. Feature level 4.
 See journal/bug-merge-ignores-later-rotation.md.
 """
 
+import contextlib
 import zlib
 from collections.abc import Iterable, Mapping
 
@@ -32,12 +33,15 @@ def add_site_changes(
 
 
 def decode_site_changes(entry: AuditRecord) -> dict[str, int] | None:
-    """Return the flags by site, or None if `entry` has no such record."""
+    """Return the flags by site, or None if `entry` has no intact record of them."""
     if not entry.site_changes:
         return None
-    payload = zlib.decompress(entry.site_changes)
-    flags, unlisted_ids = msgspec.msgpack.decode(payload, type=tuple[bytes, list[str]])
-    return dict(zip([*_list_site_ids(entry), *unlisted_ids], flags, strict=True))
+    # `registry.snapshot` has no checksum, and a merge also works without the flags.
+    with contextlib.suppress(zlib.error, msgspec.DecodeError, ValueError):
+        payload = zlib.decompress(entry.site_changes)
+        flags, unlisted_ids = msgspec.msgpack.decode(payload, type=tuple[bytes, list[str]])
+        return dict(zip([*_list_site_ids(entry), *unlisted_ids], flags, strict=True))
+    return None
 
 
 def strip_site_changes(entry: AuditRecord) -> AuditRecord:

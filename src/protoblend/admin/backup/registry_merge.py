@@ -369,7 +369,7 @@ def _collect_token_times(
     revoked_ids: set[str] = set()
     for entry in own_changes:
         site_ids = _collect_token_sites(entry)
-        if entry.action == "sites enroll" and not entry.site_changes:
+        if entry.action == "sites enroll" and decode_site_changes(entry) is None:
             for site_id in site_ids:
                 enrollment_times[site_id] = min(entry.time, enrollment_times.get(site_id, math.inf))
             site_ids = {
