@@ -67,9 +67,16 @@ class CertificateAuthority:
         now = datetime.now(UTC)
         for path in issued_paths:
             if (start_time := _read_start_time(path)) and start_time > now:
+                advice = "run `protoblend certificates renew`"
+                if self.cutoff_time > now.timestamp():
+                    advice = (
+                        "the last rotation ran under a fast clock, and sites refuse certificates "
+                        "that start earlier, so wait until then, or create a new cluster with "
+                        "`protoblend cluster init` and enroll the sites again"
+                    )
                 raise AdminError(
-                    f"{path} is valid only from {start_time}; correct this machine's clock, "
-                    "or run `protoblend certificates renew` if it is right"
+                    f"{path} is valid only from {start_time}; correct this machine's clock; if it "
+                    f"is right, {advice}"
                 )
         allowance_seconds = CLOCK_SKEW_ALLOWANCE.total_seconds()
         if cluster_time and (skew_seconds := now.timestamp() - cluster_time) >= allowance_seconds:

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from protoblend.admin.client.tls import save_cutoff_times
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.issued import ISSUED_FILE
@@ -66,3 +67,35 @@ def test_a_cutoff_that_a_fast_clock_puts_after_the_cluster_time_is_refused(tmp_p
     assert authority.prepare_cutoff([], cluster_time).next_cutoff_time < cluster_time
     with pytest.raises(AdminError, match="clock is 8 days ahead of the cluster's"):
         authority.prepare_cutoff([], time.time() - timedelta(days=8).total_seconds())
+
+
+def save_future_cutoff(directory, monkeypatch):
+    """Return the authority after a rotation during which all clocks were 30 days fast."""
+    authority = certificates.create_authority(directory)
+    fast_time = datetime.now(UTC) + timedelta(days=30)
+    with monkeypatch.context() as patch:
+        patch.setattr(certificates, "datetime", SimpleNamespace(now=lambda zone: fast_time))
+        authority = authority.prepare_cutoff([], fast_time.timestamp())
+    save_cutoff_times(directory, authority.list_next_cutoffs())
+    return certificates.load_authority(directory)
+
+
+def test_a_future_cutoff_time_is_reported_without_the_advice_to_renew(tmp_path, monkeypatch):
+    authority, path = save_future_cutoff(tmp_path, monkeypatch), tmp_path / "node.pem"
+    key = certificates.generate_key()
+    certificate = authority.issue_certificate(key, "node1", [], certificates.NODE_USAGES)
+    certificates.write_certificates(path, [certificate])
+    with pytest.raises(AdminError, match="wait until then, or create a new cluster") as caught:
+        authority.prepare_cutoff([path])
+    assert "certificates renew" not in str(caught.value)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="shared_fast_clock_rotation_locks_out: no certificate starts before the cutoff time",
+)
+def test_a_renewal_recovers_from_a_rotation_under_a_shared_fast_clock(tmp_path, monkeypatch):
+    start_time = issue_certificate(save_future_cutoff(tmp_path, monkeypatch))
+    with check_promise():
+        assert start_time <= time.time()
