@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from tests.support.cluster import wait_until
 from tests.support.faults.load import ROUND_INTERVAL_SECONDS, run_load
 from tests.support.faults.scenarios import create_matrix
 
@@ -73,25 +72,3 @@ async def test_node_restarts_with_a_wrong_clock_while_another_is_down(create_clu
         await cluster.wait_until_ready()
         await require_regular_rounds(load, 5)
     assert cluster.injectors[faulty_node].was_triggered("clock_offset_seconds")
-
-
-async def test_the_deadline_follows_a_step_and_its_correction(create_cluster):
-    cluster = await create_cluster(round_interval_seconds=3600)
-    first = await cluster.admin.get_status()
-
-    async def wait_for_shift(offset_seconds):
-        async def is_shifted():
-            status = await cluster.admin.get_status()
-            return abs(status.closes_at - first.closes_at - offset_seconds) < 600
-
-        await wait_until(is_shifted)
-
-    for name in cluster.names:
-        await cluster.injectors[name].inject_faults(clock_offset_seconds=86_400)
-    await wait_for_shift(86_400)
-    for name in cluster.names[1:]:
-        cluster.injectors[name].set_faults()
-    await wait_for_shift(0)
-    last = await cluster.admin.get_status()
-    assert last.round == first.round
-    assert last.closes_at >= first.closes_at

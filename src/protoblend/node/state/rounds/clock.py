@@ -100,27 +100,6 @@ class RoundClock:
             round=record.round, previous_closes_at=record.closes_at, closes_at=closes_at
         )
 
-    def _create_shift_reversal(self) -> ShiftDeadline | None:
-        """Undo a shift as far as the clocks have stepped back since.
-
-        A deadline never falls below the unshifted one. Slow clocks look like corrected ones, and
-        their correction during a full restart would then close the round early.
-        """
-        state = self._follower.state
-        if state.unshifted_closes_at is None or not self._is_cluster_time_reliable():
-            return None
-        record, (_, remaining_seconds) = state.open_round.record, self._get_remaining_seconds()
-        # In this order, a pause of the process between the two readings can only raise the sum.
-        if self._measured_deadline is not None:
-            remaining_seconds = self._measured_deadline - time.monotonic()
-        cluster_time = self._heartbeats.get_cluster_time(is_upper_bound=True)
-        closes_at = max(cluster_time + remaining_seconds, state.unshifted_closes_at)
-        if record.closes_at - closes_at <= _CLOCK_TOLERANCE_SECONDS:
-            return None
-        return ShiftDeadline(
-            round=record.round, previous_closes_at=record.closes_at, closes_at=closes_at
-        )
-
     def get_seconds_since_close(self, round_number: int) -> float:
         """Count from the scheduled close, or from an earlier close by an operator."""
         closed = self._follower.state.closed_rounds[round_number]
@@ -141,7 +120,7 @@ class RoundClock:
             now = self._heartbeats.get_cluster_time()
             await self._follower.submit(ConfirmRound(round=state.round, confirmed_at=now))
             return
-        if (shift := self._create_deadline_shift() or self._create_shift_reversal()) is not None:
+        if (shift := self._create_deadline_shift()) is not None:
             await self._follower.submit(shift)
         if (remaining_seconds := self.get_seconds_until_close()) > 0:
             await self._follower.round_signal.wait(min(remaining_seconds, _MAX_WAIT_SECONDS))

@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from protoblend.commit_log.commands import CloseRound, ShiftDeadline
+from protoblend.commit_log.commands import ShiftDeadline
 from protoblend.membership import heartbeats as heartbeats_module
 from protoblend.node.state.rounds import clock
 from tests.support.promises import BrokenPromiseError, check_promise
@@ -155,64 +155,33 @@ def test_a_slow_close_does_not_use_up_a_short_round(
     assert round_clock.get_seconds_until_close() == pytest.approx(expected_seconds)
 
 
-async def run_steps(monkeypatch, offsets, restart_index=None):
-    """Offset the clocks by each of `offsets` for 10 s. Return the follower and the heartbeats."""
-    monkeypatch.setattr(clock, "time", time := Clock())
+async def test_a_node_that_missed_a_step_does_not_undo_its_shift(monkeypatch):
+    monkeypatch.setattr(clock, "time", Clock())
     state = create_state()
     follower = AsyncMock(state=state, submit=AsyncMock(side_effect=state.apply))
-    heartbeats = SimpleNamespace(find_round_deadline=lambda _: None)
-    for index, offset in enumerate(offsets):
-        if index in (0, restart_index):
-            round_clock = clock.RoundClock(follower, heartbeats)
-        heartbeats.get_cluster_time = Mock(return_value=10 * index + offset)
-        for _ in range(2):
-            await round_clock.close_round_when_due()
-        time.seconds += 10
-    return follower, heartbeats
-
-
-@pytest.mark.parametrize(
-    ("offsets", "restart_index", "expected_deadline", "expected_shift_count"),
-    [
-        pytest.param([0, 86_400, 0], None, 600, 2, id="corrected"),
-        pytest.param([0, 20, 0], None, 600, 2, id="small-step"),
-        pytest.param([0, 86_400, 60], None, 660, 2, id="partly-corrected"),
-        pytest.param([0, 60, 3600, 0, 60, 0], None, 600, 5, id="repeated"),
-        pytest.param([0, 3600, 3600, 0], 2, 600, 2, id="restart-before-the-correction"),
-        pytest.param([0, 3600, 0], 2, 620, 2, id="restart-during-the-correction"),
-        pytest.param([0, 3600, -3600], None, 600, 2, id="overcorrected"),
-        pytest.param([0, -3600, 0], None, 600, 0, id="slow-clocks"),
-        pytest.param([0, 3600, 3597, 3603], None, 4195, 1, id="jitter"),
-    ],
-)
-async def test_a_corrected_step_restores_the_deadline(
-    monkeypatch, offsets, restart_index, expected_deadline, expected_shift_count
-):
-    follower, _ = await run_steps(monkeypatch, offsets, restart_index)
-    assert follower.state.open_round.record.closes_at == expected_deadline
-    assert follower.submit.call_count == expected_shift_count
-
-
-async def test_a_shift_stays_while_unheard_clocks_may_be_fast(monkeypatch):
-    follower, heartbeats = await run_steps(monkeypatch, [0, 3600])
-    heartbeats.get_cluster_time = lambda is_upper_bound=False: math.inf if is_upper_bound else 20
-    await clock.RoundClock(follower, heartbeats).close_round_when_due()
-    assert follower.state.open_round.record.closes_at == 4195
-
-
-async def test_the_next_round_forgets_the_unshifted_deadline(monkeypatch):
-    follower, _ = await run_steps(monkeypatch, [0, 3600])
-    assert follower.state.unshifted_closes_at == 600
-    follower.state.apply(CloseRound(round=1, closed_at=4195, is_scheduled=True))
-    assert follower.state.unshifted_closes_at is None
+    stale_heartbeats = SimpleNamespace(
+        find_round_deadline=lambda _: None, get_cluster_time=Mock(return_value=0)
+    )
+    round_clock = clock.RoundClock(follower, stale_heartbeats)
+    await round_clock.close_round_when_due()
+    state.apply(ShiftDeadline(round=1, previous_closes_at=600, closes_at=4200))
+    await round_clock.close_round_when_due()
+    assert state.open_round.record.closes_at == 4200
 
 
 @pytest.mark.xfail(
-    reason="corrected_step_delays_close: only a shifted deadline can move back",
+    reason="corrected_step_delays_close: a deadline is shifted only forward",
     raises=BrokenPromiseError,
     strict=True,
 )
-async def test_a_round_that_opened_under_fast_clocks_gets_a_corrected_deadline(monkeypatch):
-    follower, _ = await run_steps(monkeypatch, [0, -86_400])
+async def test_a_corrected_step_restores_the_deadline(monkeypatch):
+    monkeypatch.setattr(clock, "time", Clock())
+    state = create_state()
+    follower = AsyncMock(state=state, submit=AsyncMock(side_effect=state.apply))
+    heartbeats = SimpleNamespace(find_round_deadline=lambda _: None)
+    round_clock = clock.RoundClock(follower, heartbeats)
+    for cluster_time in (0, 86_400, 0):
+        heartbeats.get_cluster_time = Mock(return_value=cluster_time)
+        await round_clock.close_round_when_due()
     with check_promise():
-        assert follower.state.open_round.record.closes_at == pytest.approx(600 - 86_400, abs=10)
+        assert state.open_round.record.closes_at == pytest.approx(600, abs=10)
