@@ -398,8 +398,12 @@ class ClusterState(Registry, kw_only=True):
     def _apply_retention(self) -> None:
         rounds = list(self.closed_rounds)
         oldest_retained = rounds[-self.settings.upload_retention_rounds :][0]
-        self.oldest_upload_round = max(self.oldest_upload_round, oldest_retained)
-        for round_number in rounds[: -self.settings.receipt_retention_rounds]:
+        self.expire_rounds(oldest_retained, rounds[: -self.settings.receipt_retention_rounds])
+
+    def expire_rounds(self, oldest_upload_round: int, receipt_rounds: list[int]) -> None:
+        """Expire the uploads below `oldest_upload_round`, and the receipts of `receipt_rounds`."""
+        self.oldest_upload_round = max(self.oldest_upload_round, oldest_upload_round)
+        for round_number in receipt_rounds:
             self.referenced_rounds[round_number] = self.closed_rounds.pop(round_number)
         oldest_payload_round = self.oldest_payload_round
         for round_number in [n for n in self.referenced_rounds if n < oldest_payload_round]:

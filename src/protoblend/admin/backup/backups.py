@@ -86,15 +86,18 @@ async def create_backup(client: AdminClient, path: Path) -> Backup:
         await download.copy_rounds()
         # A round that expired during the backup is not reported as lost.
         states = {summary.round: summary.state for summary in await client.list_rounds()}
-        lost_uploads = {}
-        for number, site_ids in download.lost_uploads.items():
-            if states.get(number) == "closed":
-                lost_uploads[number] = site_ids
-            else:
-                state.oldest_upload_round = max(state.oldest_upload_round, number + 1)
+        lost_rounds = [number for number in download.lost_rounds if number in states]
+        lost_uploads = {
+            n: ids for n, ids in download.lost_uploads.items() if states.get(n) == "closed"
+        }
+        if (lost_rounds, lost_uploads) != (download.lost_rounds, download.lost_uploads):
+            # With the cluster's present retention, `state` needs no record that has expired.
+            state.expire_rounds(
+                next((n for n in state.closed_rounds if states.get(n) == "closed"), state.round),
+                [number for number in state.closed_rounds if number not in states],
+            )
         archive.writestr(LIST_MEMBER, msgspec.json.encode(archive.namelist()))
         write_state(archive, state, cluster.config.cluster_id)
-    lost_rounds = [number for number in download.lost_rounds if number in states]
     return Backup(
         len(state.closed_rounds.keys() - download.lost_rounds),
         lost_rounds,

@@ -1,8 +1,10 @@
 """Restores of damaged backup files, and what an interrupted restore leaves behind."""
 
+import asyncio
 import zipfile
 from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 
 from protoblend.admin.backup.backups import create_backup
@@ -13,6 +15,7 @@ from protoblend.commit_log.snapshots import encode_state
 from protoblend.node.state.views.status import list_round_summaries
 from protoblend.protocol.errors import UnavailableError
 from protoblend.protocol.uploads import compute_digest
+from protoblend.replication.retention import list_retained_segments
 
 ENTRY_HEADER_SIZE_BYTES = 46
 COMMENT_LENGTH_OFFSET = 32
@@ -140,3 +143,42 @@ async def test_unreachable_records_of_expired_rounds_fail_no_backup(prod, tmp_pa
     client.list_rounds.return_value = [] if has_expired else list_round_summaries(prod.state)
     result = await create_backup(client, tmp_path / "second")
     assert result.has_unreachable_records == (not has_expired)
+
+
+def close_sealed_round(machine, prod):
+    number, payload = prod.state.round, b"upload %d" % prod.state.round
+    machine.payloads[digest := compute_digest(payload)] = payload
+    upload = commands.UploadReference("a", 0, digest, "space")
+    prod.state.apply(commands.CommitUploads(round=number, epoch=0, uploads=[upload]))
+    prod.close_round()
+    manifest = msgspec.msgpack.encode(prod.state.unsealed_rounds.pop(number).build_manifest())
+    machine.payloads[digest := compute_digest(manifest)] = manifest
+    prod.state.closed_rounds[number].manifest_digest = digest
+
+
+@pytest.mark.parametrize("later_round_count", range(7))
+def test_rounds_that_expire_during_a_backup_are_expired_in_its_restore(
+    machine, prod, later_round_count
+):
+    async def get_records(key, digests):
+        is_retained = key in list_retained_segments(prod.state)
+        return [machine.payloads[digest] for digest in digests if is_retained]
+
+    prod.state.settings = msgspec.structs.replace(
+        prod.state.settings, upload_retention_rounds=3, receipt_retention_rounds=5
+    )
+    for _ in range(5):
+        close_sealed_round(machine, prod)
+    client = AsyncMock(cluster=prod.cluster, get_records=get_records)
+    client.get_snapshot.return_value = encode_state(prod.state)
+    for _ in range(later_round_count):
+        close_sealed_round(machine, prod)
+    client.list_rounds.return_value = list_round_summaries(prod.state)
+    result = asyncio.run(create_backup(client, path := machine.create_path("backup")))
+    prod.stop()
+    state = machine.restore_backup(path, prod).state
+    expected_rounds = list(range(1 + later_round_count, 6))
+    assert result == (len(expected_rounds), [], {}, False)
+    assert machine.restoration.incomplete_rounds == []
+    assert [number for number, _ in state.list_stored_rounds()] == expected_rounds
+    assert state.oldest_upload_round == min(3 + later_round_count, 6)
