@@ -21,6 +21,8 @@ _SETTLE_SECONDS = 5.0
 # An upload that is retried so near to the close may miss its round.
 _CLOSE_MARGIN_SECONDS = 10.0
 _OPENING_SECONDS = 3.0
+# If less than `_OPENING_SECONDS` precede the margin, a restart waits this many rounds for them.
+_NARROW_WINDOW_ROUND_COUNT = 3
 _POLL_INTERVAL_SECONDS = 0.25
 
 
@@ -62,15 +64,22 @@ async def restart_nodes(
 async def _wait_for_early_round(client: AdminClient) -> None:
     """Return while the close is far, or a round that is too short for that has just opened."""
     interval_seconds = (await client.get_settings()).round_interval_seconds
-    margin_seconds = min(_CLOSE_MARGIN_SECONDS, interval_seconds - _OPENING_SECONDS)
-    deadline = time.monotonic() + READY_TIMEOUT_SECONDS
-    while (seconds := (await client.get_current_round()).seconds_until_close) < margin_seconds:
-        if time.monotonic() > deadline:
+    start_time = time.monotonic()
+    while True:
+        seconds = (await client.get_current_round()).seconds_until_close
+        elapsed_seconds, margin_seconds = time.monotonic() - start_time, _CLOSE_MARGIN_SECONDS
+        has_missed_window = elapsed_seconds > _NARROW_WINDOW_ROUND_COUNT * interval_seconds
+        if interval_seconds <= margin_seconds or has_missed_window:
+            margin_seconds = min(margin_seconds, interval_seconds - _OPENING_SECONDS)
+        if seconds >= margin_seconds:
+            return
+        if elapsed_seconds > READY_TIMEOUT_SECONDS:
             raise AdminError(
                 f"timed out after {READY_TIMEOUT_SECONDS:g} s waiting until the open round has "
                 f"{margin_seconds:g} s left; no further node restarts"
             )
-        await _wait_until_healthy(client, seconds + 1, _HEALTH_TIMEOUT_SECONDS)
+        delay_seconds = min(1, (interval_seconds - margin_seconds) / 3)
+        await _wait_until_healthy(client, seconds + delay_seconds, _HEALTH_TIMEOUT_SECONDS)
 
 
 async def _wait_until_healthy(

@@ -63,23 +63,51 @@ async def test_a_restart_reads_the_close_again_after_a_longer_wait(cluster, monk
     assert remaining_seconds == []
 
 
+async def simulate_round_wait(monkeypatch, interval_seconds, offset_seconds):
+    """Return the seconds that a restart waits, and those then left. A wait ends 0.3 s late."""
+    clock, client = Mock(return_value=offset_seconds), AsyncMock()
+
+    def get_remaining_seconds():
+        return interval_seconds - clock() % interval_seconds
+
+    async def advance_clock(client, stable_seconds, timeout_seconds):
+        clock.return_value += stable_seconds + 0.3
+
+    client.get_settings.return_value.round_interval_seconds = interval_seconds
+    client.get_current_round.side_effect = lambda: Mock(seconds_until_close=get_remaining_seconds())
+    monkeypatch.setattr(restart, "time", SimpleNamespace(monotonic=clock))
+    monkeypatch.setattr(restart, "_wait_until_healthy", advance_clock)
+    await restart._wait_for_early_round(client)
+    return clock() - offset_seconds, get_remaining_seconds()
+
+
+@pytest.mark.parametrize("offset_seconds", [0, 1.5, 2.5, 9])
+@pytest.mark.parametrize("interval_seconds", [11, 12, 13, 600])
+async def test_a_restart_avoids_a_rounds_last_10_seconds(
+    monkeypatch, interval_seconds, offset_seconds
+):
+    _, remaining_seconds = await simulate_round_wait(monkeypatch, interval_seconds, offset_seconds)
+    assert remaining_seconds >= 10
+
+
+@pytest.mark.parametrize(("interval_seconds", "round_count"), [(6, 1), (10, 1), (10.1, 4)])
+async def test_a_restart_uses_the_first_3_seconds_of_a_round_that_is_too_short(
+    monkeypatch, interval_seconds, round_count
+):
+    elapsed_seconds, remaining_seconds = await simulate_round_wait(monkeypatch, interval_seconds, 5)
+    assert elapsed_seconds < round_count * interval_seconds
+    assert remaining_seconds >= interval_seconds - 3
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=BrokenPromiseError,
-    reason="short_round_shrinks_restart_margin: a restart may use a round's first 3 s",
+    reason="short_round_shrinks_restart_margin: a health check outlasts the time before the margin",
 )
-async def test_a_restart_avoids_the_last_10_seconds_of_a_12_second_round(cluster, monkeypatch):
-    remaining_seconds = [11, 9.5]
-    client = AsyncMock(cluster=cluster)
-    client.get_settings.return_value.round_interval_seconds = 12
-    client.get_current_round.side_effect = lambda: Mock(seconds_until_close=remaining_seconds.pop())
-    monkeypatch.setattr(restart, "collect_status", AsyncMock(return_value=Mock(nodes=[])))
-    monkeypatch.setattr(restart, "_wait_until_healthy", AsyncMock())
-    monkeypatch.setattr(restart, "_run_command", AsyncMock(side_effect=AdminError("restarted")))
-    with pytest.raises(AdminError, match="restarted"):
-        await restart.restart_nodes(client, "restart {name}", print)
+async def test_a_restart_avoids_the_last_10_seconds_of_a_slightly_longer_round(monkeypatch):
+    _, remaining_seconds = await simulate_round_wait(monkeypatch, 10.1, 5)
     with check_promise():
-        assert remaining_seconds == []
+        assert remaining_seconds >= 10
 
 
 async def test_a_removal_keeps_a_node_that_was_added_meanwhile(cluster, monkeypatch):
