@@ -10,7 +10,9 @@ while etcd accepted node3's key.
 The status reports any removed node that the newest entry lacks. Recording the completion was rejected: a rotation that
 starts before it and ends after it also gives the node keys.
 
-**Limit.** An entry that a node or a command of 0.3.0 caused has no list, and still covers every earlier request.
+**Open.** An entry that a node or a command of 0.3.0 caused has no list, and still covers every earlier request. The audit
+logs of a stalled and of a finished removal are then equal. Ignoring such entries would fail `status --check` on every upgraded
+cluster that has removed a node. `test_a_rotation_of_release_0_3_0_does_not_cover_an_unfinished_removal` is expected to fail.
 
 **Tests.** `tests/unit/node/state/views/test_removal_status.py`, and on real nodes
 `test_a_rotation_that_gave_keys_to_a_removed_node_does_not_finish_its_removal` in `tests/cluster/test_refused_keys.py`.

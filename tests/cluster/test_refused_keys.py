@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from protoblend.admin.client.api import AdminClient
 from protoblend.admin.client.status import collect_rotation_status, wait_for_status
 from protoblend.admin.errors import AdminError
-from protoblend.admin.provisioning import certificates
+from protoblend.admin.provisioning import certificates, node_rotation
 from protoblend.admin.provisioning.bundles import update_cluster
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.admin.provisioning.node_rotation import rotate_node_keys
@@ -143,6 +143,32 @@ async def test_a_paused_node_whose_member_leads_does_not_block_a_rotation(start_
         assert f"No answer from {name}" in result.stdout
         others = [node for node in operator.nodes if node.name != name]
         run_round(update_cluster(operator, nodes=others), tokens)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="dead_node_stalls_rotation: it waits for every node that was ready at its start",
+)
+async def test_a_node_that_dies_during_a_rotation_causes_no_timeout(start_cluster, monkeypatch):
+    local, message = start_cluster(1, 1), ""
+    monkeypatch.setattr(node_rotation, "READY_TIMEOUT_SECONDS", 5)
+    async with AdminClient(local.cluster) as admin:
+        set_node_keys = admin.set_node_keys
+
+        async def set_keys_and_kill_worker(node, keys):
+            await set_node_keys(node, keys)
+            admin.set_node_keys = set_node_keys
+            local.kill_node("worker1")
+
+        admin.set_node_keys = set_keys_and_kill_worker
+        try:
+            await rotate_node_keys(admin, print)
+        except (AdminError, ProblemError) as error:
+            message = str(error)
+    run_cli("secrets", "rotate", "nodes", "--cluster", local.directory)
+    with check_promise():
+        assert "timed out" not in message
 
 
 def test_paths_on_a_nodes_machine_do_not_block_a_rotation_or_renewal(start_cluster, tmp_path):

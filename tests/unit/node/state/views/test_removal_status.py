@@ -8,6 +8,7 @@ from protoblend.commit_log.voters import Membership, Voter
 from protoblend.node.state.views.status import _has_removal_without_rotation, format_exclusions
 from protoblend.protocol.admin import NodeAddress
 from protoblend.protocol.rounds import RoundSettings
+from tests.support.promises import BrokenPromiseError, check_promise
 
 
 def rotate_keys(state, exclusions):
@@ -67,3 +68,16 @@ def test_a_rotation_of_release_0_3_0_covers_earlier_removals(state):
     finish_removal(state)
     rotate_keys(state, "")
     assert not _has_removal_without_rotation(state)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="early_rotation_hides_removal: a rotation of 0.3.0 does not list the skipped nodes",
+)
+def test_a_rotation_of_release_0_3_0_does_not_cover_an_unfinished_removal(state):
+    rotate_keys(state, "")
+    finish_removal(state)
+    assert state.membership.removed_names == ("c",)
+    with check_promise():
+        assert _has_removal_without_rotation(state)
