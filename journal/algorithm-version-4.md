@@ -99,6 +99,19 @@ With all corrections, also those of the site model, the demo's error is 1.952, a
 30 seeds, in one process, has 2.102 against 2.116. The standard error of that difference is 0.006. Twelve
 seeds are worse, by at most 0.047.
 
+## Small fleets with all corrections
+
+MAE of `peer`, version 3 / 4, at `745ea85`. Seeds start at 401, and sites count in order.
+
+| Scenario | `motion` | `latent` | `multipath` |
+|---|---|---|---|
+| `six_sites`, 12 seeds | 1.849 / 1.872 | 0.533 / 0.532 | 0.777 / 0.775 |
+| `deployment`, 20 sites, 8 seeds | 4.084 / 4.197 | 3.483 / 3.540 | 3.121 / 3.343 |
+| The same, 24 further seeds | | | 3.299 / 3.516 |
+
+So fleets of 20 sites lose up to 7%, more than the first estimate. The standard error of the difference is about
+0.1 with 8 seeds, and 0.07 in the last row. The cause was not examined.
+
 ## Left open
 
 - [Cells miss small cohorts](bug-cells-miss-small-cohorts.md).
