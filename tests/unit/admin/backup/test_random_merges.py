@@ -17,6 +17,7 @@ from protoblend.commit_log.registry import Registry
 from protoblend.commit_log.site_changes import add_site_changes
 from protoblend.protocol.admin import Cohort
 from protoblend.protocol.tokens import compute_verifier, create_site_token
+from tests.support.promises import BrokenPromiseError, check_promise
 
 SITE_IDS = [f"site-{index}" for index in range(40)]
 ACTIONS = ["enroll", "enroll", "rotate", "rotate", "revoke", "exclude", "include", "delete"]
@@ -250,8 +251,19 @@ def test_repeated_merges_revive_no_withdrawn_token(
             sources = [generator.choice([item, strip_registry(item)]) for item in sources]
         merged = merge_registries(*sources)
         withdrawals.append(set().union(*(withdrawals[index] for index in indexes)))
-        assert list_tokens(merged).isdisjoint(withdrawals[-1])
+        with check_promise():
+            assert list_tokens(merged).isdisjoint(withdrawals[-1])
         assert list_tokens(merged) <= set().union(*map(list_tokens, sources))
         assert list_tokens(merge_registries(merged, *sources)) == list_tokens(merged)
         is_recording = generator.random() < 0.5
         clusters.append(simulation.start_cluster(merged, is_recording, max_clock_error_seconds))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=BrokenPromiseError,
+    reason="repeated_merge_revives_token_of_0_3_0: merges disagree on what an enrollment issued",
+)
+@pytest.mark.parametrize("seed", [1826, 2831])
+def test_repeated_merges_of_enrollments_without_flags_revive_no_token(seed):
+    test_repeated_merges_revive_no_withdrawn_token(seed, 30, has_stripped_copies=True)
