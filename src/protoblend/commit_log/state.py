@@ -93,8 +93,6 @@ class ClusterState(Registry, kw_only=True):
     change_revisions: ChangeRevisions = msgspec.field(default_factory=ChangeRevisions)
     # False from a close until `ConfirmRound`, because the close may have been committed late.
     is_deadline_confirmed: bool = True
-    # The open round's `closes_at` before its first `ShiftDeadline`, or None without one.
-    unshifted_closes_at: float | None = None
     # See `LimitRules`.
     reserved_space_keys: tuple[str, ...] = ()
 
@@ -271,7 +269,7 @@ class ClusterState(Registry, kw_only=True):
             self.latest_uploads = LatestUploads()
         # The `settings_digest` of algorithm version 2 is a hash of every excluded site.
         excluded_sites = self.excluded_sites if version < 3 else ()
-        self.is_deadline_confirmed, self.unshifted_closes_at = True, None
+        self.is_deadline_confirmed = True
         self.open_round = RoundReceipts(
             RoundRecord(
                 round=round_number,
@@ -386,8 +384,6 @@ class ClusterState(Registry, kw_only=True):
     def _shift_deadline(self, command: commands.ShiftDeadline) -> None:
         record = self.open_round.record
         if (command.round, command.previous_closes_at) == (record.round, record.closes_at):
-            if self.unshifted_closes_at is None:
-                self.unshifted_closes_at = record.closes_at
             self.open_round.record = msgspec.structs.replace(record, closes_at=command.closes_at)
 
     def _get_next_deadline(self, origin: float, now: float) -> float:
