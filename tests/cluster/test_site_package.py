@@ -59,6 +59,12 @@ def test_requirements_are_those_of_the_full_package():
     assert [requirement.split(">")[0] for requirement in differences] == ["typer-slim"]
 
 
+def test_the_full_package_excludes_uvloop_releases_that_close_a_descriptor_twice():
+    dependencies = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["dependencies"]
+    (requirement,) = (item for item in dependencies if item.startswith("uvloop>="))
+    assert tuple(map(int, requirement.removeprefix("uvloop>=").split("."))) >= (0, 23)
+
+
 def test_every_site_export_loads(program_directory):
     program = "from protoblend import *; import protoblend as p; assert not hasattr(p, 'aggregate')"
     assert run_program(
