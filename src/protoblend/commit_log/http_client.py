@@ -5,11 +5,14 @@ for each. See journal/receipt-latency.md.
 """
 
 import asyncio
+import contextlib
 import functools
+import ipaddress
 import socket
 import ssl
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple, Self, cast
 from urllib.parse import urlsplit
 
@@ -23,6 +26,9 @@ _IDLE_TIMEOUT_SECONDS = 60.0
 _ADDRESS_CACHE_SECONDS = 10.0
 # The delay before a host's next address is tried too (RFC 8305).
 _CONNECT_HEDGE_DELAY_SECONDS = 0.25
+# The loop's `getaddrinfo` runs 2 lookups at once, so those of dead nodes would delay the others.
+# A client has one lookup per host, and a thread starts only if none is idle.
+_resolver_executor = ThreadPoolExecutor(256, "resolver")
 
 
 class HttpResponse(NamedTuple):
@@ -227,7 +233,10 @@ async def _connect_socket(address: str, port: int) -> socket.socket:
 
 
 async def _resolve_host(host: str) -> list[str]:
-    results = await asyncio.get_running_loop().getaddrinfo(host, None, type=socket.SOCK_STREAM)
+    with contextlib.suppress(ValueError):
+        return [str(ipaddress.ip_address(host))]
+    get_addresses = functools.partial(socket.getaddrinfo, host, None, type=socket.SOCK_STREAM)
+    results = await asyncio.get_running_loop().run_in_executor(_resolver_executor, get_addresses)
     # Unlike the address tuple's first item, this keeps the zone of a link-local IPv6 address.
     flags = socket.NI_NUMERICHOST | socket.NI_NUMERICSERV
     return [socket.getnameinfo(cast(tuple[str, int], item[4]), flags)[0] for item in results]

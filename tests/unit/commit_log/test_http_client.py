@@ -6,12 +6,14 @@ import gc
 import random
 import socket
 import ssl
+import threading
 import weakref
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import aiofastnet
 import pytest
+import uvloop
 
 from protoblend.commit_log import http_client
 from protoblend.protocol.errors import UnavailableError
@@ -188,3 +190,34 @@ async def test_a_connection_does_not_delay_small_writes(script):
     ((connection,),) = script.client._idle_connections.values()
     tcp_socket = connection._transport.get_extra_info("socket")
     assert tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY)
+
+
+def test_blocked_lookups_do_not_delay_that_of_another_host(monkeypatch):
+    dead_hosts = [f"dead{index}.invalid" for index in range(40)]
+    release_event, get_addresses = threading.Event(), socket.getaddrinfo
+
+    def resolve_host(host, port, **options):
+        if host in dead_hosts:
+            release_event.wait()
+        return get_addresses("127.0.0.2", port, **options)
+
+    async def resolve_hosts():
+        # libuv's own resolver would bypass the mock.
+        loop = asyncio.get_running_loop()
+        loop.getaddrinfo = AsyncMock(side_effect=AssertionError("libuv runs 2 lookups at once"))
+        lookups = [spawn_task(http_client._resolve_host(host)) for host in dead_hosts]
+        try:
+            addresses = await asyncio.wait_for(spawn_task(http_client._resolve_host("live")), 20)
+            return addresses, any(lookup.done() for lookup in lookups)
+        finally:
+            release_event.set()
+            await asyncio.wait(lookups)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_host)
+    assert uvloop.run(resolve_hosts()) == (["127.0.0.2"], False)
+
+
+@pytest.mark.parametrize("address", ["127.0.0.1", "::1", "fe80::1%lo"])
+async def test_an_ip_address_needs_no_resolver_thread(monkeypatch, address):
+    monkeypatch.setattr(http_client, "_resolver_executor", object())
+    assert await http_client._resolve_host(address) == [address]
