@@ -20,7 +20,12 @@ The first fits the symptom. Twelve tasks called a local server that resets and s
 below 30 ms, while a thread opened files. In alternating runs, the client of 0.3.0 aborted its process within 2 s
 in 3 of 3, and the fixed one in none of 3 runs of 20 s. Its speed was not measured.
 
-It is not proven to be the cause: whole nodes without the fix survived 72 pauses that we aimed at their handshakes.
+Whole nodes without the fix survived 72 pauses that we aimed at their handshakes, because the abort also needs a later connect
+that reuses the descriptor and times out. An independent test of the core found that, after two such exits under random faults. It cut
+off one node, and paused the other two in turn, the second while its event loop was busy. That node ended with SIGABRT in 4 of 4
+attempts without the fix, and in 2 of 4 with 0.3.0. `strace` showed the socket closed while still registered with epoll, and the abort
+just after its number was closed again. Without the partition, or without the pauses, it ended in 0 of 4. With the fix, the same script
+ended no node in 8 attempts. The first two exits left no status, so only their symptom ties them to this cause.
 With the fix, the six cases of `test_minority_is_cut_off` that isolate two of five nodes pass.
 
 **Too many new connections.** `test_sdk_sites_replace_a_failed_owner_on_open_connections` counted 52 against a
