@@ -53,7 +53,7 @@ A second audit read every change to the documents since 0.3.0, under the same ru
 | Restored, with a known issue and an expected failure | Why the weaker text did not stand |
 |---|---|
 | A minority of clocks cannot close a round early | The exception for [a fast monotonic clock](bug-fast-monotonic-clock-closes-early.md) was justified by cost. The architecture page describes a mechanism, so no two promises contradicted, and a majority of timers could keep this one |
-| `cluster restart` avoids a round's last 10 s | Only rounds of 10 s or less make that impossible, but the page excepted [those under 13 s](bug-restart-in-last-seconds.md) |
+| `cluster restart` avoids a round's last 10 s | Only rounds of 10 s or less make that impossible, but the page excepted [those under 13 s](bug-restart-in-last-seconds.md). The command now keeps it, except in rounds just over 10 s |
 | An edited line replaces its earlier label, also one that 0.3.0 imported | The exception stood in the manual as well as in the known issues. It is now only a known issue. [No fix exists](bug-edited-correction-stays-released.md) while a repeated line must change nothing, because both have the same state and input |
 
 | Stays as changed | Why |
