@@ -6,6 +6,7 @@ import time
 import pytest
 
 from protoblend.admin.client.transport import NodeUnreachableError
+from protoblend.membership.disk.identity import read_disk_record
 from tests.support.cluster import wait_until
 from tests.support.faults import disks
 from tests.support.faults.load import MOMENTS, run_load
@@ -207,3 +208,41 @@ async def test_file_modes_change_on_every_node(create_cluster, node_count, state
                 cluster.start_nodes(*cluster.names)
         await cluster.wait_until_ready()
         await load.wait_for_full_round()
+
+
+async def wait_for_owner_name(cluster, name):
+    await wait_until(lambda: read_disk_record(cluster.get_data_directory(name)).node_name == name)
+
+
+async def test_swapped_data_directories_work_once_they_are_swapped_back(create_cluster):
+    cluster = await create_cluster()
+    names = cluster.names[:2]
+    first, second = map(cluster.get_data_directory, names)
+
+    async def restart_with_swapped_directories():
+        await cluster.kill_nodes(*names)
+        temporary_directory = first.rename(first.with_name("swapped"))
+        second.rename(first)
+        temporary_directory.rename(second)
+        records = list(map(read_disk_record, (first, second)))
+        cluster.start_nodes(*names)
+        return records
+
+    for name in names:
+        await wait_for_owner_name(cluster, name)
+    records = await restart_with_swapped_directories()
+    await wait_until(lambda: all(cluster.count_log_lines(name, "to rejoin") for name in names))
+    assert await restart_with_swapped_directories() == records[::-1]
+    await cluster.wait_until_ready()
+
+
+async def test_a_node_rejoins_with_a_copy_of_another_nodes_data_directory(create_cluster):
+    cluster = await create_cluster()
+    name, owner_name, _ = cluster.names
+    await wait_for_owner_name(cluster, owner_name)
+    copy = await cluster.copy_data_directory(owner_name)
+    await cluster.kill_nodes(name)
+    await cluster.damage_disk(name, "old-copy", copy)
+    cluster.start_nodes(name)
+    await cluster.wait_until_ready()
+    assert read_disk_record(cluster.get_data_directory(name)).node_name == name

@@ -78,6 +78,16 @@ class DiskStateRecorder:
             "and restart every node that shows this message"
         )
 
+    def get_owner_conflict(self) -> str | None:
+        """Return why this node must not start from the disk, if it is another node's.
+
+        Such a disk is `lost` only in memory, so it stays intact for its owner unless a quorum
+        admits it for this node.
+        """
+        if (owner_name := self.disk.record.node_name) in (None, self._name):
+            return None
+        return f"{self.disk.directory} is the data directory of {owner_name}, not of {self._name}"
+
     def get_disk_id(self) -> str | None:
         """Return the identifier under which writes count toward a quorum, if they do."""
         is_counted = self.is_disk_trusted or self._is_admitted
@@ -96,6 +106,8 @@ class DiskStateRecorder:
 
     def _read_disk(self) -> tuple[DiskStatus, str]:
         status, reason = self.disk.load()
+        if conflict := self.get_owner_conflict():
+            status, reason = "lost", conflict
         self._has_started = self._founding.has_started()
         self._has_snapshot = self._founding.has_snapshot()
         self._founding_obstacle = self._founding.find_obstacle() if status == "new" else None
@@ -104,10 +116,9 @@ class DiskStateRecorder:
     async def invalidate_disk(self, progress: Progress | None = None) -> None:
         """Record that the disk must rejoin, and with `progress` that it has been admitted."""
         async with self._lock:
-            record = self.disk.record
-            record = msgspec.structs.replace(
-                record, phase="lost", progress=progress or record.progress
-            )
+            record = msgspec.structs.replace(self.disk.record, phase="lost")
+            if progress is not None:
+                record = msgspec.structs.replace(record, progress=progress, node_name=self._name)
             await asyncio.to_thread(self.disk.save, record)
             self.status, self._is_admitted = "lost", progress is not None
 
@@ -134,6 +145,8 @@ class DiskStateRecorder:
             if not await asyncio.to_thread(self._verify_disk):
                 logger.error("the data directory was deleted or replaced while in use")
                 self.distrust_disk()
+            elif self.get_owner_conflict():
+                return
             elif self.is_disk_trusted:
                 await asyncio.to_thread(self.disk.advance, self._merge_heartbeats())
             elif (record := self._merge_heartbeats()) != self.disk.record:
@@ -165,8 +178,10 @@ class DiskStateRecorder:
         for name, voter in membership.voters.items():
             admitted = Progress(voter.disk_id, voter.disk_epoch)
             if name == self._name:
-                if voter.disk_id == own.disk_id and own.is_behind(admitted):
-                    own = msgspec.structs.replace(own, disk_epoch=voter.disk_epoch)
+                if voter.disk_id == own.disk_id:
+                    record = msgspec.structs.replace(record, node_name=name)
+                    if own.is_behind(admitted):
+                        own = msgspec.structs.replace(own, disk_epoch=voter.disk_epoch)
             elif name not in known or _is_superseded(known[name], admitted):
                 known[name] = admitted
         record = msgspec.structs.replace(record, progress=own, progress_by_node=known)

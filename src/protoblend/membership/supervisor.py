@@ -176,6 +176,8 @@ class Supervisor:
             names.add(name)
         reports = self._heartbeats.get_disk_reports(self._recorder.loaded_time)
         decision = decide_start(name, own, sorted(names), reports)
+        if conflict := self._recorder.get_owner_conflict():
+            decision = Decision(Action.REJOIN, conflict)
         is_crashing = self._crash_count >= _MAX_CRASH_COUNT
         if decision.action is Action.START and is_crashing and self._admission.has_quorum():
             return Decision(Action.INVALIDATE, "the etcd member crashes on these files, or differs")

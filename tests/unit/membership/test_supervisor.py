@@ -8,7 +8,9 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
+from protoblend.commit_log.voters import Membership, Voter
 from protoblend.config.node import load_node_bundle
 from protoblend.membership import supervisor
 from protoblend.membership.disk.founding import Founding
@@ -20,6 +22,7 @@ from protoblend.membership.etcd.members import Learner
 from protoblend.membership.etcd.process import EtcdProgram
 from protoblend.protocol.errors import UnavailableError
 from tests.support.cluster import create_test_cluster, wait_until
+from tests.support.promises import BrokenPromiseError, check_promise
 from tests.support.scripted import Gate
 
 DAMAGE_MESSAGE = "panic: failed to open database"
@@ -45,8 +48,9 @@ class Aggregator:
         heartbeats = AsyncMock(
             get_disk_reports=lambda since_time: self.reports, has_answered_live_nodes=Mock()
         )
+        self.address, self.follower = bundle.config.node, Mock(current_state=None)
         self.recorder = DiskStateRecorder(
-            self.disk, Founding(bundle), "node1", heartbeats, Mock(current_state=None)
+            self.disk, Founding(bundle), "node1", heartbeats, self.follower
         )
         self.members = AsyncMock()
         self.members.get_cluster_version.return_value = (3, 5)
@@ -297,3 +301,52 @@ async def test_a_member_behind_its_term_is_replaced_only_if_its_log_has_diverged
     attempt = start_attempt()
     await wait_briefly(lambda: attempt.done() or find_index.call_count > 10)
     assert attempt.done() == (index_step == 0 and has_diverged)
+
+
+@pytest.mark.parametrize("is_admitted", [False, True])
+async def test_a_disk_gets_the_nodes_name_only_from_the_commit_log(node, is_admitted):
+    voter = Voter(node.address, node.disk_id if is_admitted else "other")
+    node.follower.current_state = Mock(membership=Membership(voters={"node1": voter}))
+    await node.recorder.load_disk()
+    await node.recorder.trust_disk()
+    assert node.disk.load()[0] == "intact"
+    assert node.disk.record.node_name == ("node1" if is_admitted else None)
+
+
+@pytest.mark.parametrize(
+    "records",
+    [{}, {"node1": Progress("own")}, {"node1": Progress("own", disk_epoch=1)}],
+    ids=["unknown", "same-epoch", "later-epoch"],
+)
+async def test_another_nodes_disk_stays_unchanged_without_a_quorum(node, records):
+    node.disk.save(expected_record := replace(node.disk.record, node_name="node2"))
+    node.reports["node3"] = replace(node.reports["node3"], progress_by_node=records)
+    node.admission.begin_admission.side_effect = UnavailableError("no quorum")
+    node.exit = (-9, "")
+    await node.make_attempts(2)
+    await node.recorder.save_progress()
+    assert (node.processes, node.recorder.get_report().status) == ([], "lost")
+    assert (node.disk.load()[0], node.disk.record) == ("intact", expected_record)
+    assert "is the data directory of node2, not of node1" in node.supervisor.waiting_reason
+
+
+async def test_another_nodes_disk_rejoins_through_a_quorum(node, start_attempt):
+    node.disk.save(replace(node.disk.record, node_name="node2"))
+    start_attempt()
+    await wait_briefly(lambda: node.recorder.is_disk_trusted)
+    assert node.disk.record.node_name == "node1"
+    assert node.disk.record.progress.disk_id != node.disk_id
+
+
+@pytest.mark.xfail(
+    reason="swapped_volumes_stop_cluster: a disk of an earlier release does not name its node",
+    raises=BrokenPromiseError,
+    strict=True,
+)
+async def test_another_nodes_disk_of_an_earlier_release_stays_intact(node):
+    records = {"node1": Progress("own"), "node2": node.disk.record.progress}
+    node.reports["node3"] = replace(node.reports["node3"], progress_by_node=records)
+    node.admission.begin_admission.side_effect = UnavailableError("no quorum")
+    await node.make_attempts(1)
+    with check_promise():
+        assert node.disk.load()[0] == "intact"

@@ -83,6 +83,8 @@ class DiskRecord(_ProgressFile, frozen=True):
     voters: list[NodeAddress] = []
     membership_epoch: int = 0
     etcd_cluster_version: MinorVersion = ()
+    # The node for which the commit log admitted `disk_id`. A node before 0.3.1 omits it.
+    node_name: str | None = None
 
 
 _File = TypeVar("_File", bound=_ProgressFile)
