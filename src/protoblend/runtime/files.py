@@ -63,8 +63,10 @@ def _create_temporary_file(path: Path) -> tuple[int, str]:
 
 
 @contextmanager
-def open_atomically(path: Path, mode: int = SECRET_MODE) -> Iterator[IO[bytes]]:
-    """Yield a file that replaces `path` once it is complete and on disk.
+def open_atomically(
+    path: Path, mode: int = SECRET_MODE, *, is_durable: bool = True
+) -> Iterator[IO[bytes]]:
+    """Yield a file that replaces `path` once it is complete and, if `is_durable`, on disk.
 
     After a kill, the next write to any file of the same directory deletes the temporary file.
     """
@@ -75,11 +77,13 @@ def open_atomically(path: Path, mode: int = SECRET_MODE) -> Iterator[IO[bytes]]:
             yield file
             file.flush()
             os.fchmod(descriptor, mode)
-            os.fsync(descriptor)
+            if is_durable:
+                os.fsync(descriptor)
             os.replace(temporary_name, path)
     finally:
         Path(temporary_name).unlink(missing_ok=True)
-    sync_path(path.parent)
+    if is_durable:
+        sync_path(path.parent)
 
 
 def write_file(path: Path, content: bytes, mode: int = SECRET_MODE) -> None:

@@ -1,7 +1,7 @@
 """Keeps a view's data across a restart of this node.
 
-No promise depends on such a file. So a failed write raises nothing, and a damaged file counts as
-missing.
+No promise depends on such a file. So it takes no flush from uploads, a failed write raises nothing,
+and a damaged file counts as missing.
 """
 
 import zlib
@@ -11,7 +11,7 @@ from typing import Generic, TypeVar
 
 import msgspec
 
-from protoblend.runtime.files import write_file
+from protoblend.runtime.files import open_atomically
 
 _Content = TypeVar("_Content")
 
@@ -40,7 +40,8 @@ class CacheFile(Generic[_Content]):
 
     def _write_file(self) -> None:
         try:
-            write_file(self._path, zlib.compress(self._newest_content, 1))
+            with open_atomically(self._path, is_durable=False) as file:
+                file.write(zlib.compress(self._newest_content, 1))
         except OSError:
             self.has_failed_write = True
         else:
