@@ -229,7 +229,8 @@ async def test_a_deleted_site_leaves_the_file_once_a_full_disk_has_space(tmp_pat
     cluster, node, file = await save_absent_sites(tmp_path)
     cluster.state.apply(commands.DeleteSites(site_ids=["bus-0"]))
     with monkeypatch.context() as patch:
-        patch.setattr(cache_file, "write_file", Mock(side_effect=OSError(errno.ENOSPC, "full")))
+        error = OSError(errno.ENOSPC, "full")
+        patch.setattr(cache_file, "open_atomically", Mock(side_effect=error))
         await node.tables.prune_file()
     assert b"bus-0" in file.read_content().site_ids
     await node.tables.prune_file()
