@@ -168,7 +168,7 @@ class ConfirmRound(_Command, frozen=True, tag="confirm/1"):
 
 
 class ShiftDeadline(_Command, frozen=True, tag="shift/1"):
-    """The clocks have stepped, so `round` closes at `closes_at` by their new time."""
+    """The clocks have stepped forward, so `round` closes at `closes_at` by their new time."""
 
     feature_level: ClassVar[int] = FEATURE_LEVEL_0_3_1
     round: int
