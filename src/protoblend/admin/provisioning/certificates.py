@@ -78,13 +78,8 @@ class CertificateAuthority:
                     f"{path} is valid only from {start_time}; correct this machine's clock; if it "
                     f"is right, {advice}"
                 )
+        require_valid_start_time(cluster_time, "protoblend secrets rotate nodes")
         allowance_seconds = CLOCK_SKEW_ALLOWANCE.total_seconds()
-        if cluster_time and (skew_seconds := now.timestamp() - cluster_time) >= allowance_seconds:
-            raise AdminError(
-                f"no key was changed, because this machine's clock is {skew_seconds / 86400:.0f} "
-                "days ahead of the cluster's, so new certificates would not be valid yet; correct "
-                "the wrong clock, and run `protoblend secrets rotate nodes`"
-            )
         clock_times = (int(time - allowance_seconds) for time in (now.timestamp(), cluster_time))
         start_times = *clock_times, *self.list_start_times()
         latest_time = max(time for time in start_times if time < now.timestamp())
@@ -182,6 +177,18 @@ class CertificateAuthority:
 
     def has_issued(self, certificate: x509.Certificate) -> bool:
         return certificate.issuer == self.certificate.subject
+
+
+def require_valid_start_time(cluster_time: float | None, command: str | None = None) -> None:
+    """Raise `AdminError` if a new certificate would start after a known `cluster_time`."""
+    now, allowance_seconds = datetime.now(UTC).timestamp(), CLOCK_SKEW_ALLOWANCE.total_seconds()
+    if cluster_time and (skew_seconds := now - cluster_time) >= allowance_seconds:
+        advice = f"run `{command}`" if command else "repeat the command"
+        raise AdminError(
+            "no key or certificate was changed, because this machine's clock is "
+            f"{skew_seconds / 86400:.0f} days ahead of the cluster's, so new certificates would "
+            f"not be valid yet; correct the wrong clock, and {advice}"
+        )
 
 
 def _read_start_time(path: Path) -> datetime | None:

@@ -30,6 +30,7 @@ from protoblend.admin.provisioning.bundles import (
     write_bundle,
     write_generation,
 )
+from protoblend.admin.provisioning.certificates import require_valid_start_time
 from protoblend.admin.provisioning.launcher import LocalCluster
 from protoblend.admin.provisioning.renewal import renew_certificates
 from protoblend.admin.provisioning.toml import write_toml
@@ -52,6 +53,7 @@ async def prepare_addition(client: AdminClient) -> Cluster:
     read_status = require_quorum_without if cluster.config.is_local else collect_status
     status = await read_status(client)
     require_listed_nodes(cluster, status)
+    require_valid_start_time(status.unix_time)
     if generation := await _fetch_generation(client, status):
         write_generation(cluster.directory, generation)
     names = cluster.config.removed_node_names

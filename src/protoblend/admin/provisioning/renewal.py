@@ -10,6 +10,7 @@ from pathlib import Path
 from cryptography import x509
 
 from protoblend.admin.client.api import AdminClient
+from protoblend.admin.client.status import collect_status
 from protoblend.admin.errors import AdminError
 from protoblend.admin.provisioning import certificates
 from protoblend.admin.provisioning.addresses import parse_hosts
@@ -33,7 +34,10 @@ TRUSTED_CERTIFICATES_FILE = "trusted.pem"
 
 
 async def require_current_bundles(client: AdminClient) -> None:
-    """Raise `AdminError` if a node that answers has had its keys rotated from another directory."""
+    """Raise `AdminError` if the nodes that answer could not use renewed certificates.
+
+    Another directory may have rotated their keys, or this machine's clock may be fast.
+    """
 
     async def check_bundle(bundle: NodeBundle) -> None:
         with contextlib.suppress(ProblemError):
@@ -50,6 +54,8 @@ async def require_current_bundles(client: AdminClient) -> None:
 
     if not client.cluster.config.is_local:
         await asyncio.gather(*map(check_bundle, _load_bundles(client.cluster, [])))
+        with contextlib.suppress(ProblemError):
+            certificates.require_valid_start_time((await collect_status(client)).unix_time)
 
 
 def renew_certificates(cluster: Cluster) -> list[Path]:

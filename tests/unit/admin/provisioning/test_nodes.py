@@ -126,7 +126,8 @@ async def test_an_add_is_refused_during_a_key_rotation(cluster, monkeypatch, nam
     unfinished = {name: NodeKeyState(name, "old", 4, admitted)}
     client = AsyncMock(cluster=cluster)
     client.get_node_key_state.side_effect = lambda node: (states | unfinished)[node.name]
-    monkeypatch.setattr(nodes, "collect_status", AsyncMock(return_value=Mock(removed_names=[])))
+    status = Mock(removed_names=[], unix_time=None)
+    monkeypatch.setattr(nodes, "collect_status", AsyncMock(return_value=status))
     monkeypatch.setattr(nodes, "require_listed_nodes", Mock())
     with pytest.raises(AdminError, match="protoblend secrets rotate nodes"):
         await nodes.prepare_addition(client)
